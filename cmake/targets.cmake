@@ -1,0 +1,22 @@
+# Declares the library vrlog_<name> from every source file below the current directory.
+# The remaining arguments are the libraries that it may include. Each library exports an include
+# directory that holds only its own headers, so an include of any other library does not compile.
+function(vrlog_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(vrlog_${name} STATIC ${sources})
+  set_target_properties(vrlog_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  set(include_directory ${PROJECT_BINARY_DIR}/include/${name})
+  file(MAKE_DIRECTORY ${include_directory})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${name} SYMBOLIC)
+  target_include_directories(vrlog_${name} PUBLIC ${include_directory})
+  target_link_libraries(vrlog_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Declares the GoogleTest executable <name>_test from every source file in the current directory.
+function(vrlog_add_unit_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  add_test(NAME ${name}_test COMMAND ${name}_test)
+endfunction()

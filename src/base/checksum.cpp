@@ -1,0 +1,22 @@
+#include "base/checksum.h"
+
+#include <isa-l/crc.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <climits>
+
+namespace vrlog {
+
+Checksum compute_checksum(Bytes bytes, Checksum seed) {
+  return Checksum{XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed.value)};
+}
+
+std::uint32_t compute_crc32c(Bytes bytes) {
+  CHECK(bytes.size() <= INT_MAX, "size={}", bytes.size());
+  // ISA-L only reads the buffer, but does not declare it const.
+  auto* data = const_cast<std::uint8_t*>(bytes.data());
+  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), UINT32_MAX);
+}
+
+}  // namespace vrlog

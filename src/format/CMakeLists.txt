@@ -1,0 +1,1 @@
+vrlog_add_library(format vrlog_base)

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <vector>
+
+#include "format/entry.h"
+#include "format/membership.h"
+
+namespace vrlog::format {
+
+// Names a checkpoint file. CheckpointId{} names the initial state, which has no file.
+struct CheckpointId {
+  // The last entry that the checkpoint includes.
+  EntryId entry;
+  Offset end_offset;
+  Checksum content_checksum;
+
+  bool operator==(const CheckpointId&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("entry", self.entry);
+    field("end_offset", self.end_offset);
+    field("content_checksum", self.content_checksum);
+  }
+};
+
+// An entry that the WAL held durably and can no longer read.
+struct LostEntry {
+  EpochView prepared_in;
+  EntryId id;
+
+  auto operator<=>(const LostEntry&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("prepared_in", self.prepared_in);
+    field("id", self.id);
+  }
+};
+
+// What a replica may have forgotten. Storage adds what boot finds, and makes it durable before it
+// overwrites the evidence. Only the protocol clears it, once the replica is repaired.
+struct LogDamage {
+  // For each damaged WAL write of known extent, the replica's highest op of each view in it.
+  std::vector<LostEntry> lost_heads;
+  // Acknowledged entries may be missing, and their extent is unknown.
+  bool is_head_unknown = false;
+  // The disk may be an old copy, so views as well as entries may be missing.
+  bool is_restored = false;
+
+  bool operator==(const LogDamage&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("lost_heads", self.lost_heads);
+    field("is_head_unknown", self.is_head_unknown);
+    field("is_restored", self.is_restored);
+  }
+};
+
+// The agreement state in a replica's durable record.
+struct DurableState {
+  GroupId group;
+  Member identity;
+  FormatVersion format_version = kFormat1;
+  Membership membership;
+  // The highest view of membership.epoch that the replica may have acted in.
+  View view;
+  // The last view whose log the replica installed, and the head of that log when this was written.
+  EpochView log_view;
+  EntryId log_head;
+  Op commit;
+  CheckpointId checkpoint;
+  // No stored entry has an end_offset above this limit. It never decreases.
+  Offset offset_limit;
+  LogDamage damage;
+
+  bool operator==(const DurableState&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group", self.group);
+    field("identity", self.identity);
+    field("format_version", self.format_version);
+    field("membership", self.membership);
+    field("view", self.view);
+    field("log_view", self.log_view);
+    field("log_head", self.log_head);
+    field("commit", self.commit);
+    field("checkpoint", self.checkpoint);
+    field("offset_limit", self.offset_limit);
+    field("damage", self.damage);
+  }
+};
+
+}  // namespace vrlog::format

@@ -1,0 +1,1 @@
+vrlog_add_library(io vrlog_base OpenSSL::SSL)

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+// Blocking file operations. Call them during boot or from a job on a DiskQueue, never from a
+// running event loop. Errors are kNotFound, kAlreadyExists, kNoSpace or kIo, and name the path.
+namespace vrlog::io {
+
+// The alignment of the address, position and length of direct I/O.
+inline constexpr std::size_t kBlockSize = 4096;
+
+struct OpenOptions {
+  bool is_writable = false;
+  // Creates the file if it is missing. The name is durable only after sync_directory.
+  bool should_create = false;
+  // O_DIRECT.
+  bool is_direct = false;
+  // O_DSYNC: each write is durable when it returns.
+  bool is_synchronous = false;
+};
+
+// Differs between a file and any copy of it.
+struct FileIdentity {
+  std::uint64_t inode = 0;
+  std::int64_t birth_time_ns = 0;
+
+  bool operator==(const FileIdentity&) const = default;
+};
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns the number of bytes read, which is below output.size() only at the end of the file.
+  virtual Result<std::size_t> read_at(std::uint64_t position, MutableBytes output) = 0;
+  virtual Result<> write_at(std::uint64_t position, Bytes bytes) = 0;
+  virtual Result<> sync_data() = 0;
+  virtual Result<> set_size(std::uint64_t size) = 0;
+  virtual Result<std::uint64_t> get_size() = 0;
+  virtual Result<FileIdentity> get_identity() = 0;
+};
+
+// Holds an exclusive lock until it is destroyed or the process ends.
+class DirectoryLock {
+ public:
+  virtual ~DirectoryLock() = default;
+};
+
+struct DiskSpace {
+  std::uint64_t total_bytes = 0;
+  std::uint64_t available_bytes = 0;
+};
+
+// Thread-safe.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenOptions options) = 0;
+  virtual Result<> rename_path(const std::string& from, const std::string& to) = 0;
+  // Removes a file or an empty directory.
+  virtual Result<> remove_path(const std::string& path) = 0;
+  virtual Result<> create_directory(const std::string& path) = 0;
+  virtual Result<> sync_directory(const std::string& path) = 0;
+  // Returns the names in the directory, sorted.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  // Changes no byte on disk. Returns kUnavailable if the lock is held.
+  virtual Result<std::unique_ptr<DirectoryLock>> lock_directory(const std::string& path) = 0;
+  virtual Result<DiskSpace> get_space(const std::string& path) = 0;
+};
+
+}  // namespace vrlog::io

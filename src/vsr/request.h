@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/function.h"
+#include "format/schema.h"
+
+// A request to a group's state machine, and its reply. The node routes them between shards and
+// nodes without interpreting operation, body or data.
+namespace vrlog::vsr {
+
+enum class Outcome : std::uint8_t {
+  // The state machine answered. Its own errors are in the reply's body.
+  kCompleted,
+  // The request had no effect and never will, so it may be submitted again.
+  kNotExecuted,
+  // The request may have taken effect, or may still do so.
+  kUnknown,
+};
+BOOST_DESCRIBE_ENUM(Outcome, kCompleted, kNotExecuted, kUnknown)
+
+struct Request {
+  // Defined by the state machine.
+  std::uint8_t operation = 0;
+  // The format version of body, and of the reply's body.
+  FormatVersion version = format::kFormat1;
+  // The number of offsets that the request may assign.
+  std::uint32_t offset_count = 0;
+  // An ordered request executes at most once, and after the ordered requests that the same shard
+  // submitted to the group before it. Any other request must be safe to repeat and to reorder.
+  bool is_ordered = false;
+  Buffer body;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("operation", self.operation);
+    field("version", self.version);
+    field("offset_count", self.offset_count);
+    field("is_ordered", self.is_ordered);
+    field("body", self.body);
+  }
+};
+
+struct Reply {
+  Outcome outcome = Outcome::kCompleted;
+  Buffer body;
+  // Bulk bytes that are passed on without a copy, such as fetched record batches.
+  Buffer data;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("outcome", self.outcome);
+    field("body", self.body);
+    field("data", self.data);
+  }
+};
+
+using ReplyCallback = Function<void(Reply)>;
+
+// Delivers requests to the primary of a group, on whichever shard or node it is.
+class RequestRouter {
+ public:
+  virtual ~RequestRouter() = default;
+
+  // Calls on_reply exactly once, on the calling shard, and never inside this call. The router holds
+  // the request through a view change and resubmits it while that is safe, so kNotExecuted means
+  // that no primary was reachable in time. When an ordered request fails, every later ordered
+  // request that is pending for the group fails too, in order and in the same event-loop iteration.
+  virtual void submit_request(GroupId group, Request request, ReplyCallback on_reply) = 0;
+};
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <optional>
+
+#include "base/result.h"
+#include "format/entry.h"
+#include "format/membership.h"
+#include "vsr/request.h"
+
+// The contract between a replica's host and the application that the group replicates.
+// Every call and callback runs on the replica's shard.
+namespace vrlog::vsr {
+
+// Receives kCompleted right after the entry is applied, kNotExecuted once the entry is proven to be
+// dropped, and kUnknown if the replica can no longer tell. Callbacks run in proposal order, also
+// after stop_leading, and never inside the call that proposes.
+using ProposalCallback = Function<void(Outcome)>;
+
+class StateMachineHost {
+ public:
+  virtual ~StateMachineHost() = default;
+
+  // Always true inside handle_request and flush_requests. Check it anywhere else.
+  virtual bool can_propose() const = 0;
+  // Appends a kCommand entry that assigns offset_count offsets. body is at get_format_version().
+  virtual void propose_command(Buffer body, std::uint32_t offset_count,
+                               ProposalCallback on_outcome) = 0;
+  // Reports kCompleted once everything proposed so far is applied and a majority has confirmed,
+  // after this call, that this replica leads. It may be called at any time.
+  virtual void confirm_leadership(ProposalCallback on_outcome) = 0;
+
+  virtual FormatVersion get_format_version() const = 0;
+  // The leader epoch as of the last applied entry.
+  virtual LeaderEpoch get_leader_epoch() const = 0;
+  virtual const format::Membership& get_membership() const = 0;
+  // While this is true the state machine refuses requests that add retained data.
+  virtual bool is_disk_full() const = 0;
+  // Stops the node after a failed write or sync.
+  virtual void report_fatal_error(const Error& error) = 0;
+};
+
+// The offsets [start, end).
+struct OffsetRange {
+  Offset start;
+  Offset end;
+
+  bool operator==(const OffsetRange&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("start", self.start);
+    field("end", self.end);
+  }
+};
+
+// Committed records in a form that is equal on all replicas, whatever their files look like.
+struct RecordChunk {
+  OffsetRange range;
+  Buffer bytes;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("range", self.range);
+    field("bytes", self.bytes);
+  }
+};
+
+// The committed records that a state machine retains outside its snapshot. The host copies them
+// between replicas for state transfer and repair, and reads them for `cluster verify`.
+class RecordStore {
+ public:
+  virtual ~RecordStore() = default;
+
+  // Includes imported records, so it can end beyond the applied state.
+  virtual OffsetRange get_stored_range() const = 0;
+  virtual std::uint64_t get_stored_size() const = 0;
+
+  // Reads whole batches from the one that contains start: at least one, and then up to max_size
+  // bytes. Returns kNotFound outside the stored range and kCorruption inside a damaged range.
+  virtual void read_chunk(Offset start, std::size_t max_size,
+                          Function<void(Result<RecordChunk>)> on_done) = 0;
+  // Appends a peer's chunk. If it starts beyond the stored range, the peer's committed retention
+  // has deleted the records between, and the store restarts at chunk.range.start.
+  virtual void import_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
+
+  // Returns a range that a read, boot or the scrubber found damaged.
+  virtual std::optional<OffsetRange> find_damaged_range() const = 0;
+  // Replaces the damaged records that a peer's chunk covers.
+  virtual void repair_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
+  // Verifies about max_size more bytes on disk, and reports the count, or 0 at the end of a pass.
+  virtual void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) = 0;
+};
+
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Receives every committed entry, of every kind, in op order. The resulting state depends on the
+  // entries alone. An error, such as a body that does not decode, stops the node.
+  virtual Result<> apply_entry(const format::Entry& entry) = 0;
+  // While this is true the host applies no entry, which bounds the memory of background writes.
+  virtual bool is_backlogged() const { return false; }
+
+  // Encodes the applied state. Replicas at the same op return equal bytes: their checksum is the
+  // state digest.
+  virtual Buffer save_snapshot(FormatVersion version) const = 0;
+  // Replaces the applied state, at boot or after a state transfer has imported the records.
+  virtual Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) = 0;
+  // Makes all records applied or imported so far durable. It precedes each checkpoint.
+  virtual void sync_records(Task on_synced) { on_synced(); }
+  // The checkpoint that followed the last sync_records is durable.
+  virtual void handle_checkpoint_durable() {}
+  // Returns null if the snapshot is the whole state.
+  virtual RecordStore* get_record_store() { return nullptr; }
+
+  // This replica is the primary and has applied the first entry of its view, and so its whole log.
+  virtual void start_leading() = 0;
+  // Discards state derived from unapplied proposals, and answers kNotExecuted to each request that
+  // waits for anything but a ProposalCallback.
+  virtual void stop_leading() = 0;
+  // Called only while leading. on_reply must be called exactly once, and may be called at once.
+  virtual void handle_request(Request request, ReplyCallback on_reply) = 0;
+  // Follows each series of handle_request calls, so that they can share one entry.
+  virtual void flush_requests() {}
+  // Called about every 100 ms while leading.
+  virtual void handle_tick() {}
+};
+
+}  // namespace vrlog::vsr
