@@ -1,0 +1,1 @@
+vrlog_add_library(node vrlog_vsr vrlog_io)

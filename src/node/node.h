@@ -1,0 +1,76 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/function.h"
+#include "base/result.h"
+#include "io/event_loop.h"
+#include "node/options.h"
+
+namespace vrlog::node {
+
+class NodeEnvironment {
+ public:
+  virtual ~NodeEnvironment() = default;
+
+  // Ends the process. Any shard may call it. kRefused and kUnsupportedVersion mean exit status 78.
+  // It may return; the shard then acknowledges nothing more.
+  virtual void stop_node(const Error& error) = 0;
+};
+
+// A client connection between two requests, as one process passes it to its successor.
+struct ExportedConnection {
+  std::unique_ptr<io::Socket> socket;
+  Buffer session;
+};
+
+// One vrlog node, deterministic given its event loops. Unless a method says otherwise, call it on
+// the first loop, where its callback runs too. Destroy the Node only after all its loops have
+// stopped.
+class Node {
+ public:
+  using AdminCallback = Function<void(Result<nlohmann::json>)>;
+
+  // Inspects the data directory, and then recovers it, listens and starts one shard on each loop.
+  // It blocks, and no loop may run during the call. A refusal changes no byte on disk.
+  static Result<std::unique_ptr<Node>> boot_node(const NodeOptions& options,
+                                                 const std::vector<io::EventLoop*>& loops,
+                                                 NodeEnvironment& environment);
+
+  virtual ~Node() = default;
+
+  // Starts to accept Kafka clients. It may also be called before the loops run.
+  virtual Result<> start_accepting_clients() = 0;
+
+  // Runs an operation of docs/admin-api.md.
+  virtual void call_admin(const std::string& operation, const nlohmann::json& arguments,
+                          AdminCallback on_done) = 0;
+
+  // Hands over all primaries, and declines to lead until cancel_drain. Clients are still served, by
+  // forwarding. Reports kTimeout if a group that has other members is still led from here.
+  virtual void drain_primaries(Duration timeout, Function<void(Result<>)> on_done) = 0;
+  virtual void cancel_drain() = 0;
+
+  // Answers clients with the current primaries from now on, instead of forwarding. It precedes an
+  // exit that has no successor.
+  virtual void redirect_clients() = 0;
+
+  // Takes checkpoints, stops all replicas and the peer listener, and unlocks the data directory for
+  // a successor. Clients are still served, by forwarding. It cannot be undone.
+  virtual void release_storage(Task on_released) = 0;
+
+  // Stops accepting clients, and passes each connection to on_connection once it has no request in
+  // progress. on_done follows the last one.
+  virtual void export_connections(Function<void(ExportedConnection)> on_connection,
+                                  Task on_done) = 0;
+  virtual void import_connection(ExportedConnection connection) = 0;
+
+  // Completes once every replica votes and is caught up. kTimeout names one that is not, and why.
+  virtual void wait_until_caught_up(Duration timeout, Function<void(Result<>)> on_done) = 0;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "format/version.h"
+#include "io/network.h"
+
+namespace vrlog::node {
+
+struct NodeOptions {
+  NodeId node_id;
+  std::string rack;
+  // Must exist. An empty directory is formatted.
+  std::string data_directory;
+  // Peer addresses of some nodes of the cluster.
+  std::vector<io::Address> seeds;
+  io::Address kafka_listen_address;
+  io::Address kafka_advertised_address;
+  io::Address peer_listen_address;
+  io::Address peer_advertised_address;
+  io::Address admin_advertised_address;
+
+  // The release version, and an identifier that differs between any two binaries.
+  std::string build_version;
+  std::string build_id;
+  format::VersionRange format_versions = format::kSupportedVersions;
+
+  Duration tick_interval = 50ms;
+  Duration heartbeat_interval = 100ms;
+  // How long a request waits for its group to have a reachable primary.
+  Duration request_hold_timeout = 5s;
+  // A replica with unsaved entries takes a checkpoint at least this often.
+  Duration checkpoint_interval = 60s;
+  // How long a preferred primary must be caught up before it takes a group back.
+  Duration primary_return_delay = 500ms;
+  // Committed entries that each shard keeps in memory for peers that are catching up.
+  std::uint64_t entry_cache_size = std::uint64_t{16} << 20U;
+  std::uint64_t transfer_chunk_size = std::uint64_t{1} << 20U;
+  // Limits for the whole node, in bytes a second.
+  std::uint64_t transfer_rate = std::uint64_t{256} << 20U;
+  std::uint64_t scrub_rate = std::uint64_t{8} << 20U;
+};
+
+}  // namespace vrlog::node
