@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "io/event_loop.h"
+
+// The Linux implementation of the io interfaces:
+//
+//   const auto loop = TRY(io::create_event_loop());
+//   const auto stream = loop->get_network().connect_to(address, io::StreamKind::kClient, handler);
+//   loop->run_until_stopped();
+namespace vrlog::io {
+
+class ListenerTable;
+class TlsContext;
+
+// How EventLoop::start_write reaches the kernel. journal/durable-write-path.md compares them.
+enum class WriteMethod : std::uint8_t { kKernelAio, kIoUring, kThreads };
+
+struct LoopOptions {
+  // If the kernel refuses the method, the loop uses kThreads.
+  WriteMethod write_method = WriteMethod::kKernelAio;
+  // TLS for accepted and opened connections of each StreamKind. Null means plaintext.
+  std::shared_ptr<TlsContext> client_tls;
+  std::shared_ptr<TlsContext> peer_tls;
+  // If set, listen_on takes its sockets from this table, where they outlive the Listener.
+  std::shared_ptr<ListenerTable> listeners;
+};
+
+// Reports that a descriptor is readable, until it is destroyed.
+class DescriptorWatch {
+ public:
+  virtual ~DescriptorWatch() = default;
+};
+
+// While the loop is not running, any one thread may use it. Destroy its timers, streams, listeners,
+// watches and disk queues before it. Its destructor waits for the disk jobs that have started.
+class LinuxEventLoop : public EventLoop {
+ public:
+  // Runs iterations on the calling thread. It may be called again after it has returned.
+  virtual void run_until_stopped() = 0;
+  // Makes the current or next run_until_stopped return at the end of an iteration. Thread-safe.
+  virtual void request_stop() = 0;
+
+  // Calls on_readable in every iteration in which descriptor is readable.
+  virtual std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Task on_readable) = 0;
+};
+
+Result<std::unique_ptr<LinuxEventLoop>> create_event_loop(LoopOptions options = {});
+
+// The local file system, for code that has no event loop.
+Disk& get_linux_disk();
+
+// Raises the soft limit on open descriptors to the hard limit, and returns the limit in effect.
+std::uint64_t raise_descriptor_limit();
+
+}  // namespace vrlog::io
