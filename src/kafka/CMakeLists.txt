@@ -1,0 +1,1 @@
+vrlog_add_library(kafka vrlog_vsr vrlog_io OpenSSL::Crypto)

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/function.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "io/network.h"
+#include "kafka/security/account.h"
+
+namespace vrlog::kafka {
+
+struct BrokerInfo {
+  NodeId node;
+  // The advertised Kafka address.
+  io::Address address;
+  std::string rack;
+};
+
+struct TopicInfo {
+  TopicId id;
+  std::string name;
+  std::uint32_t partition_count = 0;
+  // max.message.bytes: the largest record batch, after compression.
+  std::uint32_t max_batch_size = (1U << 20U) + 12;
+};
+
+struct PartitionInfo {
+  // The last known primary, or else the preferred one. Some clients reject a whole Metadata
+  // response in which one partition has no leader.
+  NodeId leader;
+  LeaderEpoch leader_epoch;
+  std::vector<NodeId> replicas;
+  std::vector<NodeId> in_sync_replicas;
+};
+
+struct TopicSetting {
+  std::string name;
+  std::string value;
+  bool is_default = true;
+};
+
+// Kafka's configuration keys. No value restores the default.
+using SettingChanges = std::map<std::string, std::optional<std::string>>;
+
+struct TopicChange {
+  enum class Kind : std::uint8_t { kCreate, kAlter, kDelete };
+
+  Kind kind = Kind::kCreate;
+  std::string name;
+  // Absent means the default for kCreate, and no change for kAlter.
+  std::optional<std::uint32_t> partition_count;
+  std::optional<std::uint32_t> replica_count;
+  SettingChanges settings;
+  // Check the change, and do not make it.
+  bool is_dry_run = false;
+};
+
+// What one shard's Server needs from its node. All calls and callbacks run on that shard, and a
+// callback may run inside the call. Returned pointers are valid until control returns to the event
+// loop. Only user topics are visible by name or ID.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  virtual ClusterId get_cluster_id() const = 0;
+  // The version at which this node encodes requests to groups and exported sessions.
+  virtual FormatVersion get_format_version() const = 0;
+  // Changes whenever a broker, topic, partition or account does. The Server caches by it.
+  virtual std::uint64_t get_metadata_generation() const = 0;
+
+  // Includes this node, and every node that describe_partition names as a leader.
+  virtual std::vector<BrokerInfo> list_brokers() const = 0;
+  virtual std::optional<BrokerInfo> find_broker(NodeId node) const = 0;
+
+  virtual std::vector<const TopicInfo*> list_topics() const = 0;
+  // Called for each append.
+  virtual const TopicInfo* find_topic(std::string_view name) const = 0;
+  virtual const TopicInfo* find_topic_by_id(TopicId id) const = 0;
+  // Returns every supported key with its effective value.
+  virtual std::vector<TopicSetting> list_topic_settings(TopicId id) const = 0;
+
+  // group is a partition of a visible topic or of kConsumerGroupTopic.
+  virtual PartitionInfo describe_partition(GroupId group) = 0;
+  // Returns whether to pass requests for group to the router, which may forward them. Otherwise the
+  // client is redirected to describe_partition(group).leader. Called for each append.
+  virtual bool should_serve(GroupId group) = 0;
+  // Returns the partition count of kConsumerGroupTopic, which never changes. While the topic does
+  // not exist, it returns 0 and starts to create it.
+  virtual std::uint32_t get_coordinator_partition_count() = 0;
+
+  // Reports a producer ID that the cluster has never issued.
+  virtual void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) = 0;
+  // Reports kAlreadyExists, kNotFound, kInvalidArgument (a setting), kFailedPrecondition (too few
+  // nodes for replica_count), or kUnavailable or kTimeout (no control quorum).
+  virtual void change_topic(const TopicChange& change, Function<void(Result<>)> on_done) = 0;
+
+  virtual std::optional<Account> find_account(std::string_view user_name) const = 0;
+};
+
+}  // namespace vrlog::kafka

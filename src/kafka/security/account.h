@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace vrlog::kafka {
+
+// What a server stores of a password (RFC 5802). The strings hold raw bytes.
+struct ScramVerifier {
+  std::string salt;
+  std::uint32_t iteration_count = 0;
+  std::string stored_key;
+  std::string server_key;
+};
+
+enum class ResourceKind : std::uint8_t { kTopic, kGroup };
+
+// Every other right implies kDescribe, and no right implies any other.
+enum class Right : std::uint8_t { kDescribe, kRead, kWrite, kAdminister };
+
+// One right on every resource of a kind whose name starts with prefix.
+struct Grant {
+  ResourceKind kind = ResourceKind::kTopic;
+  std::string prefix;
+  Right right = Right::kDescribe;
+};
+
+struct Account {
+  ScramVerifier sha256;
+  ScramVerifier sha512;
+  std::vector<Grant> grants;
+};
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+
+#include "base/histogram.h"
+#include "io/event_loop.h"
+#include "kafka/backend.h"
+#include "vsr/request.h"
+
+namespace vrlog::kafka {
+
+// docs/kafka.md explains each limit. Counts and budgets are per shard.
+struct ServerOptions {
+  NodeId node_id;
+  // Clients must authenticate with SASL, and then have only the rights of their Account.
+  bool requires_authentication = false;
+  Duration authentication_timeout = 10s;
+  // Closes a connection that stops sending in the middle of a request.
+  Duration incomplete_request_timeout = 30s;
+  std::uint32_t max_connection_count = 100'000;
+  std::uint32_t max_request_size = 32U << 20U;
+  // Caps the record bytes of one Fetch response, except for its first batch.
+  std::uint32_t max_fetch_size = 8U << 20U;
+  // Limits incomplete requests and, separately, appends that wait for their commit.
+  std::uint64_t input_budget = std::uint64_t{64} << 20U;
+  // Limits responses that are being read from partitions or wait for their clients.
+  std::uint64_t output_budget = std::uint64_t{128} << 20U;
+};
+
+struct ServerStatistics {
+  // Gauges.
+  std::uint64_t connection_count = 0;
+  std::uint64_t incomplete_input_size = 0;
+  std::uint64_t pending_append_size = 0;
+  std::uint64_t output_size = 0;
+
+  // Counters.
+  std::uint64_t refused_connection_count = 0;
+  // Connections that the server closed: malformed input, a timeout, or the order of refusals.
+  std::uint64_t aborted_connection_count = 0;
+  std::uint64_t failed_authentication_count = 0;
+  std::uint64_t denied_access_count = 0;
+  std::uint64_t request_count = 0;
+  std::uint64_t appended_batch_count = 0;
+  std::uint64_t appended_record_count = 0;
+  std::uint64_t appended_byte_count = 0;
+  std::uint64_t refused_batch_count = 0;
+  std::uint64_t fetched_byte_count = 0;
+  // From the dispatch of a batch to its acknowledgement.
+  LatencyHistogram append_latency;
+};
+
+// Serves the Kafka clients of one shard. Call it only on that shard.
+class Server {
+ public:
+  using ExportCallback = Function<void(std::unique_ptr<io::Socket> socket, Buffer session)>;
+
+  virtual ~Server() = default;
+
+  // Serves a newly accepted connection, or closes it if there are max_connection_count already.
+  virtual void adopt_socket(std::unique_ptr<io::Socket> socket) = 0;
+
+  // Passes each connection to on_connection once none of its appends is in progress, and then calls
+  // on_done. A request that only waits (Fetch, JoinGroup) travels in the session, and the importer
+  // answers it. on_connection is kept, and also receives any socket that is adopted later.
+  virtual void export_connections(ExportCallback on_connection, Task on_done) = 0;
+  // Continues an exported connection. It is closed if session does not decode.
+  virtual void import_connection(std::unique_ptr<io::Socket> socket, const Buffer& session) = 0;
+
+  virtual const ServerStatistics& get_statistics() const = 0;
+};
+
+// loop, router and backend must outlive the Server, and router must not call back after it.
+std::unique_ptr<Server> create_server(const ServerOptions& options, io::EventLoop& loop,
+                                      vsr::RequestRouter& router, Backend& backend);
+
+}  // namespace vrlog::kafka
