@@ -1,0 +1,176 @@
+#include "node/config/config.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <numeric>
+
+#include "node/config/config_file.h"
+#include "node/config/settings.h"
+#include "node/config/values.h"
+
+namespace vrlog::node {
+namespace {
+
+std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
+  std::vector<std::size_t> row(right.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char character : left) {
+    std::size_t diagonal = row[0]++;
+    for (std::size_t index = 1; index < row.size(); ++index) {
+      const std::size_t substitution = diagonal + (character == right[index - 1] ? 0 : 1);
+      diagonal = row[index];
+      row[index] = std::min({substitution, row[index] + 1, row[index - 1] + 1});
+    }
+  }
+  return row.back();
+}
+
+Result<> apply_assignments(const Assignments& assignments, NodeConfig& config) {
+  const std::vector<Setting> settings = bind_settings(config);
+  for (const auto& [name, assignment] : assignments) {
+    const Setting& setting = *std::ranges::min_element(settings, {}, [&](const Setting& candidate) {
+      return compute_edit_distance(name, candidate.name);
+    });
+    if (setting.name != name) {
+      return make_error(ErrorCode::kRefused,
+                        "{}: this release has no setting {:?}; the closest name is {}",
+                        assignment.origin, name, setting.name);
+    }
+    if (assignment.is_array && setting.field.type_name != kAddressListType) {
+      return make_error(ErrorCode::kRefused, "{}: {}: expected one value, found an array",
+                        assignment.origin, name);
+    }
+    std::string text = assignment.text;
+    if (setting.field.type_name == kPathType && !text.empty()) {
+      text = (std::filesystem::path(assignment.base_directory) / text).lexically_normal();
+    }
+    if (const Result<> result = setting.field.parse_value(text); !result) {
+      return make_error(ErrorCode::kRefused, "{}: {}: {}", assignment.origin, name,
+                        result.error().message);
+    }
+  }
+  return {};
+}
+
+// Fills the defaults that depend on other settings, and checks the rules between settings.
+class ConfigResolver {
+ public:
+  ConfigResolver(const ConfigSource& source, const Assignments& assignments, NodeConfig& config)
+      : source_(source), assignments_(assignments), config_(config) {}
+
+  Result<> resolve_config() {
+    NodeOptions& options = config_.options;
+    if (options.node_id == NodeId{}) return refuse_setting("node_id", "is required");
+    if (options.data_directory.empty()) return refuse_setting("data_directory", "is required");
+    if (options.rack.empty()) options.rack = fmt::format("node-{}", options.node_id);
+    TRY(resolve_tls());
+    TRY(resolve_listener("kafka", options.kafka_listen_address, options.kafka_advertised_address,
+                         config_.kafka_security_protocol == SecurityProtocol::kSaslSsl));
+    TRY(resolve_listener("peer", options.peer_listen_address, options.peer_advertised_address,
+                         config_.has_tls()));
+    return resolve_listener("admin", config_.admin_listen_address, options.admin_advertised_address,
+                            config_.has_tls());
+  }
+
+ private:
+  Result<> refuse_setting(const std::string& name, std::string_view cause) const {
+    const auto assignment = assignments_.find(name);
+    std::string origin =
+        assignment != assignments_.end() ? assignment->second.origin : source_.path;
+    if (origin.empty()) origin = make_flag_name(name);
+    return make_error(ErrorCode::kRefused, "{}: {} {}", origin, name, cause);
+  }
+
+  Result<> resolve_tls() {
+    const std::map<std::string, std::string> files{
+        {"tls_ca_file", config_.tls_ca_file},
+        {"tls_certificate_file", config_.tls_certificate_file},
+        {"tls_key_file", config_.tls_key_file}};
+    const auto is_unset = [](const auto& file) { return file.second.empty(); };
+    if (std::ranges::all_of(files, is_unset) && !config_.has_kafka_tls()) return {};
+    if (const auto file = std::ranges::find_if(files, is_unset); file != files.end()) {
+      return refuse_setting(file->first, "is required for TLS; `vrlog cert` creates the files");
+    }
+    std::error_code error;
+    const auto key_status = std::filesystem::status(config_.tls_key_file, error);
+    using std::filesystem::perms;
+    if (!error && (key_status.permissions() & perms::others_all) != perms::none) {
+      return refuse_setting(
+          "tls_key_file",
+          fmt::format("is accessible to every user; run `chmod o= {}`", config_.tls_key_file));
+    }
+    if (!assignments_.contains("kafka_security_protocol")) {
+      config_.kafka_security_protocol = SecurityProtocol::kSaslSsl;
+    }
+    return {};
+  }
+
+  Result<> resolve_listener(const std::string& prefix, const io::Address& listen_address,
+                            io::Address& advertised_address, bool is_secure) {
+    const std::string name = prefix + "_listen_address";
+    if (!is_loopback_host(listen_address.host) && !is_secure && !config_.is_insecure) {
+      return refuse_setting(
+          name, fmt::format("{} is not a loopback address, so it needs TLS and authentication: {}, "
+                            "or pass --insecure",
+                            listen_address,
+                            config_.has_tls()
+                                ? "set kafka_security_protocol to SASL_SSL"
+                                : "set tls_ca_file, tls_certificate_file and tls_key_file"));
+    }
+    if (const auto [other, is_new] = listeners_.emplace(listen_address, name); !is_new) {
+      return refuse_setting(name, fmt::format("{} equals {}", listen_address, other->second));
+    }
+    if (advertised_address.host.empty()) advertised_address = listen_address;
+    if (is_wildcard_host(advertised_address.host)) {
+      return refuse_setting(
+          prefix + "_advertised_address",
+          fmt::format("must name this machine; {} is a wildcard address", advertised_address));
+    }
+    return {};
+  }
+
+  const ConfigSource& source_;
+  const Assignments& assignments_;
+  NodeConfig& config_;
+  std::map<io::Address, std::string> listeners_;
+};
+
+}  // namespace
+
+Result<NodeConfig> load_config(const ConfigSource& source) {
+  Assignments assignments;
+  if (!source.path.empty()) assignments = TRY(read_config_file(source.path));
+  for (const auto& [name, text] : source.flags) {
+    assignments[name] = {.text = text,
+                         .origin = make_flag_name(name),
+                         .base_directory = std::filesystem::current_path()};
+  }
+  // The first pass finds the profile, whose defaults the second pass overrides.
+  NodeConfig config;
+  TRY(apply_assignments(assignments, config));
+  config = make_default_config(config.profile);
+  TRY(apply_assignments(assignments, config));
+  TRY(ConfigResolver(source, assignments, config).resolve_config());
+  return config;
+}
+
+std::vector<std::string> make_config_arguments(const ConfigSource& source) {
+  std::vector<std::string> arguments;
+  if (!source.path.empty()) arguments = {"--config", std::filesystem::absolute(source.path)};
+  for (const auto& [name, text] : source.flags) {
+    // CLI11 reads "--name=" as a flag whose value is the next argument.
+    if (text.empty()) {
+      arguments.insert(arguments.end(), {make_flag_name(name), text});
+    } else {
+      arguments.push_back(fmt::format("{}={}", make_flag_name(name), text));
+    }
+  }
+  return arguments;
+}
+
+std::string make_flag_name(std::string setting_name) {
+  std::ranges::replace(setting_name, '_', '-');
+  return "--" + setting_name;
+}
+
+}  // namespace vrlog::node

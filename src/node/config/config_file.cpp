@@ -1,0 +1,78 @@
+#include "node/config/config_file.h"
+
+#define TOML_HEADER_ONLY 1
+#define TOML_EXCEPTIONS 0
+#include <toml++/toml.h>
+
+#include <filesystem>
+#include <sstream>
+#include <vector>
+
+namespace vrlog::node {
+namespace {
+
+constexpr std::uintmax_t kMaxFileSize = 1U << 20U;
+
+Result<std::string> format_toml_value(const toml::node& value) {
+  if (value.is_string()) return value.as_string()->get();
+  if (value.is_integer()) return fmt::format("{}", value.as_integer()->get());
+  if (value.is_floating_point()) return fmt::format("{}", value.as_floating_point()->get());
+  if (value.is_boolean()) return fmt::format("{}", value.as_boolean()->get());
+  if (value.is_array()) {
+    std::vector<std::string> elements;
+    for (const toml::node& element : *value.as_array()) {
+      elements.push_back(TRY(format_toml_value(element)));
+    }
+    return fmt::format("{}", fmt::join(elements, ","));
+  }
+  return make_error(ErrorCode::kRefused, "{}",
+                    value.is_table() ? "tables are not used; write every setting at the top level"
+                                     : "no setting takes a date or a time");
+}
+
+}  // namespace
+
+Result<Assignments> read_config_file(const std::string& path) {
+  std::error_code error;
+  const std::uintmax_t file_size = std::filesystem::file_size(path, error);
+  if (error) return make_error(ErrorCode::kRefused, "cannot read {}: {}", path, error.message());
+  if (file_size > kMaxFileSize) {
+    return make_error(ErrorCode::kRefused, "{}: size={} exceeds the limit of {} bytes", path,
+                      file_size, kMaxFileSize);
+  }
+  const toml::parse_result document = toml::parse_file(path);
+  if (!document) {
+    const toml::parse_error& cause = document.error();
+    if (!cause.source().begin) {
+      return make_error(ErrorCode::kRefused, "{}: {}", path, cause.description());
+    }
+    return make_error(ErrorCode::kRefused,
+                      "{}:{}: {} (the file is UTF-8 TOML: text, durations and sizes need quotes, "
+                      "as in \"30d\" or \"1GiB\")",
+                      path, cause.source().begin.line, cause.description());
+  }
+  Assignments assignments;
+  for (const auto& [key, value] : document.table()) {
+    const std::string origin = fmt::format("{}:{}", path, key.source().begin.line);
+    const auto text = format_toml_value(value);
+    if (!text) {
+      return make_error(ErrorCode::kRefused, "{}: {:?}: {}", origin, key.str(),
+                        text.error().message);
+    }
+    assignments[std::string(key.str())] = {
+        .text = *text,
+        .origin = origin,
+        .base_directory = std::filesystem::absolute(path).parent_path(),
+        .is_array = value.is_array()};
+  }
+  return assignments;
+}
+
+std::string quote_toml_string(const std::string& text) {
+  const toml::value<std::string> value(text);
+  std::ostringstream output;
+  output << toml::toml_formatter(value, toml::format_flags::allow_unicode_strings);
+  return output.str();
+}
+
+}  // namespace vrlog::node
