@@ -1,0 +1,1 @@
+vrlog_add_library(storage vrlog_format vrlog_io)

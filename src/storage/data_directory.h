@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "storage/options.h"
+#include "storage/records.h"
+
+// Boot. Both phases block:
+//
+//   DataDirectory directory = TRY(inspect_directory(disk, options));
+//   TRY(start_directory(loop, directory));
+//   NodeStore node_store(loop, directory, on_fatal_error);
+//   ShardStore shard_store(shard_loop, directory.shards[index], listener);
+namespace vrlog::storage {
+
+struct RecoveredReplica {
+  GroupId group;
+  // Includes the damage that this boot found. Absent if the durable record is lost: the replica
+  // then needs create_replica with a new incarnation, and must never be founded again.
+  std::optional<format::DurableState> state;
+  // The file that state->checkpoint names. Absent for the initial state, and if it is lost.
+  std::optional<VersionedContent> checkpoint;
+  // The checkpoint file or the replica's directory is missing or damaged. The replica needs a state
+  // transfer, or create_replica with a new incarnation.
+  bool is_checkpoint_lost = false;
+  // The valid entries above the checkpoint in WAL order, with duplicates and abandoned branches.
+  std::vector<format::Entry> entries;
+};
+
+// What a ShardStore takes over from boot.
+struct ShardImage;
+
+struct RecoveredShard {
+  // Ordered by group. The caller may move them out once start_directory has returned.
+  std::vector<RecoveredReplica> replicas;
+  // The head of the WAL. It is below an earlier ShardStore::get_wal_position() of the same DiskId
+  // only if the disk has lost completed writes.
+  WalPosition wal_position = 0;
+  std::shared_ptr<ShardImage> image;
+};
+
+class RecordTable;
+
+struct DataDirectory {
+  DirectoryOptions options;
+  // The directory held no node. start_directory formats it and fills in node and shards.
+  bool is_empty = false;
+  // The directory is a copy or an old state. start_directory assigns a new DiskId.
+  bool is_restored = false;
+  NodeRecord node;
+  std::vector<RecoveredShard> shards;
+  // The intact files of NodeStore::write_file, by name.
+  std::map<std::string, VersionedContent> files;
+  // One line for each damage that was found. None of them prevents a boot.
+  std::vector<std::string> findings;
+
+  std::shared_ptr<RecordTable> node_table;
+  // Each store shares the lock, so it is released when this and all stores are destroyed.
+  std::shared_ptr<io::DirectoryLock> lock;
+};
+
+// Reads everything but the segments, and changes no byte. Returns kRefused or kUnsupportedVersion,
+// with the file and the next step, if this build must not use the directory.
+Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& options);
+
+// Formats an empty directory. Otherwise makes the damage that was found durable, repairs record
+// copies and erases incomplete WAL writes. Uses only the disk and the random generator of loop.
+Result<> start_directory(io::EventLoop& loop, DataDirectory& directory);
+
+}  // namespace vrlog::storage

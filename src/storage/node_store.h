@@ -1,0 +1,35 @@
+#pragma once
+
+#include "storage/data_directory.h"
+
+namespace vrlog::storage {
+
+// The node record and small node-wide files. Writes become durable in call order. After a failed
+// write it calls on_fatal_error once and completes nothing more.
+class NodeStore {
+ public:
+  // directory has been started.
+  NodeStore(io::EventLoop& loop, const DataDirectory& directory,
+            Function<void(const Error&)> on_fatal_error);
+  ~NodeStore();
+
+  // Includes changes that are not durable yet.
+  const NodeRecord& get_record() const { return record_; }
+
+  void set_cluster_id(ClusterId cluster_id, Task on_durable);
+  // Requires level <= floor, both in this build's range. Before lowering the floor, rewrite every
+  // node file and complete ShardStore::purge_newer_formats on every shard.
+  void set_format_levels(FormatVersion level, FormatVersion floor, Task on_durable);
+  // For a rollback that a peer detected. Assigns a new DiskId; the next boot sets
+  // LogDamage::is_restored in all replicas of each shard that has not called confirm_restore.
+  void mark_restored(Task on_durable);
+
+  // Replaces a file atomically. name is a constant of the program, such as "metadata". While the
+  // disk has no space the write waits.
+  void write_file(const std::string& name, VersionedContent content, Task on_durable);
+
+ private:
+  NodeRecord record_;
+};
+
+}  // namespace vrlog::storage

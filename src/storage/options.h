@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/time.h"
+#include "format/support.h"
+
+namespace vrlog::storage {
+
+inline constexpr std::uint64_t kMinWalSize = 128 << 10;
+
+struct StorageOptions {
+  // The size of each shard's WAL ring: a multiple of 4 KiB, at least kMinWalSize. It is fixed when
+  // the directory is formatted. One write holds at most an eighth of it, and at most 8 MiB.
+  std::uint64_t wal_size = 128 << 20;
+  std::uint32_t max_wal_writes_in_flight = 2;
+  // An idle shard declares its last write durable after one to two times this delay.
+  Duration marker_delay = 50ms;
+  // The disk is full while fewer bytes than this are available.
+  std::uint64_t min_available_bytes = 256 << 20;
+  // Each shard allocates a file of this size, and deletes it when the disk becomes full.
+  std::uint64_t reserve_file_size = 8 << 20;
+  Duration space_poll_interval = 1s;
+};
+
+struct DirectoryOptions {
+  std::string path;
+  // NodeId{} accepts the directory of any node.
+  NodeId node_id;
+  // Used only to format an empty directory.
+  std::uint32_t shard_count = 1;
+  // What the running build reads and writes.
+  format::FormatSupport support;
+  // False inspects a directory that a running node may hold. Such an inspection cannot be started,
+  // and can report concurrent writes as damage.
+  bool should_lock = true;
+  StorageOptions storage;
+};
+
+}  // namespace vrlog::storage

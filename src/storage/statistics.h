@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/histogram.h"
+
+namespace vrlog::storage {
+
+struct StorageStatistics {
+  std::uint64_t wal_write_count = 0;
+  std::uint64_t wal_written_bytes = 0;
+  std::uint64_t wal_entry_count = 0;
+  std::uint64_t wal_marker_count = 0;
+  std::uint64_t wal_relocated_entry_count = 0;
+  // How often a write had to wait for space in the ring.
+  std::uint64_t wal_full_count = 0;
+  // A gauge: the bytes between the tail and the head.
+  std::uint64_t wal_used_bytes = 0;
+  std::uint64_t state_write_count = 0;
+  // Each batch writes the four copies of any number of records.
+  std::uint64_t record_batch_count = 0;
+  std::uint64_t checkpoint_count = 0;
+  LatencyHistogram wal_write_latency;
+  LatencyHistogram record_batch_latency;
+};
+
+}  // namespace vrlog::storage
