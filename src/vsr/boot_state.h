@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "format/durable_state.h"
+
+namespace vrlog::vsr {
+
+// The protocol state that the applied entries determine. It is part of every checkpoint, and equal
+// on all replicas at the same op. AppliedState{} belongs to the empty log.
+struct AppliedState {
+  // The body of the last kReconfigure entry. It has no members before the first one.
+  format::Membership membership;
+  FormatVersion format_version = format::kFormat1;
+
+  bool operator==(const AppliedState&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("membership", self.membership);
+    field("format_version", self.format_version);
+  }
+};
+
+struct BootState {
+  format::DurableState durable;
+  // The replica's valid WAL entries, in any order, with duplicates and abandoned branches. It has
+  // none from an incomplete or undecidable write, nor from any write after one.
+  std::vector<format::Entry> entries;
+  // From the checkpoint that durable names.
+  AppliedState applied;
+  // This process has just created the replica, so it cannot have acted before.
+  bool is_new = false;
+  // Random, and different for each Replica object.
+  std::uint64_t boot_id = 0;
+};
+
+// Returns the first durable state of identity, a member of membership epoch 0.
+format::DurableState make_founder_state(GroupId group, format::Member identity,
+                                        const format::Membership& membership,
+                                        FormatVersion version);
+
+// Returns the first durable state of a learner. identity has a new incarnation, and membership_hint
+// is a membership that the group has or once had.
+format::DurableState make_learner_state(GroupId group, format::Member identity,
+                                        const format::Membership& membership_hint,
+                                        FormatVersion version);
+
+// Returns the state of a learner that keeps only the checkpoint and offset limit of previous.
+format::DurableState make_reincarnated_state(const format::DurableState& previous,
+                                             Incarnation incarnation);
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "format/durable_state.h"
+
+namespace vrlog::vsr {
+
+// The I/O that a Replica asks of its host. No method may call back into the Replica.
+class Effects {
+ public:
+  virtual ~Effects() = default;
+
+  // Best effort. The receiving host passes the frame to Replica::handle_frame.
+  virtual void send_frame(NodeId node, const Buffer& frame) = 0;
+  // Appends to the WAL, and later calls Replica::handle_entries_durable. The entry does not replace
+  // an earlier one with the same op: boot returns both.
+  virtual void write_entry(const format::Entry& entry) = 0;
+  // Replaces the durable record once all entries written so far are durable, and then calls
+  // Replica::handle_state_durable. At most one such write is in flight.
+  virtual void write_state(const format::DurableState& state) = 0;
+  // No peer caches the entries that the replica needs. The host copies donor's state and calls
+  // Replica::install_checkpoint. The request repeats, with the donors in rotation, for as long as
+  // it is needed; the host ignores it while a transfer is running.
+  virtual void request_state_transfer(NodeId donor) = 0;
+};
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+#include "format/version.h"
+
+namespace vrlog::vsr {
+
+// How often the host calls Replica::handle_tick and Replica::collect_heartbeats.
+inline constexpr Duration kTickInterval = 50ms;
+inline constexpr Duration kHeartbeatInterval = 100ms;
+
+// The members that a replica needs after a boot, when its disk may have been rolled back.
+enum class ColdStartQuorum : std::uint8_t {
+  kMajority,
+  // One more than a majority: 3 of 3, or 4 of 5.
+  kStrict,
+};
+
+struct ReplicaOptions {
+  // A peer that is silent, or a write that is incomplete, for this long has failed.
+  Duration failure_timeout = 500ms;
+  // How long after a boot a view change needs every member.
+  Duration boot_wait = 2s;
+  ColdStartQuorum cold_start_quorum = ColdStartQuorum::kMajority;
+  // The number of offsets that one write of the durable record reserves.
+  std::int64_t offset_block_size = 1 << 20;
+  // can_propose is false while the uncommitted entries exceed this many bytes.
+  std::size_t max_pipeline_size = 8 << 20;
+  // An Entries message ends with the entry that reaches this many bytes.
+  std::size_t fetch_window_size = 1 << 20;
+  format::VersionRange readable_versions = format::kSupportedVersions;
+};
+
+}  // namespace vrlog::vsr
