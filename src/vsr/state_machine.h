@@ -37,6 +37,11 @@ class StateMachineHost {
   virtual bool is_disk_full() const = 0;
   // Stops the node after a failed write or sync.
   virtual void report_fatal_error(const Error& error) = 0;
+  // Asks for a checkpoint soon, because disk space is freed only after it. It can be called inside
+  // apply_entry and load_snapshot.
+  virtual void request_checkpoint() {}
+  // StateMachine::is_backlogged returned true and may now return false.
+  virtual void resume_applying() {}
 };
 
 // The offsets [start, end).

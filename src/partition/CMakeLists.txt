@@ -1,0 +1,1 @@
+vrlog_add_library(partition vrlog_vsr vrlog_storage third_party::compression)

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace vrlog::partition {
+
+// The values are those of bits 0 to 2 of a batch's attributes.
+enum class Compression : std::uint8_t { kNone, kGzip, kSnappy, kLz4, kZstd };
+
+Buffer compress_bytes(Compression compression, Bytes input);
+
+// Returns kNoSpace if the output would exceed max_size, and kCorruption for invalid input.
+// Snappy input may be raw or in the xerial framing.
+Result<Buffer> decompress_bytes(Compression compression, Bytes input, std::size_t max_size);
+
+}  // namespace vrlog::partition

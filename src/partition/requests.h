@@ -1,0 +1,162 @@
+#pragma once
+
+#include "format/decoder.h"
+#include "format/encoder.h"
+#include "partition/status.h"
+#include "storage/segment/batch_view.h"
+#include "vsr/request.h"
+
+// The operations of a partition. Build a vsr::Request with make_append_request or make_request, and
+// decode a vsr::Reply whose outcome is kCompleted with parse_reply.
+//
+// A partition does not check a client's current leader epoch. Replies carry leader_epoch, so the
+// caller decides whether to fence.
+namespace vrlog::partition {
+
+enum class Operation : std::uint8_t { kAppend, kFetch, kCancelFetch, kListOffset, kEpochEnd };
+
+// The format version of the requests that this build sends, and so of their replies.
+inline constexpr FormatVersion kRequestVersion = format::kFormat1;
+
+struct AppendReply {
+  Status status = Status::kOk;
+  // For a duplicate, the offset of the original.
+  Offset base_offset{-1};
+  // -1 unless the batch has a log-append timestamp.
+  std::int64_t append_time = -1;
+  Offset start_offset{-1};
+
+  static void visit_fields(auto& self, auto& field) {
+    field("status", self.status);
+    field("base_offset", self.base_offset);
+    field("append_time", self.append_time);
+    field("start_offset", self.start_offset);
+  }
+};
+
+// vsr::Reply::data holds whole committed batches, from the one that contains the requested offset.
+struct FetchReply {
+  Status status = Status::kOk;
+  LeaderEpoch leader_epoch;
+  Offset start_offset;
+  // The high watermark.
+  Offset end_offset;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("status", self.status);
+    field("leader_epoch", self.leader_epoch);
+    field("start_offset", self.start_offset);
+    field("end_offset", self.end_offset);
+  }
+};
+
+struct FetchRequest {
+  static constexpr Operation kOperation = Operation::kFetch;
+  using Reply = FetchReply;
+
+  Offset offset;
+  // The first batch is returned even if it is larger. 0 returns only the offsets, at once.
+  std::uint32_t max_size = 1U << 20U;
+  // The request waits up to max_wait_ms for min_size bytes.
+  std::uint32_t min_size = 1;
+  std::uint32_t max_wait_ms = 0;
+  // Unless it is 0, a later FetchRequest or CancelFetchRequest with the same token ends the wait,
+  // with no data. Choose it at random for each connection.
+  std::uint64_t wait_token = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("offset", self.offset);
+    field("max_size", self.max_size);
+    field("min_size", self.min_size);
+    field("max_wait_ms", self.max_wait_ms);
+    field("wait_token", self.wait_token);
+  }
+};
+
+struct CancelFetchRequest {
+  static constexpr Operation kOperation = Operation::kCancelFetch;
+  using Reply = FetchReply;
+
+  std::uint64_t wait_token = 0;
+
+  static void visit_fields(auto& self, auto& field) { field("wait_token", self.wait_token); }
+};
+
+inline constexpr std::int64_t kLatestTimestamp = -1;
+inline constexpr std::int64_t kEarliestTimestamp = -2;
+
+struct ListOffsetReply {
+  Status status = Status::kOk;
+  LeaderEpoch leader_epoch;
+  // The three fields of Kafka's answer. All are -1 if no record is at or after the timestamp.
+  Offset offset{-1};
+  std::int64_t timestamp = -1;
+  LeaderEpoch offset_epoch{-1};
+
+  static void visit_fields(auto& self, auto& field) {
+    field("status", self.status);
+    field("leader_epoch", self.leader_epoch);
+    field("offset", self.offset);
+    field("timestamp", self.timestamp);
+    field("offset_epoch", self.offset_epoch);
+  }
+};
+
+// Finds the end, the start, or the first record whose timestamp is at least timestamp.
+struct ListOffsetRequest {
+  static constexpr Operation kOperation = Operation::kListOffset;
+  using Reply = ListOffsetReply;
+
+  std::int64_t timestamp = kLatestTimestamp;
+
+  static void visit_fields(auto& self, auto& field) { field("timestamp", self.timestamp); }
+};
+
+struct EpochEndReply {
+  Status status = Status::kOk;
+  LeaderEpoch leader_epoch;
+  // Kafka's answer. Both are -1 if the requested epoch is negative or above leader_epoch.
+  LeaderEpoch epoch{-1};
+  Offset end_offset{-1};
+
+  static void visit_fields(auto& self, auto& field) {
+    field("status", self.status);
+    field("leader_epoch", self.leader_epoch);
+    field("epoch", self.epoch);
+    field("end_offset", self.end_offset);
+  }
+};
+
+// Kafka's OffsetForLeaderEpoch.
+struct EpochEndRequest {
+  static constexpr Operation kOperation = Operation::kEpochEnd;
+  using Reply = EpochEndReply;
+
+  LeaderEpoch epoch;
+
+  static void visit_fields(auto& self, auto& field) { field("epoch", self.epoch); }
+};
+
+// batch must have passed validate_batch. The reply is an AppendReply.
+inline vsr::Request make_append_request(Buffer batch) {
+  const std::int32_t record_count = storage::BatchView(batch).get_record_count();
+  return {.operation = static_cast<std::uint8_t>(Operation::kAppend),
+          .version = kRequestVersion,
+          .offset_count = static_cast<std::uint32_t>(record_count),
+          .is_ordered = true,
+          .body = std::move(batch)};
+}
+
+template <typename Body>
+vsr::Request make_request(const Body& body) {
+  return {.operation = static_cast<std::uint8_t>(Body::kOperation),
+          .version = kRequestVersion,
+          .body = format::encode_value(body, kRequestVersion)};
+}
+
+template <typename Body>
+Result<Body> parse_reply(const vsr::Reply& reply) {
+  return format::decode_value<Body>(reply.body, kRequestVersion);
+}
+
+}  // namespace vrlog::partition

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <boost/describe/enum.hpp>
+
+#include <cstdint>
+
+namespace vrlog::partition {
+
+// The result of validating a batch or of a request. Each value is the Kafka error code.
+enum class Status : std::int16_t {
+  kOk = 0,
+  kOffsetOutOfRange = 1,
+  kCorruptMessage = 2,
+  // NOT_LEADER_OR_FOLLOWER. The batch is not stored, and the producer must send it again.
+  kRetry = 6,
+  kMessageTooLarge = 10,
+  kInvalidRequest = 42,
+  kUnsupportedForMessageFormat = 43,
+  kOutOfOrderSequence = 45,
+  kInvalidProducerEpoch = 47,
+  // Retriable: the disk is full, or the records are damaged and not repaired yet.
+  kStorageError = 56,
+  kUnsupportedCompression = 76,
+  kInvalidRecord = 87,
+};
+BOOST_DESCRIBE_ENUM(Status, kOk, kOffsetOutOfRange, kCorruptMessage, kRetry, kMessageTooLarge,
+                    kInvalidRequest, kUnsupportedForMessageFormat, kOutOfOrderSequence,
+                    kInvalidProducerEpoch, kStorageError, kUnsupportedCompression, kInvalidRecord)
+
+}  // namespace vrlog::partition

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+namespace vrlog::partition {
+
+inline constexpr std::int64_t kMillisecondsPerDay = std::int64_t{24} * 60 * 60 * 1000;
+
+enum class TimestampType : std::uint8_t { kCreateTime, kLogAppendTime };
+
+// The topic settings that a partition acts on. They are soft state: the primary reads them, and
+// replicates its decisions. A negative retention limit means no limit.
+struct TopicConfig {
+  std::int64_t retention_ms = 30 * kMillisecondsPerDay;
+  std::int64_t retention_bytes = -1;
+  std::int64_t segment_bytes = std::int64_t{256} << 20U;
+  TimestampType timestamp_type = TimestampType::kCreateTime;
+
+  bool operator==(const TopicConfig&) const = default;
+};
+
+}  // namespace vrlog::partition

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include <cstdint>
+#include <memory>
+
+#include "io/event_loop.h"
+
+namespace vrlog::storage {
+
+// Limits of one shard. The simulator lowers them to reach every path with little data.
+struct SegmentOptions {
+  // Memory for batches that are already in a file, and how long they stay in it.
+  std::size_t tail_cache_size = std::size_t{16} << 20U;
+  Duration tail_lifetime = 4s;
+  // Memory for batches that are not in a file yet. Above it, the shard's logs are backlogged.
+  std::size_t write_buffer_size = std::size_t{64} << 20U;
+  // A log writes once it has write_size unwritten bytes, and at least every write_interval.
+  std::size_t write_size = std::size_t{512} << 10U;
+  Duration write_interval = 2s;
+  // A log syncs after this many bytes, so that no sync occupies the disk for long.
+  std::size_t sync_size = std::size_t{8} << 20U;
+  // The distance between index points, and the memory for the indexes of sealed segments.
+  std::size_t index_interval = std::size_t{128} << 10U;
+  std::size_t index_cache_size = std::size_t{4} << 20U;
+  // Files that stay open between a write and its sync. Any other file is open only inside a job.
+  std::size_t max_open_files = 128;
+};
+
+struct SegmentStatistics {
+  std::uint64_t written_bytes = 0;
+  std::uint64_t write_count = 0;
+  std::uint64_t sync_count = 0;
+  std::uint64_t tail_read_bytes = 0;
+  std::uint64_t file_read_bytes = 0;
+  std::uint64_t index_load_count = 0;
+  std::uint64_t scrubbed_bytes = 0;
+  std::uint64_t damaged_range_count = 0;
+  std::uint64_t repaired_bytes = 0;
+  std::uint64_t deleted_segment_count = 0;
+};
+
+using AutoUnlinkHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+template <typename Element>
+using IntrusiveList = boost::intrusive::list<Element, boost::intrusive::constant_time_size<false>>;
+
+class MemoryAccount;
+
+// Memory that is charged to at most one MemoryAccount until it is destroyed.
+class CacheItem : public AutoUnlinkHook {
+ public:
+  // evict must destroy the item.
+  CacheItem(std::size_t size, Task evict) : size_(size), evict_(std::move(evict)) {}
+  CacheItem(const CacheItem&) = delete;
+  CacheItem& operator=(const CacheItem&) = delete;
+  ~CacheItem() { leave_account(); }
+
+ private:
+  friend class MemoryAccount;
+
+  void leave_account();
+
+  std::size_t size_;
+  Task evict_;
+  MemoryAccount* account_ = nullptr;
+  MonotonicTime charged_at_;
+};
+
+// Items in the order of their last charge, and their total size.
+class MemoryAccount {
+ public:
+  // Moves item from its current account, if any, to the end of this one.
+  void charge_item(CacheItem& item, MonotonicTime now = {});
+  // Evicts from the front until at most max_size remains and no item was charged before min_time.
+  void evict_items(std::size_t max_size, MonotonicTime min_time = MonotonicTime::min());
+  std::size_t get_size() const { return size_; }
+
+ private:
+  friend class CacheItem;
+
+  IntrusiveList<CacheItem> items_;
+  std::size_t size_ = 0;
+};
+
+// A callback that runs once for each registration. Destroying it cancels the registration.
+struct CacheWaiter : AutoUnlinkHook {
+  explicit CacheWaiter(Task task) : callback(std::move(task)) {}
+
+  Task callback;
+};
+
+// The memory and open files that the segment logs of one shard share. It must outlive them.
+class SegmentCache {
+ public:
+  explicit SegmentCache(io::EventLoop& loop, SegmentOptions options = {});
+
+  io::EventLoop& get_loop() const { return loop_; }
+  const SegmentOptions& get_options() const { return options_; }
+  const SegmentStatistics& get_statistics() const { return statistics_; }
+  SegmentStatistics& get_statistics() { return statistics_; }
+  std::size_t get_memory_size() const {
+    return unwritten_.get_size() + written_.get_size() + indexes_.get_size();
+  }
+  std::size_t get_open_file_count() const { return file_permit_.use_count() - 1; }
+  bool is_backlogged() const { return unwritten_.get_size() > options_.write_buffer_size; }
+
+  // The remaining functions are for the segment logs.
+  void charge_unwritten_block(CacheItem& block) { unwritten_.charge_item(block); }
+  void charge_written_block(CacheItem& block);
+  // Evicts other indexes if the cache is full.
+  void charge_index(CacheItem& index);
+  // Calls writer within write_interval, or earlier if the write buffer fills.
+  void schedule_write(CacheWaiter& writer);
+  // Calls waiter once is_backlogged() is false.
+  void wait_for_write_buffer(CacheWaiter& waiter);
+  // Evicts blocks, starts writes and ends waits as the sizes require.
+  void enforce_limits();
+  // Returns the right to keep one file open, or null.
+  std::shared_ptr<void> acquire_file_permit() const;
+
+ private:
+  void start_timer();
+  void handle_timer();
+
+  io::EventLoop& loop_;
+  SegmentOptions options_;
+  SegmentStatistics statistics_;
+  MemoryAccount unwritten_;
+  MemoryAccount written_;
+  MemoryAccount indexes_;
+  IntrusiveList<CacheWaiter> writers_;
+  IntrusiveList<CacheWaiter> backlog_waiters_;
+  std::shared_ptr<void> file_permit_ = std::make_shared<bool>();
+  std::unique_ptr<io::Timer> timer_;
+  bool is_timer_running_ = false;
+};
+
+}  // namespace vrlog::storage
