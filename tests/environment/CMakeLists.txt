@@ -1,0 +1,1 @@
+vrlog_add_library(environment vrlog_io)

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "environment/file_content.h"
+#include "environment/random.h"
+#include "io/disk.h"
+
+namespace vrlog::environment {
+
+inline constexpr std::size_t kSectorSize = 512;
+
+// What a power loss does to each unsynced write, size change and directory operation.
+enum class PowerLossMode : std::uint8_t {
+  // Keeps, drops or tears each independently. A torn sector is partly old or partly random.
+  kTearBytes,
+  // The same, but each sector is written entirely or not at all.
+  kTearSectors,
+  kDropAll,
+  kKeepAll,
+};
+
+// A file or directory: what processes see, what is durable, and the changes between the two.
+class Inode {
+ public:
+  using Entries = std::map<std::string, std::shared_ptr<Inode>, std::less<>>;
+
+  Inode(bool is_directory, io::FileIdentity identity)
+      : is_directory(is_directory), identity(identity) {}
+
+  const FileContent& get_content() const { return content_; }
+  const Entries& get_entries() const { return entries_; }
+
+  void write_at(std::uint64_t position, Bytes bytes, bool is_durable);
+  void set_size(std::uint64_t size);
+  // Sets the entries in changes atomically. A null inode removes the name.
+  void change_entries(Entries changes);
+  void sync_changes();
+
+  // Decides the outcome of every unsynced change at or below this inode.
+  void lose_power(PowerLossMode mode, Random& random);
+  // Returns a durable copy of what processes see at and below this inode.
+  std::shared_ptr<Inode> clone_tree() const;
+
+  const bool is_directory;
+  io::FileIdentity identity;
+  bool is_linked = true;
+  // Reads of these sectors fail until they are written.
+  std::set<std::uint64_t> unreadable_sectors;
+
+ private:
+  // Sets the file size to position if bytes is empty.
+  struct FileChange {
+    std::uint64_t position = 0;
+    Buffer bytes;
+    bool is_durable = false;
+  };
+
+  void persist_change(const FileChange& change);
+  void persist_torn_write(const FileChange& change, PowerLossMode mode, Random& random);
+
+  FileContent content_;
+  FileContent durable_content_;
+  std::vector<FileChange> file_changes_;
+  Entries entries_;
+  Entries durable_entries_;
+  std::vector<Entries> directory_changes_;
+};
+
+}  // namespace vrlog::environment

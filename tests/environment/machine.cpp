@@ -1,0 +1,67 @@
+#include "environment/machine.h"
+
+#include "environment/fabric.h"
+
+namespace vrlog::environment {
+namespace {
+
+constexpr WallTime kInitialWallTime{1'800'000'000'000ms};
+
+// Monotonic times of different machines or boots are not comparable.
+MonotonicTime generate_boot_origin(Random& random) {
+  return MonotonicTime(random.generate_duration(1h, 1000h));
+}
+
+}  // namespace
+
+Machine::Machine(Scheduler& scheduler, Fabric& fabric, std::string host)
+    : scheduler_(scheduler),
+      fabric_(fabric),
+      host_(std::move(host)),
+      file_system_(scheduler.get_random()),
+      boot_origin_(generate_boot_origin(scheduler.get_random())) {}
+
+Process& Machine::start_process(std::size_t loop_count) {
+  if (!is_powered_) boot_origin_ = generate_boot_origin(scheduler_.get_random());
+  is_powered_ = true;
+  return *processes_.emplace_back(std::make_unique<Process>(*this, loop_count));
+}
+
+void Machine::kill_processes() {
+  for (const auto& process : processes_) process->kill_process();
+}
+
+void Machine::interrupt_power() {
+  if (!std::exchange(is_powered_, false)) return;
+  for (const auto& process : processes_) process->interrupt_process();
+  fabric_.discard_segments_from(*this);
+  file_system_.lose_power(options_.power_loss_mode);
+}
+
+void Machine::power_off() {
+  interrupt_power();
+  kill_processes();
+}
+
+WallTime Machine::get_wall_time() const {
+  return std::chrono::floor<WallTime::duration>(kInitialWallTime + wall_clock_offset_ +
+                                                scheduler_.get_elapsed_time());
+}
+
+void Machine::inject_fault_after(std::uint64_t mutation_count, DiskFault fault) {
+  faulty_mutation_index_ = mutation_count_ + mutation_count;
+  injected_fault_ = fault;
+}
+
+Duration Machine::generate_disk_latency() {
+  return scheduler_.get_random().generate_delay(options_.disk_latency);
+}
+
+DiskFault Machine::choose_disk_fault(const DiskOperation& operation) {
+  const DiskFault fault = disk_hook_ ? disk_hook_(operation) : DiskFault::kNone;
+  if (operation.kind == DiskOperationKind::kRead) return fault;
+  const bool is_faulty = mutation_count_++ == faulty_mutation_index_;
+  return is_faulty && injected_fault_ != DiskFault::kNone ? injected_fault_ : fault;
+}
+
+}  // namespace vrlog::environment

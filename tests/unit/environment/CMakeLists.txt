@@ -1,0 +1,1 @@
+vrlog_add_unit_test(environment vrlog_environment)
