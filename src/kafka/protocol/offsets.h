@@ -1,0 +1,120 @@
+#pragma once
+
+#include "kafka/protocol/types.h"
+
+namespace vrlog::kafka::protocol {
+
+inline constexpr std::int64_t kLatestTimestamp = -1;
+inline constexpr std::int64_t kEarliestTimestamp = -2;
+
+struct ListOffsetsPartitionResponse {
+  std::int32_t index = 0;
+  KafkaError error;
+  std::int64_t timestamp = -1;
+  std::int64_t offset = -1;
+  std::int32_t leader_epoch = -1;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("index", self.index);
+    field("error", self.error);
+    field("timestamp", self.timestamp);
+    field("offset", self.offset);
+    field("leader_epoch", self.leader_epoch, since(4));
+  }
+};
+
+struct ListOffsetsResponse {
+  std::int32_t throttle_time_ms = 0;
+  TopicList<ListOffsetsPartitionResponse> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("throttle_time_ms", self.throttle_time_ms, since(2));
+    field("topics", self.topics);
+  }
+};
+
+struct ListOffsetsPartition {
+  std::int32_t index = 0;
+  std::int32_t current_leader_epoch = -1;
+  std::int64_t timestamp = kLatestTimestamp;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("index", self.index);
+    field("current_leader_epoch", self.current_leader_epoch, since(4));
+    field("timestamp", self.timestamp);
+  }
+};
+
+struct ListOffsetsRequest {
+  static constexpr Api kApi{.name = "ListOffsets",
+                            .key = 2,
+                            .min_version = 1,
+                            .max_version = 6,
+                            .first_flexible_version = 6};
+  using Response = ListOffsetsResponse;
+
+  std::int32_t replica_id = -1;
+  std::int8_t isolation_level = 0;
+  TopicList<ListOffsetsPartition> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("replica_id", self.replica_id);
+    field("isolation_level", self.isolation_level, since(2));
+    field("topics", self.topics);
+  }
+};
+
+struct EpochEndOffset {
+  KafkaError error;
+  std::int32_t index = 0;
+  std::int32_t leader_epoch = -1;
+  std::int64_t end_offset = -1;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("error", self.error);
+    field("index", self.index);
+    field("leader_epoch", self.leader_epoch, since(1));
+    field("end_offset", self.end_offset);
+  }
+};
+
+struct OffsetForLeaderEpochResponse {
+  std::int32_t throttle_time_ms = 0;
+  TopicList<EpochEndOffset> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("throttle_time_ms", self.throttle_time_ms, since(2));
+    field("topics", self.topics);
+  }
+};
+
+struct EpochPartition {
+  std::int32_t index = 0;
+  std::int32_t current_leader_epoch = -1;
+  std::int32_t leader_epoch = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("index", self.index);
+    field("current_leader_epoch", self.current_leader_epoch, since(2));
+    field("leader_epoch", self.leader_epoch);
+  }
+};
+
+struct OffsetForLeaderEpochRequest {
+  static constexpr Api kApi{.name = "OffsetForLeaderEpoch",
+                            .key = 23,
+                            .min_version = 0,
+                            .max_version = 4,
+                            .first_flexible_version = 4};
+  using Response = OffsetForLeaderEpochResponse;
+
+  std::int32_t replica_id = -1;
+  TopicList<EpochPartition> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("replica_id", self.replica_id, since(3));
+    field("topics", self.topics);
+  }
+};
+
+}  // namespace vrlog::kafka::protocol
