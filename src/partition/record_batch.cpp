@@ -1,0 +1,293 @@
+#include "partition/record_batch.h"
+
+#include "base/checksum.h"
+
+namespace vrlog::partition {
+namespace {
+
+using storage::kBatchHeaderSize;
+
+constexpr std::uint16_t kCompressionMask = 0x07;
+constexpr std::uint16_t kLogAppendTimeBit = 0x08;
+constexpr std::uint8_t kMagic = 2;
+
+Compression get_compression(BatchView batch) {
+  return static_cast<Compression>(batch.get_attributes() & kCompressionMask);
+}
+
+std::uint32_t compute_batch_crc(Bytes batch) {
+  return compute_crc32c(batch.subspan(batch_field::Crc::kEnd));
+}
+
+bool has_valid_crc(Bytes batch) {
+  return batch_field::Crc::load(batch.data()) == compute_batch_crc(batch);
+}
+
+void set_max_timestamp(MutableBytes batch, std::int64_t timestamp) {
+  batch_field::MaxTimestamp::store(batch.data(), timestamp);
+  batch_field::Crc::store(batch.data(), compute_batch_crc(batch));
+}
+
+// Reads the fields of records. The first failure ends the input, so later reads fail too.
+class RecordReader {
+ public:
+  explicit RecordReader(Bytes input) : input_(input) {}
+
+  // Reads a zigzag varint whose value must fit in Integer.
+  template <typename Integer>
+  Integer read_varint() {
+    using Unsigned = std::make_unsigned_t<Integer>;
+    Unsigned value = 0;
+    for (unsigned shift = 0; shift < 8 * sizeof(Integer) && !input_.empty(); shift += 7) {
+      const std::uint8_t byte = input_.front();
+      input_ = input_.subspan(1);
+      const Unsigned bits = byte & 0x7fU;
+      if ((bits << shift) >> shift != bits) break;
+      value |= bits << shift;
+      if (byte == bits) return static_cast<Integer>((value >> 1U) ^ -(value & 1U));
+    }
+    set_failed();
+    return 0;
+  }
+
+  Bytes read_bytes(std::int32_t length) {
+    if (length < 0 || static_cast<std::size_t>(length) > input_.size()) {
+      set_failed();
+      return {};
+    }
+    return std::exchange(input_, input_.subspan(length)).first(length);
+  }
+
+  Bytes read_prefixed_bytes() { return read_bytes(read_varint<std::int32_t>()); }
+
+  std::optional<std::string_view> read_nullable_bytes() {
+    const auto length = read_varint<std::int32_t>();
+    if (length == -1) return std::nullopt;
+    return to_string_view(read_bytes(length));
+  }
+
+  bool has_failed() const { return has_failed_; }
+  bool is_complete() const { return !has_failed_ && input_.empty(); }
+
+ private:
+  void set_failed() {
+    has_failed_ = true;
+    input_ = {};
+  }
+
+  Bytes input_;
+  bool has_failed_ = false;
+};
+
+// Parses the record at index of batch. It sets record.headers only if should_keep_headers.
+bool parse_record(Bytes bytes, BatchView batch, std::int32_t index, bool should_keep_headers,
+                  Record& record) {
+  RecordReader reader(bytes);
+  reader.read_bytes(1);
+  if (__builtin_add_overflow(batch.get_base_timestamp(), reader.read_varint<std::int64_t>(),
+                             &record.timestamp) ||
+      reader.read_varint<std::int32_t>() != index ||
+      __builtin_add_overflow(batch.get_base_offset().value, index, &record.offset.value)) {
+    return false;
+  }
+  record.key = reader.read_nullable_bytes();
+  record.value = reader.read_nullable_bytes();
+  record.headers.clear();
+  auto header_count = reader.read_varint<std::int32_t>();
+  for (; header_count > 0 && !reader.has_failed(); --header_count) {
+    const RecordHeader header{.key = to_string_view(reader.read_prefixed_bytes()),
+                              .value = reader.read_nullable_bytes()};
+    if (should_keep_headers) record.headers.push_back(header);
+  }
+  return header_count == 0 && reader.is_complete();
+}
+
+Result<> visit_records(BatchView batch, bool should_keep_headers, const auto& visitor) {
+  Bytes records = batch.get_bytes().subspan(kBatchHeaderSize);
+  Buffer decompressed;
+  if (get_compression(batch) != Compression::kNone) {
+    decompressed = TRY(decompress_bytes(get_compression(batch), records, kMaxDecompressedSize));
+    records = decompressed;
+  }
+  RecordReader reader(records);
+  Record record;
+  for (std::int32_t index = 0; index < batch.get_record_count(); ++index) {
+    if (!parse_record(reader.read_prefixed_bytes(), batch, index, should_keep_headers, record)) {
+      return make_error(ErrorCode::kCorruption,
+                        "record index={} of record_count={} is malformed or has a wrong offset",
+                        index, batch.get_record_count());
+    }
+    if ((batch.get_attributes() & kLogAppendTimeBit) != 0) {
+      record.timestamp = batch.get_max_timestamp();
+    }
+    visitor(record);
+  }
+  if (reader.is_complete()) return {};
+  return make_error(ErrorCode::kCorruption, "bytes follow the last of record_count={} records",
+                    batch.get_record_count());
+}
+
+template <typename... Arguments>
+[[gnu::cold]] tl::unexpected<BatchError> make_batch_error(
+    Status status, fmt::format_string<const Arguments&...> pattern, const Arguments&... arguments) {
+  return tl::unexpected(BatchError{status, fmt::format(pattern, arguments...)});
+}
+
+tl::expected<void, BatchError> validate_framing(Bytes bytes, const BatchLimits& limits) {
+  const std::size_t max_size = std::min(limits.max_batch_size, storage::kMaxStoredBatchSize);
+  if (bytes.size() > max_size) {
+    return make_batch_error(Status::kMessageTooLarge, "batch size={} exceeds max.message.bytes={}",
+                            bytes.size(), max_size);
+  }
+  if (bytes.empty()) return make_batch_error(Status::kInvalidRecord, "the request has no batch");
+  if (bytes.size() >= batch_field::Magic::kEnd &&
+      batch_field::Magic::load(bytes.data()) != kMagic) {
+    return make_batch_error(Status::kInvalidRecord, "magic={} is not supported; use magic={}",
+                            batch_field::Magic::load(bytes.data()), kMagic);
+  }
+  const std::size_t size = bytes.size() < kBatchHeaderSize ? 0 : BatchView(bytes).get_size();
+  if (size < kBatchHeaderSize || size > bytes.size()) {
+    return make_batch_error(Status::kCorruptMessage, "size={} bytes hold no whole batch",
+                            bytes.size());
+  }
+  if (!has_valid_crc(bytes.first(size))) {
+    return make_batch_error(Status::kCorruptMessage, "batch of size={} fails its CRC", size);
+  }
+  if (size == bytes.size()) return {};
+  return make_batch_error(Status::kInvalidRecord, "{} bytes follow the first batch; send only one",
+                          bytes.size() - size);
+}
+
+tl::expected<void, BatchError> validate_header(BatchView batch, const BatchLimits& limits) {
+  const Compression compression = get_compression(batch);
+  if (compression > (limits.is_zstd_allowed ? Compression::kZstd : Compression::kLz4)) {
+    return make_batch_error(Status::kUnsupportedCompression,
+                            "compression type={} is not supported in this request version",
+                            static_cast<int>(compression));
+  }
+  if ((batch.get_attributes() & ~kCompressionMask) != 0) {
+    return make_batch_error(Status::kInvalidRecord,
+                            "attributes={:#x} are not supported: a producer cannot send "
+                            "transactional, control or log-append-time batches",
+                            batch.get_attributes());
+  }
+  const std::int32_t last_delta = batch_field::LastOffsetDelta::load(batch.get_bytes().data());
+  if (batch.get_base_offset() != Offset{0} || batch.get_record_count() <= 0 ||
+      last_delta != batch.get_record_count() - 1) {
+    return make_batch_error(Status::kInvalidRecord,
+                            "base_offset={} and last_offset_delta={} do not match record_count={}",
+                            batch.get_base_offset(), last_delta, batch.get_record_count());
+  }
+  if (batch.is_idempotent() && (batch.get_base_sequence() < 0 || batch.get_producer_epoch() < 0)) {
+    return make_batch_error(
+        Status::kInvalidRecord, "producer_id={} has a negative epoch={} or base_sequence={}",
+        batch.get_producer_id(), batch.get_producer_epoch(), batch.get_base_sequence());
+  }
+  return {};
+}
+
+void append_varint(BufferBuilder& output, std::int64_t value) {
+  std::uint64_t bits = (static_cast<std::uint64_t>(value) << 1U) ^ (value < 0 ? UINT64_MAX : 0);
+  for (; bits >= 0x80; bits >>= 7U) *output.extend(1) = bits | 0x80U;
+  *output.extend(1) = bits;
+}
+
+void append_nullable_bytes(BufferBuilder& output, std::optional<std::string_view> bytes) {
+  append_varint(output, bytes ? std::ssize(*bytes) : -1);
+  if (bytes) output.append(to_bytes(*bytes));
+}
+
+Buffer encode_records(std::span<const Record> records) {
+  BufferBuilder output;
+  BufferBuilder body;
+  std::int64_t index = 0;
+  for (const Record& record : records) {
+    body.truncate(0);
+    *body.extend(1) = 0;
+    append_varint(body, record.timestamp - records.front().timestamp);
+    append_varint(body, index++);
+    append_nullable_bytes(body, record.key);
+    append_nullable_bytes(body, record.value);
+    append_varint(body, std::ssize(record.headers));
+    for (const RecordHeader& header : record.headers) {
+      append_nullable_bytes(body, header.key);
+      append_nullable_bytes(body, header.value);
+    }
+    append_nullable_bytes(output, to_string_view(body));
+  }
+  return output.finish();
+}
+
+}  // namespace
+
+tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& limits) {
+  if (auto result = validate_framing(batch, limits); !result) return result;
+  const BatchView view(batch);
+  if (auto result = validate_header(view, limits); !result) return result;
+  std::int64_t max_timestamp = INT64_MIN;
+  const Result<> result = visit_records(view, false, [&](const Record& record) {
+    max_timestamp = std::max(max_timestamp, record.timestamp);
+  });
+  if (!result) {
+    // The CRC matched, so a retry would fail again: neither status is retriable.
+    const bool is_too_large = result.error().code == ErrorCode::kNoSpace;
+    return make_batch_error(is_too_large ? Status::kMessageTooLarge : Status::kInvalidRecord, "{}",
+                            result.error().message);
+  }
+  if (max_timestamp != view.get_max_timestamp()) {
+    BufferBuilder copy(batch.size());
+    copy.append(batch);
+    set_max_timestamp(copy, max_timestamp);
+    batch = copy.finish();
+  }
+  return {};
+}
+
+void stamp_append_time(MutableBytes batch, std::int64_t timestamp) {
+  batch_field::Attributes::store(batch.data(),
+                                 BatchView(batch).get_attributes() | kLogAppendTimeBit);
+  set_max_timestamp(batch, timestamp);
+}
+
+std::int64_t get_append_time(BatchView batch) {
+  return (batch.get_attributes() & kLogAppendTimeBit) != 0 ? batch.get_max_timestamp() : -1;
+}
+
+Buffer build_batch(std::span<const Record> records, const BatchOptions& options) {
+  CHECK(!records.empty());
+  const Buffer payload = compress_bytes(options.compression, encode_records(records));
+  BufferBuilder batch(kBatchHeaderSize + payload.size());
+  batch.extend(kBatchHeaderSize);
+  batch.append(payload);
+  std::uint8_t* header = batch.data();
+  batch_field::BaseOffset::store(header, 0);
+  batch_field::Length::store(header, batch.size() - batch_field::Length::kEnd);
+  batch_field::PartitionLeaderEpoch::store(header, -1);
+  batch_field::Magic::store(header, kMagic);
+  batch_field::Attributes::store(header, static_cast<std::uint16_t>(options.compression));
+  batch_field::LastOffsetDelta::store(header, records.size() - 1);
+  batch_field::BaseTimestamp::store(header, records.front().timestamp);
+  batch_field::ProducerId::store(header, options.producer_id);
+  batch_field::ProducerEpoch::store(header, options.producer_epoch);
+  batch_field::BaseSequence::store(header, options.base_sequence);
+  batch_field::RecordCount::store(header, records.size());
+  set_max_timestamp(batch, std::ranges::max_element(records, {}, &Record::timestamp)->timestamp);
+  return batch.finish();
+}
+
+Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> visitor) {
+  while (!batches.empty()) {
+    const std::size_t remaining_size = batches.size();
+    const std::optional<BatchView> batch = storage::take_batch(batches);
+    if (!batch || batch_field::Magic::load(batch->get_bytes().data()) != kMagic ||
+        !has_valid_crc(batch->get_bytes()) || get_compression(*batch) > Compression::kZstd) {
+      return make_error(ErrorCode::kCorruption,
+                        "the batch at remaining_size={} has an invalid header or CRC",
+                        remaining_size);
+    }
+    TRY(visit_records(*batch, true, visitor));
+  }
+  return {};
+}
+
+}  // namespace vrlog::partition
