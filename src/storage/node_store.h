@@ -1,17 +1,23 @@
 #pragma once
 
 #include "storage/data_directory.h"
+#include "storage/file_queue.h"
+#include "storage/record_writer.h"
 
 namespace vrlog::storage {
 
-// The node record and small node-wide files. Writes become durable in call order. After a failed
-// write it calls on_fatal_error once and completes nothing more.
+DiskId generate_disk_id(io::EventLoop& loop);
+
+// Returns support without the versions above floor, which no byte of the directory uses.
+format::FormatSupport limit_support(format::FormatSupport support, FormatVersion floor);
+
+// The node record and small node-wide files. Each kind becomes durable in call order. After a
+// failed write it calls on_fatal_error once and completes nothing more.
 class NodeStore {
  public:
   // directory has been started.
   NodeStore(io::EventLoop& loop, const DataDirectory& directory,
             Function<void(const Error&)> on_fatal_error);
-  ~NodeStore();
 
   // Includes changes that are not durable yet.
   const NodeRecord& get_record() const { return record_; }
@@ -29,7 +35,18 @@ class NodeStore {
   void write_file(const std::string& name, VersionedContent content, Task on_durable);
 
  private:
+  void write_record(Task on_durable);
+  void handle_error(const Error& error);
+
+  io::EventLoop& loop_;
+  DirectoryOptions options_;
+  std::shared_ptr<io::DirectoryLock> lock_;
   NodeRecord record_;
+  // Null once it has been called.
+  Function<void(const Error&)> on_fatal_error_;
+  StorageStatistics statistics_;
+  RecordWriter records_;
+  FileQueue files_;
 };
 
 }  // namespace vrlog::storage

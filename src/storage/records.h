@@ -61,6 +61,9 @@ struct WalRecord {
   WalPosition tail = 0;
   // Every write below this position has completed.
   WalPosition durable_position = 0;
+  // The sum of all undecidable writes that boots have discarded. Peers may have heard of them, so
+  // the position that is reported to peers includes it.
+  std::uint64_t discarded_size = 0;
   WalPhase phase = WalPhase::kOpen;
   // Fingerprints of the damaged writes that a boot has already added to the replicas' records.
   std::vector<Checksum> reported_damage;
@@ -72,6 +75,7 @@ struct WalRecord {
     field("salt", self.salt);
     field("tail", self.tail);
     field("durable_position", self.durable_position);
+    field("discarded_size", self.discarded_size);
     field("phase", self.phase);
     field("reported_damage", self.reported_damage);
   }

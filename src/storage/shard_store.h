@@ -1,12 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "storage/data_directory.h"
-#include "storage/statistics.h"
+#include "storage/file_queue.h"
+#include "storage/space_monitor.h"
+#include "storage/wal_writer.h"
 
 namespace vrlog::storage {
-
-// Numbers the append_entry calls of one ShardStore, from 1.
-using WalSequence = std::uint64_t;
 
 // No call or completion runs inside a call to the ShardStore, and each may call the ShardStore.
 class ShardListener {
@@ -60,11 +61,13 @@ class ShardStore {
 
   // While true, the host admits no client request for the group. append_entry still works.
   bool is_backlogged(GroupId group);
-  bool is_disk_full() const;
-  std::size_t get_max_entry_size() const;
+  bool is_disk_full() const { return space_.is_full(); }
+  std::size_t get_max_entry_size() const { return max_entry_size_; }
   // The end of the durable writes, for heartbeats.
-  WalPosition get_wal_position() const;
-  const StorageStatistics& get_statistics() const;
+  WalPosition get_wal_position() const {
+    return wal_.get_durable_position() + record_.wal.discarded_size;
+  }
+  const StorageStatistics& get_statistics() const { return statistics_; }
 
   // Sets the version of WAL summaries and of records that belong to no group.
   void set_format_level(FormatVersion level);
@@ -77,6 +80,128 @@ class ShardStore {
   // Completes the started writes and records a clean stop, which shortens the next boot. Later
   // entries and states are dropped. Optional: destroying the store at any time is safe.
   void close_store(Task on_closed);
+
+ private:
+  // What exists only between the creation of a replica and its replacement or removal.
+  struct LiveReplica {
+    LiveReplica(const ReplicaRecord& record, ShardStore& store);
+
+    // The last record that was handed to the table, and the last one that is durable.
+    ReplicaRecord submitted;
+    format::DurableState durable;
+    WalIndex index;
+    WalSequence last_sequence = 0;
+    // The files that exist or are being written, oldest first.
+    struct Checkpoint {
+      format::CheckpointId id;
+      FormatVersion version;
+      bool is_written = false;
+    };
+    std::vector<Checkpoint> checkpoints;
+    bool is_checkpoint_requested = false;
+    bool is_directory_synced = false;
+    Lifetime lifetime;
+  };
+
+  struct LifecycleChange {
+    // Absent for a removal.
+    std::optional<format::DurableState> state;
+    Task on_done;
+  };
+
+  struct ReplicaSlot {
+    ReplicaSlot(GroupId slot_group, ShardStore& store);
+
+    GroupId group;
+    // 0 until a slot of the table is assigned.
+    std::uint32_t index = 0;
+    std::optional<LiveReplica> live;
+    // The oldest WAL position and the checkpoint files of a replica that is being replaced.
+    WalPosition pinned_position = kNoWalPosition;
+    std::vector<LiveReplica::Checkpoint> retained_checkpoints;
+    // The first one is in progress.
+    std::list<LifecycleChange> changes;
+    FileQueue files;
+  };
+
+  struct Purge {
+    FormatVersion level;
+    // The purge ends when the tail reaches this position.
+    WalPosition position = 0;
+    Function<void(Result<>)> on_done;
+  };
+
+  ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& image,
+             ShardListener& listener);
+
+  // shard_store.cpp: entries, states and checkpoints.
+  ReplicaSlot& get_live_slot(GroupId group);
+  void submit_state(ReplicaSlot& slot, format::DurableState state, Task on_durable);
+  void handle_state_durable(ReplicaSlot& slot, const format::DurableState& state);
+  void delete_old_checkpoints(ReplicaSlot& slot);
+  void write_shard_record(Task on_durable);
+  // Runs task once the writes that have started are durable.
+  void run_when_wal_durable(Task task);
+  void handle_wal_progress();
+  void notify_backlog_cleared();
+  void continue_closing();
+  void handle_file_error(const Error& error);
+  void handle_fatal_error(const Error& error);
+
+  // shard_lifecycle.cpp: creating and removing replicas.
+  void enqueue_change(GroupId group, LifecycleChange change);
+  void retire_replica(ReplicaSlot& slot);
+  void start_change(ReplicaSlot& slot);
+  void finish_change(ReplicaSlot& slot);
+  void delete_replica_files(ReplicaSlot& slot, bool is_removed, Task on_deleted);
+  void write_initial_record(ReplicaSlot& slot);
+  void assign_free_slots();
+
+  // shard_reclaim.cpp: freeing WAL space.
+  void schedule_reclaim();
+  void reclaim_space();
+  WalPosition find_oldest_position() const;
+  void relocate_entries(WalPosition limit);
+  void request_checkpoints(WalPosition limit);
+  void adopt_checkpoint(ReplicaSlot& slot);
+  void advance_tail();
+  void finish_purges();
+  Result<> check_format_versions(FormatVersion level) const;
+
+  io::EventLoop& loop_;
+  ShardListener& listener_;
+  std::string path_;
+  std::shared_ptr<io::DirectoryLock> lock_;
+  FormatVersion level_;
+  ShardRecord record_;
+  StorageStatistics statistics_;
+  RecordWriter records_;
+  WalWriter wal_;
+  SpaceMonitor space_;
+  FileQueue table_growth_;
+  std::size_t max_entry_size_ = 0;
+
+  std::uint64_t unapplied_size_ = 0;
+  std::map<GroupId, ReplicaSlot> slots_;
+  absl::flat_hash_map<GroupId, ReplicaSlot*> live_slots_;
+  std::set<std::uint32_t> free_slots_;
+  std::deque<ReplicaSlot*> unassigned_slots_;
+  bool is_table_growing_ = false;
+  // Each task submits a state once the sequence is durable.
+  std::multimap<WalSequence, Task> waiting_states_;
+  WalSequence notified_sequence_ = 0;
+
+  // Each task runs once the WAL is durable up to the position.
+  std::deque<std::pair<WalPosition, Task>> waiting_tasks_;
+  bool is_tail_advancing_ = false;
+  WalPosition last_reclaim_head_ = 0;
+  std::deque<Purge> purges_;
+  bool is_reclaim_scheduled_ = false;
+  bool has_reported_backlog_ = false;
+  bool is_closing_ = false;
+  bool has_failed_ = false;
+  Task on_closed_;
+  Lifetime lifetime_;
 };
 
 }  // namespace vrlog::storage

@@ -1,0 +1,223 @@
+#include "storage/data_directory.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "storage/node_store.h"
+#include "storage/shard_recovery.h"
+
+namespace vrlog::storage {
+namespace {
+
+// While this file exists, the directory has never held a node that acted.
+constexpr std::string_view kFormatMarkerName = "formatting";
+constexpr std::uint64_t kNodeTableId = 0;
+constexpr std::uint32_t kMaxShardCount = 1024;
+
+bool is_storage_name(std::string_view name) {
+  return name.starts_with("shard-") || name.ends_with(kNodeFileSuffix) ||
+         (name.starts_with("node-") && name.size() == std::string_view("node-0").size());
+}
+
+std::shared_ptr<RecordTable> make_node_table(const std::string& path) {
+  return std::make_shared<RecordTable>(path + "/node", kNodeTableId);
+}
+
+Result<> check_options(const DirectoryOptions& options) {
+  if (!is_valid_wal_size(options.storage.wal_size)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "wal_size={} is not a multiple of 4 KiB between 128 KiB and 16 GiB",
+                      options.storage.wal_size);
+  }
+  if (options.shard_count == 0 || options.shard_count > kMaxShardCount) {
+    return make_error(ErrorCode::kInvalidArgument, "shard_count={} is outside [1, {}]",
+                      options.shard_count, kMaxShardCount);
+  }
+  if (options.storage.max_wal_writes_in_flight == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "max_wal_writes_in_flight=0 is below 1");
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> lock_and_list(io::Disk& disk, DataDirectory& directory) {
+  const std::string& path = directory.options.path;
+  Result<std::vector<std::string>> names = [&]() -> Result<std::vector<std::string>> {
+    if (directory.options.should_lock) directory.lock = TRY(disk.lock_directory(path));
+    return disk.list_directory(path);
+  }();
+  if (names) return names;
+  if (names.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kRefused,
+                      "data_directory={} does not exist; mount its volume, or create the directory "
+                      "if this node is new or its disk was replaced",
+                      path);
+  }
+  if (names.error().code == ErrorCode::kUnavailable) {
+    return make_error(ErrorCode::kRefused,
+                      "data_directory={} is in use by another process; stop that process first",
+                      path);
+  }
+  return make_error(ErrorCode::kRefused,
+                    "data_directory={} cannot be read: {}; check its volume and permissions", path,
+                    names.error().message);
+}
+
+Result<> check_node_record(const NodeRecord& node, const DirectoryOptions& options) {
+  const std::string file = options.path + "/node-0";
+  const format::VersionRange versions = options.support.versions;
+  if (options.node_id != NodeId{} && node.node_id != options.node_id) {
+    return make_error(ErrorCode::kRefused,
+                      "file={} belongs to node_id={}, not node_id={}; correct node_id or "
+                      "data_directory",
+                      file, node.node_id, options.node_id);
+  }
+  if (node.format_floor > versions.max) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "file={}: format floor version={} is above the supported range={}; start a "
+                      "release that supports version {}, and run `vrlog upgrade revert` before "
+                      "rolling back",
+                      file, node.format_floor, versions, node.format_floor);
+  }
+  if (node.format_level < versions.min) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "file={}: format version={} is below the supported range={}; start a release "
+                      "that supports versions {} and {}, and run `vrlog upgrade finalize` first",
+                      file, node.format_level, versions, node.format_level, node.format_level + 1);
+  }
+  if (node.shard_count == 0 || node.shard_count > kMaxShardCount) {
+    return make_error(ErrorCode::kRefused, "file={}: shard_count={} is outside [1, {}]", file,
+                      node.shard_count, kMaxShardCount);
+  }
+  const Result<> result = format::check_compatibility(options.support, node.support);
+  if (!result) return make_version_error(file, result.error());
+  return {};
+}
+
+Result<> read_node_record(io::Disk& disk, DataDirectory& directory) {
+  const DirectoryOptions& options = directory.options;
+  // Older versions are decoded so that check_node_record can give the next step.
+  const std::vector<OpenedSlot> slots =
+      TRY(directory.node_table->read_slots(disk, {.max = options.support.versions.max}));
+  const auto& content = slots[0].content ? slots[0].content : slots[0].unconfirmed_content;
+  if (!content || !std::holds_alternative<NodeRecord>(*content)) {
+    return make_error(ErrorCode::kRefused,
+                      "all four copies of the node record ({}/node-0 to node-3) are missing or "
+                      "damaged, so the owner of the directory is unknown; empty the directory to "
+                      "refill the node from its peers",
+                      options.path);
+  }
+  directory.node = std::get<NodeRecord>(*content);
+  if (!slots[0].content) {
+    directory.findings.push_back(options.path + ": the node record has no two equal copies");
+    directory.is_restored = true;
+  } else if (directory.node_table->count_damaged_copies() > 0) {
+    directory.findings.push_back(options.path + ": a copy of the node record is damaged");
+  }
+  return check_node_record(directory.node, options);
+}
+
+Result<> read_node_file(io::Disk& disk, DataDirectory& directory, const std::string& file_name) {
+  const std::string path = directory.options.path + '/' + file_name;
+  const Result<format::Frame> frame =
+      read_frame_file(disk, path, directory.options.support.versions);
+  if (!frame && frame.error().code == ErrorCode::kUnsupportedVersion) {
+    return tl::make_unexpected(frame.error());
+  }
+  const Result<NodeFile> file = frame.and_then(format::decode_frame<NodeFile>);
+  if (file && file->name + std::string(kNodeFileSuffix) == file_name) {
+    directory.files[file->name] = {.content = file->content, .version = frame->envelope.version};
+  } else {
+    hit_probe<"storage.node_file_damaged">();
+    directory.findings.push_back(path + ": the file is damaged");
+  }
+  return {};
+}
+
+Result<> write_node_record(DataDirectory& directory) {
+  directory.node_table->put_slot(0, directory.node, directory.node.format_level);
+  return directory.node_table->take_batch().write_copies();
+}
+
+Result<> format_directory(io::EventLoop& loop, DataDirectory& directory) {
+  io::Disk& disk = loop.get_disk();
+  const DirectoryOptions& options = directory.options;
+  const std::string marker_path = fmt::format("{}/{}", options.path, kFormatMarkerName);
+  TRY(disk.open_file(marker_path, {.is_writable = true, .should_create = true}));
+  TRY(disk.sync_directory(options.path));
+  for (const std::string& name : TRY(disk.list_directory(options.path))) {
+    if (is_storage_name(name)) TRY(remove_tree(disk, options.path + '/' + name));
+  }
+  const FormatVersion level = options.support.versions.min;
+  directory.node = {.node_id = options.node_id,
+                    .disk_id = generate_disk_id(loop),
+                    .directory_id = loop.generate_random(),
+                    .shard_count = options.shard_count,
+                    .format_level = level,
+                    .format_floor = level,
+                    .support = limit_support(options.support, level)};
+  for (std::uint32_t index = 0; index < options.shard_count; ++index) {
+    directory.shards.push_back(make_empty_shard(directory, index));
+    TRY(start_shard(loop, directory.shards.back()));
+  }
+  TRY(directory.node_table->repair_copies(disk));
+  TRY(write_node_record(directory));
+  TRY(disk.sync_directory(options.path));
+  log_info("event=directory_formatted path={:?} disk_id={:#x} shard_count={} wal_size={}",
+           options.path, directory.node.disk_id, options.shard_count, options.storage.wal_size);
+  return disk.remove_path(marker_path);
+}
+
+Result<> recover_directory(io::EventLoop& loop, DataDirectory& directory) {
+  for (const std::string& finding : directory.findings) {
+    log_warning("event=storage_damage_found finding={:?}", finding);
+  }
+  TRY(directory.node_table->repair_copies(loop.get_disk()));
+  // A disk that may have forgotten a replica must not derive its founding incarnation again.
+  const auto has_unknown_replica = [](const RecoveredShard& shard) {
+    return shard.image->has_unknown_replica;
+  };
+  if (directory.is_restored || std::ranges::any_of(directory.shards, has_unknown_replica)) {
+    directory.node.disk_id = generate_disk_id(loop);
+    TRY(write_node_record(directory));
+    TRY(loop.get_disk().sync_directory(directory.options.path));
+    log_warning("event=disk_id_replaced disk_id={:#x} is_restored={}", directory.node.disk_id,
+                directory.is_restored);
+  }
+  for (RecoveredShard& shard : directory.shards) TRY(start_shard(loop, shard));
+  return {};
+}
+
+}  // namespace
+
+Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& options) {
+  TRY(check_options(options));
+  DataDirectory directory;
+  directory.options = options;
+  directory.node_table = make_node_table(options.path);
+  const std::vector<std::string> names = TRY(lock_and_list(disk, directory));
+  directory.is_empty = std::ranges::count(names, kFormatMarkerName) > 0 ||
+                       std::ranges::none_of(names, is_storage_name);
+  if (directory.is_empty) return directory;
+
+  TRY(read_node_record(disk, directory));
+  for (const std::string& name : names) {
+    if (name.ends_with(kNodeFileSuffix)) TRY(read_node_file(disk, directory, name));
+  }
+  std::uint32_t& restore_count = directory.node.restore_count;
+  for (std::uint32_t index = 0; index < directory.node.shard_count; ++index) {
+    directory.shards.push_back(TRY(inspect_shard(disk, directory, index)));
+    const ShardImage& image = *directory.shards.back().image;
+    directory.is_restored |= image.is_restored || image.record.restore_count > restore_count;
+    restore_count = std::max(restore_count, image.record.restore_count);
+  }
+  if (directory.is_restored) ++restore_count;
+  for (RecoveredShard& shard : directory.shards) publish_states(shard, restore_count);
+  return directory;
+}
+
+Result<> start_directory(io::EventLoop& loop, DataDirectory& directory) {
+  CHECK(directory.lock, "path={} was inspected without its lock", directory.options.path);
+  TRY(directory.is_empty ? format_directory(loop, directory) : recover_directory(loop, directory));
+  return loop.get_disk().sync_directory(directory.options.path);
+}
+
+}  // namespace vrlog::storage

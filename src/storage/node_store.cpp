@@ -1,0 +1,65 @@
+#include "storage/node_store.h"
+
+namespace vrlog::storage {
+
+DiskId generate_disk_id(io::EventLoop& loop) { return DiskId{loop.generate_random() | 1U}; }
+
+format::FormatSupport limit_support(format::FormatSupport support, FormatVersion floor) {
+  support.versions.max = floor;
+  support.fingerprints.erase(support.fingerprints.upper_bound(floor), support.fingerprints.end());
+  return support;
+}
+
+NodeStore::NodeStore(io::EventLoop& loop, const DataDirectory& directory,
+                     Function<void(const Error&)> on_fatal_error)
+    : loop_(loop),
+      options_(directory.options),
+      lock_(directory.lock),
+      record_(directory.node),
+      on_fatal_error_(std::move(on_fatal_error)),
+      records_(loop, directory.node_table, statistics_,
+               [this](const Error& error) { handle_error(error); }),
+      files_(loop, [this](const Error& error) {
+        if (error.code != ErrorCode::kNoSpace) handle_error(error);
+      }) {}
+
+void NodeStore::set_cluster_id(ClusterId cluster_id, Task on_durable) {
+  record_.cluster_id = cluster_id;
+  write_record(std::move(on_durable));
+}
+
+void NodeStore::set_format_levels(FormatVersion level, FormatVersion floor, Task on_durable) {
+  const format::VersionRange versions = options_.support.versions;
+  CHECK(level <= floor && versions.contains(level) && versions.contains(floor),
+        "level={} floor={} range={}", level, floor, versions);
+  record_.format_level = level;
+  record_.format_floor = floor;
+  record_.support = limit_support(options_.support, floor);
+  write_record(std::move(on_durable));
+}
+
+void NodeStore::mark_restored(Task on_durable) {
+  record_.disk_id = generate_disk_id(loop_);
+  ++record_.restore_count;
+  write_record(std::move(on_durable));
+}
+
+void NodeStore::write_file(const std::string& name, VersionedContent content, Task on_durable) {
+  files_.submit_work(
+      [path = options_.path, file_name = name + std::string(kNodeFileSuffix),
+       frame = format::encode_frame(NodeFile{name, content.content}, content.version)](
+          io::Disk& disk) { return replace_file(disk, path, file_name, frame); },
+      std::move(on_durable));
+}
+
+void NodeStore::write_record(Task on_durable) {
+  records_.write_slot(0, record_, record_.format_level, std::move(on_durable));
+}
+
+void NodeStore::handle_error(const Error& error) {
+  records_.stop_writing();
+  files_.cancel_work();
+  if (on_fatal_error_) std::exchange(on_fatal_error_, nullptr)(error);
+}
+
+}  // namespace vrlog::storage

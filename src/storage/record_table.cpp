@@ -1,0 +1,207 @@
+#include "storage/record_table.h"
+
+#include "base/probe.h"
+
+namespace vrlog::storage {
+namespace {
+
+constexpr std::uint64_t kMaxTableSize = 64 << 20;
+// Writing this many unchanged blocks between two changed ones is faster than a second write.
+constexpr std::uint32_t kMaxMergedGap = 32;
+
+Result<Buffer> read_copy(io::Disk& disk, const std::string& path) {
+  const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, path));
+  if (!file) return Buffer{};
+  const std::size_t size =
+      std::min(TRY(file->get_size()), kMaxTableSize) / io::kBlockSize * io::kBlockSize;
+  if (size == 0) return Buffer{};
+  const AlignedBuffer content(size);
+  read_blocks(file.get(), 0, content.get_bytes());
+  return content.share_prefix(size);
+}
+
+}  // namespace
+
+struct RecordTable::SlotCopy {
+  RecordSlot slot;
+  format::Envelope envelope;
+  Buffer bytes;
+};
+
+Result<> RecordBatch::write_copies() const {
+  for (const std::shared_ptr<io::File>& file : files) {
+    for (const Range& range : ranges) TRY(file->write_at(range.position, range.bytes));
+  }
+  return {};
+}
+
+std::string RecordTable::get_copy_path(std::size_t copy) const {
+  return fmt::format("{}-{}", prefix_, copy);
+}
+
+Result<std::vector<OpenedSlot>> RecordTable::read_slots(io::Disk& disk,
+                                                        format::VersionRange versions) {
+  std::array<Buffer, kCopyCount> files;
+  std::size_t size = 0;
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    files[copy] = TRY(read_copy(disk, get_copy_path(copy)));
+    size = std::max(size, files[copy].size());
+  }
+  std::vector<OpenedSlot> slots;
+  for (std::uint32_t index = 0; index < std::max(size, io::kBlockSize) / kSlotSize; ++index) {
+    slots.push_back(choose_copy(TRY(decode_copies(files, index, versions)), index));
+  }
+  return slots;
+}
+
+Result<RecordTable::SlotCopies> RecordTable::decode_copies(
+    const std::array<Buffer, kCopyCount>& files, std::uint32_t index,
+    format::VersionRange versions) const {
+  SlotCopies copies;
+  std::size_t foreign_count = 0;
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    if (files[copy].size() <= index * kSlotSize) continue;
+    Buffer bytes = files[copy].slice(index * kSlotSize, kSlotSize);
+    format::Envelope envelope;
+    std::optional<RecordSlot> slot =
+        TRY(decode_stored_frame<RecordSlot>(bytes, get_copy_path(copy), versions, envelope));
+    if (!slot || slot->index != index) continue;
+    if (slot->table_id == table_id_) {
+      copies[copy] = SlotCopy{*std::move(slot), envelope, std::move(bytes)};
+    } else if (++foreign_count > kCopyCount / 2) {
+      return make_error(ErrorCode::kRefused,
+                        "file={} has table_id={:#x}, expected {:#x}: it belongs to another data "
+                        "directory or shard; put the original files back, or empty the data "
+                        "directory to refill the node from its peers",
+                        get_copy_path(copy), slot->table_id, table_id_);
+    }
+  }
+  return copies;
+}
+
+OpenedSlot RecordTable::choose_copy(const SlotCopies& copies, std::uint32_t index) {
+  const SlotCopy* chosen = nullptr;
+  const SlotCopy* newest = nullptr;
+  for (const std::optional<SlotCopy>& copy : copies) {
+    if (!copy) continue;
+    raise_sequence(copy->slot.sequence);
+    if (newest == nullptr || copy->slot.sequence > newest->slot.sequence) newest = &*copy;
+    const auto equal_count = std::ranges::count_if(copies, [&](const auto& other) {
+      return other && other->envelope.checksum == copy->envelope.checksum;
+    });
+    if (equal_count >= 2 && (chosen == nullptr || copy->slot.sequence > chosen->slot.sequence)) {
+      chosen = &*copy;
+    }
+  }
+  if (newest == nullptr) return {};
+  // Only a direct successor can be an unfinished write. Any other copy that is not older proves
+  // that a completed write is missing from the pair.
+  const auto contradicts_chosen = [&](const std::optional<SlotCopy>& copy) {
+    return copy && copy->slot.sequence >= chosen->slot.sequence &&
+           copy->envelope.checksum != chosen->envelope.checksum &&
+           copy->slot.parent != chosen->envelope.checksum;
+  };
+  if (chosen == nullptr || std::ranges::any_of(copies, contradicts_chosen)) {
+    hit_probe<"storage.record_has_no_pair">();
+    return {.unconfirmed_content = newest->slot.content, .version = newest->envelope.version};
+  }
+  std::ranges::copy(chosen->bytes, get_slot_bytes(index).begin());
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    if (!copies[copy]) {
+      damaged_blocks_[copy].insert(index / kSlotsPerBlock);
+    } else if (copies[copy]->envelope.checksum != chosen->envelope.checksum) {
+      outvoted_blocks_[copy].insert(index / kSlotsPerBlock);
+    }
+  }
+  return {.content = chosen->slot.content, .version = chosen->envelope.version};
+}
+
+std::size_t RecordTable::count_damaged_copies() const {
+  return std::ranges::count_if(damaged_blocks_, [](const auto& blocks) { return !blocks.empty(); });
+}
+
+Result<> RecordTable::repair_copies(io::Disk& disk) {
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    files_.push_back(TRY(disk.open_file(get_copy_path(copy), kDirectWriteOptions)));
+    // The previous process may have ended between a write and its cache flush.
+    TRY(files_.back()->sync_data());
+  }
+  // Damaged copies come first. Once all four are valid, a torn repair still leaves an equal pair.
+  for (auto* blocks_by_copy : {&damaged_blocks_, &outvoted_blocks_}) {
+    for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+      const std::set<std::uint32_t> blocks = std::exchange((*blocks_by_copy)[copy], {});
+      if (blocks.empty()) continue;
+      hit_probe<"storage.record_copy_repaired">();
+      TRY(RecordBatch{.files = {files_[copy]}, .ranges = copy_ranges(blocks)}.write_copies());
+    }
+  }
+  return {};
+}
+
+void RecordTable::put_slot(std::uint32_t index, SlotContent content, FormatVersion version) {
+  staged_.insert_or_assign(index, StagedSlot{std::move(content), version});
+}
+
+void RecordTable::convert_slots(std::uint32_t slot_count, FormatVersion version) {
+  for (std::uint32_t index = 0; index < slot_count; ++index) {
+    if (staged_.contains(index)) continue;
+    const Bytes bytes = get_slot_bytes(index);
+    const Result<format::Envelope> envelope = format::parse_envelope(bytes);
+    if (!envelope || envelope->version == version) continue;
+    const format::Frame frame{*envelope,
+                              Buffer::copy_from(bytes.first(envelope->get_frame_size()))};
+    SlotContent content = format::decode_frame<RecordSlot>(frame).value().content;
+    if (std::holds_alternative<ReplicaRecord>(content)) continue;
+    put_slot(index, std::move(content), version);
+  }
+}
+
+RecordBatch RecordTable::take_batch() { return encode_batch(std::exchange(staged_, {})); }
+
+RecordBatch RecordTable::make_free_slots(std::uint32_t first_index, std::uint32_t slot_count,
+                                         FormatVersion version) {
+  CHECK(first_index % kSlotsPerBlock == 0, "first_index={}", first_index);
+  std::map<std::uint32_t, StagedSlot> slots;
+  for (std::uint32_t index = first_index; index < slot_count; ++index) {
+    slots.emplace(index, StagedSlot{FreeSlot{}, version});
+  }
+  return encode_batch(std::move(slots));
+}
+
+RecordBatch RecordTable::encode_batch(std::map<std::uint32_t, StagedSlot> slots) {
+  if (!slots.empty()) ++sequence_;
+  std::set<std::uint32_t> blocks;
+  for (auto& [index, staged] : slots) {
+    const MutableBytes bytes = get_slot_bytes(index);
+    // A slot that was never written is all zeros.
+    const Checksum parent = bytes[0] == 0 ? Checksum{} : format::parse_envelope(bytes)->checksum;
+    const Buffer frame = format::encode_frame(
+        RecordSlot{table_id_, index, sequence_, parent, std::move(staged.content)}, staged.version);
+    CHECK(frame.size() <= kSlotSize, "slot index={} size={}", index, frame.size());
+    std::fill(std::ranges::copy(frame, bytes.begin()).out, bytes.end(), 0);
+    blocks.insert(index / kSlotsPerBlock);
+  }
+  return {.files = files_, .ranges = copy_ranges(blocks)};
+}
+
+std::vector<RecordBatch::Range> RecordTable::copy_ranges(
+    const std::set<std::uint32_t>& blocks) const {
+  std::vector<RecordBatch::Range> ranges;
+  for (auto block = blocks.begin(); block != blocks.end();) {
+    const std::size_t first = *block;
+    std::size_t last = first;
+    for (; block != blocks.end() && *block <= last + kMaxMergedGap; ++block) last = *block;
+    const std::size_t size = (last + 1 - first) * io::kBlockSize;
+    const AlignedBuffer bytes(size);
+    std::copy_n(&image_[first * io::kBlockSize], size, bytes.get_bytes().data());
+    ranges.push_back({first * io::kBlockSize, bytes.share_prefix(size)});
+  }
+  return ranges;
+}
+
+MutableBytes RecordTable::get_slot_bytes(std::uint32_t index) {
+  image_.resize(std::max(image_.size(), ((index / kSlotsPerBlock) + 1) * io::kBlockSize));
+  return MutableBytes(image_).subspan(index * kSlotSize, kSlotSize);
+}
+
+}  // namespace vrlog::storage

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "storage/files.h"
+
+namespace vrlog::storage {
+
+inline constexpr std::size_t kSlotSize = 512;
+inline constexpr std::uint32_t kSlotsPerBlock = io::kBlockSize / kSlotSize;
+inline constexpr std::size_t kCopyCount = 4;
+
+// The same ranges, to be written to each copy in turn.
+struct RecordBatch {
+  struct Range {
+    std::uint64_t position = 0;
+    Buffer bytes;
+  };
+
+  std::vector<std::shared_ptr<io::File>> files;
+  std::vector<Range> ranges;
+
+  // Blocks. A crash leaves at most one copy torn.
+  Result<> write_copies() const;
+};
+
+struct OpenedSlot {
+  // The content with the highest sequence that two copies agree on.
+  std::optional<SlotContent> content;
+  // Without such a pair: the newest valid copy, which may be out of date.
+  std::optional<SlotContent> unconfirmed_content;
+  FormatVersion version;
+};
+
+// An array of 512-byte records, stored in four prewritten files: <prefix>-0 to <prefix>-3. One
+// batch changes any number of slots with four writes. Each slot changes atomically; a batch does
+// not. This class holds the image in memory and blocks; RecordWriter drives it from an event loop.
+class RecordTable {
+ public:
+  RecordTable(std::string prefix, std::uint64_t table_id)
+      : prefix_(std::move(prefix)), table_id_(table_id) {}
+
+  // Reads all copies and changes no byte. Fails if any intact copy has an unreadable version, or if
+  // the files belong to another table.
+  Result<std::vector<OpenedSlot>> read_slots(io::Disk& disk, format::VersionRange versions);
+  // The number of copies in which read_slots found a damaged slot.
+  std::size_t count_damaged_copies() const;
+  // Opens or creates the files, and makes all copies of each opened slot equal.
+  Result<> repair_copies(io::Disk& disk);
+
+  // Stages content for the next batch.
+  void put_slot(std::uint32_t index, SlotContent content, FormatVersion version);
+  // Stages each slot below slot_count that has another version and belongs to no replica's state.
+  void convert_slots(std::uint32_t slot_count, FormatVersion version);
+  bool has_staged_slots() const { return !staged_.empty(); }
+  RecordBatch take_batch();
+  // Returns a batch of only the free slots [first_index, slot_count), which start at a block.
+  RecordBatch make_free_slots(std::uint32_t first_index, std::uint32_t slot_count,
+                              FormatVersion version);
+
+  // The sequence of the last batch.
+  std::uint64_t get_sequence() const { return sequence_; }
+  void raise_sequence(std::uint64_t sequence) { sequence_ = std::max(sequence_, sequence); }
+
+ private:
+  struct StagedSlot {
+    SlotContent content;
+    FormatVersion version;
+  };
+  struct SlotCopy;
+  using SlotCopies = std::array<std::optional<SlotCopy>, kCopyCount>;
+
+  std::string get_copy_path(std::size_t copy) const;
+  Result<SlotCopies> decode_copies(const std::array<Buffer, kCopyCount>& files, std::uint32_t index,
+                                   format::VersionRange versions) const;
+  OpenedSlot choose_copy(const SlotCopies& copies, std::uint32_t index);
+  RecordBatch encode_batch(std::map<std::uint32_t, StagedSlot> slots);
+  std::vector<RecordBatch::Range> copy_ranges(const std::set<std::uint32_t>& blocks) const;
+  MutableBytes get_slot_bytes(std::uint32_t index);
+
+  std::string prefix_;
+  std::uint64_t table_id_;
+  std::uint64_t sequence_ = 0;
+  std::vector<std::uint8_t> image_;
+  std::map<std::uint32_t, StagedSlot> staged_;
+  std::vector<std::shared_ptr<io::File>> files_;
+  std::array<std::set<std::uint32_t>, kCopyCount> damaged_blocks_;
+  std::array<std::set<std::uint32_t>, kCopyCount> outvoted_blocks_;
+};
+
+}  // namespace vrlog::storage

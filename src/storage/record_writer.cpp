@@ -1,0 +1,50 @@
+#include "storage/record_writer.h"
+
+namespace vrlog::storage {
+
+RecordWriter::RecordWriter(io::EventLoop& loop, std::shared_ptr<RecordTable> table,
+                           StorageStatistics& statistics, Function<void(const Error&)> on_error)
+    : loop_(loop),
+      table_(std::move(table)),
+      statistics_(statistics),
+      on_error_(std::move(on_error)),
+      durable_sequence_(table_->get_sequence()),
+      queue_(loop.create_disk_queue(io::DiskPriority::kAgreement)) {}
+
+void RecordWriter::write_slot(std::uint32_t index, SlotContent content, FormatVersion version,
+                              Task on_durable) {
+  table_->put_slot(index, std::move(content), version);
+  if (on_durable) completions_.push_back(std::move(on_durable));
+  schedule_batch();
+}
+
+void RecordWriter::schedule_batch() {
+  if (is_busy_ || !table_->has_staged_slots()) return;
+  is_busy_ = true;
+  loop_.defer_task(lifetime_.guard_callback([this] { start_batch(); }));
+}
+
+void RecordWriter::start_batch() {
+  if (is_stopped_) return;
+  RecordBatch batch = table_->take_batch();
+  queue_->submit_job(
+      [batch = std::move(batch)](io::Disk&) { return batch.write_copies(); },
+      [this, completions = std::exchange(completions_, {}), sequence = table_->get_sequence(),
+       start_time = loop_.get_monotonic_time()](const Result<>& result) mutable {
+        if (!result) {
+          on_error_(result.error());
+          return;
+        }
+        durable_sequence_ = sequence;
+        ++statistics_.record_batch_count;
+        statistics_.record_batch_latency.record_latency(loop_.get_monotonic_time() - start_time);
+        is_busy_ = false;
+        schedule_batch();
+        auto run_completion = lifetime_.guard_callback([this](Task& completion) {
+          if (!is_stopped_) completion();
+        });
+        for (Task& completion : completions) run_completion(completion);
+      });
+}
+
+}  // namespace vrlog::storage

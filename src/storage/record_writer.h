@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/lifetime.h"
+#include "io/event_loop.h"
+#include "storage/record_table.h"
+#include "storage/statistics.h"
+
+namespace vrlog::storage {
+
+// Group commit for a RecordTable: one batch is in flight while the next collects changes.
+class RecordWriter {
+ public:
+  RecordWriter(io::EventLoop& loop, std::shared_ptr<RecordTable> table,
+               StorageStatistics& statistics, Function<void(const Error&)> on_error);
+
+  // Completions run in call order, once all four copies hold this content or a later one.
+  void write_slot(std::uint32_t index, SlotContent content, FormatVersion version, Task on_durable);
+  // Starts no further batch and runs no further completion.
+  void stop_writing() { is_stopped_ = true; }
+
+  RecordTable& get_table() { return *table_; }
+  // The sequence of the last batch that is durable.
+  std::uint64_t get_durable_sequence() const { return durable_sequence_; }
+
+ private:
+  void schedule_batch();
+  void start_batch();
+
+  io::EventLoop& loop_;
+  std::shared_ptr<RecordTable> table_;
+  StorageStatistics& statistics_;
+  Function<void(const Error&)> on_error_;
+  std::vector<Task> completions_;
+  std::uint64_t durable_sequence_;
+  bool is_busy_ = false;
+  bool is_stopped_ = false;
+  std::unique_ptr<io::DiskQueue> queue_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::storage

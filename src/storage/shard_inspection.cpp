@@ -1,0 +1,304 @@
+// The read-only phase of a shard's boot.
+#include "base/probe.h"
+#include "storage/shard_recovery.h"
+
+namespace vrlog::storage {
+namespace {
+
+// These keep a ReplicaRecord and a ShardRecord within one slot.
+constexpr std::size_t kMaxLostHeadCount = 6;
+constexpr std::size_t kMaxReportedDamageCount = 32;
+constexpr std::uint32_t kMaxSlotCount = 1 << 17;
+
+bool is_valid_shard_record(const ShardRecord& record) {
+  const WalRecord& wal = record.wal;
+  return record.slot_count > 0 && record.slot_count <= kMaxSlotCount &&
+         record.slot_count % kSlotsPerBlock == 0 && is_valid_wal_size(wal.size) &&
+         wal.tail >= wal.size && wal.tail < UINT64_MAX / 2 && wal.tail % io::kBlockSize == 0 &&
+         wal.durable_position % io::kBlockSize == 0 && wal.durable_position - wal.tail <= wal.size;
+}
+
+void mark_head_unknown(ReplicaImage& replica) {
+  replica.is_changed |= !std::exchange(replica.record->state.damage.is_head_unknown, true);
+}
+
+void add_lost_head(ReplicaImage& replica, const format::LostEntry& head) {
+  std::vector<format::LostEntry>& heads = replica.record->state.damage.lost_heads;
+  const auto same_view =
+      std::ranges::find(heads, head.prepared_in, &format::LostEntry::prepared_in);
+  if (same_view != heads.end()) {
+    // The entries of one view form one chain, so the highest head implies the others.
+    *same_view = std::max(*same_view, head);
+  } else if (heads.size() < kMaxLostHeadCount) {
+    heads.push_back(head);
+  } else {
+    mark_head_unknown(replica);
+  }
+  replica.is_changed = true;
+}
+
+class ShardInspector {
+ public:
+  ShardInspector(io::Disk& disk, DataDirectory& directory, RecoveredShard& shard)
+      : disk_(disk), directory_(directory), shard_(shard), image_(*shard.image) {}
+
+  Result<> inspect_files() {
+    TRY(read_records());
+    TRY(find_orphan_directories());
+    if (!image_.needs_new_wal) TRY(read_wal());
+    if (image_.needs_new_wal) {
+      hit_probe<"storage.wal_lost">();
+      image_.is_restored = true;
+      image_.scan = {.record_sequence = image_.scan.record_sequence};
+      for (auto& [group, replica] : image_.replicas) {
+        if (replica.record) mark_head_unknown(replica);
+      }
+    }
+    for (auto& [group, replica] : image_.replicas) {
+      if (!replica.is_removed) shard_.replicas.push_back(TRY(read_replica(group, replica)));
+    }
+    for (const ScannedEntry& scanned : image_.scan.entries) {
+      std::ranges::lower_bound(shard_.replicas, scanned.entry.group, {}, &RecoveredReplica::group)
+          ->entries.push_back(scanned.entry);
+    }
+    shard_.wal_position = image_.scan.head + image_.record.wal.discarded_size;
+    return {};
+  }
+
+ private:
+  format::VersionRange get_versions() const { return directory_.options.support.versions; }
+
+  void add_finding(std::string_view text) {
+    directory_.findings.push_back(fmt::format("{}: {}", image_.path, text));
+  }
+
+  Result<std::vector<std::string>> list_names(const std::string& path) {
+    Result<std::vector<std::string>> names = disk_.list_directory(path);
+    if (!names && names.error().code == ErrorCode::kNotFound) return {};
+    return names;
+  }
+
+  Result<> read_records() {
+    std::vector<OpenedSlot> slots = TRY(image_.table->read_slots(disk_, get_versions()));
+    const auto* record = slots[0].content ? std::get_if<ShardRecord>(&*slots[0].content) : nullptr;
+    image_.needs_new_wal = record == nullptr || !is_valid_shard_record(*record);
+    if (image_.needs_new_wal) {
+      add_finding("the shard record has no two equal copies, so the WAL cannot be read");
+      image_.record.slot_count = slots.size();
+    } else {
+      image_.record = *record;
+    }
+    slots.resize(image_.record.slot_count);
+    for (std::uint32_t index = 1; index < slots.size(); ++index) {
+      if (!slots[index].content || !add_slot(index, *slots[index].content)) {
+        image_.lost_slots.push_back(index);
+      }
+    }
+    if (const std::size_t count = image_.table->count_damaged_copies(); count > 0) {
+      add_finding(fmt::format("{} of {} record files have damaged slots", count, kCopyCount));
+    }
+    return {};
+  }
+
+  bool add_slot(std::uint32_t index, const SlotContent& content) {
+    if (const auto* record = std::get_if<ReplicaRecord>(&content)) {
+      return image_.replicas.emplace(record->state.group, ReplicaImage{index, *record}).second;
+    }
+    if (const auto* tombstone = std::get_if<ReplicaTombstone>(&content)) {
+      const ReplicaImage replica{.slot = index, .is_removed = tombstone->is_removed};
+      return image_.replicas.emplace(tombstone->group, replica).second;
+    }
+    return std::holds_alternative<FreeSlot>(content) && image_.free_slots.insert(index).second;
+  }
+
+  // A directory is created after its slot and deleted before it, so it names a lost slot's group.
+  Result<> find_orphan_directories() {
+    std::size_t orphan_count = 0;
+    for (const std::string& name : TRY(list_names(image_.path))) {
+      const std::optional<GroupId> group = parse_replica_name(name);
+      if (group && image_.replicas.emplace(*group, ReplicaImage{.is_changed = true}).second) {
+        ++orphan_count;
+      }
+    }
+    image_.has_unknown_replica = image_.lost_slots.size() > orphan_count;
+    if (image_.has_unknown_replica) {
+      add_finding(fmt::format("{} record slots of unknown content are lost",
+                              image_.lost_slots.size() - orphan_count));
+    }
+    return {};
+  }
+
+  // Returns the replica if a write at position can hold entries of it.
+  ReplicaImage* find_replica(GroupId group, WalPosition position) {
+    const auto found = image_.replicas.find(group);
+    if (found == image_.replicas.end() || !found->second.record) return nullptr;
+    return position >= found->second.record->first_wal_position ? &found->second : nullptr;
+  }
+
+  Result<> read_wal() {
+    WalScanOptions options{get_wal_path(image_.path), image_.record.wal, get_versions()};
+    options.is_needed = [this](const ScannedEntry& scanned) {
+      const ReplicaImage* replica = find_replica(scanned.entry.group, scanned.position);
+      return replica != nullptr && scanned.entry.op > replica->record->state.checkpoint.entry.op;
+    };
+    WalRecord& wal = options.record;
+    for (const auto& [group, replica] : image_.replicas) {
+      if (!replica.record) continue;
+      wal.durable_position = std::max(wal.durable_position, replica.record->durable_wal_position);
+    }
+    const bool is_in_range =
+        wal.durable_position - wal.tail <= wal.size && wal.durable_position % io::kBlockSize == 0;
+    if (is_in_range) image_.scan = TRY(scan_wal(disk_, options));
+    if (!is_in_range || image_.scan.is_tail_overwritten) {
+      add_finding(fmt::format("the WAL has overwritten the recorded tail={}", wal.tail));
+      image_.needs_new_wal = true;
+      return {};
+    }
+    TRY(detect_restore());
+    apply_damage();
+    return {};
+  }
+
+  Result<> detect_restore() {
+    const auto file = TRY(open_direct_reader(disk_, get_wal_path(image_.path)));
+    const io::FileIdentity expected{image_.record.wal_inode, image_.record.wal_birth_time_ns};
+    if (!file || TRY(file->get_identity()) != expected) {
+      hit_probe<"storage.copied_directory">();
+      add_finding(file ? "the WAL file is a copy: its inode or birth time has changed"
+                       : "the WAL file is missing");
+      image_.is_restored = true;
+    }
+    if (image_.lost_slots.empty() && image_.scan.record_sequence > image_.table->get_sequence()) {
+      hit_probe<"storage.stale_records">();
+      add_finding(fmt::format("the records end at sequence={}, but the WAL names sequence={}",
+                              image_.table->get_sequence(), image_.scan.record_sequence));
+      image_.is_restored = true;
+    }
+    return {};
+  }
+
+  void apply_damage() {
+    std::vector<Checksum>& reported = image_.record.wal.reported_damage;
+    const std::vector<Checksum> reported_before = std::exchange(reported, {});
+    for (const DamagedWrite& write : image_.scan.damaged_writes) {
+      if (reported.size() < kMaxReportedDamageCount) reported.push_back(write.fingerprint);
+      if (std::ranges::count(reported_before, write.fingerprint) == 0) apply_loss(write, true);
+    }
+    if (const std::optional<DamagedWrite>& writes = image_.scan.undecidable_writes) {
+      image_.record.wal.discarded_size += writes->range.end - writes->range.start;
+      apply_loss(*writes, false);
+    }
+  }
+
+  void apply_loss(const DamagedWrite& write, bool is_declared_durable) {
+    add_finding(fmt::format("WAL positions [{}, {}) are {}, and the affected groups are {}",
+                            write.range.start, write.range.end,
+                            is_declared_durable ? "damaged" : "torn or damaged",
+                            write.lost_heads ? "known" : "unknown"));
+    if (!write.lost_heads) {
+      hit_probe<"storage.wal_damage_of_unknown_extent">();
+      for (auto& [group, replica] : image_.replicas) {
+        if (find_replica(group, write.range.end - 1) != nullptr) mark_head_unknown(replica);
+      }
+      return;
+    }
+    for (const WalHead& head : *write.lost_heads) {
+      ReplicaImage* replica = find_replica(head.group, write.range.end - 1);
+      if (replica == nullptr || head.entry.id.op <= replica->record->state.checkpoint.entry.op) {
+        continue;
+      }
+      if (is_declared_durable) {
+        hit_probe<"storage.wal_damage_of_known_extent">();
+        add_lost_head(*replica, head.entry);
+      } else {
+        hit_probe<"storage.wal_undecidable_tail">();
+        mark_head_unknown(*replica);
+      }
+    }
+  }
+
+  Result<RecoveredReplica> read_replica(GroupId group, ReplicaImage& replica) {
+    RecoveredReplica recovered{.group = group};
+    if (!replica.record) {
+      hit_probe<"storage.replica_record_lost">();
+      add_finding(fmt::format("group={} has no durable record", group));
+      return recovered;
+    }
+    const format::CheckpointId& id = replica.record->state.checkpoint;
+    const std::string path = get_replica_path(image_.path, group);
+    const std::string checkpoint_name = get_checkpoint_name(id);
+    for (const std::string& name : TRY(list_names(path))) {
+      std::string file_path = fmt::format("{}/{}", path, name);
+      replica.has_directories |= file_path == get_segment_path(path);
+      if (name.starts_with(kCheckpointPrefix) && name != checkpoint_name) {
+        replica.obsolete_files.push_back(std::move(file_path));
+      }
+    }
+    if (id == format::CheckpointId{}) return recovered;
+    Result<VersionedContent> checkpoint = read_checkpoint(path + '/' + checkpoint_name, group, id);
+    if (checkpoint) {
+      replica.checkpoint_version = checkpoint->version;
+      recovered.checkpoint = *std::move(checkpoint);
+    } else if (checkpoint.error().code == ErrorCode::kUnsupportedVersion) {
+      return tl::make_unexpected(checkpoint.error());
+    } else {
+      hit_probe<"storage.checkpoint_lost">();
+      add_finding(
+          fmt::format("group={} lost its checkpoint: {}", group, checkpoint.error().message));
+      recovered.is_checkpoint_lost = true;
+    }
+    return recovered;
+  }
+
+  Result<VersionedContent> read_checkpoint(const std::string& path, GroupId group,
+                                           const format::CheckpointId& id) {
+    const format::Frame frame = TRY(read_frame_file(disk_, path, get_versions()));
+    CheckpointFile file = TRY(format::decode_frame<CheckpointFile>(frame));
+    if (file.group != group || file.id != id) {
+      return make_error(ErrorCode::kCorruption, "file={} holds op={} of group={}", path,
+                        file.id.entry.op, file.group);
+    }
+    return VersionedContent{std::move(file.content), frame.envelope.version};
+  }
+
+  io::Disk& disk_;
+  DataDirectory& directory_;
+  RecoveredShard& shard_;
+  ShardImage& image_;
+};
+
+}  // namespace
+
+RecoveredShard make_empty_shard(const DataDirectory& directory, std::uint32_t shard_index) {
+  const auto image = std::make_shared<ShardImage>();
+  image->path = get_shard_path(directory.options.path, shard_index);
+  image->options = directory.options.storage;
+  image->format_level = directory.node.format_level;
+  image->shard_count = directory.node.shard_count;
+  image->lock = directory.lock;
+  image->table = std::make_shared<RecordTable>(image->path + "/records",
+                                               directory.node.directory_id + shard_index);
+  image->needs_new_wal = true;
+  return {.image = image};
+}
+
+Result<RecoveredShard> inspect_shard(io::Disk& disk, DataDirectory& directory,
+                                     std::uint32_t shard_index) {
+  RecoveredShard shard = make_empty_shard(directory, shard_index);
+  TRY(ShardInspector(disk, directory, shard).inspect_files());
+  return shard;
+}
+
+void publish_states(RecoveredShard& shard, std::uint32_t restore_count) {
+  const bool is_restored =
+      std::exchange(shard.image->record.restore_count, restore_count) != restore_count;
+  for (RecoveredReplica& recovered : shard.replicas) {
+    ReplicaImage& replica = shard.image->replicas.at(recovered.group);
+    if (!replica.record) continue;
+    replica.is_changed |= is_restored;
+    replica.record->state.damage.is_restored |= is_restored;
+    recovered.state = replica.record->state;
+  }
+}
+
+}  // namespace vrlog::storage

@@ -1,0 +1,160 @@
+// Freeing WAL space. Once an entry is three eighths of the ring behind the head, an applied one is
+// covered by a checkpoint and an unapplied one is written again. The tail then moves past it.
+#include "base/probe.h"
+#include "storage/shard_store.h"
+
+namespace vrlog::storage {
+
+void ShardStore::schedule_reclaim() {
+  if (std::exchange(is_reclaim_scheduled_, true)) return;
+  loop_.defer_task(lifetime_.guard_callback([this] {
+    is_reclaim_scheduled_ = false;
+    if (!is_closing_ && !has_failed_) reclaim_space();
+  }));
+}
+
+void ShardStore::reclaim_space() {
+  const WalGeometry& geometry = wal_.get_geometry();
+  const WalPosition head = wal_.get_head();
+  if (head - last_reclaim_head_ >= geometry.size / 32) {
+    last_reclaim_head_ = head;
+    space_.poll_space();
+  }
+  for (auto& [group, slot] : slots_) {
+    if (!slot.live) continue;
+    slot.live->index.drop_abandoned_entries(slot.live->durable.log_view);
+    if (wal_.is_full()) adopt_checkpoint(slot);
+  }
+  const WalPosition purge_position = purges_.empty() ? 0 : purges_.back().position;
+  const std::uint64_t max_age = geometry.size / 8 * 3;
+  // Rewriting entries that fill most of the space they span would gain nothing and never end.
+  const std::uint64_t max_unapplied_age =
+      std::clamp((unapplied_size_ / 4 * 5) + (geometry.size / 8), max_age, geometry.size);
+  relocate_entries(std::max(purge_position, head - max_unapplied_age));
+  advance_tail();
+  request_checkpoints(std::max(purge_position, head - max_age));
+  finish_purges();
+}
+
+WalPosition ShardStore::find_oldest_position() const {
+  WalPosition oldest = wal_.get_head();
+  for (const auto& [group, slot] : slots_) {
+    oldest =
+        std::min(oldest, slot.live ? slot.live->index.get_oldest_position() : slot.pinned_position);
+  }
+  return oldest;
+}
+
+void ShardStore::relocate_entries(WalPosition limit) {
+  if (wal_.has_queued_relocations()) return;
+  std::vector<std::pair<WalEntry, WalIndex*>> entries;
+  for (auto& [group, slot] : slots_) {
+    if (!slot.live) continue;
+    for (const WalEntry& entry : slot.live->index.get_unapplied_entries()) {
+      if (entry.position < limit) entries.emplace_back(entry, &slot.live->index);
+    }
+  }
+  std::ranges::stable_sort(entries, {}, [](const auto& item) { return item.first.position; });
+  for (auto& [entry, index] : entries) {
+    hit_probe<"storage.wal_entry_relocated">();
+    wal_.relocate_entry(std::move(entry), *index);
+  }
+}
+
+void ShardStore::request_checkpoints(WalPosition limit) {
+  std::vector<GroupId> groups;
+  for (auto& [group, slot] : slots_) {
+    if (slot.live && slot.live->index.get_oldest_applied_position() < limit &&
+        !std::exchange(slot.live->is_checkpoint_requested, true)) {
+      groups.push_back(group);
+    }
+  }
+  for (const GroupId group : groups) {
+    if (live_slots_.contains(group)) listener_.handle_checkpoint_needed(group);
+  }
+}
+
+void ShardStore::adopt_checkpoint(ReplicaSlot& slot) {
+  const LiveReplica& replica = *slot.live;
+  format::CheckpointId newest = replica.submitted.state.checkpoint;
+  for (const LiveReplica::Checkpoint& file : replica.checkpoints) {
+    const Op op = file.id.entry.op;
+    if (file.is_written && op > newest.entry.op && op <= replica.index.get_applied_op()) {
+      newest = file.id;
+    }
+  }
+  // A group without queued entries can write its own state.
+  if (newest == replica.submitted.state.checkpoint ||
+      replica.last_sequence <= wal_.get_durable_sequence()) {
+    return;
+  }
+  hit_probe<"storage.checkpoint_adopted">();
+  format::DurableState state = replica.submitted.state;
+  state.checkpoint = newest;
+  submit_state(slot, std::move(state), nullptr);
+}
+
+void ShardStore::advance_tail() {
+  const WalGeometry& geometry = wal_.get_geometry();
+  const bool is_urgent =
+      wal_.is_full() || !purges_.empty() ||
+      wal_.get_head() - wal_.get_tail() + geometry.get_window_size() > geometry.get_capacity();
+  if (is_tail_advancing_) return;
+  const WalPosition tail = find_oldest_position();
+  if (tail - wal_.get_tail() < (is_urgent ? 1 : geometry.size / 16)) return;
+  is_tail_advancing_ = true;
+  // The indexes already count rewritten entries at their new position.
+  run_when_wal_durable([this, tail] {
+    record_.wal.tail = tail;
+    write_shard_record([this, tail] {
+      is_tail_advancing_ = false;
+      wal_.advance_tail(tail);
+      schedule_reclaim();
+    });
+  });
+}
+
+void ShardStore::purge_newer_formats(FormatVersion level, Function<void(Result<>)> on_done) {
+  set_format_level(level);
+  write_shard_record([this, level, on_done = std::move(on_done)]() mutable {
+    purges_.push_back({level, wal_.get_head(), std::move(on_done)});
+    schedule_reclaim();
+  });
+}
+
+void ShardStore::finish_purges() {
+  while (!purges_.empty() && purges_.front().position <= wal_.get_tail()) {
+    Purge purge = std::move(purges_.front());
+    purges_.pop_front();
+    purge.on_done(check_format_versions(purge.level));
+  }
+}
+
+Result<> ShardStore::check_format_versions(FormatVersion level) const {
+  for (const auto& [group, slot] : slots_) {
+    if (!slot.changes.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "group={} is being created or removed",
+                        group);
+    }
+    if (!slot.live) continue;
+    const LiveReplica& replica = *slot.live;
+    std::string_view item;
+    if (replica.durable.format_version > level) item = "durable record";
+    for (const LiveReplica::Checkpoint& file : replica.checkpoints) {
+      if (file.id == replica.durable.checkpoint && file.version > level) item = "checkpoint";
+    }
+    for (const WalEntry& entry : replica.index.get_unapplied_entries()) {
+      if (entry.version > level) item = "log entry";
+    }
+    if (item.empty()) continue;
+    return make_error(ErrorCode::kFailedPrecondition, "group={} has a {} above format version={}",
+                      group, item, level);
+  }
+  if (wal_.has_version_above(level)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "an entry above format version={} was appended during the purge", level);
+  }
+  return {};
+}
+
+}  // namespace vrlog::storage

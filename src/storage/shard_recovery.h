@@ -1,0 +1,60 @@
+#pragma once
+
+#include "storage/data_directory.h"
+#include "storage/record_table.h"
+#include "storage/wal_scanner.h"
+
+namespace vrlog::storage {
+
+struct ReplicaImage {
+  // 0 for a directory that no slot names, until start_shard assigns one.
+  std::uint32_t slot = 0;
+  // Absent for a tombstone and for a lost slot.
+  std::optional<ReplicaRecord> record;
+  bool is_removed = false;
+  // The slot differs from this image.
+  bool is_changed = false;
+  bool has_directories = false;
+  FormatVersion checkpoint_version;
+  std::vector<std::string> obsolete_files;
+};
+
+struct ShardImage {
+  std::string path;
+  StorageOptions options;
+  FormatVersion format_level;
+  std::uint32_t shard_count = 0;
+  std::shared_ptr<io::DirectoryLock> lock;
+
+  std::shared_ptr<RecordTable> table;
+  ShardRecord record;
+  std::map<GroupId, ReplicaImage> replicas;
+  std::set<std::uint32_t> free_slots;
+  // The slots without two equal copies.
+  std::vector<std::uint32_t> lost_slots;
+
+  WalScan scan;
+  std::shared_ptr<io::File> wal_file;
+  // The tail is unknown, so the ring is formatted again.
+  bool needs_new_wal = false;
+  // The files are a copy or an old state, or the shard's record is lost.
+  bool is_restored = false;
+  // A lost slot may have held a replica whose group is unknown.
+  bool has_unknown_replica = false;
+};
+
+// Returns the image of a shard that has no files.
+RecoveredShard make_empty_shard(const DataDirectory& directory, std::uint32_t shard_index);
+
+// Reads one shard of directory, whose node record is known, and adds to directory.findings.
+Result<RecoveredShard> inspect_shard(io::Disk& disk, DataDirectory& directory,
+                                     std::uint32_t shard_index);
+
+// Applies the node's restore_count, and fills in the states of shard.replicas.
+void publish_states(RecoveredShard& shard, std::uint32_t restore_count);
+
+// The writing phase of boot. A crash at any point leaves files from which the next boot derives at
+// least the same damage.
+Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard);
+
+}  // namespace vrlog::storage

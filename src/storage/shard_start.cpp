@@ -1,0 +1,109 @@
+// The writing phase of a shard's boot.
+#include "storage/shard_recovery.h"
+
+namespace vrlog::storage {
+namespace {
+
+// Returns a free slot, extending the table if there is none.
+std::uint32_t allocate_slot(ShardImage& image) {
+  while (image.free_slots.empty()) {
+    for (std::uint32_t count = 0; count < kSlotsPerBlock; ++count) {
+      const std::uint32_t index = image.record.slot_count++;
+      if (index == 0) continue;
+      image.table->put_slot(index, FreeSlot{}, image.format_level);
+      image.free_slots.insert(index);
+    }
+  }
+  return image.free_slots.extract(image.free_slots.begin()).value();
+}
+
+Result<> write_replica_records(ShardImage& image) {
+  RecordTable& table = *image.table;
+  for (const std::uint32_t index : image.lost_slots) {
+    table.put_slot(index, FreeSlot{}, image.format_level);
+    image.free_slots.insert(index);
+  }
+  if (image.record.slot_count == 0) image.free_slots.insert(allocate_slot(image));
+  for (auto& [group, replica] : image.replicas) {
+    if (replica.record && image.needs_new_wal) {
+      replica.record->first_wal_position = replica.record->durable_wal_position = 0;
+      replica.is_changed = true;
+    }
+    if (!replica.is_changed) continue;
+    if (replica.slot == 0) replica.slot = allocate_slot(image);
+    if (replica.record) {
+      table.put_slot(replica.slot, *replica.record, replica.record->state.format_version);
+    } else {
+      table.put_slot(replica.slot, ReplicaTombstone{.group = group}, image.format_level);
+    }
+  }
+  return table.take_batch().write_copies();
+}
+
+Result<> write_shard_record(ShardImage& image, WalPhase phase) {
+  image.record.wal.phase = phase;
+  image.table->put_slot(0, image.record, image.format_level);
+  return image.table->take_batch().write_copies();
+}
+
+Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
+  io::Disk& disk = loop.get_disk();
+  image.wal_file = TRY(disk.open_file(get_wal_path(image.path), kDirectWriteOptions));
+  TRY(image.wal_file->sync_data());
+  TRY(disk.sync_directory(image.path));
+  const io::FileIdentity identity = TRY(image.wal_file->get_identity());
+  image.record.wal_inode = identity.inode;
+  image.record.wal_birth_time_ns = identity.birth_time_ns;
+
+  WalRecord& wal = image.record.wal;
+  if (image.needs_new_wal) {
+    const std::uint64_t size = image.options.wal_size;
+    wal = {.size = size, .salt = static_cast<std::uint32_t>(loop.generate_random()), .tail = size};
+    image.scan = {.head = size, .erasable_ranges = {{.start = size, .end = 2 * size}}};
+  }
+  wal.durable_position = image.scan.head;
+  if (image.scan.erasable_ranges.empty()) return {};
+  // With the head recorded, a torn erase cannot look like a damaged write.
+  TRY(write_shard_record(image, WalPhase::kErasing));
+  for (const WalRange range : image.scan.erasable_ranges) {
+    TRY(erase_wal_range(*image.wal_file, {.size = wal.size, .salt = wal.salt}, range));
+  }
+  return {};
+}
+
+Result<> prepare_replica_directories(io::Disk& disk, ShardImage& image) {
+  for (const auto& [group, replica] : image.replicas) {
+    const std::string path = get_replica_path(image.path, group);
+    if (replica.is_removed) {
+      TRY(remove_tree(disk, path));
+      TRY(disk.sync_directory(image.path));
+      image.table->put_slot(replica.slot, FreeSlot{}, image.format_level);
+      image.free_slots.insert(replica.slot);
+    } else if (replica.record) {
+      for (const std::string& file : replica.obsolete_files) TRY(remove_tree(disk, file));
+      if (!replica.has_directories) TRY(ensure_replica_directories(disk, path));
+    }
+  }
+  std::erase_if(image.replicas, [](const auto& item) { return item.second.is_removed; });
+  return {};
+}
+
+}  // namespace
+
+Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard) {
+  io::Disk& disk = loop.get_disk();
+  ShardImage& image = *shard.image;
+  TRY(ensure_directory(disk, image.path));
+  TRY(image.table->repair_copies(disk));
+  image.table->raise_sequence(image.scan.record_sequence);
+  // The damage is durable in the replicas' records before any evidence of it is overwritten.
+  TRY(write_replica_records(image));
+  TRY(prepare_wal(loop, image));
+  TRY(prepare_replica_directories(disk, image));
+  image.table->convert_slots(image.record.slot_count, image.format_level);
+  TRY(write_shard_record(image, WalPhase::kOpen));
+  shard.wal_position = image.scan.head + image.record.wal.discarded_size;
+  return {};
+}
+
+}  // namespace vrlog::storage

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/records.h"
+
+namespace vrlog::storage {
+
+inline constexpr WalPosition kNoWalPosition = UINT64_MAX;
+
+// What the WAL needs of a format::Entry.
+struct WalEntry {
+  GroupId group;
+  format::EpochView prepared_in;
+  format::EntryId id;
+  FormatVersion version;
+  Buffer frame;
+  // The start of the last write that holds it.
+  WalPosition position = 0;
+};
+
+WalEntry make_wal_entry(const format::Entry& entry, WalPosition position = 0);
+
+// Where one replica's entries above its durable checkpoint are in the WAL. A checkpoint frees the
+// space of applied entries. Unapplied ones are kept in memory, and can only be written again.
+class WalIndex {
+ public:
+  // Applied entries less than granularity bytes apart are tracked together. total_unapplied_size is
+  // the sum over the shard's indexes, and must outlive this one.
+  WalIndex(Op checkpoint, std::uint64_t granularity, std::uint64_t& total_unapplied_size);
+  WalIndex(const WalIndex&) = delete;
+  WalIndex& operator=(const WalIndex&) = delete;
+  ~WalIndex();
+
+  // A write of the entry has started at entry.position.
+  void add_entry(WalEntry entry);
+  void mark_applied(Op op, format::EpochView prepared_in);
+  void advance_checkpoint(Op op);
+  // Forgets the unapplied entries that cannot follow the last applied one in the log of log_view.
+  void drop_abandoned_entries(format::EpochView log_view);
+
+  Op get_applied_op() const { return applied_; }
+  std::uint64_t get_unapplied_size() const { return unapplied_size_; }
+  const std::deque<WalEntry>& get_unapplied_entries() const { return unapplied_; }
+  // Returns kNoWalPosition if the checkpoint covers every applied entry.
+  WalPosition get_oldest_applied_position() const;
+  // Includes the unapplied entries.
+  WalPosition get_oldest_position() const;
+
+ private:
+  // The WAL from position onwards is needed until a checkpoint reaches last_op.
+  struct AppliedSpan {
+    WalPosition position = 0;
+    Op last_op;
+  };
+
+  void add_applied_entry(const WalEntry& entry);
+  void subtract_size(const WalEntry& entry);
+
+  Op checkpoint_;
+  Op applied_;
+  format::EpochView applied_view_;
+  std::uint64_t granularity_;
+  std::uint64_t unapplied_size_ = 0;
+  std::uint64_t& total_unapplied_size_;
+  // Ordered by id.
+  std::deque<WalEntry> unapplied_;
+  // Both fields increase.
+  std::vector<AppliedSpan> spans_;
+};
+
+}  // namespace vrlog::storage

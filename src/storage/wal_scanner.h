@@ -1,0 +1,54 @@
+#pragma once
+
+#include "base/function.h"
+#include "storage/wal_format.h"
+
+namespace vrlog::storage {
+
+struct ScannedEntry {
+  format::Entry entry;
+  // The start of the write that holds it.
+  WalPosition position = 0;
+};
+
+// A write, or a run of unreadable writes, that may have held acknowledged entries.
+struct DamagedWrite {
+  WalRange range;
+  // The heads of the groups that lost an entry. Absent if it is unknown which groups did.
+  std::optional<std::vector<WalHead>> lost_heads;
+  // Equal in a later scan unless more is lost.
+  Checksum fingerprint;
+};
+
+struct WalScan {
+  // The next write starts here.
+  WalPosition head = 0;
+  std::vector<ScannedEntry> entries;
+  // Below head, and declared durable by a later write or record.
+  std::vector<DamagedWrite> damaged_writes;
+  // The last writes, from head, if they may be either torn or damaged.
+  std::optional<DamagedWrite> undecidable_writes;
+  // Everything beyond head that is not from an earlier lap, and wholly damaged blocks before it.
+  std::vector<WalRange> erasable_ranges;
+  WalWriteHeads last_write;
+  // The highest WalSummary::record_sequence.
+  std::uint64_t record_sequence = 0;
+  bool has_incomplete_write = false;
+  // The ring has overwritten the recorded tail, so the record is out of date.
+  bool is_tail_overwritten = false;
+};
+
+struct WalScanOptions {
+  std::string path;
+  // durable_position includes what the replicas' records declare.
+  WalRecord record;
+  format::VersionRange readable_versions;
+  // Selects the entries to return.
+  Function<bool(const ScannedEntry&) const> is_needed;
+};
+
+// Reads the ring from its tail and classifies what it finds. It changes no byte. A missing or short
+// file and read errors count as damage. Fails only for an intact frame that this build cannot read.
+Result<WalScan> scan_wal(io::Disk& disk, const WalScanOptions& options);
+
+}  // namespace vrlog::storage

@@ -1,0 +1,271 @@
+#include "storage/wal_writer.h"
+
+#include <bit>
+
+#include "base/probe.h"
+
+namespace vrlog::storage {
+namespace {
+
+// A write takes no further entry beyond this size, so that copying overlaps the previous write.
+constexpr std::size_t kPreferredWriteSize = 1 << 20;
+
+}  // namespace
+
+WalWriter::WalWriter(io::EventLoop& loop, OpenWal wal, const StorageOptions& options,
+                     const RecordWriter& records, StorageStatistics& statistics,
+                     Callbacks callbacks)
+    : loop_(loop),
+      wal_(std::move(wal)),
+      options_(options),
+      records_(records),
+      statistics_(statistics),
+      callbacks_(std::move(callbacks)),
+      summary_{.current = std::move(wal_.last_write)},
+      durable_position_(wal_.head),
+      marker_timer_(loop.create_timer([this] { handle_marker_timeout(); })) {
+  statistics_.wal_used_bytes = wal_.head - wal_.tail;
+  start_marker_timer();
+}
+
+WalSequence WalWriter::append_entry(WalEntry entry, WalIndex& index) {
+  queued_size_ += entry.frame.size();
+  entries_.push_back({std::move(entry), &index, ++last_sequence_});
+  ++statistics_.wal_entry_count;
+  schedule_flush();
+  return last_sequence_;
+}
+
+void WalWriter::relocate_entry(WalEntry entry, WalIndex& index) {
+  queued_size_ += entry.frame.size();
+  relocations_.push_back({std::move(entry), &index});
+  ++statistics_.wal_relocated_entry_count;
+  schedule_flush();
+}
+
+void WalWriter::discard_entries(const WalIndex& index) {
+  for (Queue* queue : {&entries_, &relocations_}) {
+    std::erase_if(*queue, [&](const QueuedEntry& queued) {
+      if (queued.index == &index) queued_size_ -= queued.entry.frame.size();
+      return queued.index == &index;
+    });
+  }
+  schedule_flush();
+}
+
+void WalWriter::advance_tail(WalPosition tail) {
+  wal_.tail = tail;
+  statistics_.wal_used_bytes = wal_.head - wal_.tail;
+  schedule_flush();
+}
+
+void WalWriter::expedite_marker() {
+  is_marker_expedited_ = true;
+  schedule_flush();
+}
+
+std::size_t WalWriter::get_max_entry_count() const {
+  return std::min<std::size_t>(wal_.geometry.get_window_size() / 1024, 2048);
+}
+
+std::size_t WalWriter::get_summary_size(std::size_t head_count) const {
+  return format::kEnvelopeSize + format::get_encoded_size(WalSummary{}, level_) +
+         (head_count * format::get_encoded_size(WalHead{}, level_));
+}
+
+std::size_t WalWriter::get_max_entry_size() const {
+  return (wal_.geometry.get_window_size() / io::kBlockSize * kBlockPayloadSize) -
+         get_summary_size(get_max_entry_count() + 1);
+}
+
+bool WalWriter::has_version_above(FormatVersion level) const {
+  return std::any_of(last_position_by_version_.upper_bound(level), last_position_by_version_.end(),
+                     [&](const auto& item) { return item.second >= wal_.tail; }) ||
+         std::ranges::any_of(entries_,
+                             [&](const auto& queued) { return queued.entry.version > level; });
+}
+
+bool WalWriter::is_idle() const {
+  return writes_.empty() &&
+         (is_full_ || (entries_.empty() && relocations_.empty() && summary_.current.heads.empty()));
+}
+
+void WalWriter::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  loop_.defer_task(lifetime_.guard_callback([this] {
+    is_flush_scheduled_ = false;
+    if (!is_stopped_) flush_queues();
+  }));
+}
+
+void WalWriter::flush_queues() {
+  const bool was_full = std::exchange(is_full_, false);
+  while (std::ranges::count(writes_, true, &StartedWrite::has_entries) <
+         options_.max_wal_writes_in_flight) {
+    const bool has_started = relocations_.empty()
+                                 ? write_entries(entries_, wal_.geometry.get_capacity())
+                                 : write_entries(relocations_, wal_.geometry.size);
+    if (!has_started) break;
+  }
+  if (writes_.empty() && !is_full_ && (is_marker_due_ || is_marker_expedited_)) write_marker();
+  if (is_full_ && !was_full) {
+    hit_probe<"storage.wal_full">();
+    ++statistics_.wal_full_count;
+  }
+  if (is_full_ != was_full) callbacks_.on_progress();
+}
+
+bool WalWriter::write_entries(Queue& queue, std::uint64_t usable_size) {
+  const WalPosition space_end = wal_.tail + usable_size;
+  const WalPosition window_end = durable_position_ + wal_.geometry.get_window_size();
+  const std::size_t head_size = get_summary_size(1) - get_summary_size(0);
+  const std::size_t max_count = std::min(queue.size(), get_max_entry_count());
+  std::size_t payload_size = get_summary_size(summary_.current.heads.size());
+  std::size_t count = 0;
+  for (; count < max_count; ++count) {
+    payload_size += queue[count].entry.frame.size() + head_size;
+    const std::size_t write_size = get_write_size(payload_size);
+    if (count == 0) is_full_ = wal_.head + write_size > space_end;
+    if (wal_.head + write_size > std::min(space_end, window_end)) break;
+    if (count > 0 && write_size > kPreferredWriteSize) break;
+  }
+  if (count > 0) start_write(queue, count);
+  return count > 0;
+}
+
+void WalWriter::write_marker() {
+  if (summary_.current.heads.empty()) return;
+  const std::size_t size = get_write_size(get_summary_size(summary_.current.heads.size()));
+  is_full_ = wal_.head + size > wal_.tail + wal_.geometry.get_capacity();
+  if (is_full_) return;
+  ++statistics_.wal_marker_count;
+  start_write(entries_, 0);
+}
+
+void WalWriter::collect_heads(const Queue& queue, std::size_t count) {
+  std::vector<WalHead>& heads = summary_.current.heads;
+  heads.clear();
+  for (std::size_t index = 0; index < count; ++index) {
+    const WalEntry& entry = queue[index].entry;
+    heads.push_back({entry.group, {entry.prepared_in, entry.id}, 1});
+  }
+  std::ranges::sort(heads);
+  std::size_t merged_count = 0;
+  for (WalHead head : heads) {
+    if (merged_count > 0 && heads[merged_count - 1].group == head.group &&
+        heads[merged_count - 1].entry.prepared_in == head.entry.prepared_in) {
+      head.entry_count += heads[--merged_count].entry_count;
+    }
+    heads[merged_count++] = head;
+  }
+  heads.resize(merged_count);
+}
+
+void WalWriter::start_write(Queue& queue, std::size_t count) {
+  const WalPosition position = wal_.head;
+  std::swap(summary_.previous, summary_.current);
+  summary_.durable_position = durable_position_;
+  summary_.record_sequence = records_.get_durable_sequence();
+  summary_.current.position = position;
+  collect_heads(queue, count);
+  summary_frame_.truncate(0);
+  format::append_frame(summary_frame_, summary_, level_);
+
+  std::size_t entry_size = 0;
+  FormatVersion version = level_;
+  for (std::size_t index = 0; index < count; ++index) {
+    entry_size += queue[index].entry.frame.size();
+    version = std::max(version, queue[index].entry.version);
+  }
+  last_position_by_version_[version] = position;
+  const std::size_t size = get_write_size(summary_frame_.size() + entry_size);
+  const AlignedBuffer buffer = take_buffer(size);
+  SectorEncoder encoder(buffer.get_bytes().first(size));
+  encoder.append_payload(summary_frame_);
+  for (std::size_t index = 0; index < count; ++index, queue.pop_front()) {
+    QueuedEntry& queued = queue.front();
+    encoder.append_payload(queued.entry.frame);
+    queued.entry.position = position;
+    queued.index->add_entry(std::move(queued.entry));
+  }
+  encoder.finish_write(position, count > 0, wal_.geometry.salt);
+
+  queued_size_ -= entry_size;
+  wal_.head += size;
+  is_marker_due_ = false;
+  ++statistics_.wal_write_count;
+  statistics_.wal_written_bytes += size;
+  statistics_.wal_used_bytes = wal_.head - wal_.tail;
+  writes_.push_back(
+      {.end = wal_.head,
+       .last_sequence = entries_.empty() ? last_sequence_ : entries_.front().sequence - 1,
+       .has_entries = count > 0,
+       .start_time = loop_.get_monotonic_time(),
+       .buffer = buffer});
+  submit_write(position, buffer.share_prefix(size));
+}
+
+void WalWriter::submit_write(WalPosition position, const Buffer& bytes) {
+  for (std::size_t start = 0; start < bytes.size();) {
+    const std::uint64_t file_position = (position + start) % wal_.geometry.size;
+    const std::size_t length =
+        std::min<std::uint64_t>(bytes.size() - start, wal_.geometry.size - file_position);
+    ++writes_.back().pending_part_count;
+    loop_.start_write(wal_.file, file_position, bytes.slice(start, length),
+                      lifetime_.guard_callback([this, end = wal_.head](const Result<>& result) {
+                        if (!is_stopped_) handle_write_result(end, result);
+                      }));
+    start += length;
+  }
+}
+
+AlignedBuffer WalWriter::take_buffer(std::size_t size) {
+  const auto spare = std::ranges::find_if(spare_buffers_, [&](const AlignedBuffer& buffer) {
+    return buffer.get_bytes().size() >= size && !buffer.is_shared();
+  });
+  if (spare == spare_buffers_.end()) return AlignedBuffer(std::bit_ceil(size));
+  AlignedBuffer buffer = std::move(*spare);
+  spare_buffers_.erase(spare);
+  return buffer;
+}
+
+void WalWriter::handle_write_result(WalPosition end, const Result<>& result) {
+  if (!result) {
+    callbacks_.on_error(result.error());
+    return;
+  }
+  --std::ranges::find(writes_, end, &StartedWrite::end)->pending_part_count;
+  if (writes_.front().pending_part_count > 0) return;
+  const MonotonicTime now = loop_.get_monotonic_time();
+  for (; !writes_.empty() && writes_.front().pending_part_count == 0; writes_.pop_front()) {
+    StartedWrite& write = writes_.front();
+    durable_position_ = write.end;
+    durable_sequence_ = write.last_sequence;
+    statistics_.wal_write_latency.record_latency(now - write.start_time);
+    if (spare_buffers_.size() > options_.max_wal_writes_in_flight) {
+      spare_buffers_.erase(spare_buffers_.begin());
+    }
+    spare_buffers_.push_back(std::move(write.buffer));
+  }
+  if (queued_size_ > 0 || is_marker_due_ || is_marker_expedited_) schedule_flush();
+  start_marker_timer();
+  callbacks_.on_progress();
+}
+
+void WalWriter::start_marker_timer() {
+  if (marker_timer_head_ != 0 || summary_.current.heads.empty()) return;
+  marker_timer_head_ = wal_.head;
+  marker_timer_->start_timer(options_.marker_delay);
+}
+
+void WalWriter::handle_marker_timeout() {
+  if (std::exchange(marker_timer_head_, 0) != wal_.head) {
+    start_marker_timer();
+    return;
+  }
+  spare_buffers_.clear();
+  is_marker_due_ = true;
+  schedule_flush();
+}
+
+}  // namespace vrlog::storage

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/options.h"
+#include "storage/record_writer.h"
+#include "storage/wal_format.h"
+#include "storage/wal_index.h"
+
+namespace vrlog::storage {
+
+// Numbers the appended entries of one WAL, from 1 at each boot.
+using WalSequence = std::uint64_t;
+
+// A ring that boot has prepared for writing.
+struct OpenWal {
+  std::shared_ptr<io::File> file;
+  WalGeometry geometry;
+  WalPosition tail = 0;
+  WalPosition head = 0;
+  WalWriteHeads last_write;
+};
+
+// Group commit into the ring: the entries of one event-loop iteration share a write. A write counts
+// as durable only once all earlier ones have completed. The owner moves the tail.
+class WalWriter {
+ public:
+  struct Callbacks {
+    // The durable position has advanced, or is_full() has changed.
+    Task on_progress;
+    Function<void(const Error&)> on_error;
+  };
+
+  WalWriter(io::EventLoop& loop, OpenWal wal, const StorageOptions& options,
+            const RecordWriter& records, StorageStatistics& statistics, Callbacks callbacks);
+
+  // Adds the entry to index when its write starts.
+  WalSequence append_entry(WalEntry entry, WalIndex& index);
+  // Writes an entry again. These go first, and may use the space beyond the ring's capacity.
+  void relocate_entry(WalEntry entry, WalIndex& index);
+  // Drops the queued entries of index.
+  void discard_entries(const WalIndex& index);
+  // tail is durable in the shard's record.
+  void advance_tail(WalPosition tail);
+  void set_format_level(FormatVersion level) { level_ = level; }
+  // Writes the next marker without a delay.
+  void expedite_marker();
+  void stop_writing() { is_stopped_ = true; }
+
+  const WalGeometry& get_geometry() const { return wal_.geometry; }
+  WalPosition get_tail() const { return wal_.tail; }
+  WalPosition get_head() const { return wal_.head; }
+  WalPosition get_durable_position() const { return durable_position_; }
+  WalSequence get_durable_sequence() const { return durable_sequence_; }
+  std::uint64_t get_queued_size() const { return queued_size_; }
+  std::size_t get_max_entry_size() const;
+  bool has_queued_relocations() const { return !relocations_.empty(); }
+  // Whether an entry appended since boot with a version above level is queued or above the tail.
+  bool has_version_above(FormatVersion level) const;
+  // A write waits for the tail to advance.
+  bool is_full() const { return is_full_; }
+  // Nothing will be written until an entry is appended or the tail advances.
+  bool is_idle() const;
+
+ private:
+  struct QueuedEntry {
+    WalEntry entry;
+    WalIndex* index = nullptr;
+    WalSequence sequence = 0;
+  };
+  using Queue = std::deque<QueuedEntry>;
+
+  struct StartedWrite {
+    WalPosition end = 0;
+    WalSequence last_sequence = 0;
+    // 2 while a write that wraps around the end of the file has both parts in flight.
+    int pending_part_count = 0;
+    bool has_entries = false;
+    MonotonicTime start_time;
+    AlignedBuffer buffer;
+  };
+
+  std::size_t get_max_entry_count() const;
+  std::size_t get_summary_size(std::size_t head_count) const;
+  void schedule_flush();
+  void flush_queues();
+  bool write_entries(Queue& queue, std::uint64_t usable_size);
+  void write_marker();
+  void collect_heads(const Queue& queue, std::size_t count);
+  void start_write(Queue& queue, std::size_t count);
+  void submit_write(WalPosition position, const Buffer& bytes);
+  AlignedBuffer take_buffer(std::size_t size);
+  void handle_write_result(WalPosition end, const Result<>& result);
+  void start_marker_timer();
+  void handle_marker_timeout();
+
+  io::EventLoop& loop_;
+  OpenWal wal_;
+  StorageOptions options_;
+  const RecordWriter& records_;
+  StorageStatistics& statistics_;
+  Callbacks callbacks_;
+  FormatVersion level_ = format::kFormat1;
+
+  Queue entries_;
+  Queue relocations_;
+  std::uint64_t queued_size_ = 0;
+  std::deque<StartedWrite> writes_;
+  std::vector<AlignedBuffer> spare_buffers_;
+  // For each version, the last write whose newest entry has it.
+  std::map<FormatVersion, WalPosition> last_position_by_version_;
+  WalSummary summary_;
+  BufferBuilder summary_frame_;
+  WalSequence last_sequence_ = 0;
+  WalSequence durable_sequence_ = 0;
+  WalPosition durable_position_;
+
+  bool is_flush_scheduled_ = false;
+  bool is_full_ = false;
+  bool is_stopped_ = false;
+  bool is_marker_due_ = false;
+  bool is_marker_expedited_ = false;
+  // The head when the marker timer started, or 0 while it is not running.
+  WalPosition marker_timer_head_ = 0;
+  std::unique_ptr<io::Timer> marker_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::storage
