@@ -20,7 +20,7 @@ enum class WriteMethod : std::uint8_t { kKernelAio, kIoUring, kThreads };
 
 struct LoopOptions {
   // If the kernel refuses the method, the loop uses kThreads.
-  WriteMethod write_method = WriteMethod::kKernelAio;
+  WriteMethod write_method = WriteMethod::kThreads;
   // TLS for accepted and opened connections of each StreamKind. Null means plaintext.
   std::shared_ptr<TlsContext> client_tls;
   std::shared_ptr<TlsContext> peer_tls;

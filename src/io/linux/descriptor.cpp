@@ -1,0 +1,59 @@
+#include "io/linux/descriptor.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "io/linux/linux_event_loop.h"
+
+namespace vrlog::io {
+namespace {
+
+ErrorCode classify_error(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return ErrorCode::kNotFound;
+    case EEXIST:
+      return ErrorCode::kAlreadyExists;
+    case ENOSPC:
+    case EDQUOT:
+      return ErrorCode::kNoSpace;
+    case EAGAIN:
+    case ECONNREFUSED:
+    case ECONNRESET:
+    case EPIPE:
+      return ErrorCode::kUnavailable;
+    case ETIMEDOUT:
+      return ErrorCode::kTimeout;
+    default:
+      return ErrorCode::kIo;
+  }
+}
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (number_ >= 0) ::close(number_);
+}
+
+tl::unexpected<Error> make_system_error(std::string_view operation, std::string_view subject,
+                                        int error_number) {
+  return make_error(classify_error(error_number), "{} {}: {}", operation, subject,
+                    std::system_category().message(error_number));
+}
+
+Result<Descriptor> own_descriptor(int number, std::string_view operation,
+                                  std::string_view subject) {
+  if (number < 0) return make_system_error(operation, subject);
+  return Descriptor(number);
+}
+
+std::uint64_t raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised{.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
+  return ::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+}
+
+}  // namespace vrlog::io

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "io/linux/poller.h"
+
+namespace vrlog::io {
+
+struct FileWrite {
+  std::shared_ptr<File> file;
+  std::uint64_t position = 0;
+  Buffer bytes;
+  Function<void(Result<>)> on_done;
+};
+
+// Performs the writes of EventLoop::start_write. Its destructor waits for those in progress.
+class FileWriter {
+ public:
+  virtual ~FileWriter() = default;
+
+  // Returns false, and leaves write unchanged, if the kernel does not accept it.
+  virtual bool submit_write(FileWrite& write) = 0;
+};
+
+// Fails if the kernel or a seccomp filter refuses method, which is not kThreads.
+Result<std::unique_ptr<FileWriter>> create_kernel_writer(WriteMethod method, Poller& poller);
+
+}  // namespace vrlog::io

@@ -1,0 +1,143 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "io/linux/linux_event_loop.h"
+#include "io/linux/linux_file.h"
+
+namespace vrlog::io {
+namespace {
+
+// Records and credentials are private to the node's user.
+constexpr mode_t kFileMode = 0600;
+constexpr mode_t kDirectoryMode = 0700;
+
+Result<> check_status(int status, std::string_view operation, const std::string& path) {
+  if (status != 0) return make_system_error(operation, path);
+  return {};
+}
+
+Result<Descriptor> open_directory(const std::string& path) {
+  return own_descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path);
+}
+
+struct LinuxDirectoryLock final : DirectoryLock {
+  Descriptor directory;
+};
+
+class LinuxDisk final : public Disk {
+ public:
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenOptions options) override {
+    const int flags = O_CLOEXEC | (options.is_writable ? O_RDWR : O_RDONLY) |
+                      (options.should_create ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0) |
+                      (options.is_synchronous ? O_DSYNC : 0);
+    return std::make_unique<LinuxFile>(
+        TRY(own_descriptor(::open(path.c_str(), flags, kFileMode), "open", path)), path);
+  }
+
+  Result<> rename_path(const std::string& from, const std::string& to) override {
+    return check_status(::rename(from.c_str(), to.c_str()), "rename", from);
+  }
+
+  Result<> remove_path(const std::string& path) override {
+    return check_status(::remove(path.c_str()), "remove", path);
+  }
+
+  Result<> create_directory(const std::string& path) override {
+    return check_status(::mkdir(path.c_str(), kDirectoryMode), "create directory", path);
+  }
+
+  Result<> sync_directory(const std::string& path) override {
+    const Descriptor directory = TRY(open_directory(path));
+    return check_status(::fsync(directory.get()), "sync", path);
+  }
+
+  Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    std::vector<std::string> names;
+    try {
+      for (const auto& entry : std::filesystem::directory_iterator(path)) {
+        names.push_back(entry.path().filename());
+      }
+    } catch (const std::filesystem::filesystem_error& error) {
+      return make_system_error("list", path, error.code().value());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<std::unique_ptr<DirectoryLock>> lock_directory(const std::string& path) override {
+    auto lock = std::make_unique<LinuxDirectoryLock>();
+    lock->directory = TRY(open_directory(path));
+    TRY(check_status(::flock(lock->directory.get(), LOCK_EX | LOCK_NB), "lock", path));
+    return lock;
+  }
+
+  Result<DiskSpace> get_space(const std::string& path) override {
+    struct statvfs status{};
+    TRY(check_status(::statvfs(path.c_str(), &status), "get free space of", path));
+    return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
+                     .available_bytes = status.f_bavail * status.f_frsize};
+  }
+};
+
+}  // namespace
+
+Result<std::size_t> LinuxFile::read_at(std::uint64_t position, MutableBytes output) {
+  std::size_t size = 0;
+  while (size < output.size()) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &output[size], output.size() - size,
+                                   static_cast<off_t>(position + size)));
+    if (count < 0) return make_system_error("read", path_);
+    if (count == 0) break;
+    size += count;
+  }
+  return size;
+}
+
+Result<> LinuxFile::write_at(std::uint64_t position, Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(position)));
+    if (count <= 0) return make_system_error("write", path_, count == 0 ? EIO : errno);
+    bytes = bytes.subspan(count);
+    position += count;
+  }
+  return {};
+}
+
+Result<> LinuxFile::sync_data() {
+  return check_status(::fdatasync(descriptor_.get()), "sync", path_);
+}
+
+Result<> LinuxFile::set_size(std::uint64_t size) {
+  return check_status(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "resize", path_);
+}
+
+Result<std::uint64_t> LinuxFile::get_size() {
+  const off_t size = ::lseek(descriptor_.get(), 0, SEEK_END);
+  if (size < 0) return make_system_error("get size of", path_);
+  return size;
+}
+
+Result<FileIdentity> LinuxFile::get_identity() {
+  struct statx status{};
+  TRY(check_status(::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),
+                   "get identity of", path_));
+  const Duration birth_time =
+      std::chrono::seconds(status.stx_btime.tv_sec) + Duration(status.stx_btime.tv_nsec);
+  const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
+  return FileIdentity{.inode = status.stx_ino,
+                      .birth_time_ns = has_birth_time ? birth_time.count() : 0};
+}
+
+Disk& get_linux_disk() {
+  static LinuxDisk disk;
+  return disk;
+}
+
+}  // namespace vrlog::io

@@ -1,0 +1,180 @@
+#include "io/linux/linux_event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/log.h"
+#include "io/linux/file_writer.h"
+#include "io/linux/linux_network.h"
+#include "io/linux/timer_queue.h"
+#include "io/linux/worker_pool.h"
+
+namespace vrlog::io {
+namespace {
+
+class EpollEventLoop final : public LinuxEventLoop {
+ public:
+  EpollEventLoop(LoopOptions options, Descriptor epoll, Descriptor timer, Descriptor wakeup)
+      : write_method_(options.write_method),
+        poller_(std::move(epoll)),
+        timers_(poller_, std::move(timer)),
+        wakeup_(std::move(wakeup)),
+        // Each write to an eventfd is an edge, so the counter is never read.
+        wakeup_watch_(poller_.watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET, [] {})),
+        network_(*this, poller_, resolver_pool_, std::move(options)) {}
+
+  MonotonicTime get_monotonic_time() const override { return std::chrono::steady_clock::now(); }
+
+  WallTime get_wall_time() const override {
+    return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+  }
+
+  void post_task(Task task) override {
+    {
+      const std::lock_guard lock(mutex_);
+      posted_tasks_.push_back(std::move(task));
+      if (!std::exchange(is_sleeping_, false)) return;
+    }
+    ::eventfd_write(wakeup_.get(), 1);
+  }
+
+  void defer_task(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+
+  std::unique_ptr<Timer> create_timer(Task on_expiry) override {
+    return timers_.create_timer(std::move(on_expiry));
+  }
+
+  std::unique_ptr<DiskQueue> create_disk_queue(DiskPriority priority) override {
+    return create_serial_queue(disk_pools_.at(static_cast<std::size_t>(priority)), *this);
+  }
+
+  void start_write(std::shared_ptr<File> file, std::uint64_t position, Buffer bytes,
+                   Function<void(Result<>)> on_done) override {
+    new_writes_.push_back({std::move(file), position, std::move(bytes), std::move(on_done)});
+  }
+
+  Disk& get_disk() override { return get_linux_disk(); }
+  Network& get_network() override { return network_; }
+
+  std::uint64_t generate_random() override {
+    if (random_count_ == 0) {
+      const int status = ::getentropy(random_values_.data(), sizeof(random_values_));
+      CHECK(status == 0, "getentropy errno={}", errno);
+      random_count_ = random_values_.size();
+    }
+    return random_values_[--random_count_];
+  }
+
+  void run_until_stopped() override {
+    while (!std::exchange(should_stop_, false)) run_iteration();
+  }
+
+  void request_stop() override {
+    post_task([this] { should_stop_ = true; });
+  }
+
+  std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Task on_readable) override {
+    return poller_.watch_descriptor(descriptor, EPOLLIN, std::move(on_readable));
+  }
+
+ private:
+  void run_iteration() {
+    poller_.collect_events(prepare_to_sleep());
+    {
+      const std::lock_guard lock(mutex_);
+      is_sleeping_ = false;
+      running_tasks_.swap(posted_tasks_);
+    }
+    poller_.dispatch_events();
+    network_.read_streams();
+    run_tasks();
+    timers_.run_expired_timers();
+    while (!deferred_tasks_.empty()) {
+      running_tasks_.swap(deferred_tasks_);
+      run_tasks();
+    }
+    // The longest path to a commit starts first: a backup's write, then the local one.
+    network_.flush_streams(StreamKind::kPeer);
+    submit_writes();
+    network_.flush_streams(StreamKind::kClient);
+  }
+
+  // Returns false if there is work to do.
+  bool prepare_to_sleep() {
+    if (!deferred_tasks_.empty() || !new_writes_.empty() || network_.has_work()) return false;
+    timers_.schedule_wakeup();
+    const std::lock_guard lock(mutex_);
+    is_sleeping_ = posted_tasks_.empty();
+    return is_sleeping_;
+  }
+
+  void run_tasks() {
+    for (Task& task : running_tasks_) std::exchange(task, nullptr)();
+    running_tasks_.clear();
+  }
+
+  void submit_writes() {
+    for (FileWrite& write : new_writes_) {
+      if (write_method_ != WriteMethod::kThreads && !kernel_writer_) open_kernel_writer();
+      if (kernel_writer_ && kernel_writer_->submit_write(write)) continue;
+      write_pool_.enqueue_task([this, write = std::move(write)]() mutable {
+        Result<> result = write.file->write_at(write.position, write.bytes);
+        post_task([write = std::move(write), result = std::move(result)]() mutable {
+          write.on_done(std::move(result));
+        });
+      });
+    }
+    new_writes_.clear();
+  }
+
+  void open_kernel_writer() {
+    if (auto writer = create_kernel_writer(write_method_, poller_)) {
+      kernel_writer_ = *std::move(writer);
+    } else {
+      log_warning("event=writer_threads_selected reason={:?}", writer.error().message);
+      write_method_ = WriteMethod::kThreads;
+    }
+  }
+
+  WriteMethod write_method_;
+  Poller poller_;
+  TimerQueue timers_;
+  Descriptor wakeup_;
+  std::unique_ptr<DescriptorWatch> wakeup_watch_;
+  LinuxNetwork network_;
+  bool should_stop_ = false;
+  std::vector<Task> deferred_tasks_;
+  std::vector<Task> running_tasks_;
+  std::vector<FileWrite> new_writes_;
+  std::unique_ptr<FileWriter> kernel_writer_;
+  std::array<std::uint64_t, 32> random_values_{};
+  std::size_t random_count_ = 0;
+
+  // Guards the next two members.
+  std::mutex mutex_;
+  std::vector<Task> posted_tasks_;
+  bool is_sleeping_ = false;
+
+  // Last, because their threads post tasks until they are joined.
+  WorkerPool resolver_pool_{"vrlog-resolve", 4};
+  WorkerPool write_pool_{"vrlog-wal", 8};
+  std::array<WorkerPool, 3> disk_pools_{
+      {{"vrlog-durable", 16}, {"vrlog-read", 4}, {"vrlog-bulk", 4}}};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LinuxEventLoop>> create_event_loop(LoopOptions options) {
+  Descriptor epoll = TRY(own_descriptor(::epoll_create1(EPOLL_CLOEXEC), "create", "epoll"));
+  Descriptor timer =
+      TRY(own_descriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "create", "timerfd"));
+  Descriptor wakeup = TRY(own_descriptor(::eventfd(0, EFD_CLOEXEC), "create", "eventfd"));
+  return std::make_unique<EpollEventLoop>(std::move(options), std::move(epoll), std::move(timer),
+                                          std::move(wakeup));
+}
+
+}  // namespace vrlog::io

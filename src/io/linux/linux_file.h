@@ -1,0 +1,28 @@
+#pragma once
+
+#include "io/disk.h"
+#include "io/linux/descriptor.h"
+
+namespace vrlog::io {
+
+class LinuxFile final : public File {
+ public:
+  LinuxFile(Descriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::size_t> read_at(std::uint64_t position, MutableBytes output) override;
+  Result<> write_at(std::uint64_t position, Bytes bytes) override;
+  Result<> sync_data() override;
+  Result<> set_size(std::uint64_t size) override;
+  Result<std::uint64_t> get_size() override;
+  Result<FileIdentity> get_identity() override;
+
+  int get_descriptor() const { return descriptor_.get(); }
+  const std::string& get_path() const { return path_; }
+
+ private:
+  Descriptor descriptor_;
+  std::string path_;
+};
+
+}  // namespace vrlog::io

@@ -1,0 +1,154 @@
+#include "io/linux/linux_network.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "base/log.h"
+#include "io/linux/linux_stream.h"
+#include "io/linux/listener_table.h"
+#include "io/linux/tls_context.h"
+
+namespace vrlog::io {
+namespace {
+
+// Bounds an iteration, and with it the time for which clients can delay replication.
+constexpr std::size_t kMaxClientReadsPerIteration = 128;
+constexpr int kMaxAcceptsPerIteration = 64;
+constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr Duration kWarningInterval = 10s;
+
+// Connections may not use the last descriptors: clients leave some for peers, and both for files.
+// The kernel assigns the lowest free number, so a descriptor's number is a count of those in use.
+std::int64_t get_descriptor_bound(StreamKind kind) {
+  const std::int64_t limit = ::sysconf(_SC_OPEN_MAX);
+  const std::int64_t reserve = std::min<std::int64_t>(limit / 4, 4096);
+  return limit - (kind == StreamKind::kClient ? reserve : reserve / 2);
+}
+
+class LinuxListener final : public Listener, private EventTarget {
+ public:
+  LinuxListener(EventLoop& loop, Poller& poller, Descriptor socket, StreamKind kind,
+                std::shared_ptr<TlsContext> tls, Network::AcceptCallback on_accept)
+      : EventTarget(poller),
+        loop_(loop),
+        poller_(poller),
+        socket_(std::move(socket)),
+        kind_(kind),
+        tls_(std::move(tls)),
+        on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))),
+        retry_timer_(loop.create_timer([this] { handle_events(EPOLLIN); })) {}
+  ~LinuxListener() override { unsubscribe_events(socket_.get()); }
+
+  Result<> start_accepting() { return subscribe_events(socket_.get(), EPOLLIN | EPOLLET); }
+
+ private:
+  void handle_events(std::uint32_t /*events*/) override {
+    // The callback may destroy the listener.
+    const Poller& poller = poller_;
+    const Token token = get_token();
+    const auto on_accept = on_accept_;
+    for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
+      Descriptor accepted(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!accepted && errno == EAGAIN) return;
+      if (!accepted && errno == ECONNABORTED) continue;
+      if (!accepted) {
+        log_refusal(make_system_error("accept", "connection").value().message);
+        return retry_timer_->start_timer(kAcceptRetryDelay);
+      }
+      if (accepted.get() >= descriptor_bound_) {
+        log_refusal(fmt::format("{} descriptors are in use; raise RLIMIT_NOFILE", accepted.get()));
+        continue;
+      }
+      auto socket = std::make_unique<LinuxSocket>();
+      socket->descriptor = std::move(accepted);
+      socket->kind = kind_;
+      if (tls_) socket->tls = tls_->create_server_session();
+      (*on_accept)(std::move(socket));
+      if (poller.find_target(token) == nullptr) return;
+    }
+    retry_timer_->start_timer({});
+  }
+
+  void log_refusal(const std::string& reason) {
+    const MonotonicTime now = loop_.get_monotonic_time();
+    if (now < next_warning_time_) return;
+    next_warning_time_ = now + kWarningInterval;
+    log_warning("event=connections_refused reason={:?}", reason);
+  }
+
+  EventLoop& loop_;
+  Poller& poller_;
+  Descriptor socket_;
+  StreamKind kind_;
+  std::int64_t descriptor_bound_ = get_descriptor_bound(kind_);
+  std::shared_ptr<TlsContext> tls_;
+  std::shared_ptr<Network::AcceptCallback> on_accept_;
+  std::unique_ptr<Timer> retry_timer_;
+  MonotonicTime next_warning_time_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> LinuxNetwork::listen_on(const Address& address, StreamKind kind,
+                                                          AcceptCallback on_accept) {
+  Descriptor socket = TRY(options_.listeners ? options_.listeners->open_listener(address)
+                                             : ListenerTable().open_listener(address));
+  auto listener = std::make_unique<LinuxListener>(loop_, poller_, std::move(socket), kind,
+                                                  get_tls_context(kind), std::move(on_accept));
+  TRY(listener->start_accepting());
+  return listener;
+}
+
+std::unique_ptr<Stream> LinuxNetwork::connect_to(const Address& address, StreamKind kind,
+                                                 StreamHandler& handler) {
+  LinuxSocket socket;
+  socket.kind = kind;
+  if (const auto& tls = get_tls_context(kind))
+    socket.tls = tls->create_client_session(address.host);
+  auto stream = std::make_unique<LinuxStream>(*this, std::move(socket), handler);
+  stream->start_connecting(address);
+  return stream;
+}
+
+std::unique_ptr<Stream> LinuxNetwork::attach_socket(std::unique_ptr<Socket> socket,
+                                                    StreamHandler& handler) {
+  auto stream =
+      std::make_unique<LinuxStream>(*this, std::move(dynamic_cast<LinuxSocket&>(*socket)), handler);
+  stream->start_connected();
+  return stream;
+}
+
+void LinuxNetwork::read_streams() {
+  run_ready_streams(peers_, SIZE_MAX);
+  run_ready_streams(clients_, kMaxClientReadsPerIteration);
+}
+
+void LinuxNetwork::run_ready_streams(WorkLists& lists, std::size_t max_count) {
+  for (std::size_t count = std::min(lists.ready.size(), max_count); count > 0; --count) {
+    EventTarget* target = poller_.find_target(lists.ready.front());
+    lists.ready.pop_front();
+    if (target != nullptr) static_cast<LinuxStream*>(target)->run_callbacks();
+  }
+}
+
+void LinuxNetwork::flush_streams(StreamKind kind) {
+  std::vector<EventTarget::Token>& unflushed = get_work_lists(kind).unflushed;
+  for (const EventTarget::Token token : unflushed) {
+    if (EventTarget* target = poller_.find_target(token)) {
+      static_cast<LinuxStream*>(target)->flush_output();
+      if (record_buffer_.size() > kMaxRetainedBufferSize) record_buffer_ = {};
+    }
+  }
+  unflushed.clear();
+  if (!peers_.unflushed.empty() || !clients_.unflushed.empty()) return;
+  if (write_buffer_.size() > kMaxRetainedBufferSize) write_buffer_ = {};
+  write_buffer_.truncate(0);
+}
+
+bool LinuxNetwork::has_work() const {
+  return !peers_.ready.empty() || !peers_.unflushed.empty() || !clients_.ready.empty() ||
+         !clients_.unflushed.empty();
+}
+
+}  // namespace vrlog::io

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "io/linux/poller.h"
+
+namespace vrlog::io {
+
+class WorkerPool;
+
+// The streams and listeners of one loop, and the buffers that they share.
+class LinuxNetwork final : public Network {
+ public:
+  LinuxNetwork(EventLoop& loop, Poller& poller, WorkerPool& resolver_pool, LoopOptions options)
+      : loop_(loop), poller_(poller), resolver_pool_(resolver_pool), options_(std::move(options)) {}
+
+  Result<std::unique_ptr<Listener>> listen_on(const Address& address, StreamKind kind,
+                                              AcceptCallback on_accept) override;
+  std::unique_ptr<Stream> connect_to(const Address& address, StreamKind kind,
+                                     StreamHandler& handler) override;
+  std::unique_ptr<Stream> attach_socket(std::unique_ptr<Socket> socket,
+                                        StreamHandler& handler) override;
+
+  // Runs the callbacks of every ready peer stream, and of a bounded number of client streams.
+  void read_streams();
+  // Sends queued output. It runs no callback.
+  void flush_streams(StreamKind kind);
+  bool has_work() const;
+
+ private:
+  friend class LinuxStream;
+
+  // A shared buffer that grew past this size is freed after use.
+  static constexpr std::size_t kMaxRetainedBufferSize = std::size_t{2} << 20U;
+
+  struct WorkLists {
+    std::deque<EventTarget::Token> ready;
+    std::vector<EventTarget::Token> unflushed;
+  };
+
+  WorkLists& get_work_lists(StreamKind kind) {
+    return kind == StreamKind::kPeer ? peers_ : clients_;
+  }
+  const std::shared_ptr<TlsContext>& get_tls_context(StreamKind kind) const {
+    return kind == StreamKind::kPeer ? options_.peer_tls : options_.client_tls;
+  }
+  void run_ready_streams(WorkLists& lists, std::size_t max_count);
+
+  EventLoop& loop_;
+  Poller& poller_;
+  WorkerPool& resolver_pool_;
+  LoopOptions options_;
+  WorkLists peers_;
+  WorkLists clients_;
+  // A stream borrows it for one read, and keeps it while it holds a large partial message.
+  BufferBuilder read_buffer_;
+  // The small writes of all streams in this iteration.
+  BufferBuilder write_buffer_;
+  // TLS records, during one read or one flush.
+  BufferBuilder record_buffer_;
+};
+
+}  // namespace vrlog::io

@@ -1,0 +1,357 @@
+#include "io/linux/linux_stream.h"
+
+#include <sys/epoll.h>
+
+#include <climits>
+#include <cstring>
+
+#include "io/linux/worker_pool.h"
+
+namespace vrlog::io {
+namespace {
+
+constexpr std::uint32_t kStreamEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
+constexpr std::size_t kMaxReadSize = std::size_t{256} << 10U;
+// A stream with this much unconsumed input reads on in the same buffer instead of copying it.
+constexpr std::size_t kLargeInputSize = std::size_t{64} << 10U;
+// Copying a smaller buffer costs less than another iovec.
+constexpr std::size_t kMinSharedOutputSize = 1024;
+
+}  // namespace
+
+LinuxStream::LinuxStream(LinuxNetwork& network, LinuxSocket socket, StreamHandler& handler)
+    : EventTarget(network.poller_),
+      network_(network),
+      handler_(handler),
+      socket_(std::move(socket)) {
+  for (const Buffer& buffer : socket_.output) backlog_size_ += buffer.size();
+}
+
+LinuxStream::~LinuxStream() {
+  if (state_ != State::kOpen) return;
+  if (socket_.tls) socket_.tls->request_close();
+  is_writable_ = true;
+  flush_output();
+}
+
+void LinuxStream::start_connected() {
+  remote_address_ = get_peer_address(socket_.descriptor.get());
+  state_ = State::kOpen;
+  is_writable_ = true;
+  should_repeat_input_ = true;
+  mark_ready();
+  mark_unflushed();
+  if (Result<> result = subscribe_events(socket_.descriptor.get(), kStreamEvents); !result) {
+    record_failure(std::move(result.error()));
+  }
+}
+
+void LinuxStream::start_connecting(const Address& address) {
+  remote_address_ = address;
+  if (auto candidates = resolve_address(address, Resolution::kNumericOnly)) {
+    return connect_to_candidates(std::move(candidates));
+  }
+  network_.resolver_pool_.enqueue_task([&network = network_, token = get_token(), address] {
+    network.loop_.post_task(
+        [&network, token, candidates = resolve_address(address, Resolution::kBlocking)] {
+          if (EventTarget* target = network.poller_.find_target(token)) {
+            static_cast<LinuxStream*>(target)->connect_to_candidates(candidates);
+          }
+        });
+  });
+}
+
+void LinuxStream::connect_to_candidates(Result<std::vector<SocketAddress>> candidates) {
+  if (state_ != State::kConnecting) return;
+  if (!candidates) return record_failure(std::move(candidates.error()));
+  candidates_ = *std::move(candidates);
+  connect_to_next_candidate(0);
+}
+
+void LinuxStream::connect_to_next_candidate(int previous_error_number) {
+  if (candidates_.empty()) {
+    return record_failure(
+        make_system_error("connect to", fmt::format("{}", remote_address_), previous_error_number)
+            .value());
+  }
+  SocketAddress candidate = candidates_.front();
+  candidates_.erase(candidates_.begin());
+  Result<Descriptor> descriptor = open_tcp_socket(candidate);
+  if (!descriptor) return record_failure(std::move(descriptor.error()));
+  if (::connect(descriptor->get(), candidate.get_pointer(), candidate.size) != 0 &&
+      errno != EINPROGRESS) {
+    // The first error is the most relevant: later candidates are often unroutable IPv6 addresses.
+    return connect_to_next_candidate(previous_error_number != 0 ? previous_error_number : errno);
+  }
+  socket_.descriptor = *std::move(descriptor);
+  if (Result<> result = subscribe_events(socket_.descriptor.get(), kStreamEvents); !result) {
+    record_failure(std::move(result.error()));
+  }
+}
+
+void LinuxStream::finish_connecting() {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  ::getsockopt(socket_.descriptor.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0) {
+    unsubscribe_events(socket_.descriptor.get());
+    return connect_to_next_candidate(error_number);
+  }
+  candidates_ = {};
+  state_ = State::kOpen;
+  mark_unflushed();
+}
+
+void LinuxStream::write_bytes(Bytes bytes) {
+  if (bytes.empty()) return;
+  BufferBuilder& shared = network_.write_buffer_;
+  if (new_output_.empty() || !new_output_.back().buffer.empty() ||
+      new_output_.back().position + new_output_.back().size != shared.size()) {
+    new_output_.push_back({.position = shared.size()});
+  }
+  shared.append(bytes);
+  new_output_.back().size += bytes.size();
+  new_output_size_ += bytes.size();
+  mark_unflushed();
+}
+
+void LinuxStream::write_buffer(Buffer buffer) {
+  if (buffer.size() < kMinSharedOutputSize) return write_bytes(buffer);
+  new_output_size_ += buffer.size();
+  new_output_.push_back({.buffer = std::move(buffer)});
+  mark_unflushed();
+}
+
+void LinuxStream::set_input_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused || is_paused) return;
+  should_repeat_input_ = true;
+  mark_ready();
+}
+
+std::optional<std::string> LinuxStream::get_certificate_name() const {
+  return socket_.tls ? socket_.tls->get_certificate_name() : std::nullopt;
+}
+
+std::unique_ptr<Socket> LinuxStream::detach_socket() {
+  flush_output();
+  unsubscribe_events(socket_.descriptor.get());
+  // The next owner must see the failure too.
+  if (state_ != State::kOpen) ::shutdown(socket_.descriptor.get(), SHUT_RDWR);
+  state_ = State::kClosed;
+  backlog_size_ = 0;
+  return std::make_unique<LinuxSocket>(std::move(socket_));
+}
+
+void LinuxStream::handle_events(std::uint32_t events) {
+  if (state_ == State::kConnecting) finish_connecting();
+  if (state_ != State::kOpen) return;
+  has_hangup_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  if (has_hangup_ || (events & EPOLLIN) != 0) {
+    is_readable_ = true;
+    if (!is_paused_) mark_ready();
+  }
+  if (has_hangup_ || (events & EPOLLOUT) != 0) {
+    is_writable_ = true;
+    if (backlog_size_ > 0) mark_unflushed();
+  }
+}
+
+void LinuxStream::run_callbacks() {
+  is_in_ready_list_ = false;
+  if (state_ == State::kFailed) {
+    state_ = State::kClosed;
+    return handler_.handle_close(std::exchange(failure_, {}));
+  }
+  if (state_ != State::kOpen) return;
+  if (should_report_drained_ && backlog_size_ == 0) {
+    should_report_drained_ = false;
+    const Poller& poller = network_.poller_;
+    const Token token = get_token();
+    handler_.handle_output_drained();
+    if (poller.find_target(token) == nullptr || state_ != State::kOpen) return;
+  }
+  if (!is_paused_ && (is_readable_ || should_repeat_input_)) read_input();
+}
+
+void LinuxStream::read_input() {
+  // The buffer is local, so it stays valid if the handler destroys the stream.
+  BufferBuilder buffer = std::move(socket_.input);
+  if (buffer.size() < kLargeInputSize) {
+    network_.read_buffer_.reserve(kLargeInputSize + kMaxReadSize);
+    network_.read_buffer_.append(buffer);
+    buffer = std::move(network_.read_buffer_);
+  }
+  // Retained input goes first, so a handler that pauses often does not accumulate more of it.
+  const std::size_t retained_size = buffer.size();
+  const bool is_repeat = std::exchange(should_repeat_input_, false) && retained_size > 0;
+  Result<> result;
+  if (is_readable_ && !is_repeat) result = receive_plaintext(buffer);
+
+  std::size_t consumed_size = 0;
+  if (is_repeat || buffer.size() > retained_size) {
+    const Poller& poller = network_.poller_;
+    const Token token = get_token();
+    consumed_size = handler_.handle_input(buffer);
+    if (poller.find_target(token) == nullptr) return;
+  }
+  retain_input(std::move(buffer), consumed_size);
+  if (!result) {
+    flush_output();
+    record_failure(std::move(result.error()));
+  } else if (is_readable_ && !is_paused_) {
+    mark_ready();
+  }
+}
+
+Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
+  if (!socket_.tls) return receive_bytes(plaintext);
+  BufferBuilder& records = network_.record_buffer_;
+  records.truncate(0);
+  TRY(receive_bytes(records));
+  Result<> result = socket_.tls->decrypt_input(records, plaintext);
+  if (socket_.tls->has_output()) mark_unflushed();
+  return result;
+}
+
+Result<> LinuxStream::receive_bytes(BufferBuilder& output) {
+  const std::size_t start = output.size();
+  const ssize_t count =
+      ::recv(socket_.descriptor.get(), output.extend(kMaxReadSize), kMaxReadSize, 0);
+  const int error_number = errno;
+  output.truncate(start + std::max<ssize_t>(count, 0));
+  is_readable_ = count > 0 && (has_hangup_ || std::cmp_equal(count, kMaxReadSize));
+  if (count > 0 || (count < 0 && error_number == EAGAIN)) return {};
+  if (count < 0)
+    return make_system_error("read from", fmt::format("{}", remote_address_), error_number);
+  return make_error(ErrorCode::kUnavailable, "{} closed the connection", remote_address_);
+}
+
+void LinuxStream::retain_input(BufferBuilder buffer, std::size_t consumed_size) {
+  CHECK(consumed_size <= buffer.size(), "consumed_size={} size={}", consumed_size, buffer.size());
+  const Bytes remainder = Bytes(buffer).subspan(consumed_size);
+  if (remainder.size() >= kLargeInputSize) {
+    if (consumed_size > 0) std::memmove(buffer.data(), remainder.data(), remainder.size());
+    buffer.truncate(remainder.size());
+    socket_.input = std::move(buffer);
+    return;
+  }
+  if (!remainder.empty()) socket_.input.append(remainder);
+  if (buffer.size() > LinuxNetwork::kMaxRetainedBufferSize) return;
+  buffer.truncate(0);
+  network_.read_buffer_ = std::move(buffer);
+}
+
+void LinuxStream::flush_output() {
+  is_in_unflushed_list_ = false;
+  if (state_ == State::kConnecting || state_ == State::kOpen) {
+    send_backlog();
+    if (socket_.tls) {
+      send_encrypted();
+    } else {
+      send_plaintext();
+    }
+    if (should_report_drained_ && backlog_size_ == 0) mark_ready();
+  }
+  new_output_.clear();
+  new_output_size_ = 0;
+}
+
+Bytes LinuxStream::get_chunk_bytes(const Chunk& chunk) const {
+  if (!chunk.buffer.empty()) return chunk.buffer;
+  return Bytes(network_.write_buffer_).subspan(chunk.position, chunk.size);
+}
+
+void LinuxStream::send_plaintext() {
+  Pieces pieces;
+  for (const Chunk& chunk : new_output_) pieces.push_back(get_chunk_bytes(chunk));
+  std::size_t sent_size = send_pieces(pieces);
+  if (sent_size == new_output_size_) return;
+  for (const Chunk& chunk : new_output_) {
+    const Bytes bytes = get_chunk_bytes(chunk);
+    const std::size_t skipped_size = std::min(sent_size, bytes.size());
+    sent_size -= skipped_size;
+    append_to_backlog(chunk.buffer.empty()
+                          ? Buffer::copy_from(bytes.subspan(skipped_size))
+                          : chunk.buffer.slice(skipped_size, bytes.size() - skipped_size));
+  }
+}
+
+void LinuxStream::send_encrypted() {
+  Pieces pieces;
+  for (const Chunk& chunk : new_output_) pieces.push_back(get_chunk_bytes(chunk));
+  network_.record_buffer_.truncate(0);
+  socket_.tls->encrypt_output({pieces.data(), pieces.size()}, network_.record_buffer_);
+  const Bytes records = network_.record_buffer_;
+  if (records.empty()) return;
+  append_to_backlog(Buffer::copy_from(records.subspan(send_pieces({records}))));
+}
+
+void LinuxStream::send_backlog() {
+  while (is_writable_ && backlog_size_ > 0) {
+    Pieces pieces;
+    for (const Buffer& buffer : socket_.output) {
+      if (pieces.size() == IOV_MAX) break;
+      pieces.emplace_back(buffer);
+    }
+    std::size_t sent_size = send_pieces(pieces);
+    backlog_size_ -= sent_size;
+    while (sent_size > 0) {
+      Buffer& first = socket_.output.front();
+      const std::size_t size = std::min(sent_size, first.size());
+      sent_size -= size;
+      first = first.slice(size, first.size() - size);
+      if (first.empty()) socket_.output.pop_front();
+    }
+  }
+}
+
+std::size_t LinuxStream::send_pieces(const Pieces& pieces) {
+  std::size_t sent_size = 0;
+  for (std::size_t index = 0; is_writable_ && index < pieces.size();) {
+    std::array<iovec, IOV_MAX> vectors;
+    msghdr message{.msg_iov = vectors.data()};
+    std::size_t size = 0;
+    for (; index < pieces.size() && message.msg_iovlen < vectors.size(); ++index) {
+      vectors[message.msg_iovlen++] = {const_cast<std::uint8_t*>(pieces[index].data()),
+                                       pieces[index].size()};
+      size += pieces[index].size();
+    }
+    const int descriptor = socket_.descriptor.get();
+    const ssize_t count = message.msg_iovlen == 1
+                              ? ::send(descriptor, vectors[0].iov_base, size, MSG_NOSIGNAL)
+                              : ::sendmsg(descriptor, &message, MSG_NOSIGNAL);
+    if (const int error_number = errno; count < 0 && error_number != EAGAIN) {
+      record_failure(
+          make_system_error("write to", fmt::format("{}", remote_address_), error_number).value());
+    }
+    is_writable_ = std::cmp_equal(count, size);
+    sent_size += std::max<ssize_t>(count, 0);
+  }
+  return sent_size;
+}
+
+void LinuxStream::append_to_backlog(Buffer buffer) {
+  if (buffer.empty()) return;
+  should_report_drained_ = true;
+  backlog_size_ += buffer.size();
+  socket_.output.push_back(std::move(buffer));
+}
+
+void LinuxStream::mark_ready() {
+  if (std::exchange(is_in_ready_list_, true)) return;
+  network_.get_work_lists(socket_.kind).ready.push_back(get_token());
+}
+
+void LinuxStream::mark_unflushed() {
+  if (std::exchange(is_in_unflushed_list_, true)) return;
+  network_.get_work_lists(socket_.kind).unflushed.push_back(get_token());
+}
+
+void LinuxStream::record_failure(Error error) {
+  if (state_ == State::kFailed || state_ == State::kClosed) return;
+  state_ = State::kFailed;
+  failure_ = std::move(error);
+  mark_ready();
+}
+
+}  // namespace vrlog::io

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "io/linux/linux_network.h"
+#include "io/linux/linux_socket.h"
+#include "io/linux/socket_address.h"
+
+namespace vrlog::io {
+
+// A TCP connection under edge-triggered epoll. A request and its response cost one recv and one
+// send, and an idle stream holds no buffer.
+class LinuxStream final : public Stream, public EventTarget {
+ public:
+  LinuxStream(LinuxNetwork& network, LinuxSocket socket, StreamHandler& handler);
+  ~LinuxStream() override;
+
+  void start_connecting(const Address& address);
+  void start_connected();
+
+  void write_bytes(Bytes bytes) override;
+  void write_buffer(Buffer buffer) override;
+  std::size_t get_queued_output_size() const override { return new_output_size_ + backlog_size_; }
+  void set_input_paused(bool is_paused) override;
+  Address get_remote_address() const override { return remote_address_; }
+  std::optional<std::string> get_certificate_name() const override;
+  std::unique_ptr<Socket> detach_socket() override;
+
+  void handle_events(std::uint32_t events) override;
+  // Reads once, and reports whatever is due to the handler, which may destroy the stream.
+  void run_callbacks();
+  void flush_output();
+
+ private:
+  using Pieces = absl::InlinedVector<Bytes, 64>;
+
+  enum class State : std::uint8_t { kConnecting, kOpen, kFailed, kClosed };
+
+  // Output of this iteration: buffer, or if that is empty, a range of the shared write buffer.
+  struct Chunk {
+    Buffer buffer;
+    std::size_t position = 0;
+    std::size_t size = 0;
+  };
+
+  void connect_to_candidates(Result<std::vector<SocketAddress>> candidates);
+  void connect_to_next_candidate(int previous_error_number);
+  void finish_connecting();
+
+  void read_input();
+  Result<> receive_plaintext(BufferBuilder& plaintext);
+  Result<> receive_bytes(BufferBuilder& output);
+  void retain_input(BufferBuilder buffer, std::size_t consumed_size);
+
+  Bytes get_chunk_bytes(const Chunk& chunk) const;
+  void send_plaintext();
+  void send_encrypted();
+  void send_backlog();
+  // Returns how many bytes the kernel accepted.
+  std::size_t send_pieces(const Pieces& pieces);
+  void append_to_backlog(Buffer buffer);
+
+  void mark_ready();
+  void mark_unflushed();
+  void record_failure(Error error);
+
+  LinuxNetwork& network_;
+  StreamHandler& handler_;
+  State state_ = State::kConnecting;
+  bool is_in_ready_list_ = false;
+  bool is_in_unflushed_list_ = false;
+  bool is_readable_ = false;
+  bool is_writable_ = false;
+  // The kernel reported the end of input, so a short read does not prove that nothing follows.
+  bool has_hangup_ = false;
+  bool is_paused_ = false;
+  bool should_repeat_input_ = false;
+  bool should_report_drained_ = false;
+  std::vector<Chunk> new_output_;
+  std::size_t new_output_size_ = 0;
+  std::size_t backlog_size_ = 0;
+  LinuxSocket socket_;
+  Address remote_address_;
+  std::vector<SocketAddress> candidates_;
+  Error failure_;
+};
+
+}  // namespace vrlog::io

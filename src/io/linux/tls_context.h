@@ -1,0 +1,49 @@
+#pragma once
+
+#include <mutex>
+
+#include "io/linux/tls_session.h"
+
+namespace vrlog::io {
+
+// Paths of PEM files.
+struct TlsFiles {
+  // The authorities that the other side's certificate must chain to. Empty means the system's.
+  std::string ca_file;
+  // Both are empty for a client without a certificate.
+  std::string certificate_file;
+  std::string key_file;
+};
+
+enum class TlsVerification : std::uint8_t {
+  // A client verifies the server's chain and host name. A server asks for no certificate.
+  kServerHost,
+  // Each side verifies the other's chain. The caller checks Stream::get_certificate_name.
+  kMutual,
+};
+
+// The certificates and settings for TLS 1.3 connections. Thread-safe.
+class TlsContext {
+ public:
+  static Result<std::shared_ptr<TlsContext>> load_context(TlsFiles files,
+                                                          TlsVerification verification);
+
+  // Reads the files again, for later connections. A failure keeps the previous certificates.
+  Result<> reload_files();
+
+  // The common name of the local certificate, which must exist.
+  std::string get_certificate_name() const;
+
+  std::unique_ptr<TlsSession> create_server_session() const;
+  std::unique_ptr<TlsSession> create_client_session(const std::string& host) const;
+
+ private:
+  OpenSslPointer<SSL> create_connection() const;
+
+  TlsFiles files_;
+  TlsVerification verification_ = TlsVerification::kMutual;
+  mutable std::mutex mutex_;
+  OpenSslPointer<SSL_CTX> context_;
+};
+
+}  // namespace vrlog::io

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+
+#include "io/linux/tls_record_cipher.h"
+
+namespace vrlog::io {
+
+// An established session, as a process passes it to its successor. It holds secrets.
+struct TlsState {
+  std::uint16_t cipher_suite = 0;
+  TrafficState receiving;
+  TrafficState sending;
+  Buffer partial_record;
+  Buffer partial_message;
+  std::optional<std::string> certificate_name;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("cipher_suite", self.cipher_suite);
+    field("receiving", self.receiving);
+    field("sending", self.sending);
+    field("partial_record", self.partial_record);
+    field("partial_message", self.partial_message);
+    field("certificate_name", self.certificate_name);
+  }
+};
+
+// One TLS 1.3 connection, without I/O. libssl performs the handshake and is then freed: it cannot
+// export a live connection, and a RecordCipher can (journal/tls-takeover.md).
+class TlsSession {
+ public:
+  // Applies the settings that sessions depend on.
+  static void configure_context(SSL_CTX& context);
+  static Result<std::unique_ptr<TlsSession>> import_session(const TlsState& state);
+  // Consumes the session, so that no nonce is used twice. Fails during the handshake.
+  static Result<TlsState> export_session(std::unique_ptr<TlsSession> session);
+
+  TlsSession() = default;
+  explicit TlsSession(OpenSslPointer<SSL> handshake);
+
+  // Consumes all of input and appends its application data to plaintext. An error ends the session;
+  // kUnavailable is an orderly close.
+  Result<> decrypt_input(Bytes input, BufferBuilder& plaintext);
+  // Appends the session's own messages and the encrypted pieces to records. It holds pieces back
+  // until the handshake has verified the other side.
+  void encrypt_output(std::span<const Bytes> pieces, BufferBuilder& records);
+  // Whether encrypt_output may produce records without any pieces.
+  bool has_output() const;
+  // Makes the next encrypt_output end with close_notify.
+  void request_close() { should_close_ = true; }
+
+  const std::optional<std::string>& get_certificate_name() const { return certificate_name_; }
+
+ private:
+  static void record_secret(const SSL* connection, const char* line);
+
+  Result<> continue_handshake(Bytes input, BufferBuilder& plaintext);
+  Result<> create_ciphers(std::uint16_t cipher_suite, TrafficState receiving, TrafficState sending);
+  Result<> open_records(Bytes input, BufferBuilder& plaintext);
+  Result<> handle_control_record(ContentType type, Bytes content);
+  void seal_application_data(std::span<const Bytes> pieces, BufferBuilder& records);
+  void seal_control_record(ContentType type, Bytes content, BufferBuilder& records);
+
+  // Until the handshake ends.
+  OpenSslPointer<SSL> handshake_;
+  Buffer receiving_secret_;
+  Buffer sending_secret_;
+  BufferBuilder handshake_output_;
+  BufferBuilder early_plaintext_;
+
+  std::uint16_t cipher_suite_ = 0;
+  std::optional<RecordCipher> receiving_;
+  std::optional<RecordCipher> sending_;
+  BufferBuilder partial_record_;
+  BufferBuilder partial_message_;
+  std::optional<std::string> certificate_name_;
+  bool should_update_key_ = false;
+  bool should_close_ = false;
+};
+
+}  // namespace vrlog::io

@@ -1,0 +1,114 @@
+#include "io/linux/worker_pool.h"
+
+#include <pthread.h>
+
+#include <list>
+
+namespace vrlog::io {
+namespace {
+
+class SerialQueue final : public DiskQueue {
+ public:
+  SerialQueue(WorkerPool& pool, EventLoop& loop) : state_(std::make_shared<State>(pool, loop)) {}
+
+  ~SerialQueue() override {
+    state_->is_closed = true;
+    std::list<Job> dropped_jobs;
+    const std::lock_guard lock(state_->mutex);
+    dropped_jobs.swap(state_->jobs);
+  }
+
+  void enqueue_job(Job job) override {
+    {
+      const std::lock_guard lock(state_->mutex);
+      state_->jobs.push_back(std::move(job));
+      if (std::exchange(state_->is_scheduled, true)) return;
+    }
+    schedule_job(state_);
+  }
+
+ private:
+  struct State {
+    WorkerPool& pool;
+    EventLoop& loop;
+    // Used only on the loop.
+    bool is_closed = false;
+    std::mutex mutex{};
+    std::list<Job> jobs{};
+    bool is_scheduled = false;
+  };
+
+  // One job for each pool task, so that a long queue does not starve the others.
+  static void schedule_job(const std::shared_ptr<State>& state) {
+    state->pool.enqueue_task([state] { run_job(state); });
+  }
+
+  static void run_job(const std::shared_ptr<State>& state) {
+    std::unique_lock lock(state->mutex);
+    if (state->jobs.empty()) return;
+    Job job = std::move(state->jobs.front());
+    state->jobs.pop_front();
+    lock.unlock();
+
+    Task completion = job(state->loop.get_disk());
+    job = nullptr;
+    if (completion) {
+      state->loop.post_task([state, completion = std::move(completion)]() mutable {
+        if (!state->is_closed) completion();
+      });
+    }
+
+    lock.lock();
+    state->is_scheduled = !state->jobs.empty();
+    if (state->is_scheduled) schedule_job(state);
+  }
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace
+
+WorkerPool::~WorkerPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  has_work_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void WorkerPool::enqueue_task(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopping_) return;
+    tasks_.push_back(std::move(task));
+    if (tasks_.size() > idle_count_ && threads_.size() < max_thread_count_) {
+      ++idle_count_;
+      threads_.emplace_back([this] { run_worker(); });
+    }
+  }
+  has_work_.notify_one();
+}
+
+void WorkerPool::run_worker() {
+  ::pthread_setname_np(::pthread_self(), thread_name_);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    has_work_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    if (is_stopping_) return;
+    Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    --idle_count_;
+    lock.unlock();
+    task();
+    task = nullptr;
+    lock.lock();
+    ++idle_count_;
+  }
+}
+
+std::unique_ptr<DiskQueue> create_serial_queue(WorkerPool& pool, EventLoop& loop) {
+  return std::make_unique<SerialQueue>(pool, loop);
+}
+
+}  // namespace vrlog::io

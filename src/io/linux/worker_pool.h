@@ -1,0 +1,40 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "io/event_loop.h"
+
+namespace vrlog::io {
+
+// Runs blocking tasks. It starts a thread only when a task finds none idle.
+class WorkerPool {
+ public:
+  WorkerPool(const char* thread_name, std::size_t max_thread_count)
+      : thread_name_(thread_name), max_thread_count_(max_thread_count) {}
+  // Waits for the running tasks and drops the others.
+  ~WorkerPool();
+
+  // Thread-safe.
+  void enqueue_task(Task task);
+
+ private:
+  void run_worker();
+
+  const char* thread_name_;
+  std::size_t max_thread_count_;
+  std::mutex mutex_;
+  std::condition_variable has_work_;
+  std::deque<Task> tasks_;
+  std::vector<std::thread> threads_;
+  std::size_t idle_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+// Returns a queue whose jobs run on pool and whose completions run on loop.
+std::unique_ptr<DiskQueue> create_serial_queue(WorkerPool& pool, EventLoop& loop);
+
+}  // namespace vrlog::io

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+
+#include <filesystem>
+#include <functional>
+
+#include "io/linux/linux_event_loop.h"
+#include "io/linux/socket_address.h"
+
+namespace vrlog::io {
+
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() { CHECK(::mkdtemp(path_.data()) != nullptr); }
+  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+
+  std::string get_path(const std::string& name = ".") const { return path_ + "/" + name; }
+
+ private:
+  // In the build directory, because /tmp may not support O_DIRECT.
+  std::string path_ = "io_test.XXXXXX";
+};
+
+// A loopback port that refuses connections until the test listens on it.
+class ReservedPort {
+ public:
+  ReservedPort() {
+    SocketAddress local = resolve_address(address, Resolution::kNumericOnly).value().front();
+    socket_ = open_tcp_socket(local).value();
+    CHECK(::bind(socket_.get(), local.get_pointer(), local.size) == 0);
+    CHECK(::getsockname(socket_.get(), local.get_pointer(), &local.size) == 0);
+    address.port = ntohs(reinterpret_cast<sockaddr_in&>(local.storage).sin_port);
+  }
+
+  Address address{.host = "127.0.0.1"};
+
+ private:
+  Descriptor socket_;
+};
+
+// Consumes input in multiples of message_size.
+struct RecordingHandler final : StreamHandler {
+  std::unique_ptr<Stream> stream;
+  std::size_t message_size = 1;
+  std::string input;
+  int drained_count = 0;
+  std::optional<Error> close_reason;
+  std::function<void()> on_input;
+
+  std::size_t handle_input(Bytes bytes) override {
+    const std::size_t size = bytes.size() - (bytes.size() % message_size);
+    if (on_input) on_input();
+    input += to_string_view(bytes.first(size));
+    return size;
+  }
+  void handle_output_drained() override { ++drained_count; }
+  void handle_close(const Error& reason) override { close_reason = reason; }
+};
+
+inline std::string make_pattern(std::size_t size) {
+  std::string text(size, 0);
+  for (std::size_t index = 0; index < size; ++index) text[index] = static_cast<char>(index % 251);
+  return text;
+}
+
+// Runs single iterations of the loops in turn until is_done or a timeout.
+inline bool run_loops_until(const std::vector<LinuxEventLoop*>& loops,
+                            const std::function<bool()>& is_done, Duration timeout = 60s) {
+  const MonotonicTime deadline = loops.front()->get_monotonic_time() + timeout;
+  while (!is_done() && loops.front()->get_monotonic_time() < deadline) {
+    for (LinuxEventLoop* loop : loops) {
+      loop->request_stop();
+      loop->run_until_stopped();
+    }
+  }
+  return is_done();
+}
+
+// A client and a server, each on its own loop.
+class ConnectionFixture : public testing::Test {
+ protected:
+  void connect_streams(LoopOptions client_options = {}, LoopOptions server_options = {},
+                       const std::string& host = "127.0.0.1") {
+    client = {};
+    server = {};
+    listener.reset();
+    client_loop = create_event_loop(std::move(client_options)).value();
+    server_loop = create_event_loop(std::move(server_options)).value();
+    const auto attach = [this](std::unique_ptr<Socket> socket) {
+      server.stream = server_loop->get_network().attach_socket(std::move(socket), server);
+    };
+    listener =
+        server_loop->get_network().listen_on(port.address, StreamKind::kClient, attach).value();
+    client.stream = client_loop->get_network().connect_to({host, port.address.port},
+                                                          StreamKind::kClient, client);
+    ASSERT_TRUE(run_until([this] { return server.stream != nullptr; }));
+  }
+
+  bool run_until(const std::function<bool()>& is_done, Duration timeout = 60s) {
+    return run_loops_until({client_loop.get(), server_loop.get()}, is_done, timeout);
+  }
+
+  ReservedPort port;
+  std::unique_ptr<LinuxEventLoop> client_loop;
+  std::unique_ptr<LinuxEventLoop> server_loop;
+  std::unique_ptr<Listener> listener;
+  RecordingHandler client;
+  RecordingHandler server;
+};
+
+}  // namespace vrlog::io
