@@ -52,4 +52,7 @@ struct PeerIdentity {
   }
 };
 
+// The common name that a node's certificate must have. Each cluster has its own authority.
+inline std::string make_certificate_name(NodeId node) { return fmt::format("node-{}", node); }
+
 }  // namespace vrlog::net

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <string>
 
 #include "base/time.h"
 
@@ -22,8 +21,6 @@ struct PeerOptions {
   // The connection fails if a frame is sent while this many bytes are queued.
   std::size_t max_queued_size = std::size_t{64} << 20U;
   std::size_t max_frame_size = std::size_t{256} << 20U;
-  // If set, the certificate of node N must have the common name "node-N.<certificate_domain>".
-  std::string certificate_domain;
 };
 
 }  // namespace vrlog::net

@@ -45,8 +45,8 @@ class PeerHost {
   virtual void handle_disconnected(const Disconnection& disconnection) = 0;
   // A kRequest connection that a peer opened has ended; send_reply to it does nothing.
   virtual void handle_requester_closed(ConnectionId /*connection*/) {}
-  // The handshake failed with kUnsupportedVersion (range or fingerprint) or kRefused (cluster ID,
-  // node ID or certificate). It is already logged.
+  // The handshake failed with kUnsupportedVersion (range or fingerprint) or kRefused (cluster ID
+  // or certificate). It is already logged.
   virtual void handle_refusal(const PeerIdentity& /*peer*/, const Error& /*reason*/) {}
 };
 
@@ -85,7 +85,8 @@ class PeerNetwork {
   virtual Result<> start_listening(const io::Address& address) = 0;
   virtual void adopt_socket(std::unique_ptr<io::Socket> socket) = 0;
 
-  // frames holds one or more whole frames. node is not the local node.
+  // frames holds one or more whole frames. After stop_serving, the local node ID reaches the
+  // successor process.
   virtual void send_frame(NodeId node, Lane lane, Buffer frames) = 0;
   // Sends on the connection that a frame arrived on, if it is still open.
   virtual void send_reply(ConnectionId connection, Buffer frames) = 0;

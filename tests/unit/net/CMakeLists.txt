@@ -1,0 +1,1 @@
+vrlog_add_unit_test(net vrlog_net vrlog_environment)
