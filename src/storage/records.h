@@ -12,6 +12,10 @@ namespace vrlog::storage {
 // A byte position in the WAL. It increases forever; the file position is this modulo the ring size.
 using WalPosition = std::uint64_t;
 
+// These keep a ReplicaRecord and a ShardRecord within one slot.
+inline constexpr std::size_t kMaxLostHeadCount = 6;
+inline constexpr std::size_t kMaxReportedDamageCount = 32;
+
 struct NodeRecord {
   NodeId node_id;
   ClusterId cluster_id;

@@ -5,9 +5,6 @@
 namespace vrlog::storage {
 namespace {
 
-// These keep a ReplicaRecord and a ShardRecord within one slot.
-constexpr std::size_t kMaxLostHeadCount = 6;
-constexpr std::size_t kMaxReportedDamageCount = 32;
 constexpr std::uint32_t kMaxSlotCount = 1 << 17;
 
 bool is_valid_shard_record(const ShardRecord& record) {

@@ -1,0 +1,1 @@
+vrlog_add_unit_test(storage vrlog_storage vrlog_environment)

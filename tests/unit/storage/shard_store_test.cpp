@@ -1,0 +1,150 @@
+#include "test_node.h"
+
+namespace vrlog::storage {
+namespace {
+
+class ShardStoreTest : public testing::Test, public TestNode {
+ protected:
+  const StorageStatistics& get_statistics() { return host->get_store().get_statistics(); }
+
+  void verify_restart() {
+    machine.get_options().power_loss_mode = environment::PowerLossMode::kDropAll;
+    restart_node();
+    verify_promises(directory.shards[0], expected, false);
+  }
+};
+
+TEST_F(ShardStoreTest, EntriesOfOneIterationShareOneWrite) {
+  create_groups(3);
+  const std::uint64_t mutation_count = machine.get_mutation_count();
+  write_entries({0, 1, 2, 0, 1, 2});
+  EXPECT_EQ(machine.get_mutation_count() - mutation_count, 1);
+  verify_restart();
+}
+
+TEST_F(ShardStoreTest, ViewChangesOfManyGroupsShareFourWrites) {
+  create_groups(200);
+  const std::uint64_t mutation_count = machine.get_mutation_count();
+  for (std::uint32_t index = 0; index < 200; ++index) host->advance_view(make_group(index));
+  wait_until_idle();
+  EXPECT_EQ(machine.get_mutation_count() - mutation_count, kCopyCount);
+  verify_restart();
+}
+
+TEST_F(ShardStoreTest, StoresEntriesOfTheMaximumSizeAcrossTheEndOfTheRing) {
+  options.storage.wal_size = (8 << 20) + io::kBlockSize;
+  create_groups(1);
+  const std::size_t overhead = format::make_entry({}, format::kFormat1).frame.size();
+  for (int index = 0; index < 20; ++index) {
+    write_entries({0}, host->get_store().get_max_entry_size() - overhead);
+    verify_restart();
+    host->apply_entries(make_group(0));
+  }
+}
+
+TEST_F(ShardStoreTest, StalledGroupIsBackloggedAloneAndNeverBlocksTheRing) {
+  create_groups(2);
+  while (!host->get_store().is_backlogged(make_group(0))) write_entries({0}, 3000);
+  for (int index = 0; index < 500; ++index) {
+    write_entries({1});
+    host->apply_entries(make_group(1));
+  }
+  world.run_for(1s);
+  EXPECT_FALSE(host->get_store().is_backlogged(make_group(1)));
+  const std::uint64_t write_count = get_statistics().wal_write_count;
+  world.run_for(10s);
+  EXPECT_EQ(get_statistics().wal_write_count, write_count) << "an idle shard keeps writing";
+  verify_restart();
+}
+
+// The state that names the checkpoint waits for entries, which wait for the checkpoint's space.
+TEST_F(ShardStoreTest, FullRingDoesNotDeadlockOnItsOwnCheckpoint) {
+  create_groups(1);
+  for (int index = 0; index < 100; ++index) host->append_entry(make_group(0), 10'000);
+  EXPECT_TRUE(world.run_until([&] {
+    host->apply_entries(make_group(0));
+    return host->is_idle();
+  }));
+  EXPECT_GT(get_statistics().wal_full_count, 0);
+  verify_restart();
+}
+
+TEST_F(ShardStoreTest, KeepsOnlyTheDurableCheckpointFile) {
+  create_groups(1);
+  for (int index = 0; index < 5; ++index) {
+    write_entries({0});
+    host->apply_entries(make_group(0));
+    host->start_checkpoint(make_group(0));
+  }
+  world.run_for(1s);
+  EXPECT_THAT(get_files().list_files(),
+              testing::Contains(testing::HasSubstr("checkpoint-")).Times(1));
+  host->remove_replica(make_group(0));
+  wait_until_idle();
+  EXPECT_FALSE(get_files().has_path("/data/shard-0/16-0"));
+}
+
+TEST_F(ShardStoreTest, NewIncarnationKeepsTheCheckpointAndDropsTheEntries) {
+  create_groups(1);
+  write_entries({0});
+  host->apply_entries(make_group(0));
+  host->start_checkpoint(make_group(0));
+  write_entries({0});
+  restart_node();
+  format::DurableState state = *get_recovered(0).state;
+  ++state.identity.incarnation;
+  host->get_store().create_replica(state, nullptr);
+  world.run_for(1s);
+  restart_node();
+  EXPECT_EQ(get_recovered(0).state, state);
+  EXPECT_TRUE(get_recovered(0).checkpoint);
+  EXPECT_THAT(get_recovered_ops(0), testing::IsEmpty());
+}
+
+TEST_F(ShardStoreTest, FailedWriteIsFatalAndNeverRetried) {
+  create_groups(1);
+  const std::uint64_t mutation_count = machine.get_mutation_count();
+  machine.inject_fault_after(0, environment::DiskFault::kError);
+  host->append_entry(make_group(0), 100);
+  ASSERT_TRUE(world.run_until([&] { return host->fatal_error.has_value(); }));
+  host->append_entry(make_group(0), 100);
+  world.run_for(1s);
+  EXPECT_EQ(expected[make_group(0)].durable_op, Op{});
+  EXPECT_EQ(machine.get_mutation_count() - mutation_count, 1);
+}
+
+TEST_F(ShardStoreTest, FullDiskStillBootsChangesViewsAndWritesCheckpoints) {
+  options.storage.min_available_bytes = 100'000;
+  options.storage.reserve_file_size = 8192;
+  create_groups(1);
+  world.run_for(1s);
+  const std::uint64_t used_bytes = get_files().get_used_bytes();
+  get_files().set_capacity(used_bytes);
+  restart_node();
+  write_entries({0});
+  host->advance_view(make_group(0));
+  host->apply_entries(make_group(0));
+  host->start_checkpoint(make_group(0));
+  wait_until_idle();
+  EXPECT_TRUE(host->get_store().is_disk_full());
+  EXPECT_EQ(expected[make_group(0)].durable_checkpoint, Op{1});
+
+  get_files().set_capacity(used_bytes + 200'000);
+  ASSERT_TRUE(world.run_until([&] { return !host->get_store().is_disk_full(); }));
+  EXPECT_TRUE(get_files().has_path("/data/shard-0/reserve"));
+}
+
+TEST_F(ShardStoreTest, CreationWaitsForSpace) {
+  create_groups(7);
+  get_files().set_capacity(get_files().get_used_bytes());
+  host->create_replica(make_group(7));
+  world.run_for(5s);
+  EXPECT_FALSE(host->is_idle());
+  get_files().set_capacity(1 << 30);
+  wait_until_idle();
+  EXPECT_FALSE(host->fatal_error);
+  verify_restart();
+}
+
+}  // namespace
+}  // namespace vrlog::storage

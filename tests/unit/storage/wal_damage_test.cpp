@@ -1,0 +1,156 @@
+#include "test_node.h"
+
+namespace vrlog::storage {
+namespace {
+
+using environment::DiskFault;
+using format::LogDamage;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class WalDamageTest : public testing::Test, public TestNode {
+ protected:
+  WalDamageTest() { create_groups(3); }
+
+  LogDamage make_lost_head(std::uint32_t partition, std::size_t op) {
+    return {.lost_heads = {{.id = expected[make_group(partition)].log[op - 1].get_id()}}};
+  }
+};
+
+TEST_F(WalDamageTest, DiscardsIncompleteWriteAndItsCompleteSuccessor) {
+  write_entries({0});
+  const Buffer before = get_files().read_file(kWalPath);
+  machine.stall_disk(1ms);
+  host->append_entry(make_group(0), 3000);
+  world.run_for(500us);
+  host->append_entry(make_group(1), 100);
+  wait_until_idle();
+  constexpr std::size_t kSectorPosition = io::kBlockSize + 1024;
+  get_files().overwrite_bytes(kWalPath, kSectorPosition, before.slice(kSectorPosition, 512));
+  restart_node();
+  EXPECT_THAT(get_recovered_ops(0), ElementsAre(1));
+  EXPECT_THAT(directory.findings, IsEmpty());
+
+  // This write ends where the discarded successor began.
+  write_entries({2});
+  restart_node();
+  EXPECT_THAT(get_recovered_ops(1), IsEmpty());
+  EXPECT_THAT(get_recovered_ops(2), ElementsAre(1));
+}
+
+TEST_F(WalDamageTest, BadBlockLeavesKnownHolesOnlyInItsGroups) {
+  const std::uint64_t position = write_entries({0, 1, 1});
+  write_entries({0, 2});
+  damage_block(kWalPath, position);
+  restart_node();
+  EXPECT_EQ(get_damage(0), make_lost_head(0, 1));
+  EXPECT_EQ(get_damage(1), make_lost_head(1, 2));
+  EXPECT_EQ(get_damage(2), LogDamage{});
+  EXPECT_THAT(get_recovered_ops(0), ElementsAre(2));
+}
+
+TEST_F(WalDamageTest, KeepsTheOtherEntriesOfADamagedWrite) {
+  const std::uint64_t position = write_entries({0, 1, 2}, 2000);
+  world.run_for(1s);
+  get_files().flip_bit(kWalPath, position + 3500);
+  restart_node();
+  EXPECT_EQ(get_damage(1), make_lost_head(1, 1));
+  for (const std::uint32_t partition : {0, 2}) {
+    EXPECT_EQ(get_damage(partition), LogDamage{});
+    EXPECT_THAT(get_recovered_ops(partition), ElementsAre(1));
+  }
+}
+
+TEST_F(WalDamageTest, DamageInTheLastWriteIsUndecidableForItsGroups) {
+  write_entries({1});
+  const std::uint64_t position = write_entries({0}, 2000);
+  const WalPosition reported_position = host->get_store().get_wal_position();
+  get_files().flip_bit(kWalPath, position + 1500);
+  restart_node();
+  EXPECT_EQ(get_damage(0), LogDamage{.is_head_unknown = true});
+  EXPECT_EQ(get_damage(1), LogDamage{});
+  EXPECT_EQ(directory.shards[0].wal_position, reported_position);
+  restart_node();
+  EXPECT_TRUE(get_damage(0).is_head_unknown);
+}
+
+TEST_F(WalDamageTest, UnreadableLastWriteIsUndecidableForAllGroups) {
+  get_files().mark_unreadable(kWalPath, write_entries({0}));
+  restart_node();
+  EXPECT_TRUE(get_damage(0).is_head_unknown);
+  EXPECT_TRUE(get_damage(2).is_head_unknown);
+}
+
+TEST_F(WalDamageTest, IdleMarkerMakesTheLastWriteDecidable) {
+  const std::uint64_t position = write_entries({0});
+  world.run_for(10s);
+  EXPECT_EQ(host->get_store().get_statistics().wal_write_count, 2);
+  damage_block(kWalPath, position);
+  restart_node();
+  EXPECT_EQ(get_damage(0), make_lost_head(0, 1));
+  EXPECT_EQ(get_damage(1), LogDamage{});
+}
+
+TEST_F(WalDamageTest, DamagedMarkerAndPaddingLoseNothing) {
+  const std::uint64_t position = write_entries({0});
+  world.run_for(1s);
+  get_files().flip_bit(kWalPath, position + 4000);
+  get_files().flip_bit(kWalPath, position + io::kBlockSize + 30);
+  restart_node();
+  verify_promises(directory.shards[0], expected, false);
+}
+
+TEST_F(WalDamageTest, TwoAdjacentBadWritesHaveUnknownExtent) {
+  damage_block(kWalPath, write_entries({0}));
+  damage_block(kWalPath, write_entries({1}));
+  write_entries({1});
+  restart_node();
+  EXPECT_TRUE(get_damage(0).is_head_unknown);
+  EXPECT_THAT(get_recovered_ops(1), ElementsAre(2));
+}
+
+TEST_F(WalDamageTest, LostWriteIsDamageOnceALaterWriteDeclaresIt) {
+  machine.inject_fault_after(0, DiskFault::kLostWrite);
+  write_entries({0}, 12'000);
+  write_entries({1});
+  restart_node();
+  EXPECT_EQ(get_damage(0), make_lost_head(0, 1));
+  EXPECT_THAT(get_recovered_ops(1), ElementsAre(1));
+}
+
+TEST_F(WalDamageTest, MisdirectedWriteDamagesTheWriteThatItReplaces) {
+  const std::uint64_t target = write_entries({0});
+  const std::uint64_t source = write_entries({1});
+  get_files().overwrite_bytes(kWalPath, target,
+                              get_files().read_file(kWalPath).slice(source, io::kBlockSize));
+  restart_node();
+  EXPECT_EQ(get_damage(0), make_lost_head(0, 1));
+  EXPECT_THAT(get_recovered_ops(1), ElementsAre(1));
+}
+
+TEST_F(WalDamageTest, RepairedDamageIsNotReportedAgain) {
+  damage_block(kWalPath, write_entries({0}));
+  write_entries({1});
+  restart_node();
+  ASSERT_NE(get_damage(0), LogDamage{});
+  host->advance_view(make_group(0));
+  wait_until_idle();
+  restart_node();
+  EXPECT_EQ(get_damage(0), LogDamage{});
+}
+
+TEST_F(WalDamageTest, TruncatedFileIsRewrittenAndUsable) {
+  write_entries({0});
+  get_files().truncate_file(kWalPath, 0);
+  restart_node();
+  EXPECT_TRUE(get_damage(0).is_head_unknown);
+  EXPECT_EQ(get_files().get_file_size(kWalPath), kMinWalSize);
+  host->advance_view(make_group(1));
+  write_entries({1});
+  restart_node();
+  EXPECT_EQ(get_damage(1), LogDamage{});
+  EXPECT_THAT(get_recovered_ops(1), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace vrlog::storage
