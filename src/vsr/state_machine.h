@@ -85,6 +85,9 @@ class RecordStore {
   // Appends a peer's chunk. If it starts beyond the stored range, the peer's committed retention
   // has deleted the records between, and the store restarts at chunk.range.start.
   virtual void import_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
+  // Deletes at once the records below the start of a peer's stored range, which committed retention
+  // has expired. A replica with a full disk needs that space before it can import.
+  virtual void discard_records(Offset /*start*/) {}
 
   // Returns a range that a read, boot or the scrubber found damaged.
   virtual std::optional<OffsetRange> find_damaged_range() const = 0;

@@ -86,8 +86,8 @@ class MemoryAccount {
 };
 
 // A callback that runs once for each registration. Destroying it cancels the registration.
-struct CacheWaiter : AutoUnlinkHook {
-  explicit CacheWaiter(Task task) : callback(std::move(task)) {}
+struct WriteTrigger : AutoUnlinkHook {
+  explicit WriteTrigger(Task task) : callback(std::move(task)) {}
 
   Task callback;
 };
@@ -113,10 +113,8 @@ class SegmentCache {
   // Evicts other indexes if the cache is full.
   void charge_index(CacheItem& index);
   // Calls writer within write_interval, or earlier if the write buffer fills.
-  void schedule_write(CacheWaiter& writer);
-  // Calls waiter once is_backlogged() is false.
-  void wait_for_write_buffer(CacheWaiter& waiter);
-  // Evicts blocks, starts writes and ends waits as the sizes require.
+  void schedule_write(WriteTrigger& writer);
+  // Evicts blocks and starts writes as the sizes require.
   void enforce_limits();
   // Returns the right to keep one file open, or null.
   std::shared_ptr<void> acquire_file_permit() const;
@@ -124,6 +122,7 @@ class SegmentCache {
  private:
   void start_timer();
   void handle_timer();
+  void start_writes();
 
   io::EventLoop& loop_;
   SegmentOptions options_;
@@ -131,8 +130,7 @@ class SegmentCache {
   MemoryAccount unwritten_;
   MemoryAccount written_;
   MemoryAccount indexes_;
-  IntrusiveList<CacheWaiter> writers_;
-  IntrusiveList<CacheWaiter> backlog_waiters_;
+  IntrusiveList<WriteTrigger> writers_;
   std::shared_ptr<void> file_permit_ = std::make_shared<bool>();
   std::unique_ptr<io::Timer> timer_;
   bool is_timer_running_ = false;

@@ -1,0 +1,179 @@
+#include "partition/append_handler.h"
+
+#include "base/probe.h"
+#include "partition/retention.h"
+
+namespace vrlog::partition {
+namespace {
+
+// Only an entry of one batch is larger.
+constexpr std::size_t kMaxEntrySize = std::size_t{1} << 20U;
+constexpr Duration kRefusalQuietPeriod = 50ms;
+constexpr Duration kMaxRefusalExtension = 1s;
+
+}  // namespace
+
+void AppendHandler::PendingReplies::operator()(vsr::Outcome outcome) {
+  const Buffer all_bodies = bodies.finish();
+  std::size_t position = 0;
+  for (Recipient& recipient : recipients) {
+    const std::size_t size =
+        outcome == vsr::Outcome::kCompleted ? recipient.body_end - position : 0;
+    recipient.on_reply({.outcome = outcome, .body = all_bodies.slice(position, size)});
+    position = recipient.body_end;
+  }
+}
+
+void AppendHandler::start_leading() {
+  const LogState& log = context_.state.log;
+  const RetentionSpan last_span = log.spans.empty() ? RetentionSpan{} : log.spans.back();
+  next_offset_ = log.end_offset;
+  segment_size_ = last_span.size;
+  segment_first_time_ = last_span.first_time;
+}
+
+void AppendHandler::stop_leading() {
+  context_.state.producers.discard_proposals();
+  entry_ = {};
+  std::exchange(replies_, {})(vsr::Outcome::kNotExecuted);
+  for (DeferredAppend& append : std::exchange(deferred_, {})) append.responder.send_not_executed();
+}
+
+void AppendHandler::handle_append(const vsr::Request& request, Responder responder) {
+  using Verdict = ProducerTable::Verdict;
+  const std::optional<BatchView> batch = storage::parse_batch(request.body);
+  if (!batch || batch->get_size() != request.body.size() ||
+      std::cmp_not_equal(batch->get_record_count(), request.offset_count)) {
+    return responder.send_reply(AppendReply{.status = Status::kInvalidRequest});
+  }
+  const bool can_append = !is_refusing_appends();
+  Verdict verdict = can_append ? Verdict::kAppend : Verdict::kRefuse;
+  if (batch->is_idempotent()) verdict = context_.state.producers.admit_batch(*batch, can_append);
+  switch (verdict) {
+    case Verdict::kAppend:
+      return accept_batch(*batch, std::move(responder));
+    case Verdict::kDuplicate:
+      return responder.send_reply(resolve_batch(*batch));
+    case Verdict::kRefuse:
+      return refuse_batch(*batch, responder);
+    case Verdict::kDefer:
+      hit_probe<"partition.batch_deferred">();
+      deferred_.push_back({Buffer::copy_from(batch->get_bytes().first(storage::kBatchHeaderSize)),
+                           std::move(responder)});
+  }
+}
+
+void AppendHandler::flush_appends() {
+  propose_entry();
+  if (deferred_.empty()) return;
+  // A deposed primary would see a gap where its successor has stored the missing batch.
+  context_.host.confirm_leadership(lifetime_.guard_callback(
+      [this, appends = std::exchange(deferred_, {})](vsr::Outcome outcome) mutable {
+        for (DeferredAppend& append : appends) {
+          if (outcome == vsr::Outcome::kCompleted) {
+            append.responder.send_reply(resolve_batch(BatchView(append.header)));
+          } else {
+            append.responder.send_not_executed();
+          }
+        }
+      }));
+}
+
+bool AppendHandler::is_refusing_appends() {
+  const bool is_full = context_.is_disk_full();
+  if (!is_full && !last_disk_full_time_) return false;
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  if (is_full) last_disk_full_time_ = now;
+  // The successors of a refused batch that has no sequence may be in flight, and must not overtake
+  // its retry. So appends resume in a pause between such refusals, if there is one.
+  if (is_full || (now < last_unsequenced_refusal_time_ + kRefusalQuietPeriod &&
+                  now < *last_disk_full_time_ + kMaxRefusalExtension)) {
+    return true;
+  }
+  last_disk_full_time_.reset();
+  return false;
+}
+
+void AppendHandler::refuse_batch(BatchView batch, Responder& responder) {
+  ++context_.statistics.refused_batches;
+  if (!batch.is_idempotent()) last_unsequenced_refusal_time_ = context_.loop.get_monotonic_time();
+  responder.send_reply(
+      AppendReply{.status = last_disk_full_time_ ? Status::kStorageError : Status::kRetry});
+}
+
+void AppendHandler::accept_batch(BatchView batch, Responder responder) {
+  if (entry_.empty() || entry_.size() + batch.get_size() > max_entry_size_) {
+    propose_entry();
+    open_entry(batch.get_size());
+  }
+  entry_.append(batch.get_bytes());
+  const MutableBytes stored = MutableBytes(entry_).last(batch.get_size());
+  const LogState& log = context_.state.log;
+  batch_field::BaseOffset::store(stored.data(), next_offset_.value);
+  batch_field::PartitionLeaderEpoch::store(stored.data(), log.get_leader_epoch().value);
+  if (entry_append_time_ >= 0) stamp_append_time(stored, entry_append_time_);
+
+  const AppendReply reply{.base_offset = next_offset_,
+                          .append_time = entry_append_time_,
+                          .start_offset = log.start_offset};
+  CHECK(format::append_value(replies_.bodies, reply, responder.version));
+  replies_.recipients.push_back({std::move(responder.on_reply), replies_.bodies.size()});
+  next_offset_ += batch.get_record_count();
+  segment_size_ += stored.size();
+}
+
+void AppendHandler::open_entry(std::size_t batch_size) {
+  const TopicConfig& config = context_.config;
+  const LogTime now = context_.get_log_time();
+  const std::uint64_t max_segment_size = get_max_segment_size(config);
+  const bool starts_segment = next_offset_ == context_.state.log.start_offset ||
+                              segment_size_ + batch_size > max_segment_size ||
+                              now - segment_first_time_ >= get_max_segment_age_ms(config);
+  if (starts_segment) {
+    segment_size_ = 0;
+    segment_first_time_ = now;
+  }
+  const FormatVersion version = context_.host.get_format_version();
+  const Command command = AppendCommand{.log_time = now, .starts_segment = starts_segment};
+  entry_header_size_ = format::get_encoded_size(command, version);
+  entry_.reserve(std::max(entry_header_size_ + batch_size, previous_entry_size_));
+  CHECK(format::append_value(entry_, command, version));
+  max_entry_size_ = entry_header_size_ + std::min(kMaxEntrySize, max_segment_size - segment_size_);
+  entry_start_offset_ = next_offset_;
+  entry_append_time_ = -1;
+  if (config.timestamp_type == TimestampType::kLogAppendTime) {
+    entry_append_time_ = std::max(context_.loop.get_wall_time().time_since_epoch(), 0ms).count();
+  }
+  replies_.bodies.reserve(previous_batch_count_ * sizeof(AppendReply));
+  replies_.recipients.reserve(previous_batch_count_);
+}
+
+void AppendHandler::propose_entry() {
+  if (entry_.empty()) return;
+  // The encoded header ends with the length of AppendCommand::batches.
+  boost::endian::store_little_u32(entry_.data() + entry_header_size_ - sizeof(std::uint32_t),
+                                  entry_.size() - entry_header_size_);
+  previous_entry_size_ = entry_.size();
+  previous_batch_count_ = replies_.recipients.size();
+  context_.host.propose_command(entry_.finish(), next_offset_ - entry_start_offset_,
+                                std::exchange(replies_, {}));
+}
+
+AppendReply AppendHandler::resolve_batch(BatchView batch) {
+  const ProducerTable& producers = context_.state.producers;
+  const Offset start_offset = context_.state.log.start_offset;
+  if (const ProducerBatch* original = producers.find_original(batch)) {
+    hit_probe<"partition.duplicate_batch">();
+    ++context_.statistics.duplicate_batches;
+    return {.base_offset = original->base_offset,
+            .append_time = original->append_time,
+            .start_offset = start_offset};
+  }
+  ++context_.statistics.refused_batches;
+  const Status status = producers.classify_error(batch);
+  const bool follows_disk_full = status == Status::kRetry && last_disk_full_time_;
+  return {.status = follows_disk_full ? Status::kStorageError : status,
+          .start_offset = start_offset};
+}
+
+}  // namespace vrlog::partition

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <vector>
+
+#include "base/lifetime.h"
+#include "partition/context.h"
+
+namespace vrlog::partition {
+
+// The primary's append path: deduplicates batches, stamps them and packs them into entries.
+class AppendHandler {
+ public:
+  explicit AppendHandler(Context& context) : context_(context) {}
+
+  void start_leading();
+  void stop_leading();
+  void handle_append(const vsr::Request& request, Responder responder);
+  // Proposes the batches accepted since the last call.
+  void flush_appends();
+
+ private:
+  // The replies to the batches of one entry, which share one allocation.
+  struct PendingReplies {
+    struct Recipient {
+      vsr::ReplyCallback on_reply;
+      std::size_t body_end = 0;
+    };
+
+    BufferBuilder bodies;
+    std::vector<Recipient> recipients;
+
+    void operator()(vsr::Outcome outcome);
+  };
+
+  struct DeferredAppend {
+    Buffer header;
+    Responder responder;
+  };
+
+  bool is_refusing_appends();
+  void refuse_batch(BatchView batch, Responder& responder);
+  void accept_batch(BatchView batch, Responder responder);
+  void open_entry(std::size_t batch_size);
+  void propose_entry();
+  // Returns the answer to a duplicate or deferred batch.
+  AppendReply resolve_batch(BatchView batch);
+
+  Context& context_;
+  // The state that follows all accepted batches.
+  Offset next_offset_;
+  std::uint64_t segment_size_ = 0;
+  LogTime segment_first_time_;
+
+  // The encoded AppendCommand that is being filled, or empty.
+  BufferBuilder entry_;
+  std::size_t entry_header_size_ = 0;
+  std::size_t max_entry_size_ = 0;
+  Offset entry_start_offset_;
+  std::int64_t entry_append_time_ = -1;
+  PendingReplies replies_;
+  // The sizes of the previous entry predict those of the next.
+  std::size_t previous_entry_size_ = 0;
+  std::size_t previous_batch_count_ = 1;
+
+  std::vector<DeferredAppend> deferred_;
+  // Set while appends are refused for lack of disk space.
+  std::optional<MonotonicTime> last_disk_full_time_;
+  MonotonicTime last_unsequenced_refusal_time_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::partition

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <variant>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+
+// The bodies of a partition's kCommand entries. Each carries the primary's decisions, so applying
+// one needs no clock and no configuration.
+namespace vrlog::partition {
+
+// The milliseconds that the partition's primaries have measured on their monotonic clocks. Each
+// primary continues from the last committed value, so log time never runs ahead of real time,
+// whatever wall clocks and record timestamps say. Retention and producer expiry use it.
+using LogTime = StrongInteger<struct LogTimeTag, std::int64_t>;
+
+struct AppendCommand {
+  LogTime log_time;
+  bool starts_segment = false;
+  // Consecutive batches with their final offsets, leader epoch and timestamps. It is the last
+  // field, so that the primary can append to an encoded command.
+  Buffer batches;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("log_time", self.log_time);
+    field("starts_segment", self.starts_segment);
+    field("batches", self.batches);
+  }
+};
+
+struct ExpireCommand {
+  LogTime log_time;
+  // The records below this offset expire.
+  Offset start_offset;
+  // The producers whose last batch is older expire.
+  LogTime min_producer_time;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("log_time", self.log_time);
+    field("start_offset", self.start_offset);
+    field("min_producer_time", self.min_producer_time);
+  }
+};
+
+using Command = std::variant<AppendCommand, ExpireCommand>;
+
+}  // namespace vrlog::partition

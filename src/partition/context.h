@@ -1,0 +1,41 @@
+#pragma once
+
+#include "partition/partition.h"
+#include "partition/partition_state.h"
+#include "partition/requests.h"
+#include "storage/segment/segment_log.h"
+
+namespace vrlog::partition {
+
+// What the components of one Partition share.
+struct Context {
+  GroupId group;
+  vsr::StateMachineHost& host;
+  io::EventLoop& loop;
+  storage::SegmentLog segments;
+  TopicConfig config{.retention_ms = -1};
+  PartitionState state;
+  PartitionStatistics statistics;
+  // While leading, the time at which the log time would have been zero.
+  MonotonicTime log_time_origin;
+
+  bool is_disk_full() const { return host.is_disk_full() || segments.is_out_of_space(); }
+  LogTime get_log_time() const {
+    return LogTime{(loop.get_monotonic_time() - log_time_origin) / 1ms};
+  }
+};
+
+// The means to answer one request.
+struct Responder {
+  FormatVersion version;
+  vsr::ReplyCallback on_reply;
+
+  template <typename Body>
+  void send_reply(const Body& body, Buffer data = {}) {
+    on_reply({.body = format::encode_value(body, version), .data = std::move(data)});
+  }
+
+  void send_not_executed() { on_reply({.outcome = vsr::Outcome::kNotExecuted}); }
+};
+
+}  // namespace vrlog::partition

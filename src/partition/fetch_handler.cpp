@@ -1,0 +1,159 @@
+#include "partition/fetch_handler.h"
+
+#include "base/probe.h"
+
+namespace vrlog::partition {
+namespace {
+
+constexpr std::uint32_t kMaxFetchSize = 8U << 20U;
+constexpr Duration kMaxWait = 5min;
+
+}  // namespace
+
+FetchHandler::FetchHandler(Context& context)
+    : context_(context), timer_(context.loop.create_timer([this] {
+        timer_deadline_ = MonotonicTime::max();
+        resume_fetches();
+      })) {}
+
+void FetchHandler::handle_request(const FetchRequest& request, Responder responder) {
+  cancel_fetch(request.wait_token);
+  const Duration wait = std::min<Duration>(request.max_wait_ms * 1ms, kMaxWait);
+  PendingFetch fetch{.request = request,
+                     .responder = std::move(responder),
+                     .deadline = context_.loop.get_monotonic_time() + wait};
+  fetch.request.max_size = std::min(request.max_size, kMaxFetchSize);
+  fetch.request.min_size = std::min(request.min_size, fetch.request.max_size);
+  run_fetch(fetches_.emplace(FetchId{request.wait_token, ++fetch_count_}, std::move(fetch)).first);
+}
+
+void FetchHandler::handle_request(const CancelFetchRequest& request, Responder responder) {
+  cancel_fetch(request.wait_token);
+  responder.send_reply(make_reply(Status::kOk));
+}
+
+void FetchHandler::wake_fetches() {
+  if (fetches_.empty() || std::exchange(is_wake_scheduled_, true)) return;
+  context_.loop.defer_task(lifetime_.guard_callback([this] {
+    is_wake_scheduled_ = false;
+    resume_fetches();
+  }));
+}
+
+void FetchHandler::retry_fetches() {
+  for (auto& [id, fetch] : fetches_) {
+    if (fetch.resume_size) fetch.resume_size = 0;
+  }
+  wake_fetches();
+}
+
+void FetchHandler::stop_leading() {
+  for (auto& [id, fetch] : std::exchange(fetches_, {})) fetch.responder.send_not_executed();
+}
+
+void FetchHandler::cancel_fetch(std::uint64_t wait_token) {
+  const auto fetch = fetches_.lower_bound({wait_token, 0});
+  if (wait_token != 0 && fetch != fetches_.end() && fetch->first.first == wait_token) {
+    finish_fetch(fetch, Status::kOk);
+  }
+}
+
+void FetchHandler::run_fetch(Iterator fetch) {
+  const LogState& log = context_.state.log;
+  const FetchRequest request = fetch->second.request;
+  if (request.offset > log.end_offset && !fetch->second.is_leadership_confirmed) {
+    return confirm_end_offset(fetch->first);
+  }
+  // The start only rises, so even a deposed primary is right about an offset below it.
+  if (request.offset < log.start_offset || request.offset > log.end_offset) {
+    return finish_fetch(fetch, Status::kOffsetOutOfRange);
+  }
+  if (request.offset == log.end_offset || request.max_size == 0) {
+    if (request.min_size > 0 && suspend_fetch(fetch->second, request.min_size)) return;
+    return finish_fetch(fetch, Status::kOk);
+  }
+  context_.segments.read_batches(
+      request.offset, request.max_size,
+      [this, id = fetch->first, read_limit = log.end_offset](Result<Buffer> batches) {
+        handle_read(id, read_limit, std::move(batches));
+      });
+}
+
+void FetchHandler::confirm_end_offset(FetchId id) {
+  hit_probe<"partition.fetch_beyond_end">();
+  context_.host.confirm_leadership(lifetime_.guard_callback([this, id](vsr::Outcome outcome) {
+    const auto fetch = fetches_.find(id);
+    if (fetch == fetches_.end()) return;
+    if (outcome != vsr::Outcome::kCompleted) {
+      return fetches_.extract(fetch).mapped().responder.send_not_executed();
+    }
+    fetch->second.is_leadership_confirmed = true;
+    run_fetch(fetch);
+  }));
+}
+
+void FetchHandler::handle_read(FetchId id, Offset read_limit, Result<Buffer> batches) {
+  const auto fetch = fetches_.find(id);
+  if (fetch == fetches_.end()) return;
+  const FetchRequest& request = fetch->second.request;
+  if (!batches) {
+    if (request.offset < context_.state.log.start_offset) return run_fetch(fetch);
+    // A repair usually ends before the deadline, and then the client sees no error.
+    hit_probe<"partition.fetch_waits_for_repair">();
+    if (!suspend_fetch(fetch->second, kMaxFetchSize)) finish_fetch(fetch, Status::kStorageError);
+    return;
+  }
+  // Waiting adds nothing to a read that stopped short of the end.
+  if (batches->size() < request.min_size &&
+      storage::check_batch_sequence(*batches)->end >= read_limit &&
+      suspend_fetch(fetch->second, request.min_size - batches->size())) {
+    return;
+  }
+  finish_fetch(fetch, Status::kOk, *std::move(batches));
+}
+
+bool FetchHandler::suspend_fetch(PendingFetch& fetch, std::size_t missing_size) {
+  if (context_.loop.get_monotonic_time() >= fetch.deadline) return false;
+  fetch.resume_size = context_.statistics.appended_bytes + missing_size;
+  start_timer(fetch.deadline);
+  return true;
+}
+
+void FetchHandler::resume_fetches() {
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  // A reply can add or remove fetches, so each is looked up again.
+  absl::InlinedVector<FetchId, 8> ready_ids;
+  for (auto& [id, fetch] : fetches_) {
+    if (!fetch.resume_size) continue;
+    if (*fetch.resume_size <= context_.statistics.appended_bytes || fetch.deadline <= now) {
+      fetch.resume_size.reset();
+      ready_ids.push_back(id);
+    } else {
+      start_timer(fetch.deadline);
+    }
+  }
+  for (const FetchId& id : ready_ids) {
+    if (const auto fetch = fetches_.find(id); fetch != fetches_.end()) run_fetch(fetch);
+  }
+}
+
+void FetchHandler::start_timer(MonotonicTime deadline) {
+  if (deadline >= timer_deadline_) return;
+  timer_deadline_ = deadline;
+  timer_->start_timer(std::max(deadline - context_.loop.get_monotonic_time(), Duration::zero()));
+}
+
+void FetchHandler::finish_fetch(Iterator fetch, Status status, Buffer batches) {
+  context_.statistics.fetched_bytes += batches.size();
+  fetches_.extract(fetch).mapped().responder.send_reply(make_reply(status), std::move(batches));
+}
+
+FetchReply FetchHandler::make_reply(Status status) const {
+  const LogState& log = context_.state.log;
+  return {.status = status,
+          .leader_epoch = log.get_leader_epoch(),
+          .start_offset = log.start_offset,
+          .end_offset = log.end_offset};
+}
+
+}  // namespace vrlog::partition

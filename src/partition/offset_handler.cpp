@@ -1,0 +1,79 @@
+#include "partition/offset_handler.h"
+
+namespace vrlog::partition {
+namespace {
+
+ListOffsetReply find_record_by_time(const Result<Buffer>& batch, std::int64_t timestamp) {
+  ListOffsetReply reply;
+  const auto visit_record = [&](const Record& record) {
+    if (reply.offset >= Offset{0} || record.timestamp < timestamp) return;
+    reply.offset = record.offset;
+    reply.timestamp = record.timestamp;
+    reply.offset_epoch = BatchView(*batch).get_leader_epoch();
+  };
+  if (!batch || !for_each_record(*batch, visit_record)) return {.status = Status::kStorageError};
+  return reply;
+}
+
+}  // namespace
+
+template <typename Body>
+void OffsetHandler::finish_query(std::uint64_t id, Body reply) {
+  reply.leader_epoch = context_.state.log.get_leader_epoch();
+  if (auto node = queries_.extract(id)) node.mapped().responder.send_reply(reply);
+}
+
+void OffsetHandler::handle_request(const Query& query, Responder responder) {
+  queries_.emplace(next_id_++, PendingQuery{query, std::move(responder)});
+}
+
+void OffsetHandler::flush_queries() {
+  if (first_unflushed_id_ == next_id_) return;
+  auto on_confirmed = [this, first_id = std::exchange(first_unflushed_id_, next_id_),
+                       end_id = next_id_](vsr::Outcome outcome) {
+    for (std::uint64_t id = first_id; id < end_id; ++id) {
+      const auto found = queries_.find(id);
+      if (found == queries_.end()) continue;
+      if (outcome == vsr::Outcome::kCompleted) {
+        std::visit([&](auto request) { run_query(id, request); }, found->second.query);
+      } else {
+        queries_.extract(found).mapped().responder.send_not_executed();
+      }
+    }
+  };
+  context_.host.confirm_leadership(lifetime_.guard_callback(on_confirmed));
+}
+
+void OffsetHandler::stop_leading() {
+  first_unflushed_id_ = next_id_;
+  for (auto& [id, query] : std::exchange(queries_, {})) query.responder.send_not_executed();
+}
+
+void OffsetHandler::run_query(std::uint64_t id, ListOffsetRequest request) {
+  const LogState& log = context_.state.log;
+  const std::int64_t timestamp = request.timestamp;
+  if (timestamp == kLatestTimestamp || timestamp == kEarliestTimestamp) {
+    const Offset offset = timestamp == kLatestTimestamp ? log.end_offset : log.start_offset;
+    return finish_query(
+        id, ListOffsetReply{.offset = offset, .offset_epoch = log.find_epoch_of_offset(offset)});
+  }
+  if (timestamp < 0) return finish_query(id, ListOffsetReply{.status = Status::kInvalidRequest});
+  context_.segments.find_batch_by_time(log.skip_to_timestamp(timestamp), timestamp,
+                                       [this, id, timestamp](const Result<Buffer>& batch) {
+                                         finish_query(id, find_record_by_time(batch, timestamp));
+                                       });
+}
+
+void OffsetHandler::run_query(std::uint64_t id, EpochEndRequest request) {
+  const LogState& log = context_.state.log;
+  EpochEndReply reply;
+  if (request.epoch >= LeaderEpoch{0} && request.epoch <= log.get_leader_epoch()) {
+    const auto next = std::ranges::upper_bound(log.epochs, request.epoch, {}, &EpochStart::epoch);
+    reply.epoch = next == log.epochs.begin() ? request.epoch : std::prev(next)->epoch;
+    reply.end_offset =
+        next == log.epochs.end() ? log.end_offset : std::max(next->start_offset, log.start_offset);
+  }
+  finish_query(id, reply);
+}
+
+}  // namespace vrlog::partition

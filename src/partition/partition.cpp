@@ -1,0 +1,185 @@
+#include "partition/partition.h"
+
+#include "base/probe.h"
+#include "partition/append_handler.h"
+#include "partition/offset_handler.h"
+#include "partition/record_store.h"
+#include "partition/retention.h"
+
+namespace vrlog::partition {
+namespace {
+
+class SegmentPartition final : public Partition, private storage::SegmentListener {
+ public:
+  SegmentPartition(GroupId group, std::string directory, vsr::StateMachineHost& host,
+                   storage::SegmentCache& cache)
+      : context_{.group = group,
+                 .host = host,
+                 .loop = cache.get_loop(),
+                 .segments = storage::SegmentLog(group, std::move(directory), cache, *this)} {}
+
+  Result<> open_segments() override { return segments_.open_segments(); }
+  void close_segments(Task on_closed) override { segments_.close_segments(std::move(on_closed)); }
+  void set_config(const TopicConfig& config) override { context_.config = config; }
+  vsr::OffsetRange get_offset_range() const override {
+    return {log_.start_offset, log_.end_offset};
+  }
+  bool is_backlogged() const override { return segments_.is_backlogged(); }
+  vsr::RecordStore* get_record_store() override { return &record_store_; }
+
+  PartitionStatistics get_statistics() const override {
+    PartitionStatistics statistics = context_.statistics;
+    statistics.producer_count = context_.state.producers.get_size();
+    statistics.segment_count = segments_.get_segment_count();
+    statistics.waiting_fetch_count = fetch_handler_.get_pending_count();
+    return statistics;
+  }
+
+  Result<> apply_entry(const format::Entry& entry) override {
+    // The initial state takes the role of a checkpoint.
+    if (entry.op == Op{1}) segments_.adopt_range({});
+    if (entry.kind == format::EntryKind::kViewStart) context_.state.start_epoch();
+    if (entry.kind == format::EntryKind::kCommand) {
+      const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
+      TRY(std::visit([this](const auto& value) { return this->apply_command(value); }, command));
+    }
+    if (entry.end_offset == log_.end_offset) return {};
+    return make_error(ErrorCode::kCorruption,
+                      "op={} of group={} declares end_offset={}, but its records end at offset={}",
+                      entry.op, context_.group, entry.end_offset, log_.end_offset);
+  }
+
+  Buffer save_snapshot(FormatVersion version) const override {
+    return format::encode_value(Snapshot{log_, context_.state.producers.save_producers()}, version);
+  }
+
+  Result<> load_snapshot(const Buffer& bytes, FormatVersion version) override {
+    Snapshot snapshot = TRY(parse_snapshot(bytes, version));
+    log_ = std::move(snapshot.log);
+    context_.state.producers.load_producers(std::move(snapshot.producers));
+    segments_.adopt_range({log_.start_offset, log_.end_offset});
+    if (segments_.has_expired_segments()) context_.host.request_checkpoint();
+    return {};
+  }
+
+  void sync_records(Task on_synced) override {
+    checkpoint_start_offset_ = log_.start_offset;
+    segments_.sync_batches(std::move(on_synced));
+  }
+
+  void handle_checkpoint_durable() override {
+    segments_.delete_segments_below(checkpoint_start_offset_);
+    if (checkpoint_start_offset_ < log_.start_offset) context_.host.request_checkpoint();
+  }
+
+  void start_leading() override {
+    context_.log_time_origin = context_.loop.get_monotonic_time() - (log_.log_time.value * 1ms);
+    append_handler_.start_leading();
+  }
+
+  void stop_leading() override {
+    append_handler_.stop_leading();
+    fetch_handler_.stop_leading();
+    offset_handler_.stop_leading();
+  }
+
+  void handle_request(vsr::Request request, vsr::ReplyCallback on_reply) override {
+    Responder responder{.version = request.version, .on_reply = std::move(on_reply)};
+    switch (static_cast<Operation>(request.operation)) {
+      case Operation::kAppend:
+        return append_handler_.handle_append(request, std::move(responder));
+      case Operation::kFetch:
+        return dispatch_request<FetchRequest>(fetch_handler_, request, std::move(responder));
+      case Operation::kCancelFetch:
+        return dispatch_request<CancelFetchRequest>(fetch_handler_, request, std::move(responder));
+      case Operation::kListOffset:
+        return dispatch_request<ListOffsetRequest>(offset_handler_, request, std::move(responder));
+      case Operation::kEpochEnd:
+        return dispatch_request<EpochEndRequest>(offset_handler_, request, std::move(responder));
+    }
+    // No reply type fits an unknown operation, and each of them starts with its status.
+    responder.send_reply(Status::kInvalidRequest);
+  }
+
+  void flush_requests() override {
+    append_handler_.flush_appends();
+    offset_handler_.flush_queries();
+  }
+
+  void handle_tick() override {
+    if (is_expiry_proposed_) return;
+    const std::optional<ExpireCommand> command =
+        plan_expiry(context_.state, context_.config, context_.get_log_time());
+    if (!command || !context_.host.can_propose()) return;
+    is_expiry_proposed_ = true;
+    context_.host.propose_command(
+        format::encode_value(Command(*command), context_.host.get_format_version()), 0,
+        lifetime_.guard_callback([this](vsr::Outcome) { is_expiry_proposed_ = false; }));
+  }
+
+ private:
+  template <typename Body>
+  static void dispatch_request(auto& handler, const vsr::Request& request, Responder responder) {
+    const Result<Body> body = format::decode_value<Body>(request.body, request.version);
+    if (!body) return responder.send_reply(typename Body::Reply{.status = Status::kInvalidRequest});
+    handler.handle_request(*body, std::move(responder));
+  }
+
+  Result<> apply_command(const AppendCommand& command) {
+    const Offset first_offset = log_.end_offset;
+    TRY(context_.state.apply_command(command));
+    // The segments are ahead after an import, and while boot replays what they already hold.
+    if (command.starts_segment && segments_.get_range().end == first_offset) {
+      segments_.seal_segment();
+    }
+    TRY(segments_.append_batches(command.batches));
+    context_.statistics.appended_records += log_.end_offset - first_offset;
+    context_.statistics.appended_bytes += command.batches.size();
+    fetch_handler_.wake_fetches();
+    return {};
+  }
+
+  Result<> apply_command(const ExpireCommand& command) {
+    const Offset previous_start = log_.start_offset;
+    TRY(context_.state.apply_command(command));
+    if (log_.start_offset == previous_start) return {};
+    hit_probe<"partition.records_expired">();
+    segments_.advance_start(log_.start_offset);
+    // On a full disk the checkpoint may need the space that the deletion frees.
+    if (context_.is_disk_full()) segments_.delete_segments_below(log_.start_offset);
+    context_.host.request_checkpoint();
+    return {};
+  }
+
+  void handle_segment_error(const Error& error) override {
+    context_.host.report_fatal_error(error);
+  }
+  void handle_backlog_change() override { context_.host.resume_applying(); }
+
+  Context context_;
+  LogState& log_ = context_.state.log;
+  storage::SegmentLog& segments_ = context_.segments;
+  AppendHandler append_handler_{context_};
+  FetchHandler fetch_handler_{context_};
+  OffsetHandler offset_handler_{context_};
+  SegmentRecordStore record_store_{context_, fetch_handler_};
+  // The start offset in the checkpoint that is being written.
+  Offset checkpoint_start_offset_;
+  bool is_expiry_proposed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Partition> create_partition(GroupId group, std::string directory,
+                                            vsr::StateMachineHost& host,
+                                            storage::SegmentCache& cache) {
+  return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache);
+}
+
+Result<vsr::OffsetRange> check_snapshot(const Buffer& snapshot, FormatVersion version) {
+  const LogState log = TRY(parse_snapshot(snapshot, version)).log;
+  return vsr::OffsetRange{log.start_offset, log.end_offset};
+}
+
+}  // namespace vrlog::partition

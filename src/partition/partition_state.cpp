@@ -1,0 +1,112 @@
+#include "partition/partition_state.h"
+
+#include <numeric>
+
+#include "format/decoder.h"
+
+namespace vrlog::partition {
+namespace {
+
+// Returns the last of starts that begins at or below offset, or else the first.
+template <typename Start>
+auto find_start_of(const std::vector<Start>& starts, Offset offset) {
+  return std::prev(std::ranges::upper_bound(std::next(starts.begin()), starts.end(), offset, {},
+                                            &Start::start_offset));
+}
+
+void merge_smallest_spans(std::vector<RetentionSpan>& spans) {
+  const auto get_pair_size = [&](std::size_t index) {
+    return spans[index].size + spans[index + 1].size;
+  };
+  std::size_t best_index = 0;
+  for (std::size_t index = 1; index + 1 < spans.size(); ++index) {
+    if (get_pair_size(index) < get_pair_size(best_index)) best_index = index;
+  }
+  const RetentionSpan& first = spans[best_index];
+  RetentionSpan& second = spans[best_index + 1];
+  second.size += first.size;
+  second.first_time = first.first_time;
+  second.max_timestamp = std::max(first.max_timestamp, second.max_timestamp);
+  spans.erase(spans.begin() + static_cast<std::ptrdiff_t>(best_index));
+}
+
+}  // namespace
+
+LeaderEpoch LogState::find_epoch_of_offset(Offset offset) const {
+  return find_start_of(epochs, offset)->epoch;
+}
+
+std::uint64_t LogState::get_retained_size() const {
+  return std::transform_reduce(spans.begin(), spans.end(), std::uint64_t{0}, std::plus{},
+                               [](const RetentionSpan& span) { return span.size; });
+}
+
+Offset LogState::skip_to_timestamp(std::int64_t timestamp) const {
+  const auto span = std::ranges::find_if(
+      spans, [&](const RetentionSpan& other) { return other.max_timestamp >= timestamp; });
+  return span == spans.begin() ? start_offset : std::prev(span)->end_offset;
+}
+
+Result<Snapshot> parse_snapshot(const Buffer& bytes, FormatVersion version) {
+  Snapshot snapshot = TRY(format::decode_value<Snapshot>(bytes, version));
+  const LogState& log = snapshot.log;
+  const Offset span_end = log.spans.empty() ? log.start_offset : log.spans.back().end_offset;
+  if (log.start_offset < Offset{0} || log.start_offset > log.end_offset ||
+      span_end != log.end_offset || log.layouts.empty() || log.epochs.empty()) {
+    return make_error(ErrorCode::kCorruption,
+                      "partition snapshot with start_offset={} end_offset={} is inconsistent",
+                      log.start_offset, log.end_offset);
+  }
+  for (const LayoutStart& start : log.layouts) {
+    TRY(storage::check_segment_layout(start.layout, "a partition checkpoint"));
+  }
+  return snapshot;
+}
+
+void PartitionState::start_epoch() {
+  const EpochStart next{.epoch = log.get_leader_epoch() + 1, .start_offset = log.end_offset};
+  if (log.epochs.back().start_offset == log.end_offset) log.epochs.pop_back();
+  log.epochs.push_back(next);
+}
+
+Result<> PartitionState::apply_command(const AppendCommand& command) {
+  log.log_time = command.log_time;
+  if (command.starts_segment || log.spans.empty()) {
+    if (log.spans.size() >= kMaxSpanCount) merge_smallest_spans(log.spans);
+    log.spans.push_back({.end_offset = log.end_offset, .first_time = log.log_time});
+  }
+  RetentionSpan& span = log.spans.back();
+  for (Bytes rest = command.batches; !rest.empty();) {
+    const std::optional<BatchView> batch = storage::take_batch(rest);
+    if (!batch || batch->get_base_offset() != log.end_offset) {
+      return make_error(ErrorCode::kCorruption, "append command has no batch at end_offset={}",
+                        log.end_offset);
+    }
+    if (batch->is_idempotent()) producers.apply_batch(*batch, log.log_time);
+    log.end_offset = batch->get_end_offset();
+    span.max_timestamp = std::max(span.max_timestamp, batch->get_max_timestamp());
+  }
+  span.end_offset = log.end_offset;
+  span.size += command.batches.size();
+  span.last_time = log.log_time;
+  return {};
+}
+
+Result<> PartitionState::apply_command(const ExpireCommand& command) {
+  if (command.start_offset > log.end_offset) {
+    return make_error(ErrorCode::kCorruption,
+                      "expire command start_offset={} exceeds end_offset={}", command.start_offset,
+                      log.end_offset);
+  }
+  log.log_time = command.log_time;
+  log.last_expiry_time = command.log_time;
+  log.start_offset = std::max(log.start_offset, command.start_offset);
+  log.layouts.erase(log.layouts.begin(), find_start_of(log.layouts, log.start_offset));
+  log.epochs.erase(log.epochs.begin(), find_start_of(log.epochs, log.start_offset));
+  std::erase_if(log.spans,
+                [&](const RetentionSpan& span) { return span.end_offset <= log.start_offset; });
+  producers.expire_producers(command.min_producer_time);
+  return {};
+}
+
+}  // namespace vrlog::partition

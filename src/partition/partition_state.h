@@ -1,0 +1,105 @@
+#pragma once
+
+#include <vector>
+
+#include "partition/producer_table.h"
+#include "storage/segment/segment_file.h"
+
+namespace vrlog::partition {
+
+// Consecutive records that expire together. A span ends where the primary sealed a segment.
+struct RetentionSpan {
+  Offset end_offset;
+  std::uint64_t size = 0;
+  LogTime first_time;
+  LogTime last_time;
+  // The highest record timestamp, which narrows a lookup by time.
+  std::int64_t max_timestamp = INT64_MIN;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("end_offset", self.end_offset);
+    field("size", self.size);
+    field("first_time", self.first_time);
+    field("last_time", self.last_time);
+    field("max_timestamp", self.max_timestamp);
+  }
+};
+
+// Beyond this count the smallest neighbours merge, so the snapshot does not grow with retention.
+// Changing it changes the replicated state, and needs a new format version.
+inline constexpr std::size_t kMaxSpanCount = 256;
+
+struct EpochStart {
+  LeaderEpoch epoch;
+  Offset start_offset;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("epoch", self.epoch);
+    field("start_offset", self.start_offset);
+  }
+};
+
+struct LayoutStart {
+  storage::SegmentLayout layout = storage::kSegmentLayout1;
+  Offset start_offset;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("layout", self.layout);
+    field("start_offset", self.start_offset);
+  }
+};
+
+// The replicated state of a partition, apart from its producers.
+struct LogState {
+  Offset start_offset;
+  Offset end_offset;
+  // Those of the last command, and of the last ExpireCommand.
+  LogTime log_time;
+  LogTime last_expiry_time;
+  // The segment layouts of the retained records. The last one is being written.
+  std::vector<LayoutStart> layouts{LayoutStart{}};
+  // The epochs that have retained records, and then the current one even if it has none.
+  std::vector<EpochStart> epochs{EpochStart{}};
+  std::vector<RetentionSpan> spans;
+
+  LeaderEpoch get_leader_epoch() const { return epochs.back().epoch; }
+  LeaderEpoch find_epoch_of_offset(Offset offset) const;
+  std::uint64_t get_retained_size() const;
+  // Returns an offset below which no retained record reaches timestamp.
+  Offset skip_to_timestamp(std::int64_t timestamp) const;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("start_offset", self.start_offset);
+    field("end_offset", self.end_offset);
+    field("log_time", self.log_time);
+    field("last_expiry_time", self.last_expiry_time);
+    field("layouts", self.layouts);
+    field("epochs", self.epochs);
+    field("spans", self.spans);
+  }
+};
+
+struct Snapshot {
+  LogState log;
+  std::vector<ProducerState> producers;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("log", self.log);
+    field("producers", self.producers);
+  }
+};
+
+// Decodes a snapshot and checks that it is consistent and that this build reads its layouts.
+Result<Snapshot> parse_snapshot(const Buffer& bytes, FormatVersion version);
+
+// The state that every replica derives from the committed entries.
+struct PartitionState {
+  LogState log;
+  ProducerTable producers;
+
+  void start_epoch();
+  Result<> apply_command(const AppendCommand& command);
+  Result<> apply_command(const ExpireCommand& command);
+};
+
+}  // namespace vrlog::partition

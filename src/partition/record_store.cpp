@@ -1,0 +1,92 @@
+#include "partition/record_store.h"
+
+#include "partition/retention.h"
+
+namespace vrlog::partition {
+namespace {
+
+vsr::OffsetRange to_range(storage::OffsetInterval interval) {
+  return {.start = interval.start, .end = interval.end};
+}
+
+Result<> check_chunk(const vsr::RecordChunk& chunk) {
+  const vsr::OffsetRange range = to_range(TRY(storage::check_batch_sequence(chunk.bytes)));
+  if (range == chunk.range) return {};
+  return make_error(ErrorCode::kInvalidArgument, "chunk of offsets [{}, {}) holds [{}, {})",
+                    chunk.range.start, chunk.range.end, range.start, range.end);
+}
+
+Result<vsr::RecordChunk> make_chunk(const Buffer& batches) {
+  const vsr::OffsetRange range = to_range(TRY(storage::check_batch_sequence(batches)));
+  return vsr::RecordChunk{.range = range, .bytes = batches};
+}
+
+}  // namespace
+
+template <typename Value>
+Function<void(Value)> SegmentRecordStore::defer_callback(Function<void(Value)> on_done) {
+  return [this, on_done = std::move(on_done)](Value value) mutable {
+    context_.loop.defer_task(lifetime_.guard_callback(
+        [on_done = std::move(on_done), value = std::move(value)]() mutable {
+          on_done(std::move(value));
+        }));
+  };
+}
+
+vsr::OffsetRange SegmentRecordStore::get_stored_range() const {
+  return to_range(segments_.get_range());
+}
+
+std::uint64_t SegmentRecordStore::get_stored_size() const {
+  return context_.state.log.get_retained_size();
+}
+
+void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
+                                    Function<void(Result<vsr::RecordChunk>)> on_done) {
+  segments_.read_batches(
+      start, max_size,
+      [on_done = defer_callback(std::move(on_done))](const Result<Buffer>& batches) mutable {
+        on_done(batches.and_then(make_chunk));
+      });
+}
+
+void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
+  on_done = defer_callback(std::move(on_done));
+  const Result<> result = check_chunk(chunk).and_then([&]() -> Result<> {
+    if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
+    if (context_.is_disk_full()) {
+      return make_error(ErrorCode::kNoSpace,
+                        "cannot import offset={} of group={}: the disk is full", chunk.range.start,
+                        context_.group);
+    }
+    return segments_.append_batches(chunk.bytes, get_max_segment_size(context_.config));
+  });
+  if (!result) return on_done(result);
+  segments_.write_batches([on_done = std::move(on_done)]() mutable { on_done({}); });
+}
+
+void SegmentRecordStore::discard_records(Offset start) {
+  segments_.advance_start(start);
+  segments_.delete_segments_below(start);
+}
+
+std::optional<vsr::OffsetRange> SegmentRecordStore::find_damaged_range() const {
+  const std::optional<storage::OffsetInterval> interval = segments_.find_damaged_range();
+  return interval ? std::optional(to_range(*interval)) : std::nullopt;
+}
+
+void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
+  on_done = defer_callback(std::move(on_done));
+  if (const Result<> result = check_chunk(chunk); !result) return on_done(result);
+  segments_.repair_batches(std::move(chunk.bytes),
+                           [this, on_done = std::move(on_done)](const Result<>& result) mutable {
+                             fetch_handler_.retry_fetches();
+                             on_done(result);
+                           });
+}
+
+void SegmentRecordStore::scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) {
+  segments_.scrub_batches(max_size, defer_callback(std::move(on_done)));
+}
+
+}  // namespace vrlog::partition

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "partition/fetch_handler.h"
+
+namespace vrlog::partition {
+
+// Presents a partition's segments to the host. No callback runs inside the call that takes it.
+class SegmentRecordStore final : public vsr::RecordStore {
+ public:
+  SegmentRecordStore(Context& context, FetchHandler& fetch_handler)
+      : context_(context), segments_(context.segments), fetch_handler_(fetch_handler) {}
+
+  vsr::OffsetRange get_stored_range() const override;
+  std::uint64_t get_stored_size() const override;
+  void read_chunk(Offset start, std::size_t max_size,
+                  Function<void(Result<vsr::RecordChunk>)> on_done) override;
+  void import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
+  void discard_records(Offset start) override;
+  std::optional<vsr::OffsetRange> find_damaged_range() const override;
+  void repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
+  void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) override;
+
+ private:
+  // Returns a callback that runs on_done at the end of the iteration that calls it.
+  template <typename Value>
+  Function<void(Value)> defer_callback(Function<void(Value)> on_done);
+
+  Context& context_;
+  storage::SegmentLog& segments_;
+  FetchHandler& fetch_handler_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::partition

@@ -1,0 +1,64 @@
+#include "partition/retention.h"
+
+namespace vrlog::partition {
+namespace {
+
+constexpr std::int64_t kMillisecondsPerMinute = 60'000;
+constexpr std::int64_t kProducerLifetimeMs = kMillisecondsPerDay;
+// Applies when the producer table is nearly full. It is three times the longest default delivery
+// timeout of the stock clients.
+constexpr std::int64_t kShortProducerLifetimeMs = 15 * kMillisecondsPerMinute;
+
+// Returns the time by which expiry may be late: a sixteenth of retention_ms, at most max_ms.
+std::int64_t get_time_granularity_ms(const TopicConfig& config, std::int64_t max_ms) {
+  if (config.retention_ms < 0) return max_ms;
+  return std::clamp<std::int64_t>(config.retention_ms / 16, 1000, max_ms);
+}
+
+Offset find_retention_start(const LogState& log, const TopicConfig& config, LogTime now) {
+  Offset start = log.start_offset;
+  std::int64_t excess_size = -1;
+  if (config.retention_bytes >= 0) {
+    excess_size = static_cast<std::int64_t>(log.get_retained_size()) - config.retention_bytes;
+  }
+  for (const RetentionSpan& span : log.spans) {
+    excess_size -= static_cast<std::int64_t>(span.size);
+    const bool is_old = config.retention_ms >= 0 && now - span.last_time > config.retention_ms;
+    if (!is_old && excess_size < 0) break;
+    start = span.end_offset;
+  }
+  return start;
+}
+
+}  // namespace
+
+std::uint64_t get_max_segment_size(const TopicConfig& config) {
+  constexpr std::int64_t kMinDerivedSize = std::int64_t{1} << 20U;
+  if (config.retention_bytes < 0) return config.segment_bytes;
+  return std::min(config.segment_bytes, std::max(config.retention_bytes / 4, kMinDerivedSize));
+}
+
+std::int64_t get_max_segment_age_ms(const TopicConfig& config) {
+  return get_time_granularity_ms(config, kMillisecondsPerDay);
+}
+
+std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
+                                         LogTime now) {
+  if (state.log.spans.empty() && state.producers.get_size() == 0) return std::nullopt;
+  const bool is_nearly_full = state.producers.get_size() >= kMaxProducerCount * 3 / 4;
+  const ExpireCommand command{
+      .log_time = now,
+      .start_offset = find_retention_start(state.log, config, now),
+      .min_producer_time = now - (is_nearly_full ? kShortProducerLifetimeMs : kProducerLifetimeMs)};
+  // The periodic command also commits the log time of an idle partition. The next primary loses
+  // only the time since the last one.
+  std::int64_t interval_ms = (is_nearly_full ? 1 : 10) * kMillisecondsPerMinute;
+  if (!state.log.spans.empty()) interval_ms = get_time_granularity_ms(config, interval_ms);
+  if (command.start_offset > state.log.start_offset ||
+      now - state.log.last_expiry_time >= interval_ms) {
+    return command;
+  }
+  return std::nullopt;
+}
+
+}  // namespace vrlog::partition

@@ -1,0 +1,159 @@
+#include "storage/segment/segment_file.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/checksum.h"
+#include "base/probe.h"
+
+namespace vrlog::storage {
+namespace {
+
+constexpr const char* kDataSuffix = "segment";
+constexpr const char* kIndexSuffix = "index";
+constexpr std::size_t kScanSize = std::size_t{1} << 20U;
+
+std::string format_path(const SegmentName& name, const char* suffix) {
+  return fmt::format("{}/{:020}.{}.{}", name.directory, name.base_offset, kSegmentLayout1, suffix);
+}
+
+// Converts the base offset field of batch between its plain and its stored form.
+void toggle_checksum(MutableBytes batch, GroupId group) {
+  const Checksum seed{(std::uint64_t{group.topic.value} << 32U) | group.partition};
+  const Checksum checksum = compute_checksum(batch.subspan(batch_field::BaseOffset::kEnd), seed);
+  const auto field = static_cast<std::uint64_t>(batch_field::BaseOffset::load(batch.data()));
+  batch_field::BaseOffset::store(batch.data(), static_cast<std::int64_t>(field ^ checksum.value));
+}
+
+// Returns no bytes if the read fails.
+BufferBuilder read_range(io::File& file, std::uint64_t position, std::size_t size) {
+  BufferBuilder bytes(size);
+  if (size > 0) bytes.truncate(file.read_at(position, {bytes.extend(size), size}).value_or(0));
+  return bytes;
+}
+
+// Reads up to max_size bytes, or exactly the first batch if that is larger or the rest unreadable.
+BufferBuilder read_stored_bytes(io::File& file, std::uint64_t position, std::size_t max_size) {
+  const std::uint64_t available_size = std::max(file.get_size().value_or(0), position) - position;
+  BufferBuilder bytes =
+      read_range(file, position, std::min(std::max(max_size, kBatchHeaderSize), available_size));
+  if (bytes.empty() && available_size > 0) {
+    hit_probe<"segment.read_error">();
+    bytes = read_range(file, position, kBatchHeaderSize);
+  }
+  if (bytes.size() < kBatchHeaderSize) return bytes;
+  const std::size_t first_size = BatchView(bytes).get_size();
+  if (first_size <= bytes.size() || first_size > std::min(available_size, kMaxStoredBatchSize)) {
+    return bytes;
+  }
+  return read_range(file, position, first_size);
+}
+
+}  // namespace
+
+Result<> check_segment_layout(SegmentLayout layout, std::string_view source) {
+  if (kMinSegmentLayout <= layout && layout <= kMaxSegmentLayout) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "{} has segment layout={}, and this build reads layouts [{}, {}]; start a "
+                    "release that reads that layout",
+                    source, layout, kMinSegmentLayout, kMaxSegmentLayout);
+}
+
+std::string SegmentName::get_data_path() const { return format_path(*this, kDataSuffix); }
+
+std::string SegmentName::get_index_path() const { return format_path(*this, kIndexSuffix); }
+
+Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory) {
+  std::vector<ListedSegment> segments;
+  Result<std::vector<std::string>> listing = disk.list_directory(directory);
+  if (!listing && listing.error().code == ErrorCode::kNotFound) return segments;
+  const std::vector<std::string> file_names = TRY(std::move(listing));
+  for (const std::string& file_name : file_names) {
+    const std::vector<absl::string_view> parts = absl::StrSplit(file_name, '.');
+    Offset base_offset;
+    std::uint32_t layout = 0;
+    if (parts.size() != 3 || (parts[2] != kDataSuffix && parts[2] != kIndexSuffix) ||
+        parts[0].size() != 20 || !absl::SimpleAtoi(parts[0], &base_offset.value) ||
+        base_offset < Offset{0} || !absl::SimpleAtoi(parts[1], &layout) || layout > UINT16_MAX) {
+      continue;
+    }
+    TRY(check_segment_layout(SegmentLayout(layout), fmt::format("{}/{}", directory, file_name)));
+    if (segments.empty() || segments.back().base_offset != base_offset) {
+      segments.push_back({.base_offset = base_offset});
+    }
+    if (parts[2] == kDataSuffix) segments.back().has_data = true;
+  }
+  return segments;
+}
+
+Result<> write_batches(io::File& file, GroupId group, std::uint64_t position,
+                       std::span<const Buffer> pieces) {
+  std::size_t total_size = 0;
+  for (const Buffer& piece : pieces) total_size += piece.size();
+  BufferBuilder bytes(total_size);
+  for (const Buffer& piece : pieces) {
+    bytes.append(piece);
+    for (MutableBytes rest = MutableBytes(bytes).last(piece.size()); !rest.empty();) {
+      const std::size_t size = BatchView(rest).get_size();
+      toggle_checksum(rest.first(size), group);
+      rest = rest.subspan(size);
+    }
+  }
+  return file.write_at(position, bytes);
+}
+
+Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cursor start,
+                                     Offset limit, std::size_t max_size) {
+  VerifiedBatches result{.end = start};
+  auto opened = disk.open_file(name.get_data_path(), {});
+  BufferBuilder bytes;
+  if (opened || opened.error().code != ErrorCode::kNotFound) {
+    bytes = read_stored_bytes(*TRY(std::move(opened)), start.position, max_size);
+  }
+  while (result.end.offset < limit && !result.is_damaged) {
+    const MutableBytes rest = MutableBytes(bytes).subspan(result.end.position - start.position);
+    const std::optional<BatchView> batch = parse_batch(rest);
+    if (!batch) {
+      // max_size may have cut any batch but the first. A read that starts there decides.
+      result.is_damaged = rest.size() == bytes.size();
+      break;
+    }
+    toggle_checksum(rest.first(batch->get_size()), name.group);
+    result.is_damaged = batch->get_base_offset() != result.end.offset;
+    if (!result.is_damaged) result.end.advance_past(*batch);
+  }
+  bytes.truncate(result.end.position - start.position);
+  result.batches = bytes.finish();
+  return result;
+}
+
+Result<Cursor> scan_batches(io::Disk& disk, const SegmentName& name, Cursor start, Offset limit,
+                            Function<void(BatchView)> visitor) {
+  while (start.offset < limit) {
+    const VerifiedBatches result = TRY(read_batches(disk, name, start, limit, kScanSize));
+    for (Bytes rest = result.batches; visitor && !rest.empty();) visitor(*take_batch(rest));
+    start = result.end;
+    if (result.is_damaged) break;
+  }
+  return start;
+}
+
+std::size_t measure_batches_before(Bytes batches, Offset offset) {
+  Bytes rest = batches;
+  while (!rest.empty() && BatchView(rest).get_end_offset() <= offset) {
+    rest = rest.subspan(BatchView(rest).get_size());
+  }
+  return batches.size() - rest.size();
+}
+
+std::size_t measure_fitting_batches(Bytes batches, std::size_t max_size) {
+  if (batches.size() <= max_size) return batches.size();
+  std::size_t size = 0;
+  while (true) {
+    const std::size_t next_size = size + BatchView(batches.subspan(size)).get_size();
+    if (next_size > max_size) return size;
+    size = next_size;
+  }
+}
+
+}  // namespace vrlog::storage

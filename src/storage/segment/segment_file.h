@@ -1,0 +1,89 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/function.h"
+#include "base/result.h"
+#include "io/disk.h"
+#include "storage/segment/batch_view.h"
+
+// The layout of a segment file. The functions that take a Disk or a File block.
+//
+// Layout 1 is the batches back to back, with no header or padding. The base offset field of each
+// holds `base offset XOR checksum(rest of the batch, seed of the group)`. A reader knows which
+// offset comes next, so that one comparison verifies the bytes, the offset and the group.
+// The file is a function of its committed batches, so writing a range twice changes nothing.
+namespace vrlog::storage {
+
+using SegmentLayout = StrongInteger<struct SegmentLayoutTag, std::uint16_t>;
+
+inline constexpr SegmentLayout kSegmentLayout1{1};
+// The layouts that this build reads.
+inline constexpr SegmentLayout kMinSegmentLayout = kSegmentLayout1;
+inline constexpr SegmentLayout kMaxSegmentLayout = kSegmentLayout1;
+
+// Returns kUnsupportedVersion, naming source, if this build cannot read layout.
+Result<> check_segment_layout(SegmentLayout layout, std::string_view source);
+
+struct SegmentName {
+  std::string directory;
+  GroupId group;
+  Offset base_offset;
+
+  std::string get_data_path() const;
+  std::string get_index_path() const;
+};
+
+struct ListedSegment {
+  Offset base_offset;
+  // False if only the index file exists.
+  bool has_data = false;
+};
+
+// Returns the segments in directory by increasing offset. A missing directory has none.
+Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory);
+
+// A batch boundary: the offset that starts there, and its byte position in the segment.
+struct Cursor {
+  Offset offset;
+  std::uint64_t position = 0;
+
+  void advance_past(BatchView batch) {
+    offset += batch.get_record_count();
+    position += batch.get_size();
+  }
+
+  static void visit_fields(auto& self, auto& field) {
+    field("offset", self.offset);
+    field("position", self.position);
+  }
+};
+
+// Each piece holds whole batches.
+Result<> write_batches(io::File& file, GroupId group, std::uint64_t position,
+                       std::span<const Buffer> pieces);
+
+struct VerifiedBatches {
+  Buffer batches;
+  Cursor end;
+  // The batch at end is damaged or missing.
+  bool is_damaged = false;
+};
+
+// Reads and verifies the batches from start that are below limit: one, and then up to max_size
+// bytes. An error, such as too many open files, says nothing about the segment.
+Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cursor start,
+                                     Offset limit, std::size_t max_size);
+
+// Passes each batch from start to visitor. Returns where it stopped: at limit, or at damage.
+Result<Cursor> scan_batches(io::Disk& disk, const SegmentName& name, Cursor start, Offset limit,
+                            Function<void(BatchView)> visitor = {});
+
+// Returns the size of the batches at the start of batches that end at or below offset.
+std::size_t measure_batches_before(Bytes batches, Offset offset);
+
+// Returns the size of the batches at the start of batches that fit in max_size.
+std::size_t measure_fitting_batches(Bytes batches, std::size_t max_size);
+
+}  // namespace vrlog::storage

@@ -1,0 +1,229 @@
+#include "storage/segment/segment_log.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace vrlog::storage {
+namespace {
+
+Result<> remove_file(io::Disk& disk, const std::string& path) {
+  Result<> result = disk.remove_path(path);
+  return result || result.error().code == ErrorCode::kNotFound ? Result<>() : result;
+}
+
+Result<> remove_segments(io::Disk& disk, SegmentName name,
+                         const std::vector<Offset>& base_offsets) {
+  for (const Offset base_offset : base_offsets) {
+    name.base_offset = base_offset;
+    TRY(remove_file(disk, name.get_index_path()));
+    TRY(remove_file(disk, name.get_data_path()));
+  }
+  return disk.sync_directory(name.directory);
+}
+
+}  // namespace
+
+Result<OffsetInterval> check_batch_sequence(Bytes batches) {
+  // It leaves room for any record count to be added.
+  constexpr Offset kMaxOffset{INT64_MAX / 2};
+  const Offset start = parse_batch(batches) ? BatchView(batches).get_base_offset() : Offset{};
+  Offset end = start;
+  do {
+    const std::optional<BatchView> batch = take_batch(batches);
+    if (!batch || batch->get_base_offset() != end || end < Offset{0} || end > kMaxOffset) {
+      return make_error(ErrorCode::kInvalidArgument, "no whole batch starts at offset={}", end);
+    }
+    end = batch->get_end_offset();
+  } while (!batches.empty());
+  return OffsetInterval{start, end};
+}
+
+// A read that continues through files and then the tail until it has max_size bytes.
+struct SegmentLog::PendingRead {
+  std::size_t remaining_size = 0;
+  ReadCallback on_done;
+  std::vector<Buffer> pieces;
+
+  // Returns whether another batch could fit.
+  bool add_piece(const Buffer& piece) {
+    const std::size_t size =
+        pieces.empty() ? piece.size() : measure_fitting_batches(piece, remaining_size);
+    if (size > 0) pieces.push_back(piece.slice(0, size));
+    remaining_size -= std::min(remaining_size, piece.size());
+    return remaining_size >= kBatchHeaderSize;
+  }
+
+  void finish_read() { on_done(concatenate_buffers(pieces)); }
+};
+
+SegmentLog::SegmentLog(GroupId group, std::string directory, SegmentCache& cache,
+                       SegmentListener& listener)
+    : cache_(cache),
+      listener_(listener),
+      table_(group, std::move(directory), cache),
+      tail_(cache),
+      writer_(cache, table_, tail_, [this](const Result<>& result) { handle_job_done(result); }),
+      damage_(table_, cache.get_statistics()),
+      reader_(cache, table_, writer_, damage_),
+      maintenance_queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)) {}
+
+Result<> SegmentLog::open_segments() {
+  const std::vector<ListedSegment> segments =
+      TRY(list_segments(cache_.get_loop().get_disk(), table_.get_directory()));
+  for (const ListedSegment& segment : segments) table_.insert_segment(segment.base_offset);
+  for (const ListedSegment& segment : segments) {
+    if (!segment.has_data) damage_.add_range(table_.find_segment(segment.base_offset));
+  }
+  writer_.discard_below(table_.get_end());
+  table_.set_start(table_.get_first_base_offset());
+  return {};
+}
+
+void SegmentLog::adopt_range(OffsetInterval range) {
+  if (range.end > table_.get_end()) writer_.discard_below(range.end);
+  committed_start_ = std::max(committed_start_, range.start);
+  table_.set_start(committed_start_);
+  table_.advance_range(range);
+  if (table_.get_first_base_offset() > table_.get_start()) {
+    hit_probe<"segment.first_segment_missing">();
+    replace_first_segment();
+  }
+}
+
+void SegmentLog::close_segments(Task on_closed) {
+  is_closed_ = true;
+  writer_.stop_writing();
+  writer_.wait_for_job([this, on_closed = std::move(on_closed)]() mutable {
+    // A read can store an index that it rebuilt.
+    reader_.wait_for_jobs([this, on_closed = std::move(on_closed)]() mutable {
+      run_after_jobs(*maintenance_queue_, std::move(on_closed));
+    });
+  });
+}
+
+bool SegmentLog::is_backlogged() const {
+  if (!cache_.is_backlogged() || tail_.get_unwritten_size() == 0 || is_out_of_space()) return false;
+  hit_probe<"segment.backlogged">();
+  has_reported_backlog_ = true;
+  return true;
+}
+
+Result<> SegmentLog::append_batches(Bytes batches, std::uint64_t max_segment_size) {
+  batches = batches.subspan(measure_batches_before(batches, table_.get_end()));
+  if (!batches.empty() && BatchView(batches).get_base_offset() != table_.get_end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "batch at offset={} does not follow end_offset={} of the segments in {}",
+                      BatchView(batches).get_base_offset(), table_.get_end(),
+                      table_.get_directory());
+  }
+  while (!batches.empty()) {
+    const BatchView batch(batches);
+    if (table_.get_active_size() + batch.get_size() > max_segment_size) seal_segment();
+    const std::uint64_t position = table_.add_batch(batch);
+    tail_.add_batch(batch, table_.get_last_base_offset(), position);
+    batches = batches.subspan(batch.get_size());
+  }
+  writer_.schedule_write();
+  return {};
+}
+
+void SegmentLog::read_batches(Offset offset, std::size_t max_size, ReadCallback on_done) {
+  if (offset < table_.get_start() || offset >= table_.get_end()) {
+    return on_done(make_error(ErrorCode::kNotFound, "offset={} of group={} is outside [{}, {})",
+                              offset, table_.get_group(), table_.get_start(), table_.get_end()));
+  }
+  continue_read(offset, {.remaining_size = std::min(max_size, kMaxStoredBatchSize),
+                         .on_done = std::move(on_done)});
+}
+
+void SegmentLog::continue_read(Offset offset, PendingRead read) {
+  if (offset < table_.get_start() || offset >= table_.get_end()) return read.finish_read();
+  if (tail_.contains(offset)) {
+    Buffer batches = tail_.read_batches(offset, read.remaining_size);
+    cache_.get_statistics().tail_read_bytes += batches.size();
+    if (read.pieces.empty()) return read.on_done(std::move(batches));
+    read.add_piece(batches);
+    return read.finish_read();
+  }
+  const std::size_t max_size = read.remaining_size;
+  auto on_read = [this, read = std::move(read)](Result<SegmentReader::FileBatches> result) mutable {
+    if (!result) {
+      if (!read.pieces.empty()) return read.finish_read();
+      return read.on_done(tl::make_unexpected(result.error()));
+    }
+    cache_.get_statistics().file_read_bytes += result->batches.size();
+    if (!read.add_piece(result->batches) || !result->is_at_limit) return read.finish_read();
+    continue_read(result->end_offset, std::move(read));
+  };
+  reader_.read_file(offset, max_size, std::move(on_read));
+}
+
+void SegmentLog::find_batch_by_time(Offset start, std::int64_t timestamp, ReadCallback on_done) {
+  auto on_read = [this, start, timestamp,
+                  on_done = std::move(on_done)](Result<Buffer> batches) mutable {
+    // Retention can overtake the search.
+    if (!batches && batches.error().code == ErrorCode::kNotFound) {
+      return find_batch_by_time(start, timestamp, std::move(on_done));
+    }
+    if (!batches || batches->empty()) return on_done(std::move(batches));
+    for (Bytes rest = *batches; !rest.empty();) {
+      const BatchView batch = *take_batch(rest);
+      if (batch.get_max_timestamp() >= timestamp) {
+        return on_done(
+            batches->slice(batch.get_bytes().data() - batches->data(), batch.get_size()));
+      }
+      start = batch.get_end_offset();
+    }
+    find_batch_by_time(start, timestamp, std::move(on_done));
+  };
+  reader_.skip_to_timestamp(
+      start, timestamp, [this, on_read = std::move(on_read)](Result<Offset> offset) mutable {
+        if (!offset) return on_read(tl::make_unexpected(offset.error()));
+        if (*offset >= table_.get_end()) return on_read(Buffer());
+        read_batches(*offset, cache_.get_options().index_interval, std::move(on_read));
+      });
+}
+
+void SegmentLog::advance_start(Offset start) {
+  if (start > table_.get_end()) {
+    hit_probe<"segment.log_restarted">();
+    writer_.discard_below(start);
+  }
+  committed_start_ = std::max(committed_start_, start);
+  table_.advance_range({.start = start, .end = start});
+  damage_.remove_range({.end = start});
+}
+
+void SegmentLog::delete_segments_below(Offset limit) {
+  CHECK(limit <= table_.get_start(), "limit={} start={}", limit, table_.get_start());
+  std::vector<Offset> base_offsets = table_.remove_segments_below(limit);
+  if (base_offsets.empty()) return;
+  log_info("event=segments_deleted group={} segment_count={} start_offset={}", table_.get_group(),
+           base_offsets.size(), limit);
+  cache_.get_statistics().deleted_segment_count += base_offsets.size();
+  writer_.discard_below(table_.get_first_base_offset());
+  // A write in flight could create one of the files again.
+  writer_.wait_for_job([this, base_offsets = std::move(base_offsets)]() mutable {
+    if (is_closed_) return;
+    maintenance_queue_->submit_job(
+        [name = table_.get_name({}), base_offsets = std::move(base_offsets)](io::Disk& disk) {
+          return remove_segments(disk, name, base_offsets);
+        },
+        [this](const Result<>& result) {
+          if (!result) listener_.handle_segment_error(result.error());
+        });
+  });
+}
+
+void SegmentLog::handle_job_done(const Result<>& result) {
+  if (!result) {
+    if (result.error().code != ErrorCode::kNoSpace) {
+      return listener_.handle_segment_error(result.error());
+    }
+    // The checkpoint that would release expired segments waits for this very write.
+    delete_segments_below(table_.get_start());
+  }
+  if (std::exchange(has_reported_backlog_, false)) listener_.handle_backlog_change();
+}
+
+}  // namespace vrlog::storage

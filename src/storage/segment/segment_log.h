@@ -1,0 +1,101 @@
+#pragma once
+
+#include "storage/segment/segment_reader.h"
+
+namespace vrlog::storage {
+
+class SegmentListener {
+ public:
+  virtual ~SegmentListener() = default;
+
+  // A write or sync failed. The log writes nothing more.
+  virtual void handle_segment_error(const Error& error) = 0;
+  // is_backlogged returned true and may now return false.
+  virtual void handle_backlog_change() = 0;
+};
+
+// Returns the offsets of batches, or kInvalidArgument unless they are whole and consecutive.
+Result<OffsetInterval> check_batch_sequence(Bytes batches);
+
+// The committed record batches of one replica, in segment files and in memory. Segment boundaries
+// are local: replicas agree on the batches, and not necessarily on the files.
+//
+// Destroying the log drops its pending callbacks. Those of reads may run inside the call.
+class SegmentLog {
+ public:
+  using ReadCallback = Function<void(Result<Buffer>)>;
+
+  SegmentLog(GroupId group, std::string directory, SegmentCache& cache, SegmentListener& listener);
+
+  // Lists the directory, blocking. The log then ends where its last file starts, because only a
+  // checkpoint can tell how much of that file is durable.
+  Result<> open_segments();
+  // Declares that the files should hold range, as a checkpoint says. What they lack is damage.
+  void adopt_range(OffsetInterval range);
+  // Starts no more writes or deletions, and reports when those in flight have ended.
+  void close_segments(Task on_closed);
+
+  OffsetInterval get_range() const { return {table_.get_start(), table_.get_end()}; }
+  std::size_t get_segment_count() const { return table_.get_segment_count(); }
+  bool is_out_of_space() const { return writer_.is_out_of_space(); }
+  // While this is true the caller should append nothing. It is false when the disk is out of space,
+  // so that retention can still be applied.
+  bool is_backlogged() const;
+
+  // batches passed check_batch_sequence, and start at or below the end. Those below are skipped.
+  // A batch that would take a segment above max_segment_size starts a new one.
+  Result<> append_batches(Bytes batches, std::uint64_t max_segment_size = UINT64_MAX);
+  // The next batch starts a new segment.
+  void seal_segment() { table_.seal_segment(); }
+  void write_batches(Task on_written) { writer_.write_batches(std::move(on_written)); }
+  void sync_batches(Task on_synced) { writer_.sync_batches(std::move(on_synced)); }
+
+  // Reads the batch that contains offset, and its successors up to max_size bytes in all or up to
+  // damage. Returns kNotFound outside the range, and kCorruption if the first batch is damaged.
+  void read_batches(Offset offset, std::size_t max_size, ReadCallback on_done);
+  // Finds the first batch from start whose max timestamp is at least timestamp, or no bytes.
+  void find_batch_by_time(Offset start, std::int64_t timestamp, ReadCallback on_done);
+
+  // Raises the start, and the end if it is lower. Files stay until delete_segments_below.
+  void advance_start(Offset start);
+  bool has_expired_segments() const { return table_.count_segments_below(table_.get_start()) > 0; }
+  // Deletes the segments wholly below limit, which is at most the start.
+  void delete_segments_below(Offset limit);
+
+  std::optional<OffsetInterval> find_damaged_range() const { return damage_.find_range(); }
+  // Overwrites the damage that batches, which passed check_batch_sequence, cover.
+  void repair_batches(Buffer batches, Function<void(Result<>)> on_done);
+  // Verifies about max_size more bytes, and reports the count, or 0 at the end of a pass.
+  void scrub_batches(std::size_t max_size, Function<void(std::size_t)> on_done);
+
+ private:
+  struct PendingRead;
+  struct RepairJob;
+  struct RepairResult;
+
+  void handle_job_done(const Result<>& result);
+  void continue_read(Offset offset, PendingRead read);
+  void start_repair(SegmentReader::Location location, Buffer batches,
+                    Function<void(Result<>)> on_done);
+  Result<> finish_repair(Offset segment_base, OffsetInterval range, const RepairResult& result);
+  // Starts a segment at the log's start, with all of its offsets damaged.
+  void replace_first_segment();
+
+  SegmentCache& cache_;
+  SegmentListener& listener_;
+  SegmentTable table_;
+  TailBuffer tail_;
+  SegmentWriter writer_;
+  DamageSet damage_;
+  SegmentReader reader_;
+  // Runs repairs and deletions, so that they delay neither writes nor reads.
+  std::unique_ptr<io::DiskQueue> maintenance_queue_;
+  // The highest start that retention is known to have reached. Until adopt_range, the table's start
+  // is that of the first file, which is higher if an earlier file is missing.
+  Offset committed_start_;
+  Offset scrub_offset_;
+  mutable bool has_reported_backlog_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace vrlog::storage

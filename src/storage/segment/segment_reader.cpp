@@ -1,0 +1,170 @@
+#include "storage/segment/segment_reader.h"
+
+namespace vrlog::storage {
+namespace {
+
+constexpr std::size_t kMaxHintCount = 16;
+
+// Reads the batch that contains offset and its successors, verifying all batches from start.
+struct ReadJob {
+  SegmentName name;
+  Cursor start;
+  Offset offset;
+  Offset limit;
+  std::size_t max_size = 0;
+  std::size_t index_interval = 0;
+
+  Result<VerifiedBatches> operator()(io::Disk& disk) {
+    while (true) {
+      const std::size_t read_size = max_size + (start.offset == offset ? 0 : index_interval);
+      VerifiedBatches result = TRY(read_batches(disk, name, start, limit, read_size));
+      if (result.end.offset > offset || result.is_damaged) return trim_result(std::move(result));
+      start = result.end;
+    }
+  }
+
+  VerifiedBatches trim_result(VerifiedBatches result) const {
+    const std::size_t skipped_size = measure_batches_before(result.batches, offset);
+    const Bytes rest = Bytes(result.batches).subspan(skipped_size);
+    const std::size_t first_size = rest.empty() ? 0 : BatchView(rest).get_size();
+    const std::size_t size = measure_fitting_batches(rest, std::max(max_size, first_size));
+    if (size < rest.size()) {
+      result.end = {.offset = BatchView(rest.subspan(size)).get_base_offset(),
+                    .position = start.position + skipped_size + size};
+      result.is_damaged = false;
+    }
+    result.batches = result.batches.slice(skipped_size, size);
+    return result;
+  }
+};
+
+}  // namespace
+
+SegmentReader::SegmentReader(SegmentCache& cache, SegmentTable& table, const SegmentWriter& writer,
+                             DamageSet& damage)
+    : cache_(cache),
+      table_(table),
+      writer_(writer),
+      damage_(damage),
+      queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kRead)) {}
+
+void SegmentReader::read_file(Offset offset, std::size_t max_size, ReadCallback on_done) {
+  locate_offset(offset, [this, offset, max_size,
+                         on_done = std::move(on_done)](Result<Location> location) mutable {
+    if (!location) return on_done(tl::make_unexpected(location.error()));
+    start_read(*location, offset, max_size, std::move(on_done));
+  });
+}
+
+void SegmentReader::locate_offset(Offset offset, Function<void(Result<Location>)> on_done) {
+  const Offset segment_base = table_.find_segment(offset).start;
+  if (offset == segment_base) return on_done(Location{segment_base, {.offset = offset}});
+  const auto hint = std::ranges::find_if(hints_, [&](const Location& other) {
+    return other.segment_base == segment_base && other.cursor.offset == offset;
+  });
+  if (hint != hints_.end()) {
+    const Location location = *hint;
+    hints_.erase(hint);
+    return on_done(location);
+  }
+  get_index(offset, [this, offset,
+                     on_done = std::move(on_done)](Result<const SegmentIndex*> result) mutable {
+    on_done(result.map([&](const SegmentIndex* index) {
+      return Location{table_.find_segment(offset).start, index->find_cursor(offset)};
+    }));
+  });
+}
+
+void SegmentReader::skip_to_timestamp(Offset start, std::int64_t timestamp,
+                                      Function<void(Result<Offset>)> on_done) {
+  start = table_.skip_to_timestamp(start, timestamp);
+  if (start >= table_.get_end()) return on_done(start);
+  get_index(start, [this, start, timestamp,
+                    on_done = std::move(on_done)](Result<const SegmentIndex*> index) mutable {
+    if (start < table_.get_start()) return skip_to_timestamp(start, timestamp, std::move(on_done));
+    if (!index) return on_done(tl::make_unexpected(index.error()));
+    const Offset offset = (*index)->skip_to_timestamp(start, timestamp);
+    const Offset segment_end = table_.find_segment(start).end;
+    if (offset < segment_end) return on_done(offset);
+    skip_to_timestamp(segment_end, timestamp, std::move(on_done));
+  });
+}
+
+Offset SegmentReader::get_file_limit(Offset offset) const {
+  return std::min(table_.find_segment(offset).end, writer_.get_written_end());
+}
+
+void SegmentReader::record_damage(Offset damaged_offset, Offset needed_offset) {
+  if (needed_offset < table_.get_start()) return;
+  Offset end = get_file_limit(needed_offset);
+  if (const SegmentIndex* index = table_.find_index(table_.find_segment(needed_offset).start)) {
+    end = std::min(end, index->find_next_boundary(needed_offset).value_or(end));
+  }
+  damage_.add_range({.start = damaged_offset, .end = end});
+}
+
+void SegmentReader::get_index(Offset offset, Function<void(Result<const SegmentIndex*>)> on_done) {
+  const Offset segment_base = table_.find_segment(offset).start;
+  const SegmentIndex* cached = table_.find_index(segment_base);
+  if (cached != nullptr && offset < cached->end.offset) return on_done(cached);
+  ++cache_.get_statistics().index_load_count;
+  queue_->submit_job(
+      [name = table_.get_name(segment_base), limit = get_file_limit(offset),
+       interval = cache_.get_options().index_interval](io::Disk& disk) {
+        return load_index(disk, name, limit, interval);
+      },
+      [this, offset, segment_base,
+       on_done = std::move(on_done)](Result<SegmentIndex> index) mutable {
+        if (const Result<> retained = check_retained(offset); !retained || !index) {
+          return on_done(tl::make_unexpected(retained ? index.error() : retained.error()));
+        }
+        // A repair may have replaced the segment during the job.
+        if (table_.find_segment(offset).start != segment_base) {
+          return get_index(offset, std::move(on_done));
+        }
+        table_.cache_index(segment_base, *std::move(index));
+        on_done(table_.find_index(segment_base));
+      });
+}
+
+void SegmentReader::start_read(Location location, Offset offset, std::size_t max_size,
+                               ReadCallback on_done) {
+  const Offset limit = get_file_limit(offset);
+  queue_->submit_job(ReadJob{.name = table_.get_name(location.segment_base),
+                             .start = location.cursor,
+                             .offset = offset,
+                             .limit = limit,
+                             .max_size = max_size,
+                             .index_interval = cache_.get_options().index_interval},
+                     [this, location, offset, limit,
+                      on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
+                       on_done(finish_read(location, offset, limit, std::move(result)));
+                     });
+}
+
+Result<SegmentReader::FileBatches> SegmentReader::finish_read(Location location, Offset offset,
+                                                              Offset limit,
+                                                              Result<VerifiedBatches> result) {
+  TRY(check_retained(offset));
+  VerifiedBatches verified = TRY(std::move(result));
+  damage_.remove_range({.start = location.cursor.offset, .end = verified.end.offset});
+  if (verified.is_damaged)
+    record_damage(verified.end.offset, std::max(offset, verified.end.offset));
+  if (verified.batches.empty()) {
+    return make_error(ErrorCode::kCorruption, "offset={} of group={} is damaged", offset,
+                      table_.get_group());
+  }
+  if (hints_.size() == kMaxHintCount) hints_.erase(hints_.begin());
+  hints_.push_back({location.segment_base, verified.end});
+  return FileBatches{.batches = std::move(verified.batches),
+                     .end_offset = verified.end.offset,
+                     .is_at_limit = verified.end.offset == limit};
+}
+
+Result<> SegmentReader::check_retained(Offset offset) const {
+  if (offset >= table_.get_start()) return {};
+  return make_error(ErrorCode::kNotFound, "offset={} of group={} is below start_offset={}", offset,
+                    table_.get_group(), table_.get_start());
+}
+
+}  // namespace vrlog::storage

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/segment/damage_set.h"
+#include "storage/segment/segment_writer.h"
+
+namespace vrlog::storage {
+
+// Reads a log's files, loads indexes on demand, and records the damage that it finds.
+// A callback may run inside the call.
+class SegmentReader {
+ public:
+  // A batch boundary in a segment.
+  struct Location {
+    Offset segment_base;
+    Cursor cursor;
+  };
+
+  struct FileBatches {
+    Buffer batches;
+    Offset end_offset;
+    // The file holds no more of the log.
+    bool is_at_limit = false;
+  };
+
+  using ReadCallback = Function<void(Result<FileBatches>)>;
+
+  SegmentReader(SegmentCache& cache, SegmentTable& table, const SegmentWriter& writer,
+                DamageSet& damage);
+
+  // Reads the written batch that contains offset, and its successors in the same file up to
+  // max_size bytes in all. Returns kCorruption if that batch is damaged, and kNotFound if it
+  // has expired.
+  void read_file(Offset offset, std::size_t max_size, ReadCallback on_done);
+  // Finds a batch boundary at or shortly before offset, or returns kNotFound if it has expired.
+  void locate_offset(Offset offset, Function<void(Result<Location>)> on_done);
+  // Reports an offset, at least start, below which no record from start reaches timestamp.
+  void skip_to_timestamp(Offset start, std::int64_t timestamp,
+                         Function<void(Result<Offset>)> on_done);
+
+  void wait_for_jobs(Task task) { run_after_jobs(*queue_, std::move(task)); }
+
+  // Returns the end of the written part of the segment that contains offset.
+  Offset get_file_limit(Offset offset) const;
+  // Records that the batch at damaged_offset is unreadable, and so are its successors up to the
+  // first known boundary above needed_offset.
+  void record_damage(Offset damaged_offset, Offset needed_offset);
+
+ private:
+  // Reports the index of the segment that contains offset. It ends at or below offset only if the
+  // segment is damaged or unwritten there. It is valid during the callback.
+  void get_index(Offset offset, Function<void(Result<const SegmentIndex*>)> on_done);
+  void start_read(Location location, Offset offset, std::size_t max_size, ReadCallback on_done);
+  Result<FileBatches> finish_read(Location location, Offset offset, Offset limit,
+                                  Result<VerifiedBatches> result);
+  Result<> check_retained(Offset offset) const;
+
+  SegmentCache& cache_;
+  SegmentTable& table_;
+  const SegmentWriter& writer_;
+  DamageSet& damage_;
+  std::unique_ptr<io::DiskQueue> queue_;
+  // Where recent reads ended, oldest first. A sequential reader continues there with no index.
+  std::vector<Location> hints_;
+};
+
+}  // namespace vrlog::storage

@@ -1,0 +1,149 @@
+// The members of SegmentLog that find and repair damage.
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "storage/segment/segment_log.h"
+
+namespace vrlog::storage {
+
+struct SegmentLog::RepairResult {
+  // The file is intact from the job's start to this offset. If that is below the first of the
+  // batches, their position is unknown and nothing was written.
+  Offset intact_end;
+  // The batch at intact_end is damaged.
+  bool is_damaged = false;
+  std::size_t written_size = 0;
+  Result<> write_result;
+};
+
+struct SegmentLog::RepairJob {
+  SegmentName name;
+  // A batch boundary at or below the first of batches.
+  Cursor start;
+  Buffer batches;
+  // After the write, the job verifies the file up to this offset.
+  Offset verify_end;
+
+  Result<RepairResult> operator()(io::Disk& disk) const {
+    const Offset first_offset = BatchView(batches).get_base_offset();
+    const Cursor cursor = TRY(scan_batches(disk, name, start, first_offset));
+    if (cursor.offset > first_offset) {
+      return make_error(ErrorCode::kInvalidArgument, "no batch of {} starts at offset={}",
+                        name.get_data_path(), first_offset);
+    }
+    RepairResult result{.intact_end = cursor.offset, .is_damaged = true};
+    if (cursor.offset < first_offset) return result;
+    const std::unique_ptr<io::File> file =
+        TRY(disk.open_file(name.get_data_path(), {.is_writable = true, .should_create = true}));
+    result.write_result = storage::write_batches(*file, name.group, cursor.position, {&batches, 1});
+    if (!result.write_result && result.write_result.error().code == ErrorCode::kNoSpace) {
+      return tl::make_unexpected(result.write_result.error());
+    }
+    if (result.write_result) result.write_result = file->sync_data();
+    if (result.write_result) result.write_result = disk.sync_directory(name.directory);
+    if (!result.write_result) return result;
+    result.written_size = batches.size();
+    result.intact_end = TRY(scan_batches(disk, name, cursor, verify_end)).offset;
+    result.is_damaged = result.intact_end < verify_end;
+    return result;
+  }
+};
+
+void SegmentLog::repair_batches(Buffer batches, Function<void(Result<>)> on_done) {
+  const std::optional<OffsetInterval> damaged =
+      batches.empty() ? std::nullopt : damage_.find_range(BatchView(batches).get_base_offset());
+  if (!damaged) return on_done({});
+  const std::size_t skipped_size = measure_batches_before(batches, damaged->start);
+  if (skipped_size == batches.size()) return on_done({});
+  batches = batches.slice(skipped_size, batches.size() - skipped_size);
+  reader_.locate_offset(damaged->start,
+                        [this, batches = std::move(batches), on_done = std::move(on_done)](
+                            Result<SegmentReader::Location> location) mutable {
+                          if (!location) return on_done(tl::make_unexpected(location.error()));
+                          start_repair(*location, std::move(batches), std::move(on_done));
+                        });
+}
+
+void SegmentLog::start_repair(SegmentReader::Location location, Buffer batches,
+                              Function<void(Result<>)> on_done) {
+  const Offset limit = reader_.get_file_limit(location.segment_base);
+  const std::size_t size = measure_batches_before(batches, limit);
+  if (is_closed_ || size == 0) {
+    return on_done(make_error(ErrorCode::kUnavailable, "offset={} of group={} is not writable now",
+                              BatchView(batches).get_base_offset(), table_.get_group()));
+  }
+  const OffsetInterval range = *check_batch_sequence(Bytes(batches).first(size));
+  // The rest of the damaged range was only suspected. One batch beyond shows whether damage goes
+  // on.
+  const Offset suspected_end = damage_.find_range(range.start).value_or(range).end;
+  maintenance_queue_->submit_job(
+      RepairJob{.name = table_.get_name(location.segment_base),
+                .start = location.cursor,
+                .batches = batches.slice(0, size),
+                .verify_end = std::min(std::max(range.end, suspected_end) + 1, limit)},
+      [this, range, segment_base = location.segment_base,
+       rest = batches.slice(size, batches.size() - size),
+       on_done = std::move(on_done)](Result<RepairResult> result) mutable {
+        const Result<> repaired = result.and_then(
+            [&](const RepairResult& value) { return finish_repair(segment_base, range, value); });
+        if (!repaired) return on_done(repaired);
+        repair_batches(std::move(rest), std::move(on_done));
+      });
+}
+
+Result<> SegmentLog::finish_repair(Offset segment_base, OffsetInterval range,
+                                   const RepairResult& result) {
+  if (!result.write_result) {
+    writer_.stop_writing();
+    listener_.handle_segment_error(result.write_result.error());
+    return result.write_result;
+  }
+  // Retention or another repair may have superseded the job.
+  if (range.start < table_.get_start() || table_.find_segment(range.start).start != segment_base) {
+    return {};
+  }
+  if (result.intact_end < table_.get_start()) {
+    // No peer has the expired batches that determine the position of the retained ones.
+    hit_probe<"segment.expired_prefix_damaged">();
+    replace_first_segment();
+    return {};
+  }
+  if (result.written_size > 0) {
+    hit_probe<"segment.repaired">();
+    log_info("event=segment_repaired group={} start_offset={} end_offset={}", table_.get_group(),
+             range.start, range.end);
+    cache_.get_statistics().repaired_bytes += result.written_size;
+    damage_.remove_range({.start = range.start, .end = result.intact_end});
+  }
+  if (result.is_damaged) {
+    reader_.record_damage(result.intact_end, std::max(result.intact_end, range.start));
+  }
+  return {};
+}
+
+void SegmentLog::replace_first_segment() {
+  table_.insert_segment(table_.get_start());
+  damage_.add_range(table_.find_segment(table_.get_start()));
+}
+
+void SegmentLog::scrub_batches(std::size_t max_size, Function<void(std::size_t)> on_done) {
+  const Offset offset = std::max(scrub_offset_, table_.get_start());
+  if (offset >= writer_.get_written_end()) {
+    scrub_offset_ = {};
+    return on_done(0);
+  }
+  auto on_read = [this, offset,
+                  on_done = std::move(on_done)](Result<SegmentReader::FileBatches> result) mutable {
+    if (result) {
+      scrub_offset_ = result->end_offset;
+      cache_.get_statistics().scrubbed_bytes += result->batches.size();
+      return on_done(result->batches.size());
+    }
+    const std::optional<OffsetInterval> damaged = damage_.find_range(offset);
+    if (damaged && damaged->start == offset) scrub_offset_ = damaged->end;
+    on_done(io::kBlockSize);
+  };
+  reader_.read_file(offset, std::min(max_size, kMaxStoredBatchSize), std::move(on_read));
+}
+
+}  // namespace vrlog::storage

@@ -1,0 +1,105 @@
+#include "storage/segment/segment_table.h"
+
+namespace vrlog::storage {
+
+Offset SegmentTable::get_first_base_offset() const {
+  return segments_.empty() ? range_.end : segments_.front().base_offset;
+}
+
+OffsetInterval SegmentTable::find_segment(Offset offset) const {
+  const std::size_t index = find_segment_index(offset);
+  return {.start = segments_[index].base_offset, .end = get_segment_end(index)};
+}
+
+Offset SegmentTable::skip_to_timestamp(Offset start, std::int64_t timestamp) const {
+  start = std::max(start, range_.start);
+  if (start >= range_.end) return start;
+  const auto segment =
+      std::find_if(segments_.begin() + find_segment_index(start), segments_.end(),
+                   [&](const Segment& other) { return other.max_timestamp >= timestamp; });
+  return segment == segments_.end() ? range_.end : std::max(start, segment->base_offset);
+}
+
+std::uint64_t SegmentTable::add_batch(BatchView batch) {
+  if (!active_index_) {
+    insert_segment(range_.end);
+    active_index_ = make_empty_index(group_, range_.end);
+  }
+  const std::uint64_t position = active_index_->end.position;
+  active_index_->add_batch(batch, cache_.get_options().index_interval);
+  range_.end = active_index_->end.offset;
+  return position;
+}
+
+void SegmentTable::seal_segment() {
+  if (active_index_) cache_index(get_last_base_offset(), *std::exchange(active_index_, {}));
+}
+
+void SegmentTable::insert_segment(Offset base_offset) {
+  seal_segment();
+  const auto next = std::ranges::lower_bound(segments_, base_offset, {}, &Segment::base_offset);
+  if (next != segments_.end() && next->base_offset == base_offset) return;
+  segments_.insert(next, {.base_offset = base_offset});
+  range_.end = std::max(range_.end, base_offset);
+}
+
+void SegmentTable::advance_range(OffsetInterval range) {
+  if (range.end > range_.end || range.start >= range_.end) seal_segment();
+  range_.start = std::max(range_.start, range.start);
+  const Offset end = std::max(range.end, range_.start);
+  if (end <= range_.end) return;
+  range_.end = end;
+  if (!segments_.empty()) segments_.back().max_timestamp = INT64_MAX;
+}
+
+std::size_t SegmentTable::count_segments_below(Offset limit) const {
+  std::size_t count = 0;
+  // An empty last segment at limit stays, because the next batch is written under its name.
+  while (count < segments_.size() && segments_[count].base_offset < limit &&
+         get_segment_end(count) <= limit) {
+    ++count;
+  }
+  return count;
+}
+
+std::vector<Offset> SegmentTable::remove_segments_below(Offset limit) {
+  std::vector<Offset> base_offsets;
+  for (const Segment& segment : std::span(segments_).first(count_segments_below(limit))) {
+    base_offsets.push_back(segment.base_offset);
+    cached_indexes_.erase(segment.base_offset);
+  }
+  segments_.erase(segments_.begin(), segments_.begin() + std::ssize(base_offsets));
+  return base_offsets;
+}
+
+const SegmentIndex* SegmentTable::find_index(Offset base_offset) const {
+  if (active_index_ && base_offset == get_last_base_offset()) return &*active_index_;
+  const auto found = cached_indexes_.find(base_offset);
+  return found == cached_indexes_.end() ? nullptr : &found->second.index;
+}
+
+void SegmentTable::cache_index(Offset base_offset, SegmentIndex index) {
+  const std::size_t segment_index = find_segment_index(base_offset);
+  if (index.end.offset >= get_segment_end(segment_index)) {
+    segments_[segment_index].max_timestamp = index.get_max_timestamp();
+  }
+  cached_indexes_.erase(base_offset);
+  const std::size_t size = sizeof(CachedIndex) + (index.points.capacity() * sizeof(IndexPoint));
+  Task evict = [this, base_offset] { cached_indexes_.erase(base_offset); };
+  CachedIndex& cached =
+      cached_indexes_.try_emplace(base_offset, size, std::move(evict)).first->second;
+  cached.index = std::move(index);
+  cache_.charge_index(cached);
+}
+
+std::size_t SegmentTable::find_segment_index(Offset offset) const {
+  const auto next = std::ranges::upper_bound(segments_, offset, {}, &Segment::base_offset);
+  CHECK(next != segments_.begin(), "group={} offset={}", group_, offset);
+  return next - segments_.begin() - 1;
+}
+
+Offset SegmentTable::get_segment_end(std::size_t index) const {
+  return index + 1 < segments_.size() ? segments_[index + 1].base_offset : range_.end;
+}
+
+}  // namespace vrlog::storage

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "storage/segment/segment_cache.h"
+#include "storage/segment/segment_index.h"
+
+namespace vrlog::storage {
+
+// The offsets [start, end).
+struct OffsetInterval {
+  Offset start;
+  Offset end;
+
+  bool operator==(const OffsetInterval&) const = default;
+};
+
+// The segments of one log, and the indexes that are in memory. It does no I/O.
+//
+// A segment extends to the base offset of the next one, whatever its file holds. A missing file
+// therefore appears as a truncated predecessor, and is repaired as one.
+class SegmentTable {
+ public:
+  SegmentTable(GroupId group, std::string directory, SegmentCache& cache)
+      : group_(group), directory_(std::move(directory)), cache_(cache) {}
+
+  GroupId get_group() const { return group_; }
+  const std::string& get_directory() const { return directory_; }
+  SegmentName get_name(Offset base_offset) const { return {directory_, group_, base_offset}; }
+  std::size_t get_segment_count() const { return segments_.size(); }
+  Offset get_start() const { return range_.start; }
+  Offset get_end() const { return range_.end; }
+  // Returns the end if there is no segment.
+  Offset get_first_base_offset() const;
+
+  // Returns the offsets of the segment that contains offset, which must exist.
+  OffsetInterval find_segment(Offset offset) const;
+  // Returns an offset, at least start, below which no record from start reaches timestamp.
+  Offset skip_to_timestamp(Offset start, std::int64_t timestamp) const;
+
+  // Adds batch to the active segment, which it starts if there is none. Returns its position.
+  std::uint64_t add_batch(BatchView batch);
+  Offset get_last_base_offset() const { return segments_.back().base_offset; }
+  std::uint64_t get_active_size() const { return active_index_ ? active_index_->end.position : 0; }
+  void seal_segment();
+  // Adds a sealed segment, which takes over the offsets from base_offset of the one before it.
+  void insert_segment(Offset base_offset);
+  // Raises the start and the end to at least those of range.
+  void advance_range(OffsetInterval range);
+  void set_start(Offset start) { range_.start = start; }
+
+  // Returns the number of leading segments that hold no offset from limit on.
+  std::size_t count_segments_below(Offset limit) const;
+  // Removes those segments, and returns their base offsets.
+  std::vector<Offset> remove_segments_below(Offset limit);
+
+  // The result is valid until the shard's next cache_index or seal_segment.
+  const SegmentIndex* find_index(Offset base_offset) const;
+  // The segment must exist and be sealed.
+  void cache_index(Offset base_offset, SegmentIndex index);
+
+ private:
+  struct Segment {
+    Offset base_offset;
+    // An upper bound, which is tight once the segment's index has been in memory.
+    std::int64_t max_timestamp = INT64_MAX;
+  };
+
+  struct CachedIndex : CacheItem {
+    using CacheItem::CacheItem;
+
+    SegmentIndex index;
+  };
+
+  std::size_t find_segment_index(Offset offset) const;
+  Offset get_segment_end(std::size_t index) const;
+
+  GroupId group_;
+  std::string directory_;
+  SegmentCache& cache_;
+  OffsetInterval range_;
+  // Includes expired segments until their files are deleted.
+  std::vector<Segment> segments_;
+  // The index of the last segment, while batches are added to it.
+  std::optional<SegmentIndex> active_index_;
+  std::map<Offset, CachedIndex> cached_indexes_;
+};
+
+}  // namespace vrlog::storage

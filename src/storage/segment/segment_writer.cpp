@@ -1,0 +1,184 @@
+#include "storage/segment/segment_writer.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace vrlog::storage {
+namespace {
+
+constexpr Duration kNoSpaceRetryDelay = 500ms;
+
+// The kernel may drop the pages that a sync failed to write, so even kNoSpace is final.
+Result<> make_error_final(Result<> result) {
+  if (!result) result.error().code = ErrorCode::kIo;
+  return result;
+}
+
+}  // namespace
+
+Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
+  std::unique_ptr<io::File> file = std::move(segment->file);
+  if (file) {
+    permit = std::move(segment->permit);
+  } else {
+    file = TRY(disk.open_file(segment->name.get_data_path(),
+                              {.is_writable = true, .should_create = true}));
+  }
+  if (batches.size > 0) {
+    TRY(storage::write_batches(*file, segment->name.group, batches.end.position - batches.size,
+                               batches.pieces));
+  }
+  if (!should_sync) {
+    // An open file is certain to receive the error of a failed writeback.
+    if (permit) segment->file = std::move(file);
+    segment->permit = std::move(permit);
+    return {};
+  }
+  TRY(make_error_final(file->sync_data()));
+  if (!std::exchange(segment->is_name_durable, true)) {
+    TRY(make_error_final(disk.sync_directory(segment->name.directory)));
+  }
+  if (index) store_index(disk, segment->name, *index);
+  return {};
+}
+
+SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, TailBuffer& tail,
+                             Function<void(const Result<>&)> on_job_done)
+    : cache_(cache),
+      table_(table),
+      tail_(tail),
+      on_job_done_(std::move(on_job_done)),
+      queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)),
+      trigger_([this] { request_write(); }) {}
+
+void SegmentWriter::schedule_write() {
+  if (tail_.get_unwritten_size() >= cache_.get_options().write_size && !is_busy_) {
+    request_write();
+  } else if (tail_.get_unwritten_size() > 0) {
+    cache_.schedule_write(trigger_);
+  }
+  cache_.enforce_limits();
+}
+
+void SegmentWriter::write_batches(Task on_written) {
+  waiters_.push_back({.end = table_.get_end(), .on_done = std::move(on_written)});
+  notify_waiters();
+  request_write();
+}
+
+void SegmentWriter::sync_batches(Task on_synced) {
+  waiters_.push_back(
+      {.end = table_.get_end(), .needs_sync = true, .on_done = std::move(on_synced)});
+  notify_waiters();
+  request_write();
+}
+
+void SegmentWriter::discard_below(Offset offset) {
+  tail_.drop_blocks_below(offset);
+  if (segment_ && segment_->name.base_offset < offset) segment_.reset();
+  written_end_ = std::max(written_end_, offset);
+  synced_end_ = std::max(synced_end_, offset);
+  notify_waiters();
+}
+
+void SegmentWriter::request_write() {
+  requested_end_ = table_.get_end();
+  start_job();
+}
+
+void SegmentWriter::start_job() {
+  if (is_busy_ || is_stopped_) return;
+  if (!segment_) {
+    // Any unsynced bytes belong to a discarded segment.
+    synced_end_ = written_end_;
+    notify_waiters();
+  }
+  std::optional<Job> job = plan_job();
+  if (!job) {
+    retry_timer_.reset();
+    return;
+  }
+  is_busy_ = true;
+  auto on_done = [this, segment = segment_, end = job->batches.end, size = job->batches.size,
+                  is_synced = job->should_sync](const Result<>& result) {
+    if (!result) return handle_failure(result.error());
+    is_busy_ = false;
+    if (retry_timer_) log_info("event=segment_writes_resumed group={}", table_.get_group());
+    retry_timer_.reset();
+    SegmentStatistics& statistics = cache_.get_statistics();
+    statistics.written_bytes += size;
+    statistics.write_count += size > 0 ? 1 : 0;
+    statistics.sync_count += is_synced ? 1 : 0;
+    if (size > 0) tail_.mark_written(end);
+    segment->unsynced_size = is_synced ? 0 : segment->unsynced_size + size;
+    written_end_ = std::max(written_end_, end.offset);
+    if (is_synced) synced_end_ = std::max(synced_end_, end.offset);
+    notify_waiters();
+    start_job();
+    schedule_write();
+    on_job_done_(result);
+  };
+  queue_->submit_job(*std::move(job), std::move(on_done));
+}
+
+std::optional<SegmentWriter::Job> SegmentWriter::plan_job() {
+  const SegmentOptions& options = cache_.get_options();
+  const auto sync_waiter = std::ranges::find(waiters_, true, &Waiter::needs_sync);
+  // Unless batches are chosen below, the job only syncs segment_.
+  Job job{.batches = {.end = {.offset = written_end_}}, .should_sync = true};
+  if (written_end_ < requested_end_) {
+    UnwrittenBatches batches = tail_.get_unwritten(2 * options.write_size);
+    const Offset base_offset = batches.segment_base;
+    if (!segment_ || (segment_->name.base_offset != base_offset && segment_->unsynced_size == 0)) {
+      segment_ = std::make_shared<OpenSegment>(OpenSegment{.name = table_.get_name(base_offset)});
+    }
+    if (segment_->name.base_offset == base_offset) {
+      job.should_sync = segment_->unsynced_size + batches.size >= options.sync_size ||
+                        (sync_waiter != waiters_.end() && sync_waiter->end <= batches.end.offset);
+      job.batches = std::move(batches);
+    }
+  } else if (sync_waiter == waiters_.end()) {
+    return std::nullopt;
+  }
+  job.segment = segment_;
+  job.permit = cache_.acquire_file_permit();
+  const SegmentIndex* index = table_.find_index(segment_->name.base_offset);
+  if (job.should_sync && index != nullptr && index->points.size() > 1) {
+    // The index of the active segment is stored when it has a new point, and a sealed one always.
+    const bool is_sealed = index->end.offset < table_.get_end();
+    if (is_sealed || index->points.size() > segment_->stored_point_count) job.index = *index;
+    segment_->stored_point_count = index->points.size();
+  }
+  return job;
+}
+
+void SegmentWriter::handle_failure(const Error& error) {
+  if (error.code == ErrorCode::kNoSpace) {
+    hit_probe<"segment.write_found_no_space">();
+    if (!retry_timer_) {
+      log_warning("event=segment_writes_paused group={} cause={:?}", table_.get_group(),
+                  error.message);
+      retry_timer_ = cache_.get_loop().create_timer([this] {
+        is_busy_ = false;
+        start_job();
+      });
+    }
+    retry_timer_->start_timer(kNoSpaceRetryDelay);
+    notify_waiters();
+  }
+  on_job_done_(tl::make_unexpected(error));
+}
+
+void SegmentWriter::notify_waiters() {
+  for (Waiter& waiter : std::exchange(waiters_, {})) {
+    const bool is_done = waiter.needs_sync ? waiter.end <= synced_end_
+                                           : waiter.end <= written_end_ || is_out_of_space();
+    if (is_done) {
+      cache_.get_loop().defer_task(lifetime_.guard_callback(std::move(waiter.on_done)));
+    } else {
+      waiters_.push_back(std::move(waiter));
+    }
+  }
+}
+
+}  // namespace vrlog::storage

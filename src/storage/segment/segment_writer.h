@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "storage/segment/segment_table.h"
+#include "storage/segment/tail_buffer.h"
+
+namespace vrlog::storage {
+
+// Runs task on the event loop once the jobs that are in queue now have ended.
+inline void run_after_jobs(io::DiskQueue& queue, Task task) {
+  queue.enqueue_job([task = std::move(task)](io::Disk&) mutable { return std::move(task); });
+}
+
+// Copies a log's tail to its files in the background, one job at a time.
+//
+// Invariant: a segment's file is created only after its predecessor's bytes and name are durable.
+// Boot can therefore trust every file but the last without reading it.
+class SegmentWriter {
+ public:
+  // on_job_done receives the result of each job. After kNoSpace, which only a write that is
+  // repeated later returns, the batches stay in memory. Any other error ends all writing.
+  SegmentWriter(SegmentCache& cache, const SegmentTable& table, TailBuffer& tail,
+                Function<void(const Result<>&)> on_job_done);
+
+  // The files hold the log up to this offset.
+  Offset get_written_end() const { return written_end_; }
+  bool is_out_of_space() const { return retry_timer_ != nullptr; }
+
+  // Call it after batches are added to the tail.
+  void schedule_write();
+  // Reports once the batches added so far are written, or a write found no space.
+  void write_batches(Task on_written);
+  // Reports once they are durable.
+  void sync_batches(Task on_synced);
+  // Gives up the batches below offset, which is the base of a segment or the end of the log.
+  void discard_below(Offset offset);
+  // Runs task once the job in flight has ended.
+  void wait_for_job(Task task) { run_after_jobs(*queue_, std::move(task)); }
+  void stop_writing() { is_stopped_ = true; }
+
+ private:
+  // The segment that the last job wrote. Only jobs touch permit, file and is_name_durable.
+  struct OpenSegment {
+    SegmentName name;
+    std::size_t unsynced_size = 0;
+    std::size_t stored_point_count = 1;
+    std::shared_ptr<void> permit;
+    std::unique_ptr<io::File> file;
+    bool is_name_durable = false;
+  };
+
+  struct Job {
+    std::shared_ptr<OpenSegment> segment;
+    std::shared_ptr<void> permit;
+    UnwrittenBatches batches;
+    bool should_sync = false;
+    std::optional<SegmentIndex> index;
+
+    Result<> operator()(io::Disk& disk);
+  };
+
+  struct Waiter {
+    Offset end;
+    bool needs_sync = false;
+    Task on_done;
+  };
+
+  void request_write();
+  void start_job();
+  std::optional<Job> plan_job();
+  void handle_failure(const Error& error);
+  void notify_waiters();
+
+  SegmentCache& cache_;
+  const SegmentTable& table_;
+  TailBuffer& tail_;
+  Function<void(const Result<>&)> on_job_done_;
+  std::unique_ptr<io::DiskQueue> queue_;
+  WriteTrigger trigger_;
+  // Exists from a write that found no space until one that succeeds.
+  std::unique_ptr<io::Timer> retry_timer_;
+  std::shared_ptr<OpenSegment> segment_;
+  std::vector<Waiter> waiters_;
+  Offset requested_end_;
+  Offset written_end_;
+  Offset synced_end_;
+  // A job is in flight, or waits for retry_timer_.
+  bool is_busy_ = false;
+  bool is_stopped_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::storage

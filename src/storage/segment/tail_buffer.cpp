@@ -1,0 +1,118 @@
+#include "storage/segment/tail_buffer.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace vrlog::storage {
+namespace {
+
+// Blocks double in size, so that a quiet log holds little memory and a busy one allocates rarely.
+constexpr std::size_t kMinBlockSize = 1024;
+constexpr std::size_t kMaxBlockSize = std::size_t{64} << 10U;
+
+}  // namespace
+
+void TailBuffer::add_batch(BatchView batch, Offset segment_base, std::uint64_t position) {
+  const Bytes bytes = batch.get_bytes();
+  if (blocks_.empty() || blocks_.back().segment_base != segment_base ||
+      blocks_.back().get_size() + bytes.size() > blocks_.back().capacity) {
+    add_block(bytes.size(), segment_base, {batch.get_base_offset(), position});
+  } else if (written_count_ == blocks_.size()) {
+    --written_count_;
+    cache_.charge_unwritten_block(blocks_.back());
+  }
+  Block& block = blocks_.back();
+  std::ranges::copy(bytes, block.data.get() + block.get_size());
+  block.end.advance_past(batch);
+  unwritten_size_ += bytes.size();
+}
+
+Buffer TailBuffer::read_batches(Offset offset, std::size_t max_size) {
+  auto block = std::ranges::upper_bound(blocks_, offset, {},
+                                        [](const Block& other) { return other.end.offset; });
+  hints_[0] = find_batch(*block, offset);
+  Buffer piece = block->slice_from(hints_[0].position);
+  std::size_t remaining_size = std::max(max_size, BatchView(piece).get_size());
+  absl::InlinedVector<Buffer, 2> pieces;
+  while (piece.size() <= remaining_size) {
+    remaining_size -= piece.size();
+    pieces.push_back(std::move(piece));
+    hints_[1] = block->end;
+    if (++block == blocks_.end()) return concatenate_buffers(pieces);
+    piece = block->slice_from(block->start.position);
+  }
+  const std::size_t last_size = measure_fitting_batches(piece, remaining_size);
+  if (last_size > 0) pieces.push_back(piece.slice(0, last_size));
+  return concatenate_buffers(pieces);
+}
+
+UnwrittenBatches TailBuffer::get_unwritten(std::size_t max_size) const {
+  UnwrittenBatches result{.segment_base = blocks_[written_count_].segment_base};
+  for (std::size_t index = written_count_; index < blocks_.size(); ++index) {
+    const Block& block = blocks_[index];
+    if (block.segment_base != result.segment_base) break;
+    result.pieces.push_back(block.slice_from(block.written_position));
+    result.size += result.pieces.back().size();
+    result.end = block.end;
+    if (result.size >= max_size) break;
+  }
+  return result;
+}
+
+void TailBuffer::mark_written(Cursor end) {
+  for (; written_count_ < blocks_.size(); ++written_count_) {
+    Block& block = blocks_[written_count_];
+    if (block.start.offset >= end.offset) return;
+    const std::uint64_t position = std::min(end.position, block.end.position);
+    unwritten_size_ -= position - std::exchange(block.written_position, position);
+    if (position < block.end.position) return;
+    cache_.charge_written_block(block);
+  }
+}
+
+void TailBuffer::drop_blocks_below(Offset offset) {
+  while (!blocks_.empty() && blocks_.front().end.offset <= offset) drop_first_block();
+}
+
+void TailBuffer::add_block(std::size_t batch_size, Offset segment_base, Cursor start) {
+  const std::size_t previous_size = blocks_.empty() ? 0 : blocks_.back().get_size();
+  const std::size_t target_size = std::clamp(2 * previous_size, kMinBlockSize, kMaxBlockSize);
+  // A multiple of batch_size leaves no unused space when batches are equal in size.
+  const std::size_t capacity = std::max<std::size_t>(target_size / batch_size, 1) * batch_size;
+  // Blocks are written, and so evicted, in order.
+  Block& block = blocks_.emplace_back(capacity, [this] { drop_first_block(); });
+  block.data = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
+  block.capacity = capacity;
+  block.segment_base = segment_base;
+  block.start = start;
+  block.end = start;
+  block.written_position = start.position;
+  cache_.charge_unwritten_block(block);
+}
+
+void TailBuffer::drop_first_block() {
+  unwritten_size_ -= blocks_.front().end.position - blocks_.front().written_position;
+  if (written_count_ > 0) --written_count_;
+  blocks_.pop_front();
+}
+
+Cursor TailBuffer::find_batch(const Block& block, Offset offset) const {
+  Cursor cursor = block.start;
+  for (const Cursor& hint : hints_) {
+    if (cursor.offset < hint.offset && hint.offset <= offset) cursor = hint;
+  }
+  const Buffer batches = block.slice_from(cursor.position);
+  const std::size_t skipped_size = measure_batches_before(batches, offset);
+  return {.offset = BatchView(Bytes(batches).subspan(skipped_size)).get_base_offset(),
+          .position = cursor.position + skipped_size};
+}
+
+Buffer concatenate_buffers(std::span<const Buffer> pieces) {
+  if (pieces.size() == 1) return pieces.front();
+  std::size_t size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  BufferBuilder output(size);
+  for (const Buffer& piece : pieces) output.append(piece);
+  return output.finish();
+}
+
+}  // namespace vrlog::storage

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <vector>
+
+#include "storage/segment/segment_cache.h"
+#include "storage/segment/segment_file.h"
+
+namespace vrlog::storage {
+
+// Consecutive batches of one segment that are not in its file yet.
+struct UnwrittenBatches {
+  Offset segment_base;
+  std::vector<Buffer> pieces;
+  std::size_t size = 0;
+  Cursor end;
+};
+
+// The newest batches of a log: all that are unwritten, and written ones until the cache evicts
+// them. Batches are copied into append-only blocks, so they keep no network buffer alive, and
+// slices of a block are safe on other threads.
+class TailBuffer {
+ public:
+  explicit TailBuffer(SegmentCache& cache) : cache_(cache) {}
+
+  bool contains(Offset offset) const {
+    return !blocks_.empty() && blocks_.front().start.offset <= offset &&
+           offset < blocks_.back().end.offset;
+  }
+  std::size_t get_unwritten_size() const { return unwritten_size_; }
+
+  void add_batch(BatchView batch, Offset segment_base, std::uint64_t position);
+  // Returns the batch that contains offset, and its successors up to max_size bytes in all.
+  Buffer read_batches(Offset offset, std::size_t max_size);
+
+  // Returns about max_size of the oldest unwritten bytes, of which there must be some.
+  UnwrittenBatches get_unwritten(std::size_t max_size) const;
+  // Takes the end of an earlier get_unwritten.
+  void mark_written(Cursor end);
+  // Drops the blocks that end at or below offset, written or not.
+  void drop_blocks_below(Offset offset);
+
+ private:
+  struct Block : CacheItem {
+    using CacheItem::CacheItem;
+
+    std::shared_ptr<std::uint8_t[]> data;
+    std::size_t capacity = 0;
+    Offset segment_base;
+    Cursor start;
+    Cursor end;
+    std::uint64_t written_position = 0;
+
+    std::size_t get_size() const { return end.position - start.position; }
+    Buffer slice_from(std::uint64_t position) const {
+      return {{data, data.get() + (position - start.position)}, end.position - position};
+    }
+  };
+
+  void add_block(std::size_t batch_size, Offset segment_base, Cursor start);
+  void drop_first_block();
+  // Returns the start of the batch of block that contains offset.
+  Cursor find_batch(const Block& block, Offset offset) const;
+
+  SegmentCache& cache_;
+  std::deque<Block> blocks_;
+  // The number of leading blocks that are wholly written.
+  std::size_t written_count_ = 0;
+  std::size_t unwritten_size_ = 0;
+  // Where the last read started and ended, which is where the next one usually starts.
+  std::array<Cursor, 2> hints_{};
+};
+
+// Returns pieces as one Buffer, with no copy if there is only one.
+Buffer concatenate_buffers(std::span<const Buffer> pieces);
+
+}  // namespace vrlog::storage
