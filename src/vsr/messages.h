@@ -24,7 +24,7 @@ BOOST_DESCRIBE_ENUM(VoteScope, kAllMembers, kStrictQuorum, kMajority)
 enum class Candidacy : std::uint8_t {
   // It is a learner, it reaches no majority, or its disk is stalled.
   kIneligible,
-  // It is draining, out of disk space, damaged or far behind.
+  // It is unwilling, damaged or far behind, or too few of its peers can acknowledge.
   kFallback,
   kEligible,
 };
@@ -53,7 +53,7 @@ struct DoViewChange {
 // The sender is the primary of its view, and its log ends at head.
 struct StartView {
   format::EntryId head;
-  // The view has committed its first entry.
+  // The view has committed its first entry, and a majority still acknowledges.
   bool is_serving = false;
 
   static void visit_fields(auto& self, auto& field) {
@@ -103,6 +103,8 @@ struct Heartbeat {
   View next_view;
   // StartViewChange: the sender asks to leave view. This promises nothing.
   bool requests_view_change = false;
+  // False while the sender's disk is stalled, or while it refuses to join the view.
+  bool can_acknowledge = false;
   Candidacy candidacy = Candidacy::kIneligible;
   format::EntryId commit;
   std::optional<std::variant<DoViewChange, StartView, StartViewOk>> view_message;
@@ -124,6 +126,7 @@ struct Heartbeat {
     field("view", self.view);
     field("next_view", self.next_view);
     field("requests_view_change", self.requests_view_change);
+    field("can_acknowledge", self.can_acknowledge);
     field("candidacy", self.candidacy);
     field("commit", self.commit);
     field("view_message", self.view_message);
@@ -189,7 +192,6 @@ struct Entries {
   std::uint64_t request_id = 0;
   Op first_cached_op;
   Op commit;
-  Op head;
   std::vector<Buffer> entries;
 
   static void visit_fields(auto& self, auto& field) {
@@ -197,7 +199,6 @@ struct Entries {
     field("request_id", self.request_id);
     field("first_cached_op", self.first_cached_op);
     field("commit", self.commit);
-    field("head", self.head);
     field("entries", self.entries);
   }
 };

@@ -27,8 +27,8 @@ struct ReplicaOptions {
   ColdStartQuorum cold_start_quorum = ColdStartQuorum::kMajority;
   // The number of offsets that one write of the durable record reserves.
   std::int64_t offset_block_size = 1 << 20;
-  // can_propose is false while the uncommitted entries exceed this many bytes.
-  std::size_t max_pipeline_size = 8 << 20;
+  // can_propose is false while the unapplied or unwritten entries reach this many bytes.
+  std::size_t max_pipeline_size = 4 << 20;
   // An Entries message ends with the entry that reaches this many bytes.
   std::size_t fetch_window_size = 1 << 20;
   format::VersionRange readable_versions = format::kSupportedVersions;

@@ -4,9 +4,13 @@
 
 #include "vsr/boot_state.h"
 #include "vsr/effects.h"
+#include "vsr/log.h"
 #include "vsr/messages.h"
 #include "vsr/options.h"
+#include "vsr/peer_table.h"
+#include "vsr/staged_entries.h"
 #include "vsr/status.h"
+#include "vsr/write_tracker.h"
 
 namespace vrlog::vsr {
 
@@ -72,9 +76,9 @@ class Replica {
   // Returns the next committed entry, which now counts as applied, or null. The entry may not be
   // in the local WAL yet. The pointer is valid until trim_cache or install_checkpoint.
   const format::Entry* take_committed_entry();
-  format::EntryId get_applied_id() const;
-  Offset get_applied_end_offset() const;
-  const AppliedState& get_applied_state() const;
+  format::EntryId get_applied_id() const { return log_.get_id(applied_); }
+  Offset get_applied_end_offset() const { return log_.get_end_offset(applied_); }
+  const AppliedState& get_applied_state() const { return applied_state_; }
   // The bytes of applied entries that are kept in memory for peers that catch up.
   std::size_t get_cache_size() const;
   void trim_cache(std::size_t max_size);
@@ -103,15 +107,216 @@ class Replica {
   // Returns the primary of the current view, which may not have started yet, or NodeId{} if it is
   // believed to have failed.
   NodeId get_primary() const;
-  format::EpochView get_view() const;
+  format::EpochView get_view() const { return view_; }
   Role get_role() const;
   // The membership and format version as of the last committed entry.
-  const format::Membership& get_membership() const;
-  FormatVersion get_format_version() const;
+  const format::Membership& get_membership() const { return membership_; }
+  FormatVersion get_format_version() const { return format_version_; }
   // The last state that is known to be durable.
-  const format::DurableState& get_durable_state() const;
+  const format::DurableState& get_durable_state() const { return writes_.get_durable_state(); }
   ReplicaStatus get_status() const;
-  const ReplicaStatistics& get_statistics() const;
+  const ReplicaStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  // What is known about the current view. A new view starts with ViewState{}.
+  struct ViewState {
+    // The log is that of the view, and the replica acts as its primary or as a backup.
+    bool is_normal = false;
+    // The primary is suspected if it sends no StartView or Prepare by then.
+    MonotonicTime deadline;
+    // The log to install: a StartView's, or the one that this replica selected as the primary.
+    std::optional<ChainTarget> target;
+    NodeId target_source;
+    // On a backup, the highest ops that the primary has announced.
+    Op primary_head;
+    Op primary_commit;
+    // On the primary, its kViewStart entry and its last kReconfigure or kSetFormat entry.
+    std::optional<Op> view_start_op;
+    Op blocking_op;
+  };
+
+  struct FetchState {
+    std::uint64_t request_id = 0;
+    // The peer that has not answered request_id yet, or NodeId{}.
+    NodeId source;
+    // No request is sent before this time.
+    MonotonicTime retry_time;
+    // Requests that made no progress. It rotates the sources and the candidate logs.
+    std::size_t failure_count = 0;
+    bool needs_state_transfer = false;
+  };
+
+  // The part of a Heartbeat whose change is sent to every peer at once.
+  struct Announcement {
+    format::EpochView view;
+    View next_view;
+    bool requests_view_change = false;
+    bool can_acknowledge = false;
+    Candidacy candidacy = Candidacy::kIneligible;
+    std::optional<DoViewChange> vote;
+    bool is_operating = false;
+    bool is_serving = false;
+    MembershipEpoch committed_epoch;
+    FormatVersion format_version;
+    std::optional<StateDigest> digest;
+
+    bool operator==(const Announcement&) const = default;
+  };
+
+  // replica.cpp
+  void advance_clock(MonotonicTime now);
+  void advance_protocol();
+  void finish_normal_event();
+  void write_state_if_needed();
+  format::DurableState make_durable_state() const;
+  void send_message(NodeId node, const auto& message) {
+    effects_.send_frame(node, format::encode_frame(message, format_version_));
+  }
+  bool is_member() const { return membership_.contains(identity_); }
+  const format::Member& get_view_primary() const { return membership_.get_primary(view_.view); }
+  bool is_view_primary() const { return get_view_primary() == identity_; }
+  bool is_primary() const { return current_.is_normal && is_view_primary(); }
+  bool is_backup() const { return current_.is_normal && !is_view_primary(); }
+  bool is_recovering() const { return is_head_unknown_ || is_restored_; }
+  bool has_holes() const { return recorded_head_ || lost_head_; }
+  bool is_view_durable() const { return writes_.get_durable_view() == view_; }
+  // The condition for sending StartView, Prepare and PrepareOk.
+  bool is_operating() const { return current_.is_normal && writes_.is_log_durable(); }
+
+  // replica_heartbeat.cpp
+  void receive_message(NodeId sender, const Heartbeat& heartbeat);
+  void receive_view_message(Peer& peer);
+  void receive_commit(const Peer& peer);
+  Announcement make_announcement() const;
+  Heartbeat make_heartbeat(const Peer& peer);
+  void announce_changes();
+
+  // replica_normal.cpp
+  format::EntryId prepare_entry(format::EntryKind kind, Buffer body, std::uint32_t offset_count);
+  void advance_primary();
+  Result<> receive_message(NodeId sender, const Prepare& prepare);
+  void receive_message(NodeId sender, const PrepareOk& prepare_ok);
+  void advance_backup();
+  void send_prepare_ok();
+  void record_acknowledgement(Peer& peer, format::EntryId head);
+  void commit_acknowledged_entries();
+  bool is_caught_up(const Peer& peer) const;
+
+  // replica_log.cpp
+  Op get_durable_op() const;
+  bool is_backlogged() const;
+  bool reserve_offsets_through(Offset end_offset);
+  bool admit_entry(const format::Entry& entry);
+  void append_entry(format::Entry entry);
+  void truncate_after(Op op);
+  bool splice_chain(std::vector<format::Entry> chain);
+  void commit_through(Op op);
+  void set_format_version(FormatVersion version);
+
+  // replica_election.cpp
+  Candidacy get_candidacy() const;
+  bool reaches_majority() const;
+  bool is_disk_stalled() const;
+  bool can_acknowledge() const;
+  const Peer* find_primary_peer() const;
+  bool suspects_primary() const;
+  bool requests_view_change() const;
+  bool is_handover_target(const Peer& peer) const;
+  View find_next_view(NodeId node) const;
+  void hand_over_to(NodeId target);
+  void review_leadership();
+  void count_view_change_requests();
+
+  // replica_view_change.cpp
+  void request_view(View view);
+  void enter_view(format::EpochView view);
+  void restart_view_deadline();
+  void enter_epoch(const format::Membership& membership);
+  void leave_normal_status(std::string_view reason);
+  std::optional<DoViewChange> make_vote() const;
+  bool may_lead_view() const;
+  void select_target();
+  const StartView* find_start_view() const;
+  void advance_view_change();
+  void enter_normal_status();
+
+  // replica_recovery.cpp
+  void recover_log(std::vector<format::Entry> entries);
+  void repair_holes();
+  bool repair_chain(ChainTarget& target);
+  std::size_t count_reported_members() const;
+  bool is_above_view_floor() const;
+  bool may_join_view() const;
+  void stop_diverged_replica(NodeId node, Op op);
+
+  // replica_catch_up.cpp
+  void fetch_entries();
+  std::optional<format::EntryId> find_missing_entry() const;
+  NodeId choose_source(absl::FunctionRef<bool(const Peer&)> is_suitable) const;
+  void request_entries(NodeId source, Op first_op, std::optional<format::EntryId> missing);
+  void receive_message(NodeId sender, const GetEntries& request);
+  Result<> receive_message(NodeId sender, const Entries& reply);
+  bool adopt_committed_entry(NodeId sender, format::Entry entry);
+
+  // replica_status.cpp
+  std::string describe_wait() const;
+
+  const ReplicaOptions options_;
+  Effects& effects_;
+  const GroupId group_;
+  const format::Member identity_;
+  const std::uint64_t boot_id_;
+  // now_ starts at zero and leaves out pauses of this process, which say nothing about a peer.
+  MonotonicTime now_;
+  MonotonicTime host_time_;
+  bool is_started_ = false;
+  // The event changed more than the normal path handles.
+  bool needs_advance_ = false;
+
+  format::Membership membership_;
+  format::Membership membership_hint_;
+  FormatVersion format_version_;
+  // The replica acts in view_ while next_view_ is written. log_view_ <= view_ <= next_view_.
+  format::EpochView view_;
+  View next_view_;
+  format::EpochView log_view_;
+  ViewState current_;
+  // Consecutive views that did not start. Each doubles the next one's timeout.
+  std::uint32_t failed_view_count_ = 0;
+  bool is_willing_to_lead_ = true;
+
+  // log_.get_base_op() <= applied_ <= commit_ <= log_.get_head().op.
+  Log log_;
+  Op commit_;
+  Op applied_;
+  AppliedState applied_state_;
+  format::CheckpointId checkpoint_;
+  // The op of the last checkpoint that replaced the log.
+  Op installed_op_;
+  Offset offset_limit_;
+  StagedEntries staged_;
+
+  // The durable record's log_head, and any later head that the WAL names, while log_ does not reach
+  // them. recorded_commit_ applies only to the chain of recorded_head_.
+  std::optional<ChainTarget> recorded_head_;
+  std::optional<ChainTarget> lost_head_;
+  const Op recorded_commit_;
+  bool is_head_unknown_;
+  bool is_restored_;
+  // The replica is new, or has joined a view since it booted.
+  bool is_confirmed_;
+  bool is_diverged_ = false;
+  // The highest view that this replica had at boot or that a peer first reported afterwards. A
+  // view above it began after the boot.
+  format::EpochView view_floor_;
+
+  WriteTracker writes_;
+  PeerTable peers_;
+  FetchState fetch_;
+  Announcement announced_;
+  std::uint64_t heartbeat_sequence_ = 0;
+  std::optional<StateDigest> digest_;
+  ReplicaStatistics statistics_;
 };
 
 }  // namespace vrlog::vsr

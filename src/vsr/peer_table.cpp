@@ -1,0 +1,65 @@
+#include "vsr/peer_table.h"
+
+namespace vrlog::vsr {
+
+std::uint64_t PeerTable::allocate_nonce() {
+  // A peer that has received no nonce echoes 0.
+  if (next_nonce_ == 0) ++next_nonce_;
+  return next_nonce_++;
+}
+
+Peer& PeerTable::add_peer(NodeId node, MonotonicTime now) {
+  if (Peer* peer = find_peer(node)) return *peer;
+  return peers_.emplace_back(Peer{.node = node, .nonce = allocate_nonce(), .receive_time = now});
+}
+
+void PeerTable::add_peers(const format::Membership& membership, MonotonicTime now) {
+  for (const format::Member& member : membership.members) {
+    if (member.node != local_node_) add_peer(member.node, now);
+  }
+}
+
+void PeerTable::set_membership(const format::Membership& membership, MonotonicTime now) {
+  add_peers(membership, now);
+  for (Peer& peer : peers_) {
+    const format::Member* member = membership.find_member(peer.node);
+    peer.member_incarnation.reset();
+    if (member != nullptr) peer.member_incarnation = member->incarnation;
+  }
+}
+
+PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& heartbeat,
+                                              MonotonicTime now) {
+  if (sender == local_node_ || heartbeat.sequence == 0) return {};
+  Peer& peer = add_peer(sender, now);
+  const bool is_same_boot = heartbeat.boot_id == peer.heartbeat.boot_id;
+  if (is_same_boot && heartbeat.sequence <= peer.heartbeat.sequence) return {};
+  if (!is_same_boot && peer.has_heartbeat()) {
+    // A new nonce invalidates every delayed message of the peer's other boots.
+    peer.nonce = allocate_nonce();
+    peer.stream = {};
+    peer.first_cached_op = {};
+    if (heartbeat.incarnation != peer.heartbeat.incarnation) peer.has_reported_view = false;
+  }
+  const bool needs_reply = !peer.is_heard() || heartbeat.nonce != peer.heartbeat.nonce;
+  peer.heartbeat = heartbeat;
+  peer.commit = heartbeat.commit.op;
+  peer.receive_time = now;
+  peer.has_failed = false;
+  if (!heartbeat.can_acknowledge) peer.stall_time = now;
+  return {.peer = &peer, .needs_reply = needs_reply};
+}
+
+void PeerTable::expire_peers(MonotonicTime silent_since, const format::Membership& hint) {
+  bool has_silent_peer = false;
+  for (Peer& peer : peers_) {
+    if (peer.receive_time < silent_since) peer.has_failed = has_silent_peer = true;
+  }
+  if (!has_silent_peer) return;
+  std::erase_if(peers_, [&](const Peer& peer) {
+    return peer.receive_time < silent_since && !peer.member_incarnation &&
+           hint.find_member(peer.node) == nullptr;
+  });
+}
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+#include "format/membership.h"
+#include "vsr/messages.h"
+
+namespace vrlog::vsr {
+
+// The primary's state of replication to one peer in the current view.
+struct ReplicationStream {
+  // The next Prepare is sent only if it follows this op. Otherwise the peer fetches the gap first.
+  Op sent;
+  std::optional<Op> acknowledged;
+  // The log position from which unacknowledged bytes are counted.
+  std::uint64_t window_start = 0;
+  // The primary's head at sample_time. A new sample is taken when the peer acknowledges it.
+  Op sample_op;
+  MonotonicTime sample_time;
+};
+
+// What a replica knows about the replica of its group on another node.
+struct Peer {
+  NodeId node;
+  // The incarnation of the member on node, if the current epoch has one there.
+  std::optional<Incarnation> member_incarnation;
+  // The latest heartbeat. Its sequence is 0 until one arrives.
+  Heartbeat heartbeat;
+  std::uint64_t nonce = 0;
+  MonotonicTime receive_time;
+  // The last time that the peer reported that it cannot acknowledge.
+  std::optional<MonotonicTime> stall_time;
+  // The connection was reset, or the peer has been silent for the failure timeout.
+  bool has_failed = false;
+  // This incarnation has sent a fresh heartbeat since this replica booted.
+  bool has_reported_view = false;
+  Op commit;
+  // A lower bound, from the peer's last Entries message.
+  Op first_cached_op;
+  ReplicationStream stream;
+
+  bool has_heartbeat() const { return heartbeat.sequence != 0; }
+  bool is_member() const { return has_heartbeat() && member_incarnation == heartbeat.incarnation; }
+  bool is_fresh() const { return has_heartbeat() && heartbeat.echoed_nonce == nonce; }
+  bool is_heard() const { return has_heartbeat() && !has_failed; }
+  // Messages pass in both directions.
+  bool is_connected() const { return !has_failed && is_fresh() && heartbeat.hears_receiver; }
+  bool is_connected_member() const { return is_member() && is_connected(); }
+};
+
+// The other members, the nodes of a membership hint, and every node that sends heartbeats.
+// Adding a peer or expiring peers invalidates all references.
+class PeerTable {
+ public:
+  PeerTable(NodeId local_node, std::uint64_t first_nonce)
+      : local_node_(local_node), next_nonce_(first_nonce) {}
+
+  auto begin() { return peers_.begin(); }
+  auto end() { return peers_.end(); }
+  auto begin() const { return peers_.begin(); }
+  auto end() const { return peers_.end(); }
+  std::size_t size() const { return peers_.size(); }
+
+  const Peer* find_peer(NodeId node) const {
+    const auto found = std::ranges::find(peers_, node, &Peer::node);
+    return found == peers_.end() ? nullptr : &*found;
+  }
+  Peer* find_peer(NodeId node) { return const_cast<Peer*>(std::as_const(*this).find_peer(node)); }
+
+  std::size_t count_peers(auto predicate) const { return std::ranges::count_if(peers_, predicate); }
+
+  void add_peers(const format::Membership& membership, MonotonicTime now);
+  void set_membership(const format::Membership& membership, MonotonicTime now);
+
+  struct Update {
+    Peer* peer = nullptr;
+    // The peer does not know yet that it is heard, or its nonce has not been echoed.
+    bool needs_reply = false;
+  };
+  // Stores heartbeat. The result has no peer if a later heartbeat has already arrived.
+  Update record_heartbeat(NodeId sender, const Heartbeat& heartbeat, MonotonicTime now);
+
+  // Marks silent peers as failed, and removes those that neither the membership nor hint names.
+  void expire_peers(MonotonicTime silent_since, const format::Membership& hint);
+
+ private:
+  Peer& add_peer(NodeId node, MonotonicTime now);
+  std::uint64_t allocate_nonce();
+
+  NodeId local_node_;
+  std::uint64_t next_nonce_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,187 @@
+// Construction, event dispatch and the durable record.
+#include "vsr/replica.h"
+
+namespace vrlog::vsr {
+namespace {
+
+// A longer gap between two events is a pause of this process.
+constexpr Duration kMaxClockStep = 3 * kTickInterval;
+
+}  // namespace
+
+Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot)
+    : options_(options),
+      effects_(effects),
+      group_(boot.durable.group),
+      identity_(boot.durable.identity),
+      boot_id_(boot.boot_id),
+      membership_(boot.durable.membership),
+      format_version_(boot.durable.format_version),
+      view_{.epoch = membership_.epoch, .view = boot.durable.view},
+      next_view_(view_.view),
+      log_view_(boot.durable.log_view),
+      log_(boot.durable.checkpoint),
+      commit_(log_.get_base_op()),
+      applied_(commit_),
+      applied_state_(std::move(boot.applied)),
+      checkpoint_(boot.durable.checkpoint),
+      offset_limit_(boot.durable.offset_limit),
+      recorded_commit_(boot.durable.commit),
+      is_head_unknown_(boot.durable.damage.is_head_unknown),
+      is_restored_(boot.durable.damage.is_restored),
+      is_confirmed_(boot.is_new),
+      view_floor_(view_),
+      writes_(std::move(boot.durable)),
+      peers_(identity_.node, boot_id_) {
+  peers_.set_membership(membership_, now_);
+  recover_log(std::move(boot.entries));
+}
+
+void Replica::start_protocol(MonotonicTime now) {
+  CHECK(!is_started_, "group={}", group_);
+  is_started_ = true;
+  host_time_ = now;
+  restart_view_deadline();
+  // Every founder's durable record already holds the log of view 0, which is empty.
+  current_.is_normal = is_confirmed_ && is_member();
+  advance_protocol();
+}
+
+Result<> Replica::handle_frame(NodeId sender, const format::Frame& frame, MonotonicTime now) {
+  advance_clock(now);
+  Result<> result;
+  TRY(format::dispatch_frame<Message>(frame, [&](const auto& message) {
+    if (message.group != group_) {
+      result = make_error(ErrorCode::kInvalidArgument, "message of group={} reached group={}",
+                          message.group, group_);
+    } else if constexpr (std::is_void_v<decltype(this->receive_message(sender, message))>) {
+      this->receive_message(sender, message);
+    } else {
+      result = this->receive_message(sender, message);
+    }
+  }));
+  // A heartbeat can wait behind other frames of a busy connection.
+  if (Peer* peer = peers_.find_peer(sender); peer != nullptr && result) peer->receive_time = now_;
+  finish_normal_event();
+  return result;
+}
+
+void Replica::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat, MonotonicTime now) {
+  advance_clock(now);
+  receive_message(sender, heartbeat);
+  finish_normal_event();
+}
+
+void Replica::handle_tick(MonotonicTime now) {
+  advance_clock(now);
+  peers_.expire_peers(now_ - options_.failure_timeout, membership_hint_);
+  advance_protocol();
+}
+
+void Replica::handle_entries_durable(std::size_t entry_count, MonotonicTime now) {
+  if (entry_count == 0) return;
+  advance_clock(now);
+  writes_.complete_entry_writes(entry_count, now_);
+  if (is_primary()) {
+    commit_acknowledged_entries();
+  } else {
+    send_prepare_ok();
+  }
+  finish_normal_event();
+}
+
+void Replica::handle_state_durable(MonotonicTime now) {
+  advance_clock(now);
+  const format::EpochView previous_view = writes_.get_durable_view();
+  writes_.complete_state_write();
+  const format::EpochView durable_view = writes_.get_durable_view();
+  if (durable_view > view_) enter_view(durable_view);
+  if (durable_view > previous_view) restart_view_deadline();
+  advance_protocol();
+}
+
+void Replica::handle_peer_reset(NodeId node, MonotonicTime now) {
+  Peer* peer = peers_.find_peer(node);
+  if (peer == nullptr) return;
+  advance_clock(now);
+  peer->has_failed = true;
+  advance_protocol();
+}
+
+void Replica::handle_peer_connected(NodeId node, MonotonicTime now) {
+  const Peer* peer = peers_.find_peer(node);
+  if (peer == nullptr) return;
+  advance_clock(now);
+  send_message(node, make_heartbeat(*peer));
+}
+
+void Replica::add_membership_hint(const format::Membership& membership, MonotonicTime now) {
+  if (membership.epoch <= std::max(membership_.epoch, membership_hint_.epoch)) return;
+  advance_clock(now);
+  membership_hint_ = membership;
+  peers_.add_peers(membership, now_);
+}
+
+void Replica::advance_clock(MonotonicTime now) {
+  CHECK(is_started_, "group={}", group_);
+  now_ += std::clamp<Duration>(now - host_time_, 0ns, kMaxClockStep);
+  host_time_ = now;
+}
+
+// Takes every step that the current state allows. It is idempotent, so any event may call it.
+void Replica::advance_protocol() {
+  do {
+    needs_advance_ = false;
+    if (is_primary()) review_leadership();
+    count_view_change_requests();
+    if (!current_.is_normal) advance_view_change();
+    if (is_primary()) advance_primary();
+    // Requested before a backup appends, so that the write does not wait for those entries.
+    write_state_if_needed();
+    if (is_backup()) advance_backup();
+    reserve_offsets_through(log_.get_end_offset(log_.get_head().op));
+  } while (needs_advance_);
+  write_state_if_needed();
+  announce_changes();
+  if (!is_primary()) fetch_entries();
+}
+
+// Ends an event of the append path, which rarely needs advance_protocol.
+void Replica::finish_normal_event() {
+  if (needs_advance_ || !current_.is_normal || current_.primary_head > log_.get_head().op) {
+    advance_protocol();
+  } else {
+    write_state_if_needed();
+  }
+}
+
+void Replica::write_state_if_needed() {
+  if (!writes_.can_start_state_write()) return;
+  ++statistics_.state_write_count;
+  effects_.write_state(writes_.start_state_write(make_durable_state(), now_));
+}
+
+format::DurableState Replica::make_durable_state() const {
+  format::DurableState state{
+      .group = group_,
+      .identity = identity_,
+      .format_version = format_version_,
+      .membership = membership_,
+      .view = next_view_,
+      .log_view = log_view_,
+      .log_head = log_.get_head(),
+      .commit = commit_,
+      .checkpoint = checkpoint_,
+      .offset_limit = offset_limit_,
+      .damage = {.is_head_unknown = is_head_unknown_, .is_restored = is_restored_}};
+  if (recorded_head_) {
+    state.log_head = recorded_head_->head;
+    state.commit = std::max(recorded_commit_, checkpoint_.entry.op);
+  }
+  if (lost_head_) {
+    state.damage.lost_heads.push_back({.prepared_in = log_view_, .id = lost_head_->head});
+  }
+  return state;
+}
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,165 @@
+// Fetching entries from peers, for catch-up, view changes and the repair of holes.
+#include "base/probe.h"
+#include "vsr/protocol_entry.h"
+#include "vsr/replica.h"
+
+namespace vrlog::vsr {
+
+std::optional<format::EntryId> Replica::find_missing_entry() const {
+  for (const auto* target : {&current_.target, &recorded_head_, &lost_head_}) {
+    if (!*target) continue;
+    const format::EntryId missing = (*target)->missing;
+    if (missing.op > commit_ && !log_.contains(missing)) return missing;
+    // The chain is complete and waits for an offset reservation.
+    break;
+  }
+  return std::nullopt;
+}
+
+// Keeps one request in flight while entries are missing. The disk and the host set the pace.
+void Replica::fetch_entries() {
+  if (fetch_.source != NodeId{}) {
+    const Peer* source = peers_.find_peer(fetch_.source);
+    if (source != nullptr && source->is_connected() && now_ < fetch_.retry_time) return;
+    fetch_.source = {};
+    fetch_.retry_time = now_;
+    ++fetch_.failure_count;
+  }
+  if (const Peer* primary = is_backup() ? find_primary_peer() : nullptr;
+      primary != nullptr && primary->is_connected_member() && primary->heartbeat.view <= view_) {
+    const Op next_op = log_.get_head().op + 1;
+    if (primary->first_cached_op <= next_op) {
+      fetch_.needs_state_transfer = false;
+      if (current_.primary_head >= next_op) request_entries(primary->node, next_op, std::nullopt);
+      return;
+    }
+  }
+  const Op first_op = commit_ + 1;
+  const std::optional<format::EntryId> missing = find_missing_entry();
+  const NodeId donor = choose_source([&](const Peer& peer) { return peer.commit >= first_op; });
+  const NodeId source = choose_source([&](const Peer& peer) {
+    if (donor == NodeId{}) return missing.has_value();
+    return peer.commit >= first_op && peer.first_cached_op <= first_op;
+  });
+  fetch_.needs_state_transfer = source == NodeId{} && donor != NodeId{};
+  if (source != NodeId{}) {
+    request_entries(source, first_op, missing);
+  } else if (fetch_.needs_state_transfer && now_ >= fetch_.retry_time) {
+    hit_probe<"vsr.state_transfer_requested">();
+    ++fetch_.failure_count;
+    fetch_.retry_time = now_ + kHeartbeatInterval;
+    effects_.request_state_transfer(donor);
+  }
+}
+
+// Returns a connected peer that is suitable, or NodeId{}. Failures rotate the choice, which starts
+// at the peer that named the target.
+NodeId Replica::choose_source(absl::FunctionRef<bool(const Peer&)> is_suitable) const {
+  std::vector<NodeId> nodes;
+  for (const Peer& peer : peers_) {
+    if (!peer.is_connected() || !is_suitable(peer)) continue;
+    nodes.insert(peer.node == current_.target_source ? nodes.begin() : nodes.end(), peer.node);
+  }
+  return nodes.empty() ? NodeId{} : nodes[fetch_.failure_count % nodes.size()];
+}
+
+void Replica::request_entries(NodeId source, Op first_op, std::optional<format::EntryId> missing) {
+  const format::DurableState& durable = get_durable_state();
+  // The reply could not be stored before the pending write of the durable record completes.
+  const bool awaits_write =
+      durable.offset_limit < offset_limit_ || durable.checkpoint.entry.op < installed_op_;
+  if (now_ < fetch_.retry_time || awaits_write || is_backlogged() || is_diverged_) return;
+  fetch_.source = source;
+  fetch_.retry_time = now_ + options_.failure_timeout;
+  send_message(source, GetEntries{.group = group_,
+                                  .request_id = ++fetch_.request_id,
+                                  .first_op = first_op,
+                                  .missing = missing});
+}
+
+void Replica::receive_message(NodeId sender, const GetEntries& request) {
+  if (is_diverged_) return;
+  const Op head = log_.get_head().op;
+  Entries reply{.group = group_,
+                .request_id = request.request_id,
+                .first_cached_op = log_.get_base_op() + 1,
+                .commit = commit_};
+  std::size_t size = 0;
+  const auto add_entry = [&](const format::Entry* entry) {
+    if (entry == nullptr || size >= options_.fetch_window_size) return false;
+    reply.entries.push_back(entry->frame);
+    size += entry->frame.size();
+    return true;
+  };
+  if (request.missing && request.first_op > commit_) {
+    for (format::EntryId id = *request.missing; id.op >= request.first_op;) {
+      const format::Entry* entry =
+          log_.contains(id) ? log_.find_entry(id.op) : staged_.find_entry(id);
+      if (!add_entry(entry)) break;
+      id = get_parent_id(*entry);
+    }
+    std::ranges::reverse(reply.entries);
+  } else {
+    Op op = request.first_op;
+    while (add_entry(log_.find_entry(op))) ++op;
+    // The next Prepare follows this reply without a gap, which ends the peer's catch-up.
+    if (Peer* peer = peers_.find_peer(sender); peer != nullptr && is_primary() && op > head) {
+      peer->stream.sent = head;
+      peer->stream.window_start = log_.get_position(head);
+    }
+  }
+  send_message(sender, reply);
+}
+
+Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
+  std::vector<format::Entry> entries;
+  entries.reserve(reply.entries.size());
+  for (const Buffer& bytes : reply.entries) {
+    entries.push_back(TRY(parse_peer_entry(bytes, group_, options_.readable_versions)));
+  }
+  bool has_progress = false;
+  if (Peer* peer = peers_.find_peer(sender); peer != nullptr && sender == fetch_.source) {
+    has_progress = reply.first_cached_op > std::max(peer->first_cached_op, commit_ + 1);
+    peer->first_cached_op = reply.first_cached_op;
+    peer->commit = reply.commit;
+  }
+  statistics_.fetched_entry_count += entries.size();
+  for (format::Entry& entry : entries) {
+    if (entry.op <= commit_ || is_diverged_) continue;
+    if (entry.op <= reply.commit) {
+      has_progress |= adopt_committed_entry(sender, std::move(entry));
+    } else if (!log_.contains(entry.get_id())) {
+      has_progress |= staged_.add_entry(std::move(entry));
+    }
+  }
+  if (sender == fetch_.source && reply.request_id == fetch_.request_id) {
+    fetch_.source = {};
+    // Each peer is asked at once. A round without progress is repeated at the next tick.
+    const bool ends_round = !has_progress && ++fetch_.failure_count % (peers_.size() + 1) == 0;
+    fetch_.retry_time = ends_round ? now_ + (kTickInterval / 2) : now_;
+  }
+  needs_advance_ = true;
+  return {};
+}
+
+// A committed entry may replace a suffix in any view: no entry that conflicts with it can commit.
+// Returns false if the entry does not follow an entry of the log.
+bool Replica::adopt_committed_entry(NodeId sender, format::Entry entry) {
+  const Op op = entry.op;
+  if (!log_.contains(entry.get_id())) {
+    if (!log_.contains(get_parent_id(entry))) {
+      if (op == commit_ + 1) stop_diverged_replica(sender, commit_);
+      reserve_offsets_through(entry.end_offset);
+      return false;
+    }
+    commit_through(op - 1);
+    if (is_primary()) leave_normal_status("a later view has committed entries");
+    if (!admit_entry(entry)) return true;
+    truncate_after(op - 1);
+    append_entry(std::move(entry));
+  }
+  commit_through(op);
+  return true;
+}
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,115 @@
+// Heartbeats: publishing this replica's protocol state, and learning from a peer's.
+#include "base/probe.h"
+#include "vsr/replica.h"
+
+namespace vrlog::vsr {
+
+void Replica::collect_heartbeats(MonotonicTime now,
+                                 absl::FunctionRef<void(NodeId, const Heartbeat&)> add_heartbeat) {
+  advance_clock(now);
+  for (const Peer& peer : peers_) add_heartbeat(peer.node, make_heartbeat(peer));
+}
+
+void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
+  const auto [peer, needs_reply] = peers_.record_heartbeat(sender, heartbeat, now_);
+  if (peer == nullptr) return;
+  needs_advance_ = true;
+  if (peer->is_fresh() && !peer->has_reported_view) {
+    peer->has_reported_view = true;
+    view_floor_ = std::max(view_floor_, heartbeat.view);
+  }
+  if (heartbeat.view.epoch == view_.epoch) {
+    request_view(std::max(heartbeat.view.view, heartbeat.next_view));
+    if (heartbeat.view > view_) enter_view(heartbeat.view);
+    if (heartbeat.view == view_) receive_view_message(*peer);
+  }
+  receive_commit(*peer);
+  if (!needs_reply) return;
+  // The reply must reflect this heartbeat. An announcement to all peers makes it unnecessary.
+  const Announcement previous = announced_;
+  advance_protocol();
+  if (announced_ == previous) send_message(sender, make_heartbeat(*peers_.find_peer(sender)));
+}
+
+void Replica::receive_view_message(Peer& peer) {
+  if (const auto* start_view = peer.heartbeat.find_message<StartView>()) {
+    failed_view_count_ = 0;
+    restart_view_deadline();
+    current_.primary_head = std::max(current_.primary_head, start_view->head.op);
+    current_.primary_commit = std::max(current_.primary_commit, peer.heartbeat.commit.op);
+  } else if (const auto* start_view_ok = peer.heartbeat.find_message<StartViewOk>()) {
+    if (is_primary()) record_acknowledgement(peer, start_view_ok->head);
+  }
+}
+
+// An EntryId names a whole prefix, so a peer's commit point is valid in any view or epoch.
+void Replica::receive_commit(const Peer& peer) {
+  const format::EntryId commit = peer.heartbeat.commit;
+  if (log_.contains(commit)) {
+    commit_through(commit.op);
+  } else if (commit.op > commit_) {
+    if (!is_primary()) return;
+    hit_probe<"vsr.primary_behind_commit">();
+    leave_normal_status("a later view has committed entries");
+  } else if (commit.op >= log_.get_base_op() && &peer == find_primary_peer() &&
+             find_start_view() != nullptr) {
+    stop_diverged_replica(peer.node, commit.op);
+  }
+}
+
+Replica::Announcement Replica::make_announcement() const {
+  const format::EpochView durable_view = writes_.get_durable_view();
+  const auto is_acknowledging = [](const Peer& peer) {
+    return peer.is_connected_member() && peer.stream.acknowledged && peer.heartbeat.can_acknowledge;
+  };
+  return {.view = durable_view,
+          .next_view = durable_view.epoch == view_.epoch ? next_view_ : durable_view.view,
+          .requests_view_change = requests_view_change(),
+          .can_acknowledge = can_acknowledge(),
+          .candidacy = get_candidacy(),
+          .vote = make_vote(),
+          .is_operating = is_operating(),
+          .is_serving = is_primary() && current_.view_start_op &&
+                        *current_.view_start_op <= commit_ &&
+                        1 + peers_.count_peers(is_acknowledging) >= membership_.get_majority_size(),
+          .committed_epoch = membership_.epoch,
+          .format_version = format_version_,
+          .digest = digest_};
+}
+
+Heartbeat Replica::make_heartbeat(const Peer& peer) {
+  Heartbeat heartbeat{.group = group_,
+                      .incarnation = identity_.incarnation,
+                      .boot_id = boot_id_,
+                      .sequence = ++heartbeat_sequence_,
+                      .nonce = peer.nonce,
+                      .echoed_nonce = peer.heartbeat.nonce,
+                      .hears_receiver = peer.is_heard(),
+                      .view = announced_.view,
+                      .next_view = announced_.next_view,
+                      .requests_view_change = announced_.requests_view_change,
+                      .can_acknowledge = announced_.can_acknowledge,
+                      .candidacy = announced_.candidacy,
+                      .commit = log_.get_id(commit_),
+                      .digest = digest_};
+  if (announced_.vote) {
+    heartbeat.view_message = *announced_.vote;
+  } else if (announced_.is_operating && is_view_primary()) {
+    heartbeat.view_message =
+        StartView{.head = log_.get_head(), .is_serving = announced_.is_serving};
+  } else if (announced_.is_operating) {
+    heartbeat.view_message = StartViewOk{.head = log_.get_id(get_durable_op())};
+  }
+  CHECK(!heartbeat.view_message || heartbeat.view == view_, "group={} announced={} view={}", group_,
+        heartbeat.view, view_);
+  return heartbeat;
+}
+
+void Replica::announce_changes() {
+  const Announcement announcement = make_announcement();
+  if (announcement == announced_) return;
+  announced_ = announcement;
+  for (const Peer& peer : peers_) send_message(peer.node, make_heartbeat(peer));
+}
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,110 @@
+// Boot, and the rules for damaged and old disks.
+#include "base/log.h"
+#include "base/probe.h"
+#include "vsr/log_selection.h"
+#include "vsr/replica.h"
+
+namespace vrlog::vsr {
+
+// The log is the chain that ends at the recorded head, extended by entries prepared in log_view.
+void Replica::recover_log(std::vector<format::Entry> entries) {
+  const format::DurableState& durable = get_durable_state();
+  format::EntryId head = durable.log_head;
+  const auto extend_head = [&](format::EpochView prepared_in, format::EntryId id) {
+    if (prepared_in == log_view_ && id.op > head.op) head = id;
+  };
+  for (const format::LostEntry& lost : durable.damage.lost_heads) {
+    extend_head(lost.prepared_in, lost.id);
+  }
+  for (format::Entry& entry : entries) {
+    if (entry.end_offset > durable.offset_limit) {
+      hit_probe<"vsr.stale_durable_record">();
+      is_restored_ = true;
+      reserve_offsets_through(entry.end_offset);
+    }
+    extend_head(entry.prepared_in, entry.get_id());
+    if (entry.op > commit_) staged_.add_entry(std::move(entry));
+  }
+  recorded_head_.emplace(durable.log_head);
+  if (head != durable.log_head) lost_head_.emplace(head);
+  // Storage can put a later checkpoint into the record without changing its other fields.
+  if (commit_ > recorded_commit_) set_format_version(applied_state_.format_version);
+  if (applied_state_.membership.epoch > view_.epoch) enter_epoch(applied_state_.membership);
+  repair_holes();
+  reserve_offsets_through(log_.get_end_offset(log_.get_head().op));
+  if (has_holes()) hit_probe<"vsr.booted_with_holes">();
+  if (has_holes() || is_recovering()) {
+    log_warning("event=log_damaged group={} has_holes={} is_head_unknown={} is_restored={}", group_,
+                has_holes(), is_head_unknown_, is_restored_);
+  }
+}
+
+void Replica::repair_holes() {
+  if (!has_holes()) return;
+  if (recorded_head_) {
+    if (!repair_chain(*recorded_head_)) return;
+    const format::EntryId head = std::exchange(recorded_head_, std::nullopt)->head;
+    if (log_.contains(head)) commit_through(std::min(recorded_commit_, head.op));
+  }
+  if (lost_head_ && !repair_chain(*lost_head_)) return;
+  lost_head_.reset();
+  if (!is_started_) return;
+  hit_probe<"vsr.holes_repaired">();
+  log_info("event=holes_repaired group={} head={}", group_, log_.get_head().op);
+  writes_.mark_state_changed();
+}
+
+// Returns true once the log contains target, or committed entries have superseded it.
+bool Replica::repair_chain(ChainTarget& target) {
+  auto chain = staged_.trace_chain(target, log_, commit_);
+  return chain && splice_chain(*std::move(chain));
+}
+
+// Counts this replica and the members that have told it their view since it booted.
+std::size_t Replica::count_reported_members() const {
+  return (is_member() ? 1 : 0) + peers_.count_peers([](const Peer& peer) {
+    return peer.is_member() && peer.has_reported_view;
+  });
+}
+
+// If true, every member rejects the votes of this replica's earlier boots, and none had reached
+// the current view before it did so.
+bool Replica::is_above_view_floor() const {
+  return view_ > view_floor_ && count_reported_members() == membership_.members.size();
+}
+
+bool Replica::may_join_view() const {
+  if (is_diverged_) return false;
+  if (is_restored_) return is_above_view_floor();
+  // A deposed primary's StartView is fresh too. Only other members know a forgotten promise.
+  return is_confirmed_ || options_.cold_start_quorum != ColdStartQuorum::kStrict || !is_member() ||
+         count_reported_members() >= get_strict_quorum_size(membership_);
+}
+
+void Replica::mark_restored(MonotonicTime now) {
+  advance_clock(now);
+  if (is_restored_) return;
+  log_warning("event=replica_restored group={} view={}", group_, view_);
+  is_restored_ = true;
+  view_floor_ = std::max(view_floor_, view_);
+  writes_.mark_state_changed();
+  leave_normal_status("the disk is an old copy");
+  advance_protocol();
+}
+
+bool Replica::needs_new_incarnation() const {
+  if (!is_restored_ || current_.is_normal || is_above_view_floor()) return false;
+  const StartView* start_view = find_start_view();
+  return start_view != nullptr && start_view->is_serving && find_primary_peer()->is_connected();
+}
+
+// Two committed logs differ, so a fault outside the fault model has occurred. Nothing is deleted.
+void Replica::stop_diverged_replica(NodeId node, Op op) {
+  if (is_diverged_) return;
+  log_error("event=log_diverged group={} node={} op={}", group_, node, op);
+  ++statistics_.checksum_mismatch_count;
+  is_diverged_ = true;
+  leave_normal_status("its committed log differs from a peer's");
+}
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,109 @@
+// What the replica reports to its host.
+#include <fmt/ranges.h>
+
+#include "vsr/replica.h"
+
+namespace vrlog::vsr {
+
+NodeId Replica::get_primary() const {
+  return suspects_primary() ? NodeId{} : get_view_primary().node;
+}
+
+Role Replica::get_role() const {
+  if (!is_member()) return Role::kLearner;
+  if (current_.is_normal) return is_view_primary() ? Role::kPrimary : Role::kBackup;
+  return is_recovering() || is_diverged_ ? Role::kRecovering : Role::kViewChange;
+}
+
+ReplicaStatus Replica::get_status() const {
+  ReplicaStatus status{.role = get_role(),
+                       .view = view_,
+                       .log_view = log_view_,
+                       .head = log_.get_head().op,
+                       .commit = commit_,
+                       .applied = applied_,
+                       .has_holes = has_holes()};
+  status.wait_reason = describe_wait();
+  if (status.wait_reason.empty()) return status;
+  for (const Peer& peer : peers_) {
+    if (peer.member_incarnation && !peer.is_connected_member()) {
+      status.awaited_nodes.push_back(peer.node);
+    }
+  }
+  if (!status.awaited_nodes.empty()) {
+    status.wait_reason += fmt::format("; the members on nodes [{}] are unreachable or replaced",
+                                      fmt::join(status.awaited_nodes, ", "));
+  }
+  return status;
+}
+
+std::string Replica::describe_wait() const {
+  if (is_diverged_) return "its committed log differs from a peer's, so it has stopped";
+  if (is_disk_stalled()) return "a disk write has not completed";
+  if (fetch_.needs_state_transfer) return "it needs a state transfer";
+  if (const std::optional<format::EntryId> missing = find_missing_entry()) {
+    return fmt::format("it needs the entry at op={} from a peer", missing->op);
+  }
+  if (is_primary()) return announced_.is_serving ? "" : "a majority has not acknowledged its view";
+  if (current_.is_normal && !suspects_primary()) return "";
+  if (is_restored_) return "its disk is an old copy: it needs a serving primary or every member";
+  if (is_head_unknown_) return "the end of its log is damaged: it needs a primary or every member";
+  if (!is_member()) return "it needs a primary to follow";
+  if (!reaches_majority()) return "it reaches no majority";
+  if (!is_confirmed_ && options_.cold_start_quorum == ColdStartQuorum::kStrict) {
+    return "cold_start_quorum=strict needs one member more than a majority after a boot";
+  }
+  if (!is_confirmed_ && now_.time_since_epoch() < options_.boot_wait) {
+    return "it needs a primary or every member until boot_wait has passed";
+  }
+  return fmt::format("view={} needs the votes of an intact majority or of every member", view_);
+}
+
+std::vector<ReplicaProgress> Replica::get_progress() const {
+  if (!is_primary()) return {};
+  std::vector<ReplicaProgress> progress{{.identity = identity_,
+                                         .is_voting = true,
+                                         .is_reachable = true,
+                                         .is_caught_up = !is_disk_stalled(),
+                                         .is_willing_to_lead = is_willing_to_lead_,
+                                         .acknowledged = get_durable_op()}};
+  for (const Peer& peer : peers_) {
+    if (peer.member_incarnation && !peer.is_member()) {
+      progress.push_back({.identity = {.node = peer.node, .incarnation = *peer.member_incarnation},
+                          .is_voting = true});
+    }
+    if (!peer.has_heartbeat()) continue;
+    progress.push_back({.identity = {.node = peer.node, .incarnation = peer.heartbeat.incarnation},
+                        .is_voting = peer.is_member(),
+                        .is_reachable = peer.is_connected(),
+                        .is_caught_up = is_caught_up(peer),
+                        .is_willing_to_lead = peer.heartbeat.candidacy == Candidacy::kEligible,
+                        .acknowledged = peer.stream.acknowledged.value_or(Op{})});
+  }
+  return progress;
+}
+
+void Replica::report_digest(StateDigest digest, MonotonicTime now) {
+  advance_clock(now);
+  digest_ = digest;
+  announce_changes();
+}
+
+std::optional<DigestComparison> Replica::compare_digests() const {
+  if (!digest_) return std::nullopt;
+  DigestComparison comparison{.op = digest_->op};
+  for (const Peer& peer : peers_) {
+    if (!peer.member_incarnation) continue;
+    const std::optional<StateDigest>& digest = peer.heartbeat.digest;
+    if (!peer.is_member() || !digest || digest->op != digest_->op) {
+      comparison.pending_nodes.push_back(peer.node);
+    } else if (digest == digest_) {
+      comparison.matching_nodes.push_back(peer.node);
+    } else {
+      comparison.mismatching_nodes.push_back(peer.node);
+    }
+  }
+  return comparison;
+}
+
+}  // namespace vrlog::vsr
