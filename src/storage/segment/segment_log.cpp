@@ -70,9 +70,9 @@ SegmentLog::SegmentLog(GroupId group, std::string directory, SegmentCache& cache
 Result<> SegmentLog::open_segments() {
   const std::vector<ListedSegment> segments =
       TRY(list_segments(cache_.get_loop().get_disk(), table_.get_directory()));
-  for (const ListedSegment& segment : segments) table_.insert_segment(segment.base_offset);
   for (const ListedSegment& segment : segments) {
-    if (!segment.has_data) damage_.add_range(table_.find_segment(segment.base_offset));
+    table_.insert_segment(segment.base_offset);
+    if (!segment.has_data) missing_base_offsets_.push_back(segment.base_offset);
   }
   writer_.discard_below(table_.get_end());
   table_.set_start(table_.get_first_base_offset());
@@ -84,6 +84,11 @@ void SegmentLog::adopt_range(OffsetInterval range) {
   committed_start_ = std::max(committed_start_, range.start);
   table_.set_start(committed_start_);
   table_.advance_range(range);
+  for (const Offset base_offset : std::exchange(missing_base_offsets_, {})) {
+    if (base_offset >= table_.get_first_base_offset()) {
+      damage_.add_range(table_.find_segment(base_offset));
+    }
+  }
   if (table_.get_first_base_offset() > table_.get_start()) {
     hit_probe<"segment.first_segment_missing">();
     replace_first_segment();

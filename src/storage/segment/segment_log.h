@@ -93,6 +93,8 @@ class SegmentLog {
   // The highest start that retention is known to have reached. Until adopt_range, the table's start
   // is that of the first file, which is higher if an earlier file is missing.
   Offset committed_start_;
+  // The segments that boot found with no data file. adopt_range learns where the last one ends.
+  std::vector<Offset> missing_base_offsets_;
   Offset scrub_offset_;
   mutable bool has_reported_backlog_ = false;
   bool is_closed_ = false;

@@ -1,0 +1,1 @@
+vrlog_add_unit_test(partition vrlog_partition vrlog_environment)

@@ -1,0 +1,173 @@
+#include "partition/producer_table.h"
+#include "test_replica.h"
+
+namespace vrlog::partition {
+namespace {
+
+using Append = PartitionTest;
+
+Buffer make_sequenced_batch(std::int32_t sequence, int record_count = 1, std::int16_t epoch = 0,
+                            std::int64_t producer_id = 7) {
+  return make_batch(
+      record_count,
+      {.producer_id = producer_id, .producer_epoch = epoch, .base_sequence = sequence});
+}
+
+TEST_F(Append, PacksWaitingBatchesIntoOneEntry) {
+  const auto first = primary.submit_batch(make_batch(3), false);
+  const auto second = primary.submit_batch(make_batch(2));
+  ASSERT_EQ(primary.host.proposals.size(), 1);
+  EXPECT_EQ(primary.host.proposals.front().offset_count, 5);
+  EXPECT_FALSE(first.is_answered());
+  primary.commit_proposals();
+  EXPECT_EQ(first.get_body().base_offset, Offset{0});
+  EXPECT_EQ(second.get_body().base_offset, Offset{3});
+  const Buffer stored = primary.read_chunk(Offset{4})->bytes;
+  EXPECT_EQ(BatchView(stored).get_base_offset(), Offset{3});
+  EXPECT_EQ(BatchView(stored).get_leader_epoch(), LeaderEpoch{1});
+}
+
+TEST_F(Append, ReusesOffsetsAndSequencesOfDroppedEntries) {
+  const auto dropped = primary.submit_batch(make_sequenced_batch(0, 2));
+  primary.start_view();
+  EXPECT_EQ(dropped.get_outcome(), vsr::Outcome::kNotExecuted);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0, 2)).base_offset, Offset{0});
+}
+
+TEST_F(Append, ReturnsOriginalOffsetAndTimeAfterFailoverAndRestart) {
+  primary.set_config({.timestamp_type = TimestampType::kLogAppendTime});
+  const std::int64_t append_time = primary.machine.get_wall_time().time_since_epoch().count();
+  for (int sequence = 0; sequence < 6; ++sequence) {
+    EXPECT_EQ(primary.append_batch(make_sequenced_batch(sequence)).append_time, append_time);
+  }
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(backup.write_checkpoint());
+  backup.restart_replica();
+  backup.start_view();
+  for (int sequence = 1; sequence < 6; ++sequence) {
+    const AppendReply reply = backup.append_batch(make_sequenced_batch(sequence));
+    EXPECT_EQ(reply.base_offset, Offset{sequence});
+    EXPECT_EQ(reply.append_time, append_time);
+  }
+  EXPECT_EQ(backup.append_batch(make_sequenced_batch(0)).status, Status::kOutOfOrderSequence);
+  EXPECT_EQ(backup.partition->get_offset_range().end, Offset{6});
+  EXPECT_TRUE(for_each_record(backup.read_stored_batches(), [&](const Record& record) {
+    EXPECT_EQ(record.timestamp, append_time);
+  }));
+}
+
+TEST_F(Append, AnswersDuplicateOnlyAfterOriginalCommits) {
+  primary.submit_batch(make_sequenced_batch(0));
+  const auto duplicate = primary.submit_batch(make_sequenced_batch(0));
+  EXPECT_FALSE(duplicate.is_answered());
+  EXPECT_EQ(primary.wait_for_reply(duplicate).get_body().base_offset, Offset{0});
+  EXPECT_EQ(primary.partition->get_offset_range().end, Offset{1});
+}
+
+TEST_F(Append, DeposedPrimaryReportsNoSequenceError) {
+  primary.append_batch(make_sequenced_batch(0));
+  const auto call = primary.submit_batch(make_sequenced_batch(2));
+  primary.fail_proposals(vsr::Outcome::kUnknown);
+  EXPECT_EQ(call.get_outcome(), vsr::Outcome::kNotExecuted);
+}
+
+TEST_F(Append, ChecksSequenceAndEpoch) {
+  primary.append_batch(make_sequenced_batch(0, 2, 1));
+  const auto get_status = [&](std::int32_t sequence, std::int16_t epoch) {
+    return primary.append_batch(make_sequenced_batch(sequence, 1, epoch)).status;
+  };
+  EXPECT_EQ(get_status(3, 1), Status::kOutOfOrderSequence);
+  EXPECT_EQ(get_status(0, 1), Status::kOutOfOrderSequence);
+  EXPECT_EQ(get_status(2, 0), Status::kInvalidProducerEpoch);
+  EXPECT_EQ(get_status(2, 2), Status::kOutOfOrderSequence);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0, 2, 2)).base_offset, Offset{2});
+  EXPECT_EQ(get_status(2, 1), Status::kInvalidProducerEpoch);
+}
+
+TEST_F(Append, SecondBatchDoesNotOvertakeLostFirstBatch) {
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(1)).status, Status::kRetry);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(2)).status, Status::kRetry);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(2)).status, Status::kRetry);
+  for (int sequence = 0; sequence < 3; ++sequence) {
+    EXPECT_EQ(primary.append_batch(make_sequenced_batch(sequence)).base_offset, Offset{sequence});
+  }
+}
+
+TEST_F(Append, UnknownProducerContinuesOnRetryAndWrapsItsSequence) {
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(INT32_MAX, 2)).status, Status::kRetry);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(INT32_MAX, 2)).base_offset, Offset{0});
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(1)).base_offset, Offset{2});
+}
+
+TEST_F(Append, IgnoresSequenceWithoutProducerId) {
+  primary.append_batch(make_sequenced_batch(0, 1, 0, -1));
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0, 1, 0, -1)).base_offset, Offset{1});
+}
+
+TEST_F(Append, FullDiskCausesNoSequenceError) {
+  primary.append_batch(make_sequenced_batch(0));
+  primary.host.is_full = true;
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0)).status, Status::kOk);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(1)).status, Status::kStorageError);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(2)).status, Status::kStorageError);
+  primary.host.is_full = false;
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(3)).status, Status::kRetry);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(1)).base_offset, Offset{1});
+}
+
+TEST_F(Append, UnsequencedBatchDoesNotOvertakeRefusedPredecessor) {
+  primary.host.is_full = true;
+  EXPECT_EQ(primary.append_batch(make_batch()).status, Status::kStorageError);
+  primary.host.is_full = false;
+  EXPECT_EQ(primary.append_batch(make_batch()).status, Status::kStorageError);
+  world.run_for(100ms);
+  EXPECT_EQ(primary.append_batch(make_batch()).base_offset, Offset{0});
+}
+
+TEST_F(Append, SnapshotOmitsProposedAndRefusedBatches) {
+  for (int id = 0; id < 50; ++id) primary.append_batch(make_sequenced_batch(0, 1, 0, id));
+  primary.append_batch(make_sequenced_batch(9, 1, 0, 100));
+  primary.submit_batch(make_sequenced_batch(0, 1, 0, 101));
+  primary.submit_batch(make_sequenced_batch(0, 1, 1, 3));
+  backup.copy_entries_from(primary);
+  EXPECT_EQ(primary.save_snapshot(), backup.save_snapshot());
+}
+
+TEST_F(Append, IdleProducersExpire) {
+  primary.append_batch(make_sequenced_batch(0, 1, 0, 1));
+  primary.run_tick(23h);
+  primary.append_batch(make_sequenced_batch(0, 1, 0, 2));
+  EXPECT_EQ(primary.partition->get_statistics().producer_count, 2);
+  primary.run_tick(2h);
+  backup.copy_entries_from(primary);
+  EXPECT_EQ(backup.partition->get_statistics().producer_count, 1);
+  EXPECT_EQ(primary.save_snapshot(), backup.save_snapshot());
+}
+
+TEST_F(Append, FullProducerTableRefusesNewProducersUntilSomeExpire) {
+  TestReplica replica(world, "large", {});
+  replica.set_config({});
+  replica.start_view();
+  for (std::size_t id = 0; id < kMaxProducerCount; ++id) {
+    replica.submit_batch(make_sequenced_batch(0, 1, 0, id), false);
+  }
+  const Buffer extra_batch = make_sequenced_batch(0, 1, 0, kMaxProducerCount);
+  EXPECT_EQ(replica.append_batch(extra_batch).status, Status::kRetry);
+  EXPECT_EQ(replica.append_batch(make_sequenced_batch(0, 1, 0, 0)).base_offset, Offset{0});
+  replica.run_tick(16min);
+  EXPECT_EQ(replica.append_batch(extra_batch).status, Status::kOk);
+}
+
+TEST_F(Append, RejectsMalformedRequestsAndEntries) {
+  vsr::Request request = make_append_request(make_batch(2));
+  request.offset_count = 1;
+  EXPECT_EQ(primary.submit_request<AppendReply>(request).get_body().status,
+            Status::kInvalidRequest);
+  request.operation = static_cast<std::uint8_t>(Operation::kFetch);
+  EXPECT_EQ(primary.submit_request<FetchReply>(request).get_body().status, Status::kInvalidRequest);
+  primary.append_batches(2);
+  EXPECT_FALSE(backup.partition->apply_entry(primary.entries.back()));
+}
+
+}  // namespace
+}  // namespace vrlog::partition

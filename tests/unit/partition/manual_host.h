@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "partition/partition.h"
+
+namespace vrlog::partition {
+
+inline constexpr GroupId kGroup{.topic = kFirstUserTopic, .partition = 3};
+
+// A host with no replication. It queues proposals, and its owner decides their outcomes.
+class ManualHost : public vsr::StateMachineHost {
+ public:
+  struct Proposal {
+    format::EntryKind kind = format::EntryKind::kCommand;
+    Buffer body;
+    std::uint32_t offset_count = 0;
+    vsr::ProposalCallback on_outcome;
+  };
+
+  bool can_propose() const override { return true; }
+  void propose_command(Buffer body, std::uint32_t offset_count,
+                       vsr::ProposalCallback on_outcome) override {
+    proposals.push_back(
+        {format::EntryKind::kCommand, std::move(body), offset_count, std::move(on_outcome)});
+  }
+  void confirm_leadership(vsr::ProposalCallback on_outcome) override {
+    proposals.push_back({.kind = format::EntryKind::kBarrier, .on_outcome = std::move(on_outcome)});
+  }
+  FormatVersion get_format_version() const override { return format::kFormat1; }
+  LeaderEpoch get_leader_epoch() const override { return {}; }
+  const format::Membership& get_membership() const override { return membership; }
+  bool is_disk_full() const override { return is_full; }
+  void report_fatal_error(const Error& error) override { fatal_error = error; }
+  void request_checkpoint() override { is_checkpoint_requested = true; }
+  void resume_applying() override { ++resume_count; }
+
+  std::deque<Proposal> proposals;
+  format::Membership membership;
+  bool is_full = false;
+  bool is_checkpoint_requested = false;
+  int resume_count = 0;
+  std::optional<Error> fatal_error;
+};
+
+// Returns the entry that follows previous. A partition needs no frame or checksum.
+inline format::Entry make_next_entry(const format::Entry& previous,
+                                     const ManualHost::Proposal& proposal) {
+  format::Entry entry;
+  entry.op = previous.op + 1;
+  entry.end_offset = previous.end_offset + proposal.offset_count;
+  entry.kind = proposal.kind;
+  entry.body = proposal.body;
+  entry.version = format::kFormat1;
+  return entry;
+}
+
+}  // namespace vrlog::partition

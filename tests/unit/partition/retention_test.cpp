@@ -1,0 +1,120 @@
+#include "partition/partition_state.h"
+#include "test_replica.h"
+
+namespace vrlog::partition {
+namespace {
+
+class Retention : public PartitionTest {
+ protected:
+  Offset get_start() const { return primary.partition->get_offset_range().start; }
+};
+
+TEST_F(Retention, DefaultKeepsThirtyDays) {
+  primary.append_batches(3);
+  primary.run_tick(29 * 24h);
+  primary.append_batches(2);
+  primary.run_tick(23h);
+  EXPECT_EQ(get_start(), Offset{0});
+  primary.run_tick(2h);
+  EXPECT_EQ(get_start(), Offset{3});
+  EXPECT_EQ(primary.run_query(FetchRequest{.offset = Offset{2}}).status, Status::kOffsetOutOfRange);
+  EXPECT_EQ(primary.run_query(ListOffsetRequest{0}).offset, Offset{3});
+}
+
+TEST_F(Retention, IgnoresRecordTimestampsAndWallClock) {
+  primary.append_batch(make_batch(1, {}, 0));
+  primary.append_batch(make_batch(1, {}, INT64_MAX - 1));
+  primary.machine.shift_wall_clock(365 * 24h);
+  primary.start_view();
+  primary.run_tick(1h);
+  EXPECT_EQ(get_start(), Offset{0});
+  primary.machine.shift_wall_clock(-2 * 365 * 24h);
+  primary.run_tick(30 * 24h);
+  EXPECT_EQ(get_start(), Offset{2});
+}
+
+TEST_F(Retention, IdlePartitionAgesAcrossViews) {
+  primary.set_config({.retention_ms = 60'000});
+  primary.append_batches(1);
+  for (int view = 0; view < 6; ++view) {
+    EXPECT_EQ(get_start(), Offset{0});
+    primary.start_view();
+    primary.run_tick(11s);
+  }
+  EXPECT_EQ(get_start(), Offset{1});
+  const std::size_t entry_count = primary.entries.size();
+  primary.run_tick(1h);
+  EXPECT_EQ(primary.entries.size(), entry_count);
+}
+
+TEST_F(Retention, DeletesFilesOnlyAfterCheckpoint) {
+  primary.set_config({.retention_bytes = 5000, .segment_bytes = 1700});
+  primary.append_batches(100);
+  primary.run_tick(10s);
+  EXPECT_EQ(get_start(), Offset{70});
+  backup.copy_entries_from(primary);
+  world.run_for(10s);
+  EXPECT_EQ(backup.list_files().size(), 10);
+  EXPECT_TRUE(backup.host.is_checkpoint_requested);
+  ASSERT_TRUE(backup.write_checkpoint());
+  world.run_for(1s);
+  EXPECT_EQ(backup.list_files().size(), 3);
+  EXPECT_EQ(backup.get_store().get_stored_size(), 5100);
+  EXPECT_EQ(backup.read_stored_batches(), primary.get_committed_batches(Offset{70}));
+}
+
+TEST_F(Retention, EmptiedPartitionKeepsItsOffsets) {
+  primary.append_batches(30);
+  primary.run_tick(31 * 24h);
+  ASSERT_TRUE(primary.write_checkpoint());
+  world.run_for(1s);
+  EXPECT_TRUE(primary.list_files("").empty());
+  primary.machine.power_off();
+  primary.restart_replica();
+  primary.start_view();
+  EXPECT_EQ(primary.append_batch(make_batch()).base_offset, Offset{30});
+}
+
+TEST_F(Retention, KeepsBatchProposedBeforeExpiryCommits) {
+  primary.set_config({.retention_bytes = 0});
+  primary.append_batches(2);
+  primary.submit_batch(make_batch());
+  primary.run_tick(0s);
+  ASSERT_TRUE(primary.write_checkpoint());
+  world.run_for(1min);
+  EXPECT_EQ(get_start(), Offset{2});
+  EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches(Offset{2}));
+}
+
+TEST_F(Retention, FreesFullDiskWithoutCheckpoint) {
+  primary.file_system.set_capacity(10'000);
+  primary.append_batches(100);
+  EXPECT_FALSE(primary.write_checkpoint());
+  EXPECT_EQ(primary.append_batch(make_batch()).status, Status::kStorageError);
+  primary.restart_replica();
+  primary.start_view();
+  world.run_for(1min);
+  EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches());
+  primary.set_config({.retention_bytes = 1000, .segment_bytes = 4096});
+  primary.run_tick(1s);
+  ASSERT_TRUE(primary.write_checkpoint());
+  primary.append_batches(1);
+  EXPECT_FALSE(primary.host.fatal_error);
+  primary.restart_replica();
+  EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches(Offset{72}));
+}
+
+TEST_F(Retention, SnapshotSizeIsIndependentOfSegmentCount) {
+  primary.set_config({.segment_bytes = 1});
+  primary.append_batches(kMaxSpanCount);
+  const std::size_t snapshot_size = primary.save_snapshot().size();
+  primary.append_batches(3000 - kMaxSpanCount);
+  EXPECT_EQ(primary.save_snapshot().size(), snapshot_size);
+  primary.set_config({.retention_bytes = 1000 * 170});
+  primary.run_tick(1s);
+  EXPECT_LE(get_start(), Offset{2000});
+  EXPECT_GE(get_start(), Offset{1970});
+}
+
+}  // namespace
+}  // namespace vrlog::partition
