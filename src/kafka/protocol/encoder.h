@@ -28,10 +28,9 @@ class Encoder {
     } else if constexpr (std::same_as<Value, EncodedPosition>) {
       value.value = output_.size();
     } else if constexpr (std::convertible_to<Value, std::string_view>) {
-      // Only an error message that quotes a client's string can exceed the limit.
-      write_bytes<std::int16_t>(to_bytes(std::string_view(value).substr(0, INT16_MAX)));
+      write_string(value);
     } else if constexpr (std::same_as<Value, Buffer>) {
-      write_bytes<std::int32_t>(value);
+      write_buffer(value);
     } else if constexpr (std::same_as<Value, std::optional<std::string>>) {
       value ? write_value(*value) : write_length<std::int16_t>(-1);
     } else if constexpr (format::OptionalType<Value>) {
@@ -44,7 +43,21 @@ class Encoder {
     }
   }
 
+  // Returns the encoding of value in pieces, in which large Buffer fields are not copied.
+  static std::vector<Buffer> encode_chunks(const auto& value, ApiVersion version,
+                                           bool is_flexible) {
+    std::vector<Buffer> chunks;
+    BufferBuilder output;
+    Encoder encoder(output, version, is_flexible);
+    encoder.chunks_ = &chunks;
+    encoder.write_value(value);
+    if (!output.empty()) chunks.push_back(output.finish());
+    return chunks;
+  }
+
  private:
+  static constexpr std::size_t kMinChunkSize = 8192;
+
   void write_varint(std::uint32_t value) {
     for (; value >= 0x80; value >>= 7U) write_value(static_cast<std::uint8_t>(value | 0x80U));
     write_value(static_cast<std::uint8_t>(value));
@@ -55,10 +68,18 @@ class Encoder {
     is_flexible_ ? write_varint(length + 1) : write_value(static_cast<Length>(length));
   }
 
-  template <typename Length>
-  void write_bytes(Bytes bytes) {
-    write_length<Length>(bytes.size());
-    output_.append(bytes);
+  void write_string(std::string_view text) {
+    // Only an error message that quotes a client's string can exceed the limit.
+    text = text.substr(0, INT16_MAX);
+    write_length<std::int16_t>(text.size());
+    output_.append(to_bytes(text));
+  }
+
+  void write_buffer(const Buffer& buffer) {
+    write_length<std::int32_t>(buffer.size());
+    if (chunks_ == nullptr || buffer.size() < kMinChunkSize) return output_.append(buffer);
+    chunks_->push_back(output_.finish());
+    chunks_->push_back(buffer);
   }
 
   template <typename Field>
@@ -100,6 +121,7 @@ class Encoder {
   BufferBuilder& output_;
   ApiVersion version_;
   bool is_flexible_;
+  std::vector<Buffer>* chunks_ = nullptr;
 };
 
 }  // namespace vrlog::kafka::protocol

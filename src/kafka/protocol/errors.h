@@ -49,6 +49,7 @@ using KafkaError = StrongInteger<struct KafkaErrorTag, std::int16_t>;
   ERROR(InvalidConfig, 40, false)                      \
   ERROR(InvalidRequest, 42, false)                     \
   ERROR(UnsupportedForMessageFormat, 43, false)        \
+  ERROR(PolicyViolation, 44, false)                    \
   ERROR(OutOfOrderSequenceNumber, 45, false)           \
   ERROR(DuplicateSequenceNumber, 46, false)            \
   ERROR(InvalidProducerEpoch, 47, false)               \

@@ -97,13 +97,19 @@ Result<> decode_request(const RequestFrame& frame, Request& request) {
 }
 
 template <typename Request>
+void append_response_header(BufferBuilder& output, ApiVersion version,
+                            std::int32_t correlation_id) {
+  Encoder encoder(output, version, has_flexible_response_header<Request>(version));
+  encoder.write_value(correlation_id);
+  encoder.write_value(EmptyStructure{});
+}
+
+template <typename Request>
 void append_response(BufferBuilder& output, const typename Request::Response& response,
                      ApiVersion version, std::int32_t correlation_id) {
   append_frame(output, [&] {
-    Encoder encoder(output, version, is_flexible<Request>(version));
-    encoder.write_value(correlation_id);
-    if (has_flexible_response_header<Request>(version)) encoder.write_value(EmptyStructure{});
-    encoder.write_value(response);
+    append_response_header<Request>(output, version, correlation_id);
+    Encoder(output, version, is_flexible<Request>(version)).write_value(response);
   });
 }
 

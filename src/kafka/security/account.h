@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -31,5 +32,13 @@ struct Account {
   ScramVerifier sha512;
   std::vector<Grant> grants;
 };
+
+inline bool is_granted(const std::vector<Grant>& grants, Right right, ResourceKind kind,
+                       std::string_view resource_name) {
+  return std::ranges::any_of(grants, [&](const Grant& grant) {
+    return grant.kind == kind && (grant.right == right || right == Right::kDescribe) &&
+           resource_name.starts_with(grant.prefix);
+  });
+}
 
 }  // namespace vrlog::kafka

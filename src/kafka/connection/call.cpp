@@ -1,0 +1,41 @@
+#include "kafka/connection/call.h"
+
+#include "kafka/connection/connection.h"
+
+namespace vrlog::kafka {
+
+Call::Call(ServerContext& server_context, Connection& connection,
+           protocol::RequestFrame request_frame)
+    : context(server_context),
+      frame(std::move(request_frame)),
+      user_name(connection.get_session().sasl.user_name),
+      connection_(&connection) {}
+
+void Call::deactivate_call() {
+  connection_ = nullptr;
+  set_output_reservation(0);
+  timer_.reset();
+  timer_task_ = nullptr;
+}
+
+void Call::start_timer(Duration delay, Task task) {
+  if (!is_active()) return;
+  timer_task_ = std::move(task);
+  if (!timer_)
+    timer_ = context.loop.create_timer([this] { std::exchange(timer_task_, nullptr)(); });
+  timer_->start_timer(delay);
+}
+
+void Call::send_frame(Bytes header, const std::vector<Buffer>& body) {
+  if (!is_active()) return;
+  std::uint32_t size = header.size();
+  for (const Buffer& chunk : body) size += chunk.size();
+  BufferBuilder prefix;
+  protocol::Encoder(prefix, 0, false).write_value(size);
+  prefix.append(header);
+  Connection& connection = *connection_;
+  deactivate_call();
+  connection.finish_call(prefix.finish(), body);
+}
+
+}  // namespace vrlog::kafka

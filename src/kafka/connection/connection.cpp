@@ -1,0 +1,272 @@
+#include "kafka/connection/connection.h"
+
+#include "base/probe.h"
+#include "kafka/connection/call.h"
+#include "kafka/handlers/dispatch.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+constexpr std::size_t kMaxUnauthenticatedRequestSize = 4096;
+// With more unsent output than this, no request is dispatched.
+constexpr std::size_t kMaxUnsentOutputSize = 256 * 1024;
+// Input and output up to this size are exempt from the shard's budgets.
+constexpr std::size_t kSmallBufferSize = 16 * 1024;
+// How long a client may hold memory that the shard has run out of.
+constexpr Duration kEvictionTimeout = 5s;
+
+}  // namespace
+
+Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner& owner,
+                       std::unique_ptr<io::Socket> socket, Session session)
+    : id_(id),
+      context_(context),
+      owner_(owner),
+      session_(std::move(session)),
+      stream_(context.loop.get_network().attach_socket(std::move(socket), *this)),
+      accept_time_(context.loop.get_monotonic_time()) {
+  if (!is_authenticated()) schedule_timeout_check();
+  if (session_.unanswered_request.empty()) return;
+  dispatch_frame(std::exchange(session_.unanswered_request, {}));
+  update_state();
+}
+
+Connection::~Connection() {
+  if (call_) call_->deactivate_call();
+}
+
+bool Connection::is_authenticated() const {
+  return !context_.options.requires_authentication ||
+         session_.sasl.stage == SaslStage::kAuthenticated;
+}
+
+bool Connection::can_dispatch() const {
+  return !call_ && !is_exporting_ &&
+         stream_->get_queued_output_size() + pipeline_.get_unsent_size() <= kMaxUnsentOutputSize;
+}
+
+std::size_t Connection::handle_input(Bytes input) {
+  const bool was_incomplete = std::exchange(incomplete_frame_size_, 0) != 0;
+  is_dispatching_ = true;
+  const std::size_t consumed_size = is_closing_ ? input.size() : dispatch_frames(input);
+  is_dispatching_ = false;
+
+  set_buffered_input_size(input.size() - consumed_size);
+  if (consumed_size > 0) release_input_reservation();
+  if (incomplete_frame_size_ != 0 && (consumed_size > 0 || !was_incomplete)) {
+    incomplete_since_ = context_.loop.get_monotonic_time();
+    schedule_timeout_check();
+  }
+  update_state();
+  return consumed_size;
+}
+
+std::size_t Connection::dispatch_frames(Bytes input) {
+  std::size_t position = 0;
+  while (position < input.size() && can_dispatch()) {
+    const Bytes remainder = input.subspan(position);
+    const std::size_t frame_size = peek_frame_size(remainder).value_or(kSizePrefixLength);
+    const std::size_t max_size =
+        is_authenticated() ? context_.options.max_request_size : kMaxUnauthenticatedRequestSize;
+    if (frame_size > kSizePrefixLength + max_size) {
+      close_after_responses(fmt::format("request size={} exceeds the limit={}",
+                                        frame_size - kSizePrefixLength, max_size));
+      return input.size();
+    }
+    if (frame_size > remainder.size()) {
+      incomplete_frame_size_ = frame_size;
+      break;
+    }
+    if (!dispatch_frame(Buffer::copy_from(remainder.first(frame_size)))) return input.size();
+    position += frame_size;
+  }
+  return position;
+}
+
+bool Connection::dispatch_frame(Buffer bytes) {
+  ++context_.statistics.request_count;
+  const Result<> result = start_request(std::move(bytes));
+  if (!result) close_after_responses(result.error().message);
+  return result.has_value();
+}
+
+Result<> Connection::start_request(Buffer bytes) {
+  RequestFrame frame = session_.sasl.expects_bare_token
+                           ? RequestFrame{{}, std::move(bytes)}
+                           : TRY(parse_request_frame(std::move(bytes)));
+  if (frame.api_key == ProduceRequest::kApi.key && is_authenticated() &&
+      !session_.sasl.expects_bare_token) {
+    TRY(check_version(ProduceRequest::kApi, frame));
+    return pipeline_.dispatch_produce(frame);
+  }
+  const auto call = std::make_shared<Call>(context_, *this, std::move(frame));
+  call_ = call;
+  Result<> result = dispatch_call(call);
+  if (!result) call_.reset();
+  return result;
+}
+
+void Connection::write_bytes(Bytes bytes) {
+  has_new_output_ = true;
+  if (stream_) stream_->write_bytes(bytes);
+}
+
+void Connection::write_buffer(const Buffer& buffer) {
+  has_new_output_ = true;
+  if (stream_) stream_->write_buffer(buffer);
+}
+
+void Connection::finish_call(const Buffer& header, const std::vector<Buffer>& body) {
+  pipeline_.write_chunk(header);
+  for (const Buffer& chunk : body) pipeline_.write_chunk(chunk);
+  call_.reset();
+  update_state();
+}
+
+void Connection::close_after_responses(std::string_view reason) {
+  if (std::exchange(is_closing_, true) || !stream_) return;
+  ++context_.statistics.aborted_connection_count;
+  context_.log_refusal(stream_->get_remote_address(), reason);
+}
+
+void Connection::update_state() {
+  if (is_dispatching_ || is_removal_scheduled_) return;
+  const bool is_idle = !call_ && !pipeline_.has_pending_appends();
+  measure_output();
+  if (is_closing_ && is_idle && (queued_output_size_ == 0 || is_exporting_)) close_stream();
+  if (!stream_ || (is_exporting_ && is_idle)) {
+    is_removal_scheduled_ = is_idle;
+    if (is_idle) owner_.schedule_removal(id_);
+    return;
+  }
+  const bool should_pause = !can_dispatch() || pipeline_.is_full() || !has_input_budget();
+  if (should_pause == is_input_paused_) return;
+  is_input_paused_ = should_pause;
+  stream_->set_input_paused(should_pause);
+  // The client is not at fault for the time that input was paused.
+  incomplete_since_ = context_.loop.get_monotonic_time();
+}
+
+bool Connection::has_input_budget() {
+  const ServerOptions& options = context_.options;
+  bool has_budget = context_.statistics.pending_append_size <= options.input_budget ||
+                    (!pipeline_.has_pending_appends() && buffered_input_size_ <= kSmallBufferSize);
+  if (has_budget && buffered_input_size_ > kSmallBufferSize && reserved_input_size_ == 0 &&
+      context_.statistics.incomplete_input_size > options.input_budget &&
+      incomplete_frame_size_ != 0) {
+    // Incomplete requests release their memory only by completing, so a few may exceed the budget.
+    has_budget = context_.reserved_input_size < options.max_request_size;
+    if (has_budget) context_.reserved_input_size += reserved_input_size_ = incomplete_frame_size_;
+  }
+  if (!has_budget && !std::exchange(is_input_retry_scheduled_, true)) {
+    hit_probe<"kafka.input_budget_exhausted">();
+    owner_.schedule_input_retry(id_);
+  }
+  return has_budget;
+}
+
+void Connection::retry_input() {
+  is_input_retry_scheduled_ = false;
+  update_state();
+}
+
+void Connection::set_buffered_input_size(std::size_t size) {
+  context_.statistics.incomplete_input_size += size - std::exchange(buffered_input_size_, size);
+}
+
+void Connection::release_input_reservation() {
+  context_.reserved_input_size -= std::exchange(reserved_input_size_, 0);
+}
+
+void Connection::measure_output() {
+  std::size_t size = stream_ ? stream_->get_queued_output_size() : 0;
+  if (size <= kSmallBufferSize && !is_closing_ && pipeline_.get_unsent_size() <= kSmallBufferSize) {
+    size = 0;
+  }
+  const std::size_t previous_size = std::exchange(queued_output_size_, size);
+  context_.statistics.output_size += size - previous_size;
+  const bool has_new_output = std::exchange(has_new_output_, false);
+  if (size == 0 || (previous_size != 0 && !has_new_output)) return;
+  if (previous_size == 0) output_queued_since_ = context_.loop.get_monotonic_time();
+  schedule_timeout_check();
+  // The stream reports nothing if the socket accepts all output at the end of this iteration.
+  if (std::exchange(is_output_check_scheduled_, true)) return;
+  context_.loop.defer_task(lifetime_.guard_callback([this] {
+    is_output_check_scheduled_ = false;
+    context_.loop.post_task(lifetime_.guard_callback([this] { update_state(); }));
+  }));
+}
+
+void Connection::handle_output_drained() { update_state(); }
+
+void Connection::schedule_timeout_check() {
+  if (!std::exchange(is_timeout_check_scheduled_, true)) owner_.schedule_timeout_check(id_);
+}
+
+std::string_view Connection::find_expired_timeout() const {
+  const ServerOptions& options = context_.options;
+  const ServerStatistics& statistics = context_.statistics;
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  if (!is_authenticated() && now - accept_time_ >= options.authentication_timeout) {
+    return "the client did not authenticate in time";
+  }
+  const Duration input_timeout = statistics.incomplete_input_size > options.input_budget
+                                     ? kEvictionTimeout
+                                     : options.incomplete_request_timeout;
+  if (incomplete_frame_size_ != 0 && !is_input_paused_ &&
+      now - incomplete_since_ >= input_timeout) {
+    return "the client did not complete its request in time";
+  }
+  if (queued_output_size_ != 0 && now - output_queued_since_ >= kEvictionTimeout &&
+      (is_closing_ || statistics.output_size > options.output_budget / 2)) {
+    return "the client does not read its responses, and the output budget is exhausted";
+  }
+  return {};
+}
+
+void Connection::check_timeouts() {
+  is_timeout_check_scheduled_ = false;
+  update_state();
+  if (!stream_ || is_removal_scheduled_) return;
+  if (const std::string_view reason = find_expired_timeout(); !reason.empty()) {
+    close_after_responses(reason);
+    handle_close({});
+  } else if (!is_authenticated() || incomplete_frame_size_ != 0 || queued_output_size_ != 0) {
+    schedule_timeout_check();
+  }
+}
+
+void Connection::handle_close(const Error& /*reason*/) {
+  close_stream();
+  update_state();
+}
+
+void Connection::close_stream() {
+  stream_.reset();
+  if (call_) std::exchange(call_, nullptr)->deactivate_call();
+  set_buffered_input_size(0);
+  release_input_reservation();
+  measure_output();
+}
+
+void Connection::start_export() {
+  is_exporting_ = true;
+  if (call_ && call_->is_repeatable) {
+    hit_probe<"kafka.waiting_request_exported">();
+    session_.unanswered_request = call_->frame.bytes;
+    std::exchange(call_, nullptr)->deactivate_call();
+  }
+  update_state();
+}
+
+void Connection::export_connection(Server::ExportCallback& on_connection) {
+  if (!stream_) return;
+  std::unique_ptr<io::Socket> socket = stream_->detach_socket();
+  close_stream();
+  on_connection(std::move(socket),
+                format::encode_frame(session_, context_.backend.get_format_version()));
+}
+
+}  // namespace vrlog::kafka

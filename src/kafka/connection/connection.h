@@ -1,0 +1,106 @@
+#pragma once
+
+#include "base/lifetime.h"
+#include "kafka/connection/response_pipeline.h"
+
+namespace vrlog::kafka {
+
+class Call;
+
+// A Connection's requests to its Server. None of them calls back before it returns.
+class ConnectionOwner {
+ public:
+  virtual ~ConnectionOwner() = default;
+
+  // Asks for one call of check_timeouts, in about a second.
+  virtual void schedule_timeout_check(std::uint64_t connection_id) = 0;
+  // Asks for one call of retry_input, in a few milliseconds.
+  virtual void schedule_input_retry(std::uint64_t connection_id) = 0;
+  // The connection has nothing in progress, and is closed or ready for export_connection.
+  virtual void schedule_removal(std::uint64_t connection_id) = 0;
+};
+
+// One client connection. It dispatches requests in order. Produce requests overlap; any other
+// request is a Call, and nothing behind it is dispatched until it is answered.
+class Connection final : public io::StreamHandler {
+ public:
+  Connection(std::uint64_t id, ServerContext& context, ConnectionOwner& owner,
+             std::unique_ptr<io::Socket> socket, Session session);
+  ~Connection() override;
+
+  // These do nothing once the connection is closed. Call update_state afterwards.
+  void write_bytes(Bytes bytes);
+  void write_buffer(const Buffer& buffer);
+
+  io::Address get_remote_address() const { return stream_->get_remote_address(); }
+  Session& get_session() { return session_; }
+  bool is_authenticated() const;
+
+  // Sends the response to the current Call.
+  void finish_call(const Buffer& header, const std::vector<Buffer>& body);
+  // Stores no more batches, and closes once the requests that have arrived are answered.
+  void close_after_responses(std::string_view reason);
+  bool is_closing() const { return is_closing_; }
+  // Pauses or resumes input, and ends the connection if it is due. It follows every change.
+  void update_state();
+
+  void check_timeouts();
+  void retry_input();
+
+  // Dispatches no more requests, and asks for removal once none is in progress.
+  void start_export();
+  // Passes the socket and the session to on_connection, unless the connection is closed.
+  void export_connection(Server::ExportCallback& on_connection);
+
+  std::size_t handle_input(Bytes input) override;
+  void handle_output_drained() override;
+  void handle_close(const Error& reason) override;
+
+ private:
+  bool can_dispatch() const;
+  // Returns the number of bytes that it dispatched.
+  std::size_t dispatch_frames(Bytes input);
+  // Returns false if the request gets no response, so that no later one can be answered.
+  bool dispatch_frame(Buffer bytes);
+  Result<> start_request(Buffer bytes);
+  bool has_input_budget();
+  void set_buffered_input_size(std::size_t size);
+  void release_input_reservation();
+  void measure_output();
+  void schedule_timeout_check();
+  // Returns the reason to close the connection, or an empty string.
+  std::string_view find_expired_timeout() const;
+  void close_stream();
+
+  const std::uint64_t id_;
+  ServerContext& context_;
+  ConnectionOwner& owner_;
+  Session session_;
+  ResponsePipeline pipeline_{context_, session_, *this};
+  std::unique_ptr<io::Stream> stream_;
+  std::shared_ptr<Call> call_;
+
+  // This connection's parts of the shard's gauges.
+  std::size_t buffered_input_size_ = 0;
+  std::size_t reserved_input_size_ = 0;
+  std::size_t queued_output_size_ = 0;
+  // The declared size of the request that is partly received, or 0.
+  std::size_t incomplete_frame_size_ = 0;
+
+  MonotonicTime accept_time_;
+  MonotonicTime incomplete_since_;
+  MonotonicTime output_queued_since_;
+
+  bool has_new_output_ = false;
+  bool is_dispatching_ = false;
+  bool is_input_paused_ = false;
+  bool is_closing_ = false;
+  bool is_exporting_ = false;
+  bool is_timeout_check_scheduled_ = false;
+  bool is_input_retry_scheduled_ = false;
+  bool is_output_check_scheduled_ = false;
+  bool is_removal_scheduled_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::kafka

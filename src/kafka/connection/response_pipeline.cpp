@@ -1,0 +1,232 @@
+#include "kafka/connection/response_pipeline.h"
+
+#include "base/probe.h"
+#include "kafka/connection/connection.h"
+#include "partition/record_batch.h"
+#include "partition/requests.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+constexpr std::size_t kMaxPendingAppendCount = 8192;
+constexpr std::size_t kMaxPendingBatchSize = std::size_t{16} << 20U;
+constexpr std::size_t kMaxRefusalCount = 16384;
+// An idle connection keeps its queues only up to this capacity.
+constexpr std::size_t kIdleAppendCapacity = 16;
+constexpr std::size_t kIdleResponseSize = 1024;
+constexpr ApiVersion kFirstRecordBatchVersion = 3;
+constexpr ApiVersion kFirstZstdVersion = 7;
+
+// Sets result.error if the request or the batch in records is invalid.
+void validate_records(const ProduceRequest& request, ApiVersion version, const TopicInfo& topic,
+                      Buffer& records, ProducePartitionResponse& result) {
+  if (version < kFirstRecordBatchVersion) {
+    result.error = kUnsupportedVersion;
+  } else if (request.acks < -1 || request.acks > 1) {
+    result.error = kInvalidRequiredAcks;
+  } else if (request.transactional_id && !request.transactional_id->empty()) {
+    result.error = kTransactionalIdAuthorizationFailed;
+    result.error_message = "vrlog does not support transactions";
+  } else if (auto validity = partition::validate_batch(
+                 records, {.max_batch_size = topic.max_batch_size,
+                           .is_zstd_allowed = version >= kFirstZstdVersion});
+             !validity) {
+    result.error = KafkaError(static_cast<std::int16_t>(validity.error().status));
+    result.error_message = std::move(validity.error().message);
+  }
+}
+
+BatchIdentity identify_batch(GroupId group, partition::BatchView batch) {
+  return {group, batch.get_producer_id(), batch.get_producer_epoch(), batch.get_base_sequence(),
+          batch.get_record_count()};
+}
+
+// Returns the error of an append, and stores its offsets in result.
+KafkaError parse_append_reply(const vsr::Reply& reply, partition::AppendReply& result) {
+  if (reply.outcome == vsr::Outcome::kNotExecuted) return kNotLeaderOrFollower;
+  if (reply.outcome == vsr::Outcome::kCompleted) {
+    if (const auto body = partition::parse_reply<partition::AppendReply>(reply)) {
+      result = *body;
+      return KafkaError(static_cast<std::int16_t>(result.status));
+    }
+  }
+  // librdkafka reports this error as "possibly persisted", and kNotLeaderOrFollower as "not".
+  hit_probe<"kafka.append_outcome_unknown">();
+  return kRequestTimedOut;
+}
+
+// Overwrites the fields that follow ProducePartitionResponse::result_position.
+void overwrite_result(std::uint8_t* output, ApiVersion version, KafkaError error,
+                      const partition::AppendReply& result) {
+  boost::endian::store_big_s16(output, error.value);
+  boost::endian::store_big_s64(output + 2, result.base_offset.value);
+  boost::endian::store_big_s64(output + 10, result.append_time);
+  if (version >= 5) boost::endian::store_big_s64(output + 18, result.start_offset.value);
+}
+
+}  // namespace
+
+bool ResponsePipeline::is_full() const {
+  return appends_.size() >= kMaxPendingAppendCount || pending_batch_size_ >= kMaxPendingBatchSize;
+}
+
+Result<> ResponsePipeline::dispatch_produce(const RequestFrame& frame) {
+  ProduceRequest& request = context_.produce_request;
+  ProduceResponse& response = context_.produce_response;
+  if (Result<> decoded = decode_request(frame, request); !decoded) {
+    request = {};
+    return decoded;
+  }
+  const std::size_t first_append_index = appends_.size();
+  response.node_endpoints.clear();
+  response.topics.resize(request.topics.size());
+  for (auto topic_result = response.topics.begin(); auto& topic : request.topics) {
+    const TopicAccess access =
+        context_.access_topic(session_.sasl.user_name, Right::kWrite, topic.name);
+    topic_result->name = topic.name;
+    topic_result->partitions.resize(topic.partitions.size());
+    for (auto result = topic_result->partitions.begin(); auto& partition : topic.partitions) {
+      result->index = partition.index;
+      // A slice would keep the whole request in memory, while only its own size is accounted.
+      if (frame.bytes.size() > (2 * partition.records.size()) + 512) {
+        partition.records = Buffer::copy_from(partition.records);
+      }
+      dispatch_batch(frame.version, access, std::move(partition.records), *result++);
+    }
+    ++topic_result;
+  }
+  if (request.acks != 0) encode_response(frame, first_append_index);
+  return {};
+}
+
+void ResponsePipeline::dispatch_batch(ApiVersion version, const TopicAccess& access, Buffer records,
+                                      ProducePartitionResponse& result) {
+  const ProduceRequest& request = context_.produce_request;
+  result.error_message.reset();
+  result.current_leader.reset();
+  result.error = access.check_partition(result.index);
+  if (result.error == kNoError) validate_records(request, version, *access.topic, records, result);
+
+  BatchIdentity batch;
+  if (result.error == kNoError) {
+    batch = identify_batch(access.get_group(result.index), partition::BatchView(records));
+    result.error = session_.refusals.admit_batch(batch);
+  }
+  if (result.error == kNoError) {
+    if (!connection_.is_closing() && context_.backend.should_serve(batch.group)) {
+      return submit_batch(version, batch, std::move(records));
+    }
+    result.error = kNotLeaderOrFollower;
+  }
+  result.error = record_result(batch, result.error, request.acks != 0);
+  if (result.error == kNotLeaderOrFollower) {
+    result.current_leader =
+        context_.add_leader_hint(batch.group, context_.produce_response.node_endpoints);
+  }
+}
+
+void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& batch,
+                                    Buffer records) {
+  const std::uint64_t append_number = first_append_number_ + appends_.size();
+  if (appends_.full()) appends_.set_capacity(std::max<std::size_t>(2 * appends_.size(), 2));
+  appends_.push_back({.batch = batch,
+                      .dispatch_time = context_.loop.get_monotonic_time(),
+                      .response_position = base_position_ + responses_.size(),
+                      .batch_size = static_cast<std::uint32_t>(records.size()),
+                      .version = version});
+  pending_batch_size_ += records.size();
+  context_.statistics.pending_append_size += records.size();
+  context_.router.submit_request(
+      batch.group, partition::make_append_request(std::move(records)),
+      [this, append_number](const vsr::Reply& reply) { complete_append(append_number, reply); });
+}
+
+void ResponsePipeline::encode_response(const RequestFrame& frame, std::size_t first_append_index) {
+  const ProduceResponse& response = context_.produce_response;
+  append_response<ProduceRequest>(responses_, response, frame.version, frame.correlation_id);
+  std::size_t append_index = first_append_index;
+  for (const auto& topic : response.topics) {
+    for (const ProducePartitionResponse& result : topic.partitions) {
+      if (result.error != kNoError) continue;
+      appends_[append_index++].result_position = base_position_ + result.result_position.value;
+    }
+  }
+  if (appends_.empty()) send_complete_responses();
+}
+
+void ResponsePipeline::complete_append(std::uint64_t append_number, const vsr::Reply& reply) {
+  PendingAppend& append = appends_[append_number - first_append_number_];
+  const bool has_response = append.result_position != 0;
+  partition::AppendReply result;
+  const KafkaError error =
+      record_result(append.batch, parse_append_reply(reply, result), has_response);
+  if (has_response) {
+    overwrite_result(responses_.data() + (append.result_position - base_position_), append.version,
+                     error, result);
+  }
+
+  ServerStatistics& statistics = context_.statistics;
+  if (error == kNoError) {
+    ++statistics.appended_batch_count;
+    statistics.appended_record_count += append.batch.record_count;
+    statistics.appended_byte_count += append.batch_size;
+    statistics.append_latency.record_latency(context_.loop.get_monotonic_time() -
+                                             append.dispatch_time);
+  }
+  statistics.pending_append_size -= append.batch_size;
+  pending_batch_size_ -= append.batch_size;
+  append.is_complete = true;
+  if (append_number != first_append_number_) return;
+
+  for (; !appends_.empty() && appends_.front().is_complete; ++first_append_number_) {
+    appends_.pop_front();
+  }
+  send_complete_responses();
+  connection_.update_state();
+}
+
+KafkaError ResponsePipeline::record_result(const BatchIdentity& batch, KafkaError error,
+                                           bool has_response) {
+  error = session_.refusals.record_result(batch, error);
+  if (error == kNoError) return error;
+  ++context_.statistics.refused_batch_count;
+  const bool is_tracked =
+      batch.producer_id >= 0 && session_.refusals.get_refusal_count() <= kMaxRefusalCount;
+  // Closing is the only signal of an error for acks=0. After any other untracked batch, it keeps
+  // the batches that the client has already sent from being stored ahead of the retry.
+  if ((!has_response || (is_retriable(error) && !is_tracked)) && !connection_.is_closing()) {
+    hit_probe<"kafka.closed_after_refusal">();
+    connection_.close_after_responses(
+        fmt::format("a batch was refused with error={}", get_error_name(error)));
+  }
+  return error;
+}
+
+void ResponsePipeline::write_chunk(const Buffer& chunk) {
+  if (!appends_.empty()) return responses_.append(chunk);
+  connection_.write_buffer(chunk);
+}
+
+void ResponsePipeline::send_complete_responses() {
+  const std::size_t complete_size =
+      appends_.empty() ? responses_.size() : appends_.front().response_position - base_position_;
+  if (complete_size > sent_size_) {
+    connection_.write_bytes(Bytes(responses_).subspan(sent_size_, complete_size - sent_size_));
+  }
+  sent_size_ = complete_size;
+  // Compacting only when the unsent bytes are the smaller part makes its cost linear.
+  if (sent_size_ < get_unsent_size()) return;
+  if (sent_size_ > 0)
+    std::copy(responses_.begin() + sent_size_, responses_.end(), responses_.begin());
+  responses_.truncate(get_unsent_size());
+  base_position_ += std::exchange(sent_size_, 0);
+  if (appends_.empty() &&
+      (appends_.capacity() > kIdleAppendCapacity || complete_size > kIdleResponseSize)) {
+    appends_.set_capacity(0);
+    responses_ = {};
+  }
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "kafka/connection/server_context.h"
+#include "kafka/connection/session.h"
+#include "kafka/protocol/frame.h"
+
+namespace vrlog::kafka {
+
+class Connection;
+
+// Executes the Produce requests of one connection, whose commit waits overlap, and keeps all its
+// responses in request order.
+//
+// A Produce response is encoded when its request is dispatched, and each partition's result is
+// written into those bytes when it arrives. Bytes are sent up to the first response that still
+// lacks a result.
+class ResponsePipeline {
+ public:
+  ResponsePipeline(ServerContext& context, Session& session, Connection& connection)
+      : context_(context), session_(session), connection_(connection) {}
+
+  // Fails, and stores nothing, if the request does not decode.
+  Result<> dispatch_produce(const protocol::RequestFrame& frame);
+  // Sends part of any other response behind those of the earlier requests.
+  void write_chunk(const Buffer& chunk);
+
+  // The pipeline must not be destroyed while the router can still call back.
+  bool has_pending_appends() const { return !appends_.empty(); }
+  bool is_full() const;
+  std::size_t get_unsent_size() const { return responses_.size() - sent_size_; }
+
+ private:
+  struct PendingAppend {
+    BatchIdentity batch;
+    MonotonicTime dispatch_time;
+    // Positions count all bytes that responses_ has ever held.
+    std::uint64_t response_position = 0;
+    // 0 if the request has no response (acks=0).
+    std::uint64_t result_position = 0;
+    std::uint32_t batch_size = 0;
+    protocol::ApiVersion version = 0;
+    bool is_complete = false;
+  };
+
+  // Submits the batch, or sets result.error.
+  void dispatch_batch(protocol::ApiVersion version, const TopicAccess& access, Buffer records,
+                      protocol::ProducePartitionResponse& result);
+  void submit_batch(protocol::ApiVersion version, const BatchIdentity& batch, Buffer records);
+  void encode_response(const protocol::RequestFrame& frame, std::size_t first_append_index);
+  void complete_append(std::uint64_t append_number, const vsr::Reply& reply);
+  // Applies the ordering rules to the result of batch, and returns the error to send.
+  protocol::KafkaError record_result(const BatchIdentity& batch, protocol::KafkaError error,
+                                     bool has_response);
+  void send_complete_responses();
+
+  ServerContext& context_;
+  Session& session_;
+  Connection& connection_;
+  boost::circular_buffer<PendingAppend> appends_;
+  // The number of appends that have left appends_.
+  std::uint64_t first_append_number_ = 0;
+  std::size_t pending_batch_size_ = 0;
+  BufferBuilder responses_;
+  // The position of the first byte of responses_.
+  std::uint64_t base_position_ = 0;
+  std::size_t sent_size_ = 0;
+};
+
+}  // namespace vrlog::kafka

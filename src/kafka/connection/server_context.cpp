@@ -1,0 +1,98 @@
+#include "kafka/connection/server_context.h"
+
+#include "base/log.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+constexpr std::size_t kMaxCachedBodySize = std::size_t{4} << 20U;
+constexpr std::uint32_t kMaxLogLinesPerSecond = 10;
+
+}  // namespace
+
+Broker to_protocol_broker(const BrokerInfo& broker) {
+  return {.node_id = static_cast<std::int32_t>(broker.node.value),
+          .host = broker.address.host,
+          .port = broker.address.port,
+          .rack = broker.rack.empty() ? std::nullopt : std::optional(broker.rack)};
+}
+
+TopicAccess ServerContext::access_topic(const std::string& user_name, Right right,
+                                        std::string_view topic_name) {
+  if (!has_right(user_name, right, ResourceKind::kTopic, topic_name)) {
+    ++statistics.denied_access_count;
+    return {.error = kTopicAuthorizationFailed};
+  }
+  const TopicInfo* topic = backend.find_topic(topic_name);
+  return {topic, topic != nullptr ? kNoError : kUnknownTopicOrPartition};
+}
+
+KafkaError ServerContext::check_serving(const TopicAccess& access, std::int32_t index) {
+  const KafkaError error = access.check_partition(index);
+  if (error != kNoError) return error;
+  return backend.should_serve(access.get_group(index)) ? kNoError : kNotLeaderOrFollower;
+}
+
+std::optional<LeaderHint> ServerContext::add_leader_hint(GroupId group,
+                                                         std::vector<Broker>& endpoints) {
+  const PartitionInfo partition = backend.describe_partition(group);
+  const std::optional<BrokerInfo> leader = backend.find_broker(partition.leader);
+  if (!leader || leader->node == options.node_id) return std::nullopt;
+  const Broker endpoint = to_protocol_broker(*leader);
+  if (std::ranges::count(endpoints, endpoint.node_id, &Broker::node_id) == 0) {
+    endpoints.push_back(endpoint);
+  }
+  return LeaderHint{endpoint.node_id, partition.leader_epoch.value};
+}
+
+Uuid ServerContext::make_topic_uuid(TopicId id) const {
+  return {.high = backend.get_cluster_id().value, .low = id.value};
+}
+
+TopicAccess ServerContext::access_topic(const std::string& user_name, Right right, Uuid uuid) {
+  const TopicId id(static_cast<std::uint32_t>(uuid.low));
+  const TopicInfo* topic = make_topic_uuid(id) == uuid ? backend.find_topic_by_id(id) : nullptr;
+  if (topic == nullptr) return {.error = kUnknownTopicId};
+  return access_topic(user_name, right, topic->name);
+}
+
+const ServerContext::Chunks& ServerContext::get_cached_body(
+    std::string key, absl::FunctionRef<Chunks()> encode_body) {
+  discard_stale_caches();
+  if (const auto cached = cached_bodies_.find(key); cached != cached_bodies_.end()) {
+    return cached->second;
+  }
+  Chunks body = encode_body();
+  cached_body_size_ += key.size();
+  for (const Buffer& chunk : body) cached_body_size_ += chunk.size();
+  return cached_bodies_[std::move(key)] = std::move(body);
+}
+
+const std::vector<Grant>& ServerContext::get_grants(const std::string& user_name) {
+  discard_stale_caches();
+  const auto [entry, is_new] = cached_grants_.try_emplace(user_name);
+  if (is_new) entry->second = backend.find_account(user_name).value_or(Account{}).grants;
+  return entry->second;
+}
+
+void ServerContext::discard_stale_caches() {
+  const std::uint64_t generation = backend.get_metadata_generation();
+  if (generation == cache_generation_ && cached_body_size_ <= kMaxCachedBodySize) return;
+  cache_generation_ = generation;
+  cached_grants_.clear();
+  cached_bodies_.clear();
+  cached_body_size_ = 0;
+}
+
+void ServerContext::log_refusal(const io::Address& client, std::string_view reason) {
+  if (const MonotonicTime now = loop.get_monotonic_time(); now >= log_interval_end_) {
+    log_interval_end_ = now + 1s;
+    log_line_count_ = 0;
+  }
+  if (++log_line_count_ > kMaxLogLinesPerSecond) return;
+  log_info("event=client_refused client={} reason={:?}", client, reason);
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "kafka/protocol/produce.h"
+#include "kafka/security/password_checker.h"
+#include "kafka/server.h"
+
+namespace vrlog::kafka {
+
+// A user topic that a client may use, or the reason why not.
+struct TopicAccess {
+  const TopicInfo* topic = nullptr;
+  protocol::KafkaError error;
+
+  protocol::KafkaError check_partition(std::int32_t index) const {
+    if (topic == nullptr) return error;
+    return static_cast<std::uint32_t>(index) < topic->partition_count
+               ? protocol::kNoError
+               : protocol::kUnknownTopicOrPartition;
+  }
+
+  GroupId get_group(std::int32_t index) const {
+    return {topic != nullptr ? topic->id : TopicId{}, static_cast<std::uint32_t>(index)};
+  }
+};
+
+// What the connections and request handlers of one Server share.
+class ServerContext {
+ public:
+  using Chunks = std::vector<Buffer>;
+
+  ServerContext(const ServerOptions& server_options, io::EventLoop& event_loop,
+                vsr::RequestRouter& request_router, Backend& node_backend)
+      : options(server_options), loop(event_loop), router(request_router), backend(node_backend) {}
+
+  bool has_right(const std::string& user_name, Right right, ResourceKind kind,
+                 std::string_view resource_name) {
+    return !options.requires_authentication ||
+           is_granted(get_grants(user_name), right, kind, resource_name);
+  }
+
+  // A user without the right does not learn whether the topic exists.
+  TopicAccess access_topic(const std::string& user_name, Right right, std::string_view topic_name);
+  TopicAccess access_topic(const std::string& user_name, Right right, protocol::Uuid uuid);
+  // Like check_partition, and also fails if the client is to use another node.
+  protocol::KafkaError check_serving(const TopicAccess& access, std::int32_t index);
+  // If the client is to use another node for group, returns it and adds it to endpoints (KIP-951).
+  std::optional<protocol::LeaderHint> add_leader_hint(GroupId group,
+                                                      std::vector<protocol::Broker>& endpoints);
+
+  protocol::Uuid make_topic_uuid(TopicId id) const;
+
+  // Returns encode_body(), or its earlier result for key and the current metadata generation.
+  const Chunks& get_cached_body(std::string key, absl::FunctionRef<Chunks()> encode_body);
+
+  // Logs why a client was refused. It omits lines above 10 a second.
+  void log_refusal(const io::Address& client, std::string_view reason);
+
+  const ServerOptions options;
+  io::EventLoop& loop;
+  vsr::RequestRouter& router;
+  Backend& backend;
+  ServerStatistics statistics;
+  PasswordChecker password_checker{loop};
+  // The declared sizes of the incomplete requests that may be read beyond options.input_budget.
+  std::uint64_t reserved_input_size = 0;
+  // Every Produce request reuses these, so that it allocates no strings or vectors.
+  protocol::ProduceRequest produce_request;
+  protocol::ProduceResponse produce_response;
+
+ private:
+  const std::vector<Grant>& get_grants(const std::string& user_name);
+  void discard_stale_caches();
+
+  std::uint64_t cache_generation_ = 0;
+  absl::flat_hash_map<std::string, std::vector<Grant>> cached_grants_;
+  absl::flat_hash_map<std::string, Chunks> cached_bodies_;
+  std::size_t cached_body_size_ = 0;
+  MonotonicTime log_interval_end_;
+  std::uint32_t log_line_count_ = 0;
+};
+
+protocol::Broker to_protocol_broker(const BrokerInfo& broker);
+
+}  // namespace vrlog::kafka

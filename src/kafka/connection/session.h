@@ -1,0 +1,49 @@
+#pragma once
+
+#include "format/envelope.h"
+#include "kafka/connection/refusal_tracker.h"
+#include "kafka/security/scram.h"
+
+namespace vrlog::kafka {
+
+enum class SaslStage : std::uint8_t { kHandshake, kFirstToken, kFinalToken, kAuthenticated };
+BOOST_DESCRIBE_ENUM(SaslStage, kHandshake, kFirstToken, kFinalToken, kAuthenticated)
+
+struct SaslState {
+  SaslStage stage = SaslStage::kHandshake;
+  std::string mechanism;
+  // After SaslHandshake version 0, frames are bare tokens until authentication ends.
+  bool expects_bare_token = false;
+  // Verified only in kAuthenticated.
+  std::string user_name;
+  ScramExchange exchange;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("stage", self.stage);
+    field("mechanism", self.mechanism);
+    field("expects_bare_token", self.expects_bare_token);
+    field("user_name", self.user_name);
+    field("exchange", self.exchange);
+  }
+};
+
+// All that a connection remembers between requests. It moves with the socket in a takeover.
+struct Session {
+  static constexpr format::FrameType kFrameType{0x0601};
+
+  // Random and not 0. It names the connection's fetch waits and derives its group member IDs.
+  std::uint64_t nonce = 0;
+  SaslState sasl;
+  RefusalTracker refusals;
+  // Only in an export: a request frame that the importer must answer first.
+  Buffer unanswered_request;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("nonce", self.nonce);
+    field("sasl", self.sasl);
+    field("refusals", self.refusals);
+    field("unanswered_request", self.unanswered_request);
+  }
+};
+
+}  // namespace vrlog::kafka

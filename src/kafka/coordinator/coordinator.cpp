@@ -1,0 +1,263 @@
+#include "kafka/coordinator/coordinator.h"
+
+#include <list>
+#include <set>
+
+#include "base/log.h"
+#include "kafka/coordinator/consumer_group.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+// Longer than the default retention of records.
+constexpr std::uint32_t kOffsetRetentionHours = 35 * 24;
+constexpr std::size_t kMaxGroupCount = 20'000;
+// An entry is proposed once its changes reach this size.
+constexpr std::size_t kTargetCommandSize = 256 * 1024;
+
+// Requests change the primary's ConsumerGroup objects at once, and their responses wait until the
+// resulting changes are applied. Reads are answered from the applied state at that same point.
+class Coordinator final : public vsr::StateMachine {
+ public:
+  Coordinator(const io::Clock& clock, vsr::StateMachineHost& host) : clock_(clock), host_(host) {}
+
+  Result<> apply_entry(const format::Entry& entry) override {
+    if (entry.kind != format::EntryKind::kCommand) return {};
+    // Records keep slices of their input, and entry.body may be part of a much larger allocation.
+    CoordinatorCommand command =
+        TRY(format::decode_value<CoordinatorCommand>(Buffer::copy_from(entry.body), entry.version));
+    for (CoordinatorChange& change : command) {
+      std::visit([this](auto& value) { state_.apply_change(std::move(value)); }, change);
+    }
+    return {};
+  }
+
+  Buffer save_snapshot(FormatVersion version) const override {
+    return format::encode_value(state_, version);
+  }
+
+  Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) override {
+    state_ = TRY(format::decode_value<CoordinatorState>(snapshot, version));
+    return {};
+  }
+
+  void start_leading() override {
+    hour_end_time_ = clock_.get_monotonic_time() + 1h;
+    for (const auto& [group_id, group] : state_.groups) {
+      if (!group.record.members.empty()) get_group(group_id);
+    }
+  }
+
+  void stop_leading() override {
+    changes_.clear();
+    touched_groups_.clear();
+    for (auto& [group_id, group] : std::exchange(groups_, {})) group.release_requesters();
+    take_replies()(vsr::Outcome::kNotExecuted);
+  }
+
+  void handle_request(vsr::Request request, vsr::ReplyCallback on_reply) override {
+    Requester requester{std::move(on_reply), request.version};
+    auto query =
+        format::decode_value<CoordinatorQuery>(Buffer::copy_from(request.body), request.version);
+    // An empty body decodes as no response, so the sender reports an error.
+    if (!query) return requester.on_reply({});
+    std::visit([&](auto& value) { handle_query(value, requester); }, *query);
+  }
+
+  void flush_requests() override {
+    for (const std::string& group_id : std::exchange(touched_groups_, {})) {
+      record_group_change(group_id, groups_.at(group_id));
+    }
+    propose_changes();
+  }
+
+  void handle_tick() override {
+    if ((groups_.empty() && state_.groups.empty()) || !host_.can_propose()) return;
+    for (auto& [group_id, group] : groups_) {
+      group.check_timeouts();
+      record_group_change(group_id, group);
+    }
+    if (const MonotonicTime now = clock_.get_monotonic_time(); now >= hour_end_time_) {
+      hour_end_time_ = now + 1h;
+      changes_.emplace_back(HourElapsed{kOffsetRetentionHours});
+    }
+    flush_requests();
+    std::erase_if(groups_, [this](const auto& entry) {
+      return entry.second.is_idle() && entry.second.last_proposal <= *finished_proposal_count_;
+    });
+  }
+
+ private:
+  struct ActiveGroup : ConsumerGroup {
+    using ConsumerGroup::ConsumerGroup;
+
+    // The number of the proposal that holds the group's latest record.
+    std::uint64_t last_proposal = 0;
+  };
+
+  ConsumerGroup& get_group(const std::string& group_id) {
+    touched_groups_.insert(group_id);
+    if (const auto active = groups_.find(group_id); active != groups_.end()) return active->second;
+    const auto stored = state_.groups.find(group_id);
+    GroupRecord record = stored == state_.groups.end() ? GroupRecord{} : stored->second.record;
+    return groups_.try_emplace(group_id, std::move(record), clock_, replies_).first->second;
+  }
+
+  KafkaError check_creation(const std::string& group_id) const {
+    if (state_.groups.contains(group_id)) return kNoError;
+    if (host_.is_disk_full()) return kCoordinatorNotAvailable;
+    return state_.groups.size() < kMaxGroupCount ? kNoError : kPolicyViolation;
+  }
+
+  void handle_query(const JoinQuery& query, Requester& requester) {
+    const KafkaError error =
+        query.group_id.empty() ? kInvalidGroupId : check_creation(query.group_id);
+    if (error != kNoError)
+      return replies_.add_response(requester, JoinGroupResponse{.error = error});
+    get_group(query.group_id).join_member(query, std::move(requester));
+  }
+
+  void handle_query(const SyncGroupRequest& request, Requester& requester) {
+    get_group(request.group_id).sync_member(request, std::move(requester));
+  }
+
+  void handle_query(const HeartbeatRequest& request, Requester& requester) {
+    const HeartbeatResponse response{.error =
+                                         get_group(request.group_id).record_heartbeat(request)};
+    // Success promises nothing, but an error from a deposed primary would cause a rebalance.
+    response.error == kNoError ? requester.send_response(response)
+                               : replies_.add_response(requester, response);
+  }
+
+  void handle_query(const LeaveGroupRequest& request, Requester& requester) {
+    ConsumerGroup& group = get_group(request.group_id);
+    LeaveGroupResponse response;
+    if (request.members.empty()) response.error = group.remove_leaving_member({request.member_id});
+    for (const LeavingMember& member : request.members) {
+      response.members.push_back(
+          {member.member_id, member.instance_id, group.remove_leaving_member(member)});
+    }
+    replies_.add_response(requester, std::move(response));
+  }
+
+  void handle_query(CommitQuery& query, Requester& requester) {
+    KafkaError error = check_creation(query.group_id);
+    if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
+    replies_.add_response(requester, ErrorResponse{error});
+    if (error == kNoError && !query.offsets.empty()) {
+      changes_.emplace_back(OffsetsCommitted{query.group_id, std::move(query.offsets)});
+    }
+  }
+
+  void handle_query(OffsetsQuery& query, Requester& requester) {
+    replies_.add_read(std::move(requester), [this, query = std::move(query)] {
+      const auto group = state_.groups.find(query.group_id);
+      if (group == state_.groups.end()) return OffsetsResponse{};
+      return OffsetsResponse{.offsets = group->second.offsets};
+    });
+  }
+
+  void handle_query(const DescribeQuery& query, Requester& requester) {
+    replies_.add_read(std::move(requester),
+                      [this, query] { return state_.describe_group(query.group_id); });
+  }
+
+  void handle_query(const DeleteQuery& query, Requester& requester) {
+    DeletedGroup response;
+    if (!get_group(query.group_id).get_record().members.empty()) {
+      response.error = kNonEmptyGroup;
+    } else if (!state_.groups.contains(query.group_id)) {
+      response.error = kGroupIdNotFound;
+    } else {
+      // An unrecorded change must not recreate the group after its deletion.
+      record_group_change(query.group_id, groups_.at(query.group_id));
+      changes_.emplace_back(GroupDeleted{query.group_id});
+    }
+    replies_.add_response(requester, response);
+  }
+
+  void handle_query(const ListGroupsRequest& request, Requester& requester) {
+    const std::set<std::string> states(request.states.begin(), request.states.end());
+    replies_.add_read(std::move(requester), [this, states] {
+      ListGroupsResponse response{.groups = state_.list_groups()};
+      std::erase_if(response.groups, [&](const ListedGroup& group) {
+        return !states.empty() && !states.contains(group.state);
+      });
+      return response;
+    });
+  }
+
+  void record_group_change(const std::string& group_id, ActiveGroup& group) {
+    if (!group.take_change()) return;
+    const GroupRecord& record = group.get_record();
+    log_info("event=consumer_group_changed group_id={:?} phase={} generation={} member_count={}",
+             group_id, format::get_enumerator_name(record.phase).substr(1), record.generation,
+             record.members.size());
+    changes_.emplace_back(GroupChanged{group_id, record});
+    group.last_proposal = proposal_count_ + 1;
+  }
+
+  // Removes and encodes the first changes, up to about kTargetCommandSize.
+  Buffer take_command() {
+    const FormatVersion version = host_.get_format_version();
+    CoordinatorCommand command;
+    for (std::size_t size = 0; !changes_.empty() && size < kTargetCommandSize;
+         changes_.pop_front()) {
+      size += format::get_encoded_size(changes_.front(), version);
+      command.push_back(std::move(changes_.front()));
+    }
+    return format::encode_value(command, version);
+  }
+
+  // Proposes the changes, and sends the queued replies once the last of them is applied. If the
+  // host takes only some, the next flush or tick continues.
+  void propose_changes() {
+    while (!changes_.empty()) {
+      if (is_partly_proposed_ && !host_.can_propose()) return;
+      Buffer command = take_command();
+      if (changes_.empty()) return host_.propose_command(std::move(command), 0, take_replies());
+      is_partly_proposed_ = true;
+      host_.propose_command(std::move(command), 0, [](vsr::Outcome) {});
+    }
+    if (!replies_.is_empty()) host_.confirm_leadership(take_replies());
+  }
+
+  vsr::ProposalCallback take_replies() {
+    return [finished_count = finished_proposal_count_, number = ++proposal_count_,
+            replies = std::exchange(replies_, {}),
+            is_split = std::exchange(is_partly_proposed_, false)](vsr::Outcome outcome) mutable {
+      *finished_count = number;
+      // A request's own change may be in an earlier entry than the one that was dropped.
+      if (is_split && outcome == vsr::Outcome::kNotExecuted) outcome = vsr::Outcome::kUnknown;
+      replies.send_replies(outcome);
+    };
+  }
+
+  const io::Clock& clock_;
+  vsr::StateMachineHost& host_;
+  CoordinatorState state_;
+
+  // The remaining members are used only while leading.
+  ReplyQueue replies_;
+  std::map<std::string, ActiveGroup> groups_;
+  // The groups that requests have used since the last flush.
+  std::set<std::string> touched_groups_;
+  std::list<CoordinatorChange> changes_;
+  // Some of the changes that replies_ waits for are proposed, and others are in changes_.
+  bool is_partly_proposed_ = false;
+  std::uint64_t proposal_count_ = 0;
+  // Shared, because proposal callbacks can outlive this object.
+  std::shared_ptr<std::uint64_t> finished_proposal_count_ = std::make_shared<std::uint64_t>();
+  MonotonicTime hour_end_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<vsr::StateMachine> create_coordinator(const io::Clock& clock,
+                                                      vsr::StateMachineHost& host) {
+  return std::make_unique<Coordinator>(clock, host);
+}
+
+}  // namespace vrlog::kafka

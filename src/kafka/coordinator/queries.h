@@ -1,0 +1,77 @@
+#pragma once
+
+#include "kafka/coordinator/state.h"
+
+// The requests to a coordinator partition. The body of a vsr::Request is a CoordinatorQuery, and
+// the body of its reply is the query's Response, which has a field `error`.
+namespace vrlog::kafka {
+
+struct JoinQuery : protocol::JoinGroupRequest {
+  std::string client_id;
+  std::string client_host;
+  // The ID for a member that has none. A repeated query has the same one.
+  std::string new_member_id;
+  // From JoinGroup version 4, a dynamic member learns its ID before it joins.
+  bool requires_member_id = false;
+
+  static void visit_fields(auto& self, auto& field) {
+    protocol::JoinGroupRequest::visit_fields(self, field);
+    field("client_id", self.client_id);
+    field("client_host", self.client_host);
+    field("new_member_id", self.new_member_id);
+    field("requires_member_id", self.requires_member_id);
+  }
+};
+
+struct ErrorResponse {
+  protocol::KafkaError error;
+
+  static void visit_fields(auto& self, auto& field) { field("error", self.error); }
+};
+
+// The only query that is not safe to repeat: a late copy could move the offsets back.
+struct CommitQuery : OffsetsCommitted {
+  using Response = ErrorResponse;
+
+  // Negative for a client that is not a member.
+  std::int32_t generation = -1;
+  std::string member_id;
+  std::optional<std::string> instance_id;
+
+  static void visit_fields(auto& self, auto& field) {
+    OffsetsCommitted::visit_fields(self, field);
+    field("generation", self.generation);
+    field("member_id", self.member_id);
+    field("instance_id", self.instance_id);
+  }
+};
+
+struct OffsetsResponse {
+  protocol::KafkaError error;
+  OffsetMap offsets;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("error", self.error);
+    field("offsets", self.offsets);
+  }
+};
+
+template <typename ResponseType>
+struct NamedGroupQuery {
+  using Response = ResponseType;
+
+  std::string group_id;
+
+  static void visit_fields(auto& self, auto& field) { field("group_id", self.group_id); }
+};
+
+using OffsetsQuery = NamedGroupQuery<OffsetsResponse>;
+using DescribeQuery = NamedGroupQuery<protocol::DescribedGroup>;
+using DeleteQuery = NamedGroupQuery<protocol::DeletedGroup>;
+
+using CoordinatorQuery =
+    std::variant<JoinQuery, protocol::SyncGroupRequest, protocol::HeartbeatRequest,
+                 protocol::LeaveGroupRequest, CommitQuery, OffsetsQuery, DescribeQuery, DeleteQuery,
+                 protocol::ListGroupsRequest>;
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "format/schema.h"
+#include "kafka/protocol/group_admin.h"
+#include "kafka/protocol/group_membership.h"
+
+// The replicated state of one coordinator partition, and the changes that its entries hold.
+namespace vrlog::kafka {
+
+enum class GroupPhase : std::uint8_t { kEmpty, kPreparingRebalance, kCompletingRebalance, kStable };
+BOOST_DESCRIBE_ENUM(GroupPhase, kEmpty, kPreparingRebalance, kCompletingRebalance, kStable)
+
+struct MemberRecord {
+  // Present for a static member.
+  std::optional<std::string> instance_id;
+  std::string client_id;
+  std::string client_host;
+  std::int32_t session_timeout_ms = 0;
+  std::int32_t rebalance_timeout_ms = 0;
+  // In the member's order of preference.
+  std::vector<protocol::GroupProtocol> protocols;
+  Buffer assignment;
+
+  // Returns null if the member does not support the protocol.
+  const Buffer* find_metadata(std::string_view protocol_name) const;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("instance_id", self.instance_id);
+    field("client_id", self.client_id);
+    field("client_host", self.client_host);
+    field("session_timeout_ms", self.session_timeout_ms);
+    field("rebalance_timeout_ms", self.rebalance_timeout_ms);
+    field("protocols", self.protocols);
+    field("assignment", self.assignment);
+  }
+};
+
+// All that a new primary needs to continue a group without a rebalance.
+struct GroupRecord {
+  GroupPhase phase = GroupPhase::kEmpty;
+  std::int32_t generation = 0;
+  std::string protocol_type;
+  std::string protocol_name;
+  std::string leader_id;
+  // By member ID.
+  std::map<std::string, MemberRecord> members;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("phase", self.phase);
+    field("generation", self.generation);
+    field("protocol_type", self.protocol_type);
+    field("protocol_name", self.protocol_name);
+    field("leader_id", self.leader_id);
+    field("members", self.members);
+  }
+};
+
+struct CommittedOffset {
+  std::int64_t offset = -1;
+  std::int32_t leader_epoch = -1;
+  std::string metadata;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("offset", self.offset);
+    field("leader_epoch", self.leader_epoch);
+    field("metadata", self.metadata);
+  }
+};
+
+// The key has the topic's ID, so a recreated topic starts with no committed offsets.
+using OffsetMap = std::map<GroupId, CommittedOffset>;
+
+struct StoredGroup {
+  GroupRecord record;
+  OffsetMap offsets;
+  // The hours since the last change, counted while the group has no members.
+  std::uint32_t idle_hours = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("record", self.record);
+    field("offsets", self.offsets);
+    field("idle_hours", self.idle_hours);
+  }
+};
+
+struct GroupChanged {
+  std::string group_id;
+  GroupRecord record;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group_id", self.group_id);
+    field("record", self.record);
+  }
+};
+
+struct OffsetsCommitted {
+  std::string group_id;
+  OffsetMap offsets;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group_id", self.group_id);
+    field("offsets", self.offsets);
+  }
+};
+
+struct GroupDeleted {
+  std::string group_id;
+
+  static void visit_fields(auto& self, auto& field) { field("group_id", self.group_id); }
+};
+
+// The primary has led for another hour of monotonic time, so no clock jump can expire offsets.
+struct HourElapsed {
+  // Deletes the groups that have been idle for longer.
+  std::uint32_t retention_hours = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("retention_hours", self.retention_hours);
+  }
+};
+
+using CoordinatorChange = std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed>;
+// The body of an entry.
+using CoordinatorCommand = std::vector<CoordinatorChange>;
+
+struct CoordinatorState {
+  std::map<std::string, StoredGroup> groups;
+
+  void apply_change(GroupChanged change);
+  void apply_change(OffsetsCommitted change);
+  void apply_change(const GroupDeleted& change);
+  void apply_change(HourElapsed change);
+
+  protocol::DescribedGroup describe_group(const std::string& group_id) const;
+  std::vector<protocol::ListedGroup> list_groups() const;
+
+  static void visit_fields(auto& self, auto& field) { field("groups", self.groups); }
+};
+
+}  // namespace vrlog::kafka

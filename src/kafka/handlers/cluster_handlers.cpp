@@ -1,0 +1,124 @@
+#include <set>
+
+#include "kafka/handlers/handlers.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+std::string format_cluster_id(const Backend& backend) {
+  return fmt::format("{:016x}", backend.get_cluster_id());
+}
+
+std::vector<std::int32_t> to_broker_ids(const std::vector<NodeId>& nodes) {
+  std::vector<std::int32_t> ids(nodes.size());
+  std::ranges::transform(nodes, ids.begin(), &NodeId::value);
+  return ids;
+}
+
+MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic) {
+  MetadataTopic result{.name = topic.name, .topic_id = context.make_topic_uuid(topic.id)};
+  for (std::uint32_t index = 0; index < topic.partition_count; ++index) {
+    const PartitionInfo partition = context.backend.describe_partition({topic.id, index});
+    MetadataPartition& entry = result.partitions.emplace_back();
+    entry.index = index;
+    entry.replicas = to_broker_ids(partition.replicas);
+    entry.in_sync_replicas = to_broker_ids(partition.in_sync_replicas);
+    if (partition.leader == NodeId{}) {
+      entry.error = kLeaderNotAvailable;
+    } else {
+      entry.leader_id = partition.leader.value;
+      entry.leader_epoch = partition.leader_epoch.value;
+    }
+  }
+  return result;
+}
+
+std::vector<MetadataTopic> describe_named_topics(const Call& call,
+                                                 const std::vector<MetadataRequestTopic>& queries) {
+  std::vector<MetadataTopic> topics;
+  // Repeating a name must not multiply the size of the response.
+  std::set<TopicId> described_topics;
+  for (const MetadataRequestTopic& query : queries) {
+    const TopicAccess access = query.name.empty() && query.topic_id != Uuid{}
+                                   ? call.access_topic(Right::kDescribe, query.topic_id)
+                                   : call.access_topic(Right::kDescribe, query.name);
+    if (access.topic == nullptr) {
+      topics.push_back({.error = access.error, .name = query.name, .topic_id = query.topic_id});
+    } else if (described_topics.insert(access.topic->id).second) {
+      topics.push_back(describe_topic(call.context, *access.topic));
+    }
+  }
+  return topics;
+}
+
+MetadataResponse build_metadata(const Call& call, const MetadataRequest& request) {
+  const Backend& backend = call.context.backend;
+  // Every node accepts admin requests, so each names itself as the controller.
+  MetadataResponse response{.cluster_id = format_cluster_id(backend)};
+  response.controller_id = call.context.options.node_id.value;
+  for (const BrokerInfo& broker : backend.list_brokers()) {
+    response.brokers.push_back(to_protocol_broker(broker));
+  }
+  if (request.topics && (call.frame.version > 0 || !request.topics->empty())) {
+    response.topics = describe_named_topics(call, *request.topics);
+    return response;
+  }
+  for (const TopicInfo* topic : backend.list_topics()) {
+    if (!call.has_right(Right::kDescribe, ResourceKind::kTopic, topic->name)) continue;
+    response.topics.push_back(describe_topic(call.context, *topic));
+  }
+  return response;
+}
+
+}  // namespace
+
+void handle_request(const CallPointer& call, const ApiVersionsRequest& /*request*/) {
+  ApiVersionsResponse response;
+  for_each_request_type([&]<typename Request>(std::type_identity<Request>) {
+    constexpr Api kApi = Request::kApi;
+    response.apis.push_back({kApi.key, kApi.min_version, kApi.max_version});
+  });
+  call->send_response<ApiVersionsRequest>(response);
+}
+
+// A fleet of clients sends equal requests, so they share one encoded body.
+void handle_request(const CallPointer& call, const MetadataRequest& request) {
+  const RequestFrame& frame = call->frame;
+  std::string key =
+      fmt::format("{} {} {}{}", frame.version, call->user_name.size(), call->user_name,
+                  to_string_view(frame.bytes).substr(frame.header_size));
+  call->send_body<MetadataRequest>(call->context.get_cached_body(std::move(key), [&] {
+    return call->encode_body<MetadataRequest>(build_metadata(*call, request));
+  }));
+}
+
+void handle_request(const CallPointer& call, const DescribeClusterRequest& request) {
+  const Backend& backend = call->context.backend;
+  DescribeClusterResponse response{.cluster_id = format_cluster_id(backend)};
+  response.controller_id = call->context.options.node_id.value;
+  if (request.endpoint_type != response.endpoint_type) {
+    response.error = kInvalidRequest;
+    response.error_message = "vrlog has broker endpoints only";
+  }
+  for (const BrokerInfo& broker : backend.list_brokers()) {
+    response.brokers.push_back({to_protocol_broker(broker)});
+  }
+  call->send_response<DescribeClusterRequest>(response);
+}
+
+void handle_request(const CallPointer& call, const InitProducerIdRequest& request) {
+  if (request.transactional_id) {
+    return call->send_response<InitProducerIdRequest>(
+        {.error = kTransactionalIdAuthorizationFailed});
+  }
+  call->is_repeatable = true;
+  call->context.backend.allocate_producer_id([call](const Result<std::int64_t>& producer_id) {
+    call->send_response<InitProducerIdRequest>(
+        producer_id ? InitProducerIdResponse{.producer_id = *producer_id, .producer_epoch = 0}
+                    : InitProducerIdResponse{.error = kCoordinatorLoadInProgress});
+  });
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,71 @@
+#include "kafka/handlers/dispatch.h"
+
+#include "kafka/connection/connection.h"
+#include "kafka/handlers/handlers.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+// The limit for requests that carry no records.
+constexpr std::size_t kMaxCallSize = std::size_t{4} << 20U;
+
+using UnauthenticatedRequests =
+    boost::mp11::mp_list<ApiVersionsRequest, SaslHandshakeRequest, SaslAuthenticateRequest>;
+
+// The body has version 0, which every client can parse, and names the versions to retry with.
+void refuse_api_versions(Call& call) {
+  constexpr Api kApi = ApiVersionsRequest::kApi;
+  const ApiVersionsResponse response{.error = kUnsupportedVersion,
+                                     .apis = {{kApi.key, kApi.min_version, kApi.max_version}}};
+  call.send_body<ApiVersionsRequest>(Encoder::encode_chunks(response, 0, false));
+}
+
+template <typename Request>
+Result<> dispatch_request(const CallPointer& call) {
+  const RequestFrame& frame = call->frame;
+  if (!boost::mp11::mp_contains<UnauthenticatedRequests, Request>::value &&
+      !call->get_connection().is_authenticated()) {
+    return make_error(ErrorCode::kPermissionDenied, "{} request before SASL authentication",
+                      Request::kApi.name);
+  }
+  TRY(check_version(Request::kApi, frame));
+  if constexpr (!std::same_as<Request, ProduceRequest>) {
+    Request request;
+    if (const Result<> decoded = decode_request(frame, request); !decoded) {
+      return make_error(ErrorCode::kInvalidArgument, "{} request of version={}: {}",
+                        Request::kApi.name, frame.version, decoded.error().message);
+    }
+    handle_request(call, request);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> dispatch_call(const CallPointer& call) {
+  const RequestFrame& frame = call->frame;
+  const std::size_t size = frame.bytes.size() - kSizePrefixLength;
+  if (size > kMaxCallSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "request size={} exceeds the limit={} for api_key={}", size, kMaxCallSize,
+                      frame.api_key);
+  }
+  if (call->get_connection().get_session().sasl.expects_bare_token) {
+    handle_request(call, SaslAuthenticateRequest{frame.bytes.slice(kSizePrefixLength, size)});
+    return {};
+  }
+  if (frame.api_key == kApiVersionsKey && frame.version > ApiVersionsRequest::kApi.max_version) {
+    refuse_api_versions(*call);
+    return {};
+  }
+  Result<> (*dispatcher)(const CallPointer&) = nullptr;
+  for_each_request_type([&]<typename Request>(std::type_identity<Request>) {
+    if (frame.api_key == Request::kApi.key) dispatcher = dispatch_request<Request>;
+  });
+  if (dispatcher != nullptr) return dispatcher(call);
+  return make_error(ErrorCode::kInvalidArgument, "api_key={} is not supported", frame.api_key);
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,255 @@
+#include <absl/container/inlined_vector.h>
+
+#include "base/probe.h"
+#include "kafka/connection/connection.h"
+#include "kafka/handlers/handlers.h"
+#include "kafka/handlers/partition_reply.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+constexpr std::int32_t kMaxWaitMs = 60'000;
+// Partitions wait this much longer than the client asked, so that they still deliver while the
+// response is held for a partition without a primary. The connection's next Fetch ends the waits.
+constexpr std::uint32_t kWaitExtensionMs = 10'000;
+// How long records are held back for partitions that have not reported their offsets.
+constexpr Duration kQueryTimeout = 20ms;
+constexpr Duration kBudgetRetryInterval = 5ms;
+// Estimates the memory of a read from the number of unread records.
+constexpr std::int64_t kAssumedRecordSize = 4096;
+// The size of a response while more than half of the shard's output budget is in use.
+constexpr std::int64_t kReducedFetchSize = 128 * 1024;
+
+// One Fetch request. Each partition is first asked for its offsets, which takes no memory. If it
+// has records, they are read within the budgets; otherwise a wait is registered with it.
+class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
+ public:
+  FetchOperation(const CallPointer& call, const FetchRequest& request)
+      : call_(call),
+        context_(call->context),
+        wait_token_(call->get_connection().get_session().nonce),
+        max_wait_ms_(std::clamp(request.max_wait_ms, 0, kMaxWaitMs)),
+        min_size_(request.min_bytes),
+        max_size_(std::clamp<std::int64_t>(request.max_bytes, 1, context_.options.max_fetch_size)) {
+    if (context_.statistics.output_size > context_.options.output_budget / 2) {
+      max_size_ = std::min(max_size_, kReducedFetchSize);
+    }
+    // Cursors point to the elements, so the vectors must not grow.
+    response_.topics.reserve(request.topics.size());
+    for (const FetchTopic& topic : request.topics) add_topic(topic);
+  }
+
+  void start_queries() {
+    query_count_ = cursors_.size();
+    for (Cursor& cursor : cursors_) submit_fetch(cursor, Step::kQuery, 0);
+    advance_operation();
+  }
+
+ private:
+  enum class Step : std::uint8_t { kQuery, kRead, kWait };
+
+  struct Cursor {
+    GroupId group;
+    Offset offset;
+    std::int32_t client_epoch = -1;
+    // What partition_max_bytes still allows.
+    std::int64_t remaining_size = 0;
+    FetchPartitionResponse* result = nullptr;
+    std::int64_t reserved_size = 0;
+    absl::InlinedVector<Buffer, 1> chunks;
+  };
+
+  void add_topic(const FetchTopic& topic) {
+    const TopicAccess access = call_->frame.version >= 13
+                                   ? call_->access_topic(Right::kRead, topic.topic_id)
+                                   : call_->access_topic(Right::kRead, topic.name);
+    response_.topics.push_back({topic.name, topic.topic_id});
+    auto& results = response_.topics.back().partitions;
+    results.reserve(topic.partitions.size());
+    for (const FetchPartition& query : topic.partitions) {
+      results.push_back({.index = query.index});
+      const GroupId group = access.get_group(query.index);
+      if (const KafkaError error = context_.check_serving(access, query.index); error != kNoError) {
+        set_error(group, error, results.back());
+        continue;
+      }
+      cursors_.push_back({group, Offset(query.fetch_offset), query.current_leader_epoch,
+                          std::max(query.max_bytes, 1), &results.back()});
+    }
+  }
+
+  void set_error(GroupId group, KafkaError error, FetchPartitionResponse& result) {
+    // Clients that use versions below 6 do not know kStorageError.
+    if (error == kStorageError && call_->frame.version < 6) error = kNotLeaderOrFollower;
+    result.error = error;
+    if (error == kNotLeaderOrFollower) {
+      result.current_leader = context_.add_leader_hint(group, response_.node_endpoints);
+    }
+    should_stop_waiting_ = true;
+  }
+
+  void submit_fetch(Cursor& cursor, Step step, std::int64_t max_size) {
+    const partition::FetchRequest request{
+        .offset = cursor.offset,
+        .max_size = static_cast<std::uint32_t>(max_size),
+        .max_wait_ms = step == Step::kWait ? max_wait_ms_ + kWaitExtensionMs : 0,
+        .wait_token = wait_token_};
+    context_.router.submit_request(cursor.group, partition::make_request(request),
+                                   [self = shared_from_this(), &cursor, step](vsr::Reply reply) {
+                                     self->handle_reply(cursor, step, std::move(reply));
+                                   });
+  }
+
+  void handle_reply(Cursor& cursor, Step step, vsr::Reply reply) {
+    if (!call_->is_active()) return;
+    query_count_ -= step == Step::kQuery;
+    read_count_ -= step == Step::kRead;
+    reserved_size_ -= std::exchange(cursor.reserved_size, 0);
+    schedule_advance();
+
+    partition::FetchReply body;
+    const KafkaError error = parse_read_reply(reply, cursor.client_epoch, body);
+    FetchPartitionResponse& result = *cursor.result;
+    if (error == kNoError || error == kOffsetOutOfRange) {
+      result.high_watermark = result.last_stable_offset = body.end_offset.value;
+      result.log_start_offset = body.start_offset.value;
+    }
+    if (error != kNoError && cursor.chunks.empty()) return set_error(cursor.group, error, result);
+    if (step == Step::kQuery) {
+      (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);
+      return;
+    }
+    if (error == kNoError && add_records(cursor, std::move(reply.data)) &&
+        cursor.offset >= body.end_offset) {
+      idle_cursors_.push_back(&cursor);
+    } else {
+      should_stop_waiting_ = true;
+    }
+  }
+
+  // Returns whether it added records and the response has room for more from this partition.
+  bool add_records(Cursor& cursor, Buffer records) {
+    const auto size = static_cast<std::int64_t>(records.size());
+    // The first batch of a response, or of a partition, may exceed the respective limit.
+    if (size == 0 || (record_size_ > 0 && size > max_size_ - record_size_) ||
+        (!cursor.chunks.empty() && size > cursor.remaining_size)) {
+      return false;
+    }
+    record_size_ += size;
+    cursor.remaining_size -= size;
+    Bytes batches = cursor.chunks.emplace_back(std::move(records));
+    if (record_size_ >= std::min(min_size_, max_size_) || cursor.remaining_size <= 0) return false;
+    while (const auto batch = storage::take_batch(batches)) cursor.offset = batch->get_end_offset();
+    return true;
+  }
+
+  // The replies of one event-loop iteration share a response.
+  void schedule_advance() {
+    if (std::exchange(is_advance_scheduled_, true)) return;
+    context_.loop.defer_task([self = shared_from_this()] {
+      self->is_advance_scheduled_ = false;
+      self->advance_operation();
+    });
+  }
+
+  void schedule_advance_after(Duration delay) {
+    call_->start_timer(delay, [self = shared_from_this()] { self->advance_operation(); });
+  }
+
+  // Starts reads in request order, which clients rotate for fairness.
+  void start_reads() {
+    std::ranges::sort(readable_cursors_, std::greater{});
+    call_->set_output_reservation(record_size_ + reserved_size_);
+    while (!readable_cursors_.empty() &&
+           context_.statistics.output_size < context_.options.output_budget) {
+      Cursor& cursor = *readable_cursors_.back();
+      const std::int64_t free_size = max_size_ - record_size_ - reserved_size_;
+      // A read for the last few percent would mostly return a batch that does not fit.
+      if (free_size <= max_size_ / 16) return;
+      const std::int64_t size = std::min(cursor.remaining_size, free_size);
+      const std::int64_t record_count = cursor.result->high_watermark - cursor.offset.value;
+      cursor.reserved_size = std::min(size, std::min(size, record_count) * kAssumedRecordSize);
+      reserved_size_ += cursor.reserved_size;
+      call_->set_output_reservation(record_size_ + reserved_size_);
+      ++read_count_;
+      submit_fetch(cursor, Step::kRead, size);
+      readable_cursors_.pop_back();
+    }
+  }
+
+  void advance_operation() {
+    if (!call_->is_active()) return;
+    start_reads();
+    if (read_count_ > 0) return;
+    if (!readable_cursors_.empty() && record_size_ == 0) {
+      hit_probe<"kafka.output_budget_exhausted">();
+      return schedule_advance_after(kBudgetRetryInterval);
+    }
+    const Duration age = context_.loop.get_monotonic_time() - start_time_;
+    const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
+    const bool has_result = should_stop_waiting_ || record_size_ > 0;
+    const bool is_due = should_stop_waiting_ || record_size_ >= min_size_ || age >= max_wait ||
+                        !readable_cursors_.empty();
+    if (is_due && (query_count_ == 0 || (has_result && age >= kQueryTimeout))) {
+      return send_response();
+    }
+    if (is_due && has_result) return schedule_advance_after(kQueryTimeout - age);
+    for (Cursor* cursor : std::exchange(idle_cursors_, {})) {
+      submit_fetch(*cursor, Step::kWait,
+                   std::min(cursor->remaining_size, max_size_ - record_size_));
+    }
+    if (!is_due) schedule_advance_after(max_wait - age);
+  }
+
+  static Buffer join_chunks(std::span<const Buffer> chunks) {
+    if (chunks.size() == 1) return chunks.front();
+    BufferBuilder output;
+    for (const Buffer& chunk : chunks) output.append(chunk);
+    return output.finish();
+  }
+
+  void send_response() {
+    for (Cursor& cursor : cursors_) {
+      cursor.result->records = join_chunks(cursor.chunks);
+      cursor.chunks.clear();
+    }
+    context_.statistics.fetched_byte_count += record_size_;
+    // Waits that are still registered keep this object alive, so it must not keep the records.
+    call_->send_response<FetchRequest>(std::exchange(response_, {}));
+  }
+
+  const CallPointer call_;
+  ServerContext& context_;
+  const std::uint64_t wait_token_;
+  const MonotonicTime start_time_ = context_.loop.get_monotonic_time();
+  const std::uint32_t max_wait_ms_;
+  const std::int64_t min_size_;
+  std::int64_t max_size_;
+
+  FetchResponse response_;
+  std::vector<Cursor> cursors_;
+  // Cursors with no request in progress, which have unread records or are at the end of the log.
+  std::vector<Cursor*> readable_cursors_;
+  std::vector<Cursor*> idle_cursors_;
+  std::size_t query_count_ = 0;
+  std::size_t read_count_ = 0;
+  std::int64_t record_size_ = 0;
+  std::int64_t reserved_size_ = 0;
+  bool should_stop_waiting_ = false;
+  bool is_advance_scheduled_ = false;
+};
+
+}  // namespace
+
+void handle_request(const CallPointer& call, const FetchRequest& request) {
+  // Every response declines a fetch session, so only a session with another broker can be named.
+  if (request.session_id != 0 && request.session_epoch > 0) {
+    return call->send_response<FetchRequest>({.error = kFetchSessionIdNotFound});
+  }
+  call->is_repeatable = true;
+  std::make_shared<FetchOperation>(call, request)->start_queries();
+}
+
+}  // namespace vrlog::kafka
