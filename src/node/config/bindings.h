@@ -36,7 +36,7 @@ FieldBinding bind_integer(auto& field, std::uint64_t minimum, std::uint64_t maxi
   return bind_field(
       "INTEGER", field,
       [=](std::string_view text) { return parse_integer(text, minimum, maximum); },
-      [](auto value) { return std::to_string(value); });
+      [=](std::uint64_t value) { return value < minimum ? "" : std::to_string(value); });
 }
 
 FieldBinding bind_size(auto& field, std::uint64_t minimum, std::uint64_t maximum) {

@@ -78,13 +78,6 @@ std::optional<boost::asio::ip::address> parse_ip_address(const std::string& host
   return error ? std::nullopt : std::optional(address);
 }
 
-bool is_host_name(std::string_view host) {
-  return !host.empty() && std::ranges::all_of(host, [](char character) {
-    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
-           character == '_';
-  });
-}
-
 }  // namespace
 
 Result<std::uint64_t> parse_integer(std::string_view text, std::uint64_t minimum,
@@ -124,7 +117,7 @@ Result<io::Address> parse_address(std::string_view text) {
     const bool has_brackets = host.starts_with('[') && host.ends_with(']');
     if (has_brackets) host = host.substr(1, host.size() - 2);
     const auto port = parse_integer(text.substr(colon + 1), 1, UINT16_MAX);
-    if (port && (has_brackets ? parse_ip_address(host).has_value() : is_host_name(host))) {
+    if (port && (has_brackets ? is_ip_address(host) : is_host_name(host))) {
       return io::Address{.host = host, .port = static_cast<std::uint16_t>(*port)};
     }
   }
@@ -140,6 +133,15 @@ Result<std::vector<io::Address>> parse_addresses(std::string_view text) {
   }
   return addresses;
 }
+
+bool is_host_name(std::string_view host) {
+  return !host.empty() && std::ranges::all_of(host, [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
+           character == '_';
+  });
+}
+
+bool is_ip_address(const std::string& host) { return parse_ip_address(host).has_value(); }
 
 bool is_loopback_host(const std::string& host) {
   const auto address = parse_ip_address(host);

@@ -29,6 +29,10 @@ Result<io::Address> parse_address(std::string_view text);
 // Accepts addresses separated by commas.
 Result<std::vector<io::Address>> parse_addresses(std::string_view text);
 
+// Whether host consists of letters, digits, '.', '-' and '_'.
+bool is_host_name(std::string_view host);
+bool is_ip_address(const std::string& host);
+
 // Neither function resolves names; "localhost" is the only name that counts as loopback.
 bool is_loopback_host(const std::string& host);
 bool is_wildcard_host(const std::string& host);

@@ -1,0 +1,112 @@
+#include "node/admin/admin_server.h"
+
+#include <nlohmann/json.hpp>
+
+#include <atomic>
+
+#include "base/log.h"
+#include "node/admin/access.h"
+#include "node/admin/api.h"
+
+namespace vrlog::node {
+namespace {
+
+using Json = nlohmann::json;
+using Responder = HttpServer::Responder;
+
+Result<Json> extract_readiness(Result<Json> node_status) {
+  if (TRY(std::move(node_status)).value("is_ready", false)) return Json{{"is_ready", true}};
+  return make_error(ErrorCode::kUnavailable, "the node is not ready");
+}
+
+class HttpAdminServer final : public AdminServer {
+ public:
+  explicit HttpAdminServer(NodeConfig config) : config_(std::move(config)) {}
+
+  Result<> start_listening(int listening_descriptor) {
+    std::optional<TlsFiles> tls;
+    if (config_.has_tls()) {
+      tls = {config_.tls_ca_file, config_.tls_certificate_file, config_.tls_key_file};
+    }
+    server_ =
+        TRY(HttpServer::start_server(config_.admin_listen_address, listening_descriptor, tls,
+                                     std::bind_front(&HttpAdminServer::handle_request, this)));
+    return {};
+  }
+
+  void attach_node(Node& node, io::EventLoop& first_loop) override {
+    first_loop_ = &first_loop;
+    node_ = &node;
+  }
+
+  int get_listening_descriptor() const override { return server_->get_listening_descriptor(); }
+  void stop_accepting() override { server_->stop_accepting(); }
+
+ private:
+  void handle_request(const HttpRequest& request, Responder respond) {
+    if (const Result<> result = route_request(request, respond); !result) {
+      respond(encode_admin_result(tl::unexpected(result.error())));
+    }
+  }
+
+  // Uses respond only if it succeeds.
+  Result<> route_request(const HttpRequest& request, Responder& respond) {
+    TRY(check_admin_access(config_, request));
+    if (request.method == "POST" && request.path.starts_with(kOperationPathPrefix)) {
+      const std::string operation = request.path.substr(kOperationPathPrefix.size());
+      if (!is_read_only_operation(operation)) {
+        log_info("event=admin_request operation={:?} client={:?}", operation,
+                 request.certificate_name);
+      }
+      return call_operation(operation, TRY(decode_admin_arguments(request.body)), respond,
+                            std::identity{});
+    }
+    const std::string path = request.method == "GET" ? request.path : "";
+    if (path == "/health/ready") {
+      return call_operation("node.status", Json::object(), respond, extract_readiness);
+    }
+    if (path == "/health/live") {
+      respond(encode_admin_result(Json{{"state", node_ == nullptr ? "booting" : "running"}}));
+      return {};
+    }
+    return make_error(ErrorCode::kNotFound, "there is no resource {} {:?}", request.method,
+                      request.path);
+  }
+
+  // Runs task(node, responder) on the node's first event loop.
+  Result<> post_to_node(Responder& respond, auto task) {
+    Node* node = node_;
+    if (node == nullptr) return make_error(ErrorCode::kUnavailable, "the node is booting");
+    first_loop_->post_task([node, task = std::move(task), respond = std::move(respond)]() mutable {
+      task(*node, std::move(respond));
+    });
+    return {};
+  }
+
+  Result<> call_operation(const std::string& operation, const Json& arguments, Responder& respond,
+                          auto convert_result) {
+    return post_to_node(respond, [=](Node& node, Responder responder) {
+      node.call_admin(operation, arguments,
+                      [=, responder = std::move(responder)](Result<Json> result) mutable {
+                        responder(encode_admin_result(convert_result(std::move(result))));
+                      });
+    });
+  }
+
+  const NodeConfig config_;
+  // Written before node_.
+  io::EventLoop* first_loop_ = nullptr;
+  std::atomic<Node*> node_ = nullptr;
+  std::unique_ptr<HttpServer> server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<AdminServer>> AdminServer::start_server(const NodeConfig& config,
+                                                               int listening_descriptor) {
+  auto server = std::make_unique<HttpAdminServer>(config);
+  TRY(server->start_listening(listening_descriptor));
+  return server;
+}
+
+}  // namespace vrlog::node

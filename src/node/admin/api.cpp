@@ -1,0 +1,91 @@
+#include "node/admin/api.h"
+
+#include <nlohmann/json.hpp>
+
+#include <array>
+
+namespace vrlog::node {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kMaxArgumentDepth = 16;
+
+struct ErrorEncoding {
+  ErrorCode code;
+  std::string_view name;
+  unsigned status;
+};
+
+constexpr auto kErrorEncodings = std::to_array<ErrorEncoding>({
+    {ErrorCode::kInvalidArgument, "invalid_argument", 400},
+    {ErrorCode::kNotFound, "not_found", 404},
+    {ErrorCode::kAlreadyExists, "already_exists", 409},
+    {ErrorCode::kPermissionDenied, "permission_denied", 403},
+    {ErrorCode::kFailedPrecondition, "failed_precondition", 409},
+    {ErrorCode::kUnavailable, "unavailable", 503},
+    {ErrorCode::kTimeout, "timeout", 504},
+    {ErrorCode::kNoSpace, "no_space", 507},
+    {ErrorCode::kCorruption, "corruption", 500},
+    {ErrorCode::kUnsupportedVersion, "unsupported_version", 409},
+    {ErrorCode::kRefused, "refused", 409},
+    {ErrorCode::kIo, "io", 500},
+});
+
+// Returns the last encoding if none matches.
+const ErrorEncoding& find_error_encoding(const auto& value, auto member) {
+  return *std::ranges::find(kErrorEncodings.begin(), kErrorEncodings.end() - 1, value, member);
+}
+
+std::string encode_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace
+
+bool is_read_only_operation(std::string_view operation) {
+  return operation.ends_with(".status") || operation.ends_with(".describe") ||
+         operation == "topic.list" || operation == "rebalance.plan";
+}
+
+HttpRequest encode_admin_request(std::string_view operation, const Json& arguments) {
+  return {.method = "POST",
+          .path = fmt::format("{}{}", kOperationPathPrefix, operation),
+          .content_type = std::string(kJsonContentType),
+          .body = encode_json(arguments)};
+}
+
+Result<Json> decode_admin_arguments(std::string_view body) {
+  if (body.empty()) return Json::object();
+  bool is_too_deep = false;
+  const auto limit_depth = [&](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+    is_too_deep |= depth > kMaxArgumentDepth;
+    return !is_too_deep;
+  };
+  Json arguments = Json::parse(body, limit_depth, /*allow_exceptions=*/false);
+  if (arguments.is_object() && !is_too_deep) return arguments;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the request body must be a JSON object with a depth of at most {}",
+                    kMaxArgumentDepth);
+}
+
+HttpResponse encode_admin_result(const Result<Json>& result) {
+  if (result) return {.body = encode_json(*result)};
+  const ErrorEncoding& encoding = find_error_encoding(result.error().code, &ErrorEncoding::code);
+  const Json error{{"code", encoding.name}, {"message", result.error().message}};
+  return {.status = encoding.status, .body = encode_json({{"error", error}})};
+}
+
+Result<Json> decode_admin_result(const HttpResponse& response) {
+  Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  if (response.status == 200 && !body.is_discarded()) return body;
+  if (!body.contains("/error/message"_json_pointer)) {
+    return make_error(find_error_encoding(response.status, &ErrorEncoding::status).code,
+                      "HTTP status {}: {:?}", response.status, response.body.substr(0, 200));
+  }
+  const Json& error = body.at("error");
+  return make_error(find_error_encoding(error.value("code", ""), &ErrorEncoding::name).code, "{}",
+                    error.value("message", ""));
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,80 @@
+#include <boost/asio/use_future.hpp>
+
+#include "node/admin/http_transport.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr Duration kConnectTimeout = 3s;
+
+class HttpExchange {
+ public:
+  HttpExchange(const io::Address& address, const HttpRequest& request, Duration timeout)
+      : address_(address), timeout_(timeout) {
+    message_.method_string(request.method);
+    message_.target(request.path);
+    message_.set(http::field::host, fmt::format("{}", address));
+    message_.set(http::field::content_type, request.content_type);
+    message_.body() = request.body;
+    message_.prepare_payload();
+  }
+
+  Result<HttpResponse> run_exchange(asio::ssl::context* tls_context) {
+    auto response = asio::co_spawn(context_, connect_and_send(tls_context), asio::use_future);
+    context_.run();
+    try {
+      return response.get();
+    } catch (const boost::system::system_error& error) {
+      const ErrorCode code =
+          error.code() == beast::error::timeout ? ErrorCode::kTimeout : ErrorCode::kIo;
+      return make_error(is_connected_ ? code : ErrorCode::kUnavailable, "{}: {}", address_,
+                        error.code().message());
+    }
+  }
+
+ private:
+  asio::awaitable<HttpResponse> connect_and_send(asio::ssl::context* tls_context) {
+    const auto endpoints =
+        asio::ip::tcp::resolver(context_).resolve(address_.host, std::to_string(address_.port));
+    stream_.expires_after(std::min(timeout_, kConnectTimeout));
+    co_await stream_.async_connect(endpoints, asio::use_awaitable);
+    if (tls_context == nullptr) co_return co_await send_request(stream_);
+    TlsStream stream(stream_, *tls_context);
+    stream.set_verify_callback(asio::ssl::host_name_verification(address_.host));
+    co_await stream.async_handshake(TlsStream::client, asio::use_awaitable);
+    co_return co_await send_request(stream);
+  }
+
+  asio::awaitable<HttpResponse> send_request(auto& stream) {
+    is_connected_ = true;
+    stream_.expires_after(timeout_);
+    co_await http::async_write(stream, message_, asio::use_awaitable);
+    beast::flat_buffer buffer;
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(UINT32_MAX);
+    co_await http::async_read(stream, buffer, parser, asio::use_awaitable);
+    auto& response = parser.get();
+    co_return HttpResponse{.status = response.result_int(),
+                           .content_type = response[http::field::content_type],
+                           .body = std::move(response.body())};
+  }
+
+  const io::Address& address_;
+  Duration timeout_;
+  http::request<http::string_body> message_;
+  asio::io_context context_;
+  beast::tcp_stream stream_{context_};
+  bool is_connected_ = false;
+};
+
+}  // namespace
+
+Result<HttpResponse> send_http_request(const io::Address& address,
+                                       const std::optional<TlsFiles>& tls,
+                                       const HttpRequest& request, Duration timeout) {
+  std::shared_ptr<asio::ssl::context> tls_context;
+  if (tls) tls_context = TRY(load_http_tls_context(*tls));
+  return HttpExchange(address, request, timeout).run_exchange(tls_context.get());
+}
+
+}  // namespace vrlog::node
