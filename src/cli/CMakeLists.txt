@@ -1,0 +1,1 @@
+vrlog_add_library(cli vrlog_node vrlog_kafka vrlog_partition)

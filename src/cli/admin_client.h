@@ -1,0 +1,33 @@
+#pragma once
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "node/admin/http.h"
+
+namespace vrlog::cli {
+
+// --admin, --json, --timeout and the TLS files.
+std::vector<Option> make_admin_options(const std::string& default_timeout = "60s");
+
+// Calls the admin API through any of several nodes.
+class AdminClient {
+ public:
+  explicit AdminClient(const Arguments& arguments);
+  AdminClient(std::vector<io::Address> addresses, std::optional<node::TlsFiles> tls,
+              Duration timeout)
+      : addresses_(std::move(addresses)), tls_(std::move(tls)), timeout_(timeout) {}
+
+  // An operation that changes state is never sent twice.
+  Result<Json> call_operation(std::string_view operation, const Json& arguments = Json::object());
+
+ private:
+  // Fails if the node is down, paused or still booting.
+  Result<> probe_node(const io::Address& address) const;
+
+  // The first address is the last one that answered.
+  std::vector<io::Address> addresses_;
+  std::optional<node::TlsFiles> tls_;
+  Duration timeout_;
+};
+
+}  // namespace vrlog::cli

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "cli/files.h"
+
+// A cluster's CA, kept in one directory as ca.crt and ca.key. Each function returns the path of the
+// certificate; its key is beside it. Issuing a certificate again keeps its key, so a renewal
+// replaces one file.
+namespace vrlog::cli {
+
+// Returns kAlreadyExists if the directory has a CA.
+Result<Path> create_authority(const Path& directory, Duration validity);
+
+// The certificate is valid for hosts and for the loopback addresses.
+Result<Path> issue_node_certificate(const Path& directory, NodeId node,
+                                    std::vector<std::string> hosts, Duration validity);
+
+// role is "admin" or "monitor". name may be empty.
+Result<Path> issue_client_certificate(const Path& directory, const std::string& role,
+                                      const std::string& name, Duration validity);
+
+}  // namespace vrlog::cli

@@ -1,0 +1,163 @@
+#include "cli/kafka/client.h"
+
+#include <csignal>
+#include <ranges>
+
+#include "cli/password.h"
+#include "cli/progress.h"
+#include "io/linux/linux_event_loop.h"
+#include "kafka/protocol/offsets.h"
+#include "node/config/values.h"
+
+namespace vrlog::cli {
+namespace {
+
+Result<std::int64_t> parse_timestamp(const std::string& position) {
+  if (position == "earliest") return protocol::kEarliestTimestamp;
+  if (position == "latest") return protocol::kLatestTimestamp;
+  if (const auto age = node::parse_duration(position)) {
+    const Duration now = std::chrono::system_clock::now().time_since_epoch();
+    return (now - std::min(now, *age)) / 1ms;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "expected earliest, latest, an offset or an age such as 2h, found {:?}",
+                    position);
+}
+
+}  // namespace
+
+std::vector<Option> make_kafka_options() {
+  return {{.name = "--bootstrap",
+           .description = "Kafka addresses of some nodes.",
+           .type = ValueType::kAddresses,
+           .default_value = "127.0.0.1:9092",
+           .environment_variable = "VRLOG_BOOTSTRAP"},
+          make_timeout_option("60s"),
+          make_ca_option(),
+          {.name = "--user",
+           .description = "Authenticate as this user.",
+           .environment_variable = "VRLOG_USER"},
+          make_password_option()};
+}
+
+Result<KafkaClient> KafkaClient::create_client(const Arguments& arguments) {
+  // OpenSSL writes to sockets without MSG_NOSIGNAL.
+  std::signal(SIGPIPE, SIG_IGN);
+  io::raise_descriptor_limit();
+  KafkaClient client;
+  client.addresses_ = arguments.get_addresses("--bootstrap");
+  client.timeout_ = arguments.get_duration("--timeout");
+  client.credentials_ = {arguments.get_text("--tls-ca-file"), arguments.get_text("--user")};
+  if (!client.credentials_.user.empty())
+    client.credentials_.password = TRY(read_password(arguments));
+  return client;
+}
+
+Result<> KafkaClient::run_with_retries(absl::FunctionRef<Result<>()> attempt) {
+  return wait_until_done(timeout_, [&]() -> Result<std::string> {
+    const Result<> result = attempt();
+    if (result) return "";
+    if (result.error().code != ErrorCode::kUnavailable) return tl::unexpected(result.error());
+    ++failure_count_;
+    leaders_.clear();
+    return result.error().message;
+  });
+}
+
+Result<KafkaConnection*> KafkaClient::get_connection(const io::Address& address) {
+  constexpr Duration kMaxResponseDelay = 10s;
+  if (!connections_.contains(address)) {
+    connections_.emplace(
+        address, TRY(KafkaConnection::open_connection(address, credentials_,
+                                                      std::min(timeout_, kMaxResponseDelay))));
+  }
+  return &connections_.at(address);
+}
+
+Result<protocol::MetadataResponse> KafkaClient::fetch_metadata(
+    std::vector<protocol::MetadataRequestTopic> topics) {
+  auto response = TRY(call_any_broker(protocol::MetadataRequest{.topics = std::move(topics)}));
+  brokers_.clear();
+  for (const protocol::Broker& broker : response.brokers) {
+    const io::Address address{broker.host, static_cast<std::uint16_t>(broker.port)};
+    brokers_[broker.node_id] = address;
+    if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
+  }
+  return response;
+}
+
+Result<std::vector<io::Address>> KafkaClient::list_brokers() {
+  TRY(fetch_metadata({}));
+  const auto addresses = std::views::values(brokers_);
+  return std::vector(addresses.begin(), addresses.end());
+}
+
+Result<const std::map<std::int32_t, std::int32_t>*> KafkaClient::get_leaders(
+    const std::string& topic) {
+  if (!leaders_.contains(topic)) {
+    const protocol::MetadataTopic metadata = TRY(fetch_metadata({{.name = topic}})).topics.at(0);
+    if (metadata.error == protocol::kUnknownTopicOrPartition) {
+      return make_error(ErrorCode::kNotFound,
+                        "topic {:?} does not exist; `vrlog topic create` creates it", topic);
+    }
+    TRY(check_kafka_error(metadata.error, fmt::format("topic {:?}", topic)));
+    for (const auto& partition : metadata.partitions) {
+      leaders_[topic][partition.index] = partition.leader_id;
+    }
+  }
+  return &leaders_[topic];
+}
+
+Result<std::int32_t> KafkaClient::get_partition_count(const std::string& topic) {
+  std::int32_t partition_count = 0;
+  TRY(run_with_retries([&]() -> Result<> {
+    partition_count = TRY(get_leaders(topic))->size();
+    return {};
+  }));
+  return partition_count;
+}
+
+Result<io::Address> KafkaClient::find_leader(const std::string& topic, std::int32_t partition) {
+  const auto& leaders = *TRY(get_leaders(topic));
+  if (!leaders.contains(partition)) {
+    return make_error(ErrorCode::kNotFound, "topic {:?} has no partition {}", topic, partition);
+  }
+  if (brokers_.contains(leaders.at(partition))) return brokers_.at(leaders.at(partition));
+  return make_error(ErrorCode::kUnavailable, "topic {:?} partition {} has no leader", topic,
+                    partition);
+}
+
+Result<std::int64_t> KafkaClient::find_offset(const std::string& topic, std::int32_t partition,
+                                              std::int64_t timestamp) {
+  const protocol::ListOffsetsRequest request{
+      .topics = {{topic, {{.index = partition, .timestamp = timestamp}}}}};
+  std::int64_t offset = -1;
+  TRY(run_with_retries([&]() -> Result<> {
+    const auto response = TRY(call_broker(TRY(find_leader(topic, partition)), request));
+    offset = TRY(take_only_partition(response)).offset;
+    return {};
+  }));
+  if (offset < 0 && timestamp >= 0)
+    return find_offset(topic, partition, protocol::kLatestTimestamp);
+  return offset;
+}
+
+Result<PartitionOffsets> KafkaClient::resolve_position(const std::string& topic,
+                                                       const Arguments& arguments,
+                                                       const std::string& position) {
+  const auto fixed_offset = node::parse_integer(position, 0, INT64_MAX);
+  const std::int64_t timestamp = fixed_offset ? 0 : TRY(parse_timestamp(position));
+  const std::int32_t partition_count = TRY(get_partition_count(topic));
+  PartitionOffsets offsets;
+  for (std::int32_t partition = 0; partition < partition_count; ++partition) {
+    if (!arguments.has_value("--partition") || arguments.get_integer("--partition") == partition) {
+      offsets[partition] = fixed_offset ? static_cast<std::int64_t>(*fixed_offset)
+                                        : TRY(find_offset(topic, partition, timestamp));
+    }
+  }
+  if (!offsets.empty()) return offsets;
+  return make_error(ErrorCode::kNotFound, "topic {:?} has no partition {}", topic,
+                    arguments.get_text("--partition"));
+}
+
+}  // namespace vrlog::cli

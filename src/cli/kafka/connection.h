@@ -1,0 +1,58 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+
+#include "base/time.h"
+#include "io/network.h"
+#include "kafka/protocol/frame.h"
+
+namespace vrlog::cli {
+
+namespace protocol = kafka::protocol;
+
+struct KafkaCredentials {
+  // Enables TLS.
+  std::string ca_file;
+  // Enables SASL PLAIN.
+  std::string user;
+  std::string password;
+};
+
+// Returns kUnavailable for an error that is retriable, and kFailedPrecondition for any other.
+Result<> check_kafka_error(protocol::KafkaError error, std::string_view subject);
+
+// A blocking connection to one broker. Discard it after an error; kUnavailable is retriable.
+class KafkaConnection {
+ public:
+  static Result<KafkaConnection> open_connection(const io::Address& address,
+                                                 const KafkaCredentials& credentials,
+                                                 Duration timeout);
+
+  template <typename Request>
+  Result<typename Request::Response> send_request(const Request& request) {
+    const protocol::ApiVersion version = std::min(Request::kApi.max_version, kMaxRequestVersion);
+    const Buffer frame = TRY(
+        exchange_frames(protocol::encode_request(request, version, ++correlation_id_, "vrlog")));
+    return protocol::decode_response<Request>(frame, version, correlation_id_);
+  }
+
+ private:
+  // Later versions of Fetch identify topics by ID instead of by name.
+  static constexpr protocol::ApiVersion kMaxRequestVersion = 12;
+
+  Result<> connect_socket(const std::string& ca_file);
+  Result<> authenticate_user(const KafkaCredentials& credentials);
+  Result<Buffer> exchange_frames(Bytes request);
+  Result<> read_bytes(MutableBytes output);
+  // Returns once the operation that just failed can be repeated.
+  Result<> wait_for_socket();
+
+  io::Address address_;
+  Duration timeout_{};
+  std::shared_ptr<BIO> socket_;
+  std::int32_t correlation_id_ = 0;
+};
+
+}  // namespace vrlog::cli

@@ -1,0 +1,132 @@
+#include "cli/commands.h"
+#include "cli/kafka/client.h"
+#include "cli/output.h"
+#include "kafka/protocol/fetch.h"
+#include "partition/record_batch.h"
+
+namespace vrlog::cli {
+namespace {
+
+// The time that one round of fetches from all leaders waits if the previous round was empty.
+constexpr std::int32_t kIdleRoundMs = 100;
+
+std::string format_json_record(std::int32_t partition, const partition::Record& record) {
+  const auto to_json = [](std::optional<std::string_view> text) {
+    return text ? Json(*text) : Json();
+  };
+  Json headers = Json::array();
+  for (const auto& header : record.headers) {
+    headers.push_back({{"key", header.key}, {"value", to_json(header.value)}});
+  }
+  const Json object{{"partition", partition},         {"offset", record.offset.value},
+                    {"timestamp", record.timestamp},  {"key", to_json(record.key)},
+                    {"value", to_json(record.value)}, {"headers", headers}};
+  return object.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+class LineConsumer {
+ public:
+  LineConsumer(KafkaClient client, const Arguments& arguments)
+      : client_(std::move(client)), arguments_(arguments) {}
+
+  Result<> copy_to_standard_output() {
+    offsets_ = TRY(client_.resolve_position(topic_, arguments_, arguments_.get_text("--from")));
+    PartitionOffsets end_offsets;
+    if (!arguments_.is_enabled("--follow")) {
+      end_offsets = TRY(client_.resolve_position(topic_, arguments_, "latest"));
+    }
+    if (arguments_.has_value("--count")) remaining_count_ = arguments_.get_integer("--count");
+    while (remaining_count_ > 0) {
+      std::erase_if(offsets_, [&](const auto& entry) {
+        return end_offsets.contains(entry.first) && entry.second >= end_offsets.at(entry.first);
+      });
+      if (offsets_.empty()) break;
+      const std::int64_t initial_count = remaining_count_;
+      TRY(client_.run_with_retries([&] { return fetch_from_leaders(); }));
+      is_idle_ = remaining_count_ == initial_count;
+    }
+    return {};
+  }
+
+ private:
+  Result<> fetch_from_leaders() {
+    std::map<io::Address, std::vector<protocol::FetchPartition>> partitions_by_leader;
+    for (const auto& [partition, offset] : offsets_) {
+      partitions_by_leader[TRY(client_.find_leader(topic_, partition))].push_back(
+          {.index = partition, .fetch_offset = offset});
+    }
+    for (const auto& [leader, partitions] : partitions_by_leader) {
+      protocol::FetchRequest request{.topics = {{.name = topic_, .partitions = partitions}}};
+      if (is_idle_) request.max_wait_ms = 1 + (kIdleRoundMs / partitions_by_leader.size());
+      const auto response = TRY(client_.call_broker(leader, request));
+      TRY(check_kafka_error(response.error, "fetch"));
+      for (const auto& topic : response.topics) {
+        for (const auto& partition : topic.partitions) TRY(print_records(partition));
+      }
+    }
+    return {};
+  }
+
+  Result<> print_records(const protocol::FetchPartitionResponse& response) {
+    std::int64_t& offset = offsets_.at(response.index);
+    TRY(check_kafka_error(response.error, fmt::format("topic {:?} partition {} offset {}", topic_,
+                                                      response.index, offset)));
+    std::string output;
+    TRY(partition::for_each_record(response.records, [&](const partition::Record& record) {
+      if (record.offset.value < offset || remaining_count_ == 0) return;
+      if (is_json_) {
+        output += format_json_record(response.index, record);
+      } else {
+        if (!key_separator_.empty()) output.append(record.key.value_or("")).append(key_separator_);
+        output += record.value.value_or("");
+      }
+      output += '\n';
+      offset = record.offset.value + 1;
+      --remaining_count_;
+    }));
+    if (std::fwrite(output.data(), 1, output.size(), stdout) != output.size()) {
+      if (errno != EPIPE) {
+        return make_error(ErrorCode::kIo, "standard output: {}", std::strerror(errno));
+      }
+      remaining_count_ = 0;
+    }
+    return {};
+  }
+
+  KafkaClient client_;
+  const Arguments& arguments_;
+  std::string topic_ = arguments_.get_text("TOPIC");
+  std::string key_separator_ = arguments_.get_text("--key-separator");
+  bool is_json_ = arguments_.is_enabled("--json");
+  PartitionOffsets offsets_;
+  std::int64_t remaining_count_ = INT64_MAX;
+  bool is_idle_ = false;
+};
+
+Result<> run_consume(const Arguments& arguments) {
+  std::setvbuf(stdout, nullptr, _IONBF, 0);
+  LineConsumer consumer(TRY(KafkaClient::create_client(arguments)), arguments);
+  return consumer.copy_to_standard_output();
+}
+
+}  // namespace
+
+Command make_consume_command() {
+  return {
+      "consume", "Print each record of a topic as a line, up to the topic's current end.",
+      join_options({{.name = "TOPIC", .description = "The topic.", .is_required = true},
+                    {"--partition", "Read this partition only.", ValueType::kInteger},
+                    {.name = "--from",
+                     .description = "earliest, latest, an offset, or an age such as 2h.",
+                     .placeholder = "POSITION",
+                     .default_value = "earliest"},
+                    {"--follow", "Wait for new records instead of exiting.", ValueType::kFlag},
+                    {"--count", "Exit after this many records.", ValueType::kInteger},
+                    {"--key-separator", "Print the key and this separator before each value."},
+                    {"--json", "Print each record as a JSON object. Invalid UTF-8 becomes U+FFFD.",
+                     ValueType::kFlag}},
+                   make_kafka_options()),
+      run_consume};
+}
+
+}  // namespace vrlog::cli

@@ -1,0 +1,92 @@
+#include "cli/output.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+namespace vrlog::cli {
+
+void print_result(const Arguments& arguments, const Json& result,
+                  const std::function<void(const Json&)>& print_text) {
+  if (arguments.is_enabled("--json")) {
+    fmt::print("{}\n", result.dump(2, ' ', false, Json::error_handler_t::replace));
+  } else {
+    print_text(result);
+  }
+}
+
+std::string format_value(const Json& value) {
+  if (value.empty()) return "-";
+  if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
+  if (value.is_number()) return value.dump();
+  if (value.is_string()) {
+    const auto& text = value.get_ref<const std::string&>();
+    if (text.empty()) return "-";
+    return std::ranges::all_of(text, absl::ascii_isprint) ? text : fmt::format("{:?}", text);
+  }
+  std::vector<std::string> elements;
+  for (const auto& [key, element] : value.items()) {
+    elements.push_back((value.is_object() ? format_value(key) + "=" : "") + format_value(element));
+  }
+  return fmt::to_string(fmt::join(elements, value.is_object() ? " " : ","));
+}
+
+std::string format_bytes(std::uint64_t size) {
+  constexpr std::array kUnits{"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
+  const int index = static_cast<int>(std::bit_width(size | 1U) - 1) / 10;
+  return fmt::format("{:.{}f} {}", std::ldexp(size, -10 * index), index == 0 ? 0 : 1,
+                     kUnits.at(index));
+}
+
+std::string format_ranges(std::vector<std::int64_t> integers) {
+  constexpr std::size_t kMaxTextSize = 40;
+  std::ranges::sort(integers);
+  std::string text;
+  for (std::size_t first = 0, last = 0; first < integers.size(); first = ++last) {
+    if (text.size() > kMaxTextSize) {
+      return fmt::format("{} and {} more", text, integers.size() - first);
+    }
+    while (last + 1 < integers.size() && integers[last + 1] == integers[last] + 1) ++last;
+    text += fmt::format("{}{}", text.empty() ? "" : ",", integers[first]);
+    if (last > first) text += fmt::format("-{}", integers[last]);
+  }
+  return text.empty() ? "-" : text;
+}
+
+void print_table(const std::vector<Row>& rows) {
+  std::map<std::size_t, std::size_t> widths;
+  for (const Row& row : rows) {
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size());
+    }
+  }
+  for (const Row& row : rows) {
+    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
+      fmt::print("{:{}}  ", row[index], widths[index]);
+    }
+    fmt::print("{}\n", row.back());
+  }
+}
+
+void print_objects(const Json& objects, const std::vector<std::string>& keys) {
+  std::vector<Row> rows(1);
+  for (const std::string& key : keys) rows[0].push_back(absl::AsciiStrToUpper(key));
+  for (const Json& object : objects) {
+    Row& row = rows.emplace_back();
+    for (const std::string& key : keys) {
+      const Json value = object.value(key, Json());
+      const bool is_size = key.ends_with("bytes") && value.is_number();
+      row.push_back(is_size ? format_bytes(value) : format_value(value));
+    }
+  }
+  print_table(rows);
+}
+
+void print_fields(const Json& object) {
+  std::vector<Row> rows;
+  for (const auto& [key, value] : object.items()) rows.push_back({key, format_value(value)});
+  print_table(rows);
+}
+
+}  // namespace vrlog::cli

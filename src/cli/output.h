@@ -1,0 +1,39 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+
+namespace vrlog::cli {
+
+using Json = nlohmann::json;
+using Row = std::vector<std::string>;
+
+// Prints result as JSON if --json is given, and otherwise with print_text.
+void print_result(const Arguments& arguments, const Json& result,
+                  const std::function<void(const Json&)>& print_text);
+
+// Returns a value without JSON syntax: arrays as "1,2,3", and null or empty values as "-". Text
+// with control characters is quoted and escaped.
+std::string format_value(const Json& value);
+
+// Returns a rounded size, such as "1.5 GiB".
+std::string format_bytes(std::uint64_t size);
+
+// Returns integers as sorted ranges, such as "1-3,7". A long result ends with a count of the rest.
+std::string format_ranges(std::vector<std::int64_t> integers);
+
+// Prints aligned columns.
+void print_table(const std::vector<Row>& rows);
+
+// Prints the fields `keys` of each object as a table.
+void print_objects(const Json& objects, const std::vector<std::string>& keys);
+
+// Prints one "key  value" line for each field.
+void print_fields(const Json& object);
+
+}  // namespace vrlog::cli

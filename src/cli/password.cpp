@@ -1,0 +1,34 @@
+#include "cli/password.h"
+
+#include <openssl/evp.h>
+
+#include <array>
+#include <fstream>
+
+#include "cli/files.h"
+
+namespace vrlog::cli {
+
+Option make_password_option() {
+  return {.name = "--password-file",
+          .description = "A file whose first line is the password. Default: ask on the terminal.",
+          .placeholder = "PATH",
+          .environment_variable = "VRLOG_PASSWORD_FILE"};
+}
+
+Result<std::string> read_password(const Arguments& arguments) {
+  if (arguments.has_value("--password-file")) {
+    const std::string text = TRY(read_file(arguments.get_text("--password-file")));
+    return text.substr(0, text.find_first_of("\r\n"));
+  }
+  std::array<char, 1024> password{};
+  // Without a terminal, OpenSSL would consume standard input.
+  if (!std::ifstream("/dev/tty") ||
+      EVP_read_pw_string(password.data(), password.size() - 1, "Password: ", 0) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot read a password from the terminal; pass --password-file");
+  }
+  return password.data();
+}
+
+}  // namespace vrlog::cli

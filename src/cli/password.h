@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/command.h"
+
+// A password is never an argument, because other users can list arguments.
+namespace vrlog::cli {
+
+Option make_password_option();
+
+// Returns the first line of --password-file, or else prompts on the terminal.
+Result<std::string> read_password(const Arguments& arguments);
+
+}  // namespace vrlog::cli
