@@ -1,0 +1,86 @@
+"""Fixtures for all process-level tests."""
+
+import contextlib
+import itertools
+import re
+import shutil
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.commands import VRLOG, copy_as_new_build
+from harness.ports import reserve_ports
+
+CRASH_PATTERN = re.compile(r"^.*(?:: CHECK\(|Sanitizer|runtime error:|terminate called).*$", re.M)
+
+
+def destroy_cluster(cluster):
+    """Kills the nodes, deletes their data, and fails if a log shows a crash."""
+    if not cluster.node_ids:
+        return
+    cluster.run_dev("kill", *cluster.node_ids)
+    crash_lines = []
+    for node_id in cluster.node_ids:
+        directory = cluster.get_node_directory(node_id)
+        shutil.rmtree(directory / "data", ignore_errors=True)
+        log = cluster.read_log(node_id)
+        print(f"==> {directory}/node.log <==", *log.splitlines()[-15:], sep="\n")
+        crash_lines += CRASH_PATTERN.findall(log)
+    assert not crash_lines
+
+
+@contextlib.contextmanager
+def manage_clusters(parent_directory):
+    indexes = itertools.count(1)
+
+    def start(node_count=3, *arguments, **settings):
+        """arguments are options of `dev up`, and settings are keys of node.toml."""
+        base_port = cleanup.enter_context(reserve_ports(max(3 * node_count, 100)))
+        cluster = Cluster(parent_directory / f"cluster-{next(indexes)}", base_port)
+        cleanup.callback(destroy_cluster, cluster)
+        settings = {"profile": "small", "shard_count": 2, **settings}
+        cluster.run_dev("up", "--nodes", node_count, "--base-port", base_port, *arguments,
+                        *(f"--set={key}={value}" for key, value in settings.items()))
+        return cluster
+
+    with contextlib.ExitStack() as cleanup:
+        yield start
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Starts clusters that end with the test: start_cluster(5, "--racks=5", wal_size="4MiB")."""
+    with manage_clusters(tmp_path) as start:
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A new cluster of three nodes."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def start_shared_cluster(tmp_path_factory):
+    """Like start_cluster, for fixtures of module scope."""
+    with manage_clusters(tmp_path_factory.mktemp("shared")) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster):
+    """A cluster of three nodes for all tests of a module that inject no fault."""
+    return start_shared_cluster()
+
+
+@pytest.fixture(scope="session")
+def second_binary(tmp_path_factory):
+    """The same program as VRLOG, with another build ID."""
+    return copy_as_new_build(VRLOG, tmp_path_factory.mktemp("second") / "vrlog")
+
+
+@pytest.fixture
+def base_port():
+    """The first of 100 free ports."""
+    with reserve_ports(100) as port:
+        yield port

@@ -1,0 +1,88 @@
+"""A local cluster of real processes, managed through `vrlog dev`."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from harness.commands import VRLOG, CommandResult, run_command
+
+
+class Cluster:
+    """Nodes count from 1. Methods pass **options to run_command."""
+
+    def __init__(self, directory: Path, base_port: int) -> None:
+        self.directory = directory
+        self.base_port = base_port
+        # Exists in a cluster that was created with --secure.
+        self.tls_directory = directory / "tls"
+
+    @property
+    def node_ids(self) -> list[int]:
+        return sorted(int(path.name.split("-")[1]) for path in self.directory.glob("node-*"))
+
+    @property
+    def bootstrap(self) -> str:
+        return ",".join(map(self.get_kafka_address, self.node_ids))
+
+    @property
+    def admin(self) -> str:
+        return ",".join(map(self.get_admin_address, self.node_ids))
+
+    def get_kafka_port(self, node_id: int) -> int:
+        """The peer and admin ports are the next two."""
+        return self.base_port + 3 * (node_id - 1)
+
+    def get_kafka_address(self, node_id: int) -> str:
+        return f"127.0.0.1:{self.get_kafka_port(node_id)}"
+
+    def get_peer_address(self, node_id: int) -> str:
+        return f"127.0.0.1:{self.get_kafka_port(node_id) + 1}"
+
+    def get_admin_address(self, node_id: int) -> str:
+        return f"127.0.0.1:{self.get_kafka_port(node_id) + 2}"
+
+    def get_node_directory(self, node_id: int) -> Path:
+        """It holds node.toml, node.log, pid, data/ and the link vrlog."""
+        return self.directory / f"node-{node_id}"
+
+    def get_pid(self, node_id: int) -> int:
+        return int((self.get_node_directory(node_id) / "pid").read_text())
+
+    def read_log(self, node_id: int) -> str:
+        path = self.get_node_directory(node_id) / "node.log"
+        return path.read_text(errors="replace") if path.exists() else ""
+
+    def run_dev(self, command: str, *arguments: object, **options: Any) -> CommandResult:
+        """For example run_dev("kill", 1, 2) or run_dev("roll", "--binary", path)."""
+        return run_command(VRLOG, "dev", command, "--dir", self.directory, *arguments, **options)
+
+    def run_admin(self, *arguments: object, node_id: int | None = None,
+                  **options: Any) -> CommandResult:
+        """Runs a vrlog command with --admin set to node_id, or else to all nodes."""
+        address = self.get_admin_address(node_id) if node_id else self.admin
+        if self.tls_directory.exists():
+            arguments += ("--tls-ca-file", self.tls_directory / "ca.crt",
+                          "--tls-certificate-file", self.tls_directory / "admin.crt")
+        return run_command(VRLOG, *arguments, "--admin", address, **options)
+
+    def query_admin(self, *arguments: object, **options: Any) -> Any:
+        """Like run_admin, but returns the output of --json."""
+        return json.loads(self.run_admin(*arguments, "--json", **options).stdout)
+
+    def create_topic(self, name: str, partition_count: int = 1, replica_count: int = 3,
+                     config: dict[str, object] | None = None) -> None:
+        """Returns once every partition has a primary."""
+        self.run_admin("topic", "create", name, "--partitions", partition_count,
+                       "--replicas", replica_count,
+                       *(f"--config={key}={value}" for key, value in (config or {}).items()))
+
+    def run_client(self, *arguments: object, **options: Any) -> CommandResult:
+        """Runs a vrlog command with --bootstrap."""
+        return run_command(VRLOG, *arguments, "--bootstrap", self.bootstrap, **options)
+
+    def produce_lines(self, topic: str, lines: list[str], *arguments: object) -> None:
+        self.run_client("produce", topic, *arguments,
+                        input_text="".join(f"{line}\n" for line in lines))
+
+    def consume_lines(self, topic: str, *arguments: object) -> list[str]:
+        return self.run_client("consume", topic, *arguments).stdout.splitlines()
