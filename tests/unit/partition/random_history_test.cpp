@@ -51,6 +51,8 @@ class RandomHistory {
   void check_convergence() {
     backup_.copy_entries_from(primary_);
     RC_ASSERT(backup_.write_checkpoint());
+    // The first call only finishes the pass that start_repair began.
+    backup_.run_scrub_pass();
     backup_.run_scrub_pass();
     RC_ASSERT(has_damage_ || !backup_.get_store().find_damaged_range());
     for (int attempt = 0; attempt < 1000; ++attempt) backup_.repair_from(primary_);
