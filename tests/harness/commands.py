@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import struct
 import subprocess
 import time
 from collections.abc import Callable
@@ -12,6 +13,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = SOURCE_DIRECTORY / os.environ.get("VRLOG_BUILD_DIRECTORY", "build/release")
 VRLOG = BUILD_DIRECTORY / "vrlog"
 VRLOG_BENCH = BUILD_DIRECTORY / "vrlog-bench"
+NT_GNU_BUILD_ID = 3
 
 CommandResult = subprocess.CompletedProcess[str]
 Value = TypeVar("Value")
@@ -39,8 +41,11 @@ def wait_until(get_value: Callable[[], Value], description: str, timeout: float 
 
 
 def copy_as_new_build(source: Path, target: Path) -> Path:
-    """Copies a binary and appends bytes to it, so that its build ID differs."""
-    shutil.copy(source, target)
-    with target.open("ab") as output:
-        output.write(bytes(target))
+    """Copies a binary, and changes the build ID in its ELF note."""
+    content = bytearray(source.read_bytes())
+    note_header = struct.pack("=I", NT_GNU_BUILD_ID) + b"GNU\0"
+    position = content.index(note_header) + len(note_header)
+    content[position:position + 8] = os.urandom(8)
+    target.write_bytes(content)
+    shutil.copymode(source, target)
     return target

@@ -1,0 +1,1 @@
+vrlog_add_unit_test(config vrlog_node)

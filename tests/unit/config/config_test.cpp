@@ -1,0 +1,135 @@
+#include "node/config/config.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "node/config/settings.h"
+
+namespace vrlog::node {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using Flags = std::map<std::string, std::string>;
+
+const std::string kMinimalFile = "node_id = 7\ndata_directory = \"data\"\n";
+const std::string kTlsLines =
+    "tls_ca_file = 'ca.crt'\ntls_certificate_file = 'n.crt'\ntls_key_file = 'n.key'\n";
+
+Flags format_config(NodeConfig config) {
+  Flags values;
+  for (const Setting& setting : bind_settings(config)) {
+    values[setting.name] = setting.field.format_value();
+  }
+  return values;
+}
+
+class ConfigTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(mkdtemp(directory_.data()), nullptr); }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  Result<NodeConfig> load_text(const std::string& text, const Flags& flags = {}) {
+    std::ofstream(directory_ + "/node.toml") << text;
+    return load_config({directory_ + "/node.toml", flags});
+  }
+
+  std::string get_refusal(const std::string& text, const Flags& flags = {}) {
+    const auto config = load_text(text, flags);
+    return config || config.error().code != ErrorCode::kRefused ? "" : config.error().message;
+  }
+
+  std::string directory_ = testing::TempDir() + "vrlog-config-XXXXXX";
+};
+
+TEST_F(ConfigTest, DefaultsToLoopbackAndResolvesPathsFromTheFile) {
+  const NodeConfig config = load_text(kMinimalFile).value();
+  EXPECT_EQ(config.options.data_directory, directory_ + "/data");
+  EXPECT_EQ(config.options.rack, "node-7");
+  EXPECT_EQ(config.options.kafka_advertised_address, (io::Address{"127.0.0.1", 9092}));
+  EXPECT_EQ(config.options.peer_advertised_address, (io::Address{"127.0.0.1", 9093}));
+  EXPECT_EQ(config.admin_listen_address, (io::Address{"127.0.0.1", 9094}));
+}
+
+TEST_F(ConfigTest, IgnoresByteOrderMarkCrlfCommentsAndSpelling) {
+  const auto expected = load_text(kMinimalFile + "transfer_rate = 1073741824\nseeds = 'a:1,b:2'");
+  const auto actual = load_text(
+      "\xEF\xBB\xBF# comment\r\n\r\n  node_id = \"7\" # comment\r\ndata_directory='./data'\r\n"
+      "transfer_rate = \"1 GiB\"\r\nseeds = [\r\n \"a:1\",\r\n \"b:2\",\r\n]\r\n");
+  EXPECT_EQ(format_config(actual.value()), format_config(expected.value()));
+}
+
+TEST_F(ConfigTest, FlagOverridesFileAndFileOverridesProfile) {
+  const NodeConfig config =
+      load_text(kMinimalFile + "shard_count = 3\n", {{"node_id", "9"}, {"profile", "small"}})
+          .value();
+  EXPECT_EQ(config.options.node_id, NodeId(9));
+  EXPECT_EQ(config.shard_count, 3);
+  EXPECT_LT(config.options.entry_cache_size, NodeOptions().entry_cache_size);
+}
+
+TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
+  const Flags causes_by_line{{"seds = []", "the closest name is seeds"},
+                             {"checkpoint_interval = 30", "with a unit"},
+                             {"checkpoint_interval = 30s", "need quotes"},
+                             {"heartbeat_interval = '1h'", "from 10ms to 10s"},
+                             {"seeds = ['host']", "host:port"},
+                             {"rack = ['a', 'b']", "found an array"},
+                             {R"(rack = "a\nb")", "control character"},
+                             {"insecure = 'yes'", "true|false"},
+                             {"node_id = 8", "redefine"},
+                             {"[storage]", "top level"},
+                             {"peer_listen_address = '127.0.0.1:9092'", "equals kafka_listen"}};
+  for (const auto& [line, cause] : causes_by_line) {
+    EXPECT_THAT(get_refusal(kMinimalFile + line + "\n"),
+                AllOf(HasSubstr(directory_ + "/node.toml:3: "), HasSubstr(cause)));
+  }
+  EXPECT_THAT(get_refusal(kMinimalFile, {{"node_id", "0"}}), HasSubstr("--node-id"));
+  EXPECT_THAT(get_refusal("node_id = 1"), HasSubstr("data_directory is required"));
+  EXPECT_THAT(get_refusal(std::string(2 << 20, '#')), HasSubstr("exceeds the limit"));
+}
+
+TEST_F(ConfigTest, ListenerOutsideLoopbackNeedsTlsOrInsecure) {
+  for (const char* listener : {"kafka", "peer", "admin"}) {
+    const auto text = fmt::format("{}{}_listen_address = '192.0.2.1:1'\n", kMinimalFile, listener);
+    EXPECT_THAT(get_refusal(text), AllOf(HasSubstr("node.toml:3"), HasSubstr("--insecure")));
+    EXPECT_TRUE(load_text(text, {{"insecure", "true"}}));
+    EXPECT_TRUE(load_text(text + kTlsLines).value().has_kafka_sasl());
+  }
+}
+
+TEST_F(ConfigTest, KafkaListenerOutsideLoopbackNeedsBothTlsAndSasl) {
+  const std::string text = kMinimalFile + kTlsLines + "kafka_listen_address = '192.0.2.1:1'";
+  for (const char* protocol : {"PLAINTEXT", "SSL", "SASL_PLAINTEXT"}) {
+    EXPECT_THAT(get_refusal(text, {{"kafka_security_protocol", protocol}}), HasSubstr("SASL_SSL"));
+  }
+}
+
+TEST_F(ConfigTest, RefusesIncompleteTlsAndPublicKeyFile) {
+  EXPECT_THAT(get_refusal(kMinimalFile + "tls_ca_file = 'ca.crt'"),
+              HasSubstr("tls_certificate_file is required"));
+  std::ofstream(directory_ + "/n.key") << "key";
+  permissions(directory_ + "/n.key", std::filesystem::perms::all);
+  EXPECT_THAT(get_refusal(kMinimalFile + kTlsLines), HasSubstr("chmod"));
+}
+
+TEST_F(ConfigTest, WildcardListenerNeedsAdvertisedAddress) {
+  EXPECT_THAT(get_refusal(kMinimalFile + "insecure = true\npeer_listen_address = '0.0.0.0:1'"),
+              HasSubstr("peer_advertised_address must name this machine"));
+}
+
+TEST(Settings, EveryDefaultIsValid) {
+  for (const Profile profile : {Profile::kDefault, Profile::kSmall}) {
+    NodeConfig config = make_default_config(profile);
+    for (const Setting& setting : bind_settings(config)) {
+      const std::string text = setting.field.format_value();
+      EXPECT_TRUE(text.empty() || setting.field.parse_value(text)) << setting.name;
+      EXPECT_EQ(setting.field.format_value(), text);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace vrlog::node
