@@ -92,7 +92,7 @@ Result<> check_node_record(const NodeRecord& node, const DirectoryOptions& optio
   return {};
 }
 
-Result<> read_node_record(io::Disk& disk, DataDirectory& directory) {
+Result<> read_node_table(io::Disk& disk, DataDirectory& directory) {
   const DirectoryOptions& options = directory.options;
   // Older versions are decoded so that check_node_record can give the next step.
   const std::vector<OpenedSlot> slots =
@@ -186,9 +186,7 @@ Result<> recover_directory(io::EventLoop& loop, DataDirectory& directory) {
   return {};
 }
 
-}  // namespace
-
-Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& options) {
+Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& options) {
   TRY(check_options(options));
   DataDirectory directory;
   directory.options = options;
@@ -198,8 +196,23 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
                        std::ranges::none_of(names, is_storage_name);
   if (directory.is_empty) return directory;
 
-  TRY(read_node_record(disk, directory));
-  for (const std::string& name : names) {
+  TRY(read_node_table(disk, directory));
+  return directory;
+}
+
+}  // namespace
+
+Result<std::optional<NodeRecord>> read_node_record(io::Disk& disk, DirectoryOptions options) {
+  options.should_lock = false;
+  const DataDirectory directory = TRY(open_directory(disk, options));
+  if (directory.is_empty) return std::nullopt;
+  return directory.node;
+}
+
+Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& options) {
+  DataDirectory directory = TRY(open_directory(disk, options));
+  if (directory.is_empty) return directory;
+  for (const std::string& name : TRY(disk.list_directory(options.path))) {
     if (name.ends_with(kNodeFileSuffix)) TRY(read_node_file(disk, directory, name));
   }
   std::uint32_t& restore_count = directory.node.restore_count;

@@ -64,6 +64,9 @@ struct DataDirectory {
   std::shared_ptr<io::DirectoryLock> lock;
 };
 
+// Reads only the node record, without the lock. Returns nullopt for an empty directory.
+Result<std::optional<NodeRecord>> read_node_record(io::Disk& disk, DirectoryOptions options);
+
 // Reads everything but the segments, and changes no byte. Returns kRefused or kUnsupportedVersion,
 // with the file and the next step, if this build must not use the directory.
 Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& options);

@@ -54,7 +54,9 @@ void ShardStore::relocate_entries(WalPosition limit) {
       if (entry.position < limit) entries.emplace_back(entry, &slot.live->index);
     }
   }
-  std::ranges::stable_sort(entries, {}, [](const auto& item) { return item.first.position; });
+  std::ranges::sort(entries, {}, [](const auto& item) {
+    return std::tie(item.first.position, item.first.group, item.first.id);
+  });
   for (auto& [entry, index] : entries) {
     hit_probe<"storage.wal_entry_relocated">();
     wal_.relocate_entry(std::move(entry), *index);

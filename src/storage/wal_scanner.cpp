@@ -44,7 +44,7 @@ class WalScanner {
         options_(options),
         record_(options.record),
         geometry_{.size = record_.size, .salt = record_.salt},
-        chunk_(std::min<std::uint64_t>(geometry_.get_window_size(), 1 << 20)),
+        chunk_(std::min<std::uint64_t>(geometry_.get_window_size(), 256 << 10)),
         declared_position_(record_.durable_position),
         is_head_recorded_(record_.phase != WalPhase::kOpen) {}
 
