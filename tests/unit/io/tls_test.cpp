@@ -1,0 +1,185 @@
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+
+#include "io/linux/linux_socket.h"
+#include "io/linux/tls_context.h"
+#include "loop_fixture.h"
+
+namespace vrlog::io {
+namespace {
+
+using testing::HasSubstr;
+
+// Writes a key and a self-signed certificate, which is its own authority, to one file.
+std::string write_certificate(const std::string& path, const std::string& name) {
+  const std::shared_ptr<EVP_PKEY> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
+  const std::shared_ptr<X509> certificate(X509_new(), X509_free);
+  X509_NAME* subject = X509_get_subject_name(certificate.get());
+  X509_NAME_add_entry_by_txt(subject, "CN", MBSTRING_ASC, to_bytes(name).data(), -1, -1, 0);
+  X509_set_issuer_name(certificate.get(), subject);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+  X509_set_pubkey(certificate.get(), key.get());
+  X509_sign(certificate.get(), key.get(), EVP_sha256());
+  const std::shared_ptr<BIO> file(BIO_new_file(path.c_str(), "w"), BIO_free);
+  PEM_write_bio_X509(file.get(), certificate.get());
+  PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  return path;
+}
+
+class TlsStreamTest : public ConnectionFixture {
+ protected:
+  static LoopOptions make_options(const std::string& own_file, const std::string& trusted_file,
+                                  TlsVerification verification = TlsVerification::kMutual) {
+    return {.client_tls =
+                TlsContext::load_context({trusted_file, own_file, own_file}, verification).value()};
+  }
+
+  // Returns the client's close reason.
+  std::string expect_refusal() {
+    client.stream->write_bytes(to_bytes("secret"));
+    server.stream->write_bytes(to_bytes("secret"));
+    EXPECT_TRUE(run_until([&] { return client.close_reason && server.close_reason; }));
+    EXPECT_EQ(client.input + server.input, "");
+    EXPECT_EQ(client.close_reason->code, ErrorCode::kPermissionDenied);
+    return client.close_reason->message;
+  }
+
+  TemporaryDirectory directory;
+  std::string client_file = write_certificate(directory.get_path("client.pem"), "node-1");
+  std::string server_file = write_certificate(directory.get_path("server.pem"), "localhost");
+};
+
+TEST_F(TlsStreamTest, ContinuesAfterEachExportUnderLoad) {
+  connect_streams(make_options(client_file, server_file), make_options(server_file, client_file));
+  const std::string expected = make_pattern(12'000'000);
+  client.stream->write_bytes(to_bytes(expected));
+  server.stream->write_bytes(to_bytes(expected));
+  ASSERT_TRUE(run_until([&] { return !server.input.empty(); }));
+  int partial_record_count = 0;
+  ASSERT_TRUE(run_until([&] {
+    std::unique_ptr<Socket> socket = server.stream->detach_socket();
+    std::unique_ptr<TlsSession>& session = dynamic_cast<LinuxSocket&>(*socket).tls;
+    const TlsState state = TlsSession::export_session(std::move(session)).value();
+    partial_record_count += state.partial_record.empty() ? 0 : 1;
+    session = TlsSession::import_session(state).value();
+    server.stream = server_loop->get_network().attach_socket(std::move(socket), server);
+    return server.input.size() >= expected.size() && client.input.size() >= expected.size();
+  }));
+  EXPECT_GT(partial_record_count, 0);
+  EXPECT_TRUE(server.input == expected && client.input == expected);
+  EXPECT_EQ(server.stream->get_certificate_name(), "node-1");
+  EXPECT_EQ(client.stream->get_certificate_name(), "localhost");
+}
+
+TEST_F(TlsStreamTest, RefusesUntrustedMissingAndMisnamedCertificates) {
+  const LoopOptions host_verifier = make_options("", server_file, TlsVerification::kServerHost);
+  connect_streams(make_options(client_file, client_file), make_options(server_file, client_file));
+  EXPECT_THAT(expect_refusal(), HasSubstr("self-signed"));
+  connect_streams(make_options(client_file, server_file), make_options(server_file, server_file));
+  EXPECT_THAT(expect_refusal(), HasSubstr("unknown CA"));
+  connect_streams(host_verifier, make_options(server_file, client_file), "localhost");
+  EXPECT_THAT(expect_refusal(), HasSubstr("alert"));
+  connect_streams(host_verifier, make_options(server_file, "", TlsVerification::kServerHost));
+  EXPECT_THAT(expect_refusal(), HasSubstr("IP address mismatch"));
+}
+
+TEST_F(TlsStreamTest, FailedReloadKeepsCertificate) {
+  const auto context = make_options(server_file, client_file).client_tls;
+  std::filesystem::resize_file(server_file, 10);
+  EXPECT_THAT(context->reload_files().error().message, HasSubstr(server_file));
+  EXPECT_EQ(context->get_certificate_name(), "localhost");
+  write_certificate(server_file, "renewed");
+  EXPECT_TRUE(context->reload_files());
+  EXPECT_EQ(context->get_certificate_name(), "renewed");
+}
+
+// A TlsSession as the server of libssl's own record layer.
+class TlsInteroperabilityTest : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    const std::string file = write_certificate(directory.get_path("server.pem"), "localhost");
+    const auto context = TlsContext::load_context({file, file, file}, TlsVerification::kServerHost);
+    server = context.value()->create_server_session();
+    SSL_set_ciphersuites(client.get(), GetParam());
+    SSL_set_block_padding(client.get(), 256);
+    SSL_set_bio(client.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_connect(client.get());
+    ASSERT_TRUE(server->decrypt_input(take_client_records(), server_input));
+    send_to_client("");
+    ASSERT_EQ(SSL_connect(client.get()), 1);
+  }
+
+  std::vector<std::uint8_t> take_client_records() {
+    std::vector<std::uint8_t> records(BIO_pending(SSL_get_wbio(client.get())));
+    BIO_read(SSL_get_wbio(client.get()), records.data(), static_cast<int>(records.size()));
+    return records;
+  }
+
+  // Returns what the client has read.
+  std::string send_to_client(const std::string& text) {
+    BufferBuilder records;
+    server->encrypt_output(std::array{to_bytes(text)}, records);
+    BIO_write(SSL_get_rbio(client.get()), records.data(), static_cast<int>(records.size()));
+    std::string input;
+    std::array<char, 4096> buffer{};
+    for (std::size_t size = 0;
+         SSL_read_ex(client.get(), buffer.data(), buffer.size(), &size) == 1;) {
+      input.append(buffer.data(), size);
+    }
+    return input;
+  }
+
+  TemporaryDirectory directory;
+  OpenSslPointer<SSL_CTX> client_context{SSL_CTX_new(TLS_client_method())};
+  OpenSslPointer<SSL> client{SSL_new(client_context.get())};
+  std::unique_ptr<TlsSession> server;
+  BufferBuilder server_input;
+};
+
+TEST_P(TlsInteroperabilityTest, SurvivesFragmentsKeyUpdatesAndExports) {
+  for (const std::size_t fragment_size : {1, 2, 5, 6, 4099, 1'000'000}) {
+    const std::string expected = make_pattern((2 * kMaxRecordContentSize) - 1 + fragment_size);
+    SSL_key_update(client.get(), fragment_size % 2 == 0 ? SSL_KEY_UPDATE_REQUESTED
+                                                        : SSL_KEY_UPDATE_NOT_REQUESTED);
+    SSL_write(client.get(), expected.data(), static_cast<int>(expected.size()));
+    const std::vector<std::uint8_t> records = take_client_records();
+    for (Bytes remainder = records; !remainder.empty();) {
+      const Bytes fragment = remainder.first(std::min(fragment_size, remainder.size()));
+      ASSERT_TRUE(server->decrypt_input(fragment, server_input));
+      remainder = remainder.subspan(fragment.size());
+    }
+    EXPECT_TRUE(to_string_view(server_input.finish()) == expected);
+    EXPECT_TRUE(send_to_client(expected) == expected);
+    server =
+        TlsSession::import_session(TlsSession::export_session(std::move(server)).value()).value();
+  }
+  server->request_close();
+  send_to_client("");
+  EXPECT_EQ(SSL_get_shutdown(client.get()), SSL_RECEIVED_SHUTDOWN);
+}
+
+TEST_P(TlsInteroperabilityTest, RejectsEveryChangedByteAndReplay) {
+  ASSERT_TRUE(server->decrypt_input(take_client_records(), server_input));
+  const TlsState state = TlsSession::export_session(std::move(server)).value();
+  SSL_write(client.get(), "record", 6);
+  const std::vector<std::uint8_t> record = take_client_records();
+  for (std::size_t index = 0; index < record.size(); ++index) {
+    std::vector<std::uint8_t> changed = record;
+    changed[index] ^= 1U;
+    changed.resize(1024);
+    EXPECT_FALSE(TlsSession::import_session(state).value()->decrypt_input(changed, server_input));
+    ASSERT_EQ(server_input.size(), 0) << "index=" << index;
+  }
+  server = TlsSession::import_session(state).value();
+  EXPECT_TRUE(server->decrypt_input(record, server_input));
+  EXPECT_FALSE(server->decrypt_input(record, server_input));
+  EXPECT_EQ(to_string_view(server_input), "record");
+}
+
+INSTANTIATE_TEST_SUITE_P(Suites, TlsInteroperabilityTest,
+                         testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384",
+                                         "TLS_CHACHA20_POLY1305_SHA256"));
+
+}  // namespace
+}  // namespace vrlog::io
