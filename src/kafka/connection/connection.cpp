@@ -16,6 +16,8 @@ constexpr std::size_t kMaxUnsentOutputSize = 256 * 1024;
 constexpr std::size_t kSmallBufferSize = 16 * 1024;
 // How long a client may hold memory that the shard has run out of.
 constexpr Duration kEvictionTimeout = 5s;
+// Some consumers read only when the application polls, by default at least every 5 minutes.
+constexpr Duration kUnreadOutputTimeout = 10min;
 
 }  // namespace
 
@@ -219,9 +221,11 @@ std::string_view Connection::find_expired_timeout() const {
       now - incomplete_since_ >= input_timeout) {
     return "the client did not complete its request in time";
   }
-  if (queued_output_size_ != 0 && now - output_queued_since_ >= kEvictionTimeout &&
-      (is_closing_ || statistics.output_size > options.output_budget / 2)) {
-    return "the client does not read its responses, and the output budget is exhausted";
+  const Duration output_timeout = is_closing_ || statistics.output_size > options.output_budget / 2
+                                      ? kEvictionTimeout
+                                      : kUnreadOutputTimeout;
+  if (queued_output_size_ != 0 && now - output_queued_since_ >= output_timeout) {
+    return "the client did not read its responses in time";
   }
   return {};
 }

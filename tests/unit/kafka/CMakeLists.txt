@@ -1,1 +1,1 @@
-vrlog_add_unit_test(kafka vrlog_kafka)
+vrlog_add_unit_test(kafka vrlog_kafka vrlog_environment)

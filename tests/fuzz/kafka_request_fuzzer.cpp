@@ -1,0 +1,121 @@
+#include "../unit/kafka/test_broker.h"
+
+namespace vrlog::kafka {
+namespace {
+
+// Draws field values from the fuzzer's input. Small integers and a few fixed strings let requests
+// name existing topics, partitions and groups.
+class ValueSource {
+ public:
+  explicit ValueSource(Bytes input) : input_(input) {}
+
+  bool is_empty() const { return input_.empty(); }
+
+  Bytes take_bytes(std::size_t size) {
+    const Bytes bytes = input_.first(std::min(size, input_.size()));
+    input_ = input_.subspan(bytes.size());
+    return bytes;
+  }
+
+  std::uint8_t take_byte() { return is_empty() ? 0 : take_bytes(1)[0]; }
+
+  template <typename Value>
+  void fill_value(Value& value) {
+    if constexpr (std::integral<Value>) {
+      const auto byte = static_cast<std::int8_t>(take_byte());
+      value = byte == INT8_MAX   ? std::numeric_limits<Value>::max()
+              : byte == INT8_MIN ? std::numeric_limits<Value>::min()
+                                 : static_cast<Value>(byte > 32 ? byte * 100 : byte);
+    } else if constexpr (std::same_as<Value, Uuid>) {
+      value = {7, take_byte()};
+    } else if constexpr (std::same_as<Value, std::string>) {
+      const std::array<std::string, 6> names{kTopic,          "",       "other", "PLAIN",
+                                             "SCRAM-SHA-256", member_id};
+      value = names[take_byte() % names.size()];
+    } else if constexpr (std::same_as<Value, Buffer>) {
+      const std::uint8_t choice = take_byte();
+      const partition::BatchOptions options{{}, (choice % 2) - 1, 0, choice / 2 % 4};
+      value = choice < 128 ? Buffer::copy_from(take_bytes(choice))
+                           : get_first_partition(make_produce(0, "value", options)).records;
+    } else if constexpr (format::OptionalType<Value>) {
+      if (take_byte() % 2 == 1) fill_value(value.emplace());
+    } else if constexpr (format::CollectionType<Value>) {
+      value.resize((take_byte() + 1) % 4);
+      for (auto& element : value) fill_value(element);
+    } else {
+      auto visitor = [&](std::string_view, auto& field, FieldVersions = {}) { fill_value(field); };
+      Value::visit_fields(value, visitor);
+    }
+  }
+
+  std::string member_id;
+
+ private:
+  Bytes input_;
+};
+
+void send_generated_request(TestClient& client, std::size_t type_index, ValueSource& source) {
+  for_each_request_type([&]<typename Request>(std::type_identity<Request>) {
+    if (type_index-- != 0) return;
+    Request request;
+    source.fill_value(request);
+    client.send_request(request, Request::kApi.max_version -
+                                     (source.take_byte() % (Request::kApi.max_version + 1)));
+  });
+}
+
+std::string find_member_id(TestBroker& broker, std::size_t index) {
+  if (broker.options.requires_authentication) return {};
+  const auto members =
+      TestClient(broker).call_broker(DescribeGroupsRequest{{kTopic}}).groups.at(0).members;
+  return members.empty() ? "" : members[index % members.size()].member_id;
+}
+
+void run_action(TestBroker& broker, TestClient& client, ValueSource& source) {
+  switch (const std::uint8_t action = source.take_byte() % 32) {
+    case 26:
+      return client.stream->write_bytes(source.take_bytes(source.take_byte()));
+    case 27:
+      return broker.world.run_for(source.take_byte() * 50ms);
+    case 28:
+      return broker.router.fail_over_coordinator();
+    case 29:
+      broker.router.held_groups.insert(get_partition(0));
+      return;
+    case 30:
+      return broker.router.fail_requests(vsr::Outcome::kUnknown);
+    case 31:
+      source.member_id = find_member_id(broker, source.take_byte());
+      return;
+    default:
+      return send_generated_request(client, action, source);
+  }
+}
+
+// Three clients send raw bytes and generated requests. Once they have left, nothing may remain.
+void run_input(Bytes input) {
+  ValueSource source(input);
+  TestBroker broker({.requires_authentication = source.take_byte() == 1});
+  std::deque<TestClient> clients;
+  while (clients.size() < 3) clients.emplace_back(broker);
+  while (!source.is_empty()) {
+    run_action(broker, clients[source.take_byte() % clients.size()], source);
+    broker.world.run_for(1ms);
+  }
+  clients.clear();
+  broker.router.release_requests();
+  broker.world.run_for(1s);
+  broker.run_takeover();
+  const ServerStatistics& statistics = broker.previous_server->get_statistics();
+  CHECK(statistics.connection_count + statistics.output_size + statistics.pending_append_size +
+            statistics.incomplete_input_size ==
+        0);
+}
+
+}  // namespace
+}  // namespace vrlog::kafka
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  vrlog::kafka::run_input({data, size});
+  return 0;
+}

@@ -1,0 +1,137 @@
+#include <gmock/gmock.h>
+
+#include "test_broker.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::size_t kOutputBudget = std::size_t{4} << 20U;
+
+FetchRequest make_fetch(std::int32_t max_wait_ms) {
+  return {.max_wait_ms = max_wait_ms,
+          .topics = {{kTopic, {7, kFirstUserTopic.value}, {{0}, {1}, {2}, {3}}}}};
+}
+
+std::vector<std::string> get_values(const FetchResponse& response) {
+  std::vector<std::string> values;
+  for (const FetchPartitionResponse& result : response.topics.at(0).partitions) {
+    EXPECT_EQ(result.error, kNoError);
+    EXPECT_TRUE(partition::for_each_record(result.records, [&](const partition::Record& record) {
+      values.emplace_back(*record.value);
+    }));
+  }
+  return values;
+}
+
+class Fetch : public testing::Test, public TestBroker {
+ protected:
+  Fetch() : TestBroker({.output_budget = kOutputBudget}) {}
+
+  TestClient producer{*this};
+  TestClient consumer{*this};
+};
+
+TEST_F(Fetch, ReturnsRecordsOfAllPartitionsAtEveryVersion) {
+  const std::string large_value(100'000, 'x');
+  producer.call_broker(make_produce(1, large_value));
+  producer.call_broker(make_produce(3, "small"));
+  for (ApiVersion version = 4; version <= FetchRequest::kApi.max_version; ++version) {
+    const FetchResponse response = consumer.call_broker(make_fetch(1000), version);
+    EXPECT_THAT(get_values(response), ElementsAre(large_value, "small"));
+    EXPECT_EQ(response.topics[0].partitions[0].high_watermark, 0);
+    EXPECT_EQ(response.topics[0].partitions[1].last_stable_offset, 1);
+  }
+}
+
+TEST_F(Fetch, WaitsUntilMaxWait) {
+  const MonotonicTime start = loop.get_monotonic_time();
+  EXPECT_THAT(get_values(consumer.call_broker(make_fetch(300))), ElementsAre());
+  EXPECT_NEAR((loop.get_monotonic_time() - start) / 1ms, 305, 5);
+}
+
+TEST_F(Fetch, WaitsForMinBytesAcrossPartitions) {
+  FetchRequest request = make_fetch(30'000);
+  request.min_bytes = 200;
+  consumer.send_request(request);
+  for (const std::int32_t index : {2, 2, 3}) {
+    world.run_for(100ms);
+    EXPECT_TRUE(consumer.frames.empty());
+    producer.call_broker(make_produce(index, "value"));
+  }
+  world.run_for(5ms);
+  ASSERT_FALSE(consumer.frames.empty());
+  EXPECT_EQ(get_values(consumer.receive_response<FetchRequest>()).size(), 3);
+}
+
+TEST_F(Fetch, ReturnsOnlyFirstBatchAboveMaxBytes) {
+  producer.call_broker(make_produce(1, "first"));
+  producer.call_broker(make_produce(2, "second"));
+  FetchRequest request = make_fetch(1000);
+  request.max_bytes = 10;
+  EXPECT_THAT(get_values(consumer.call_broker(request)), ElementsAre("first"));
+}
+
+TEST_F(Fetch, IsNotDelayedByPartitionWithoutPrimary) {
+  router.held_groups = {get_partition(0)};
+  consumer.send_request(make_fetch(100));
+  world.run_for(1s);
+  producer.call_broker(make_produce(1, "value"));
+  world.run_for(5ms);
+  ASSERT_FALSE(consumer.frames.empty());
+  EXPECT_THAT(get_values(consumer.receive_response<FetchRequest>()), ElementsAre("value"));
+}
+
+TEST_F(Fetch, ServesStaleLeaderEpochAndReportsErrors) {
+  FetchRequest request = make_fetch(30'000);
+  auto& queries = request.topics[0].partitions;
+  queries[0].current_leader_epoch = 0;
+  queries[1].current_leader_epoch = 9;
+  queries[2].fetch_offset = 5;
+  queries.push_back({.index = -1});
+  backend.redirected_groups = {get_partition(3)};
+  const auto results = consumer.call_broker(request).topics.at(0).partitions;
+  EXPECT_EQ(results.at(0).error, kNoError);
+  EXPECT_EQ(results.at(1).error, kUnknownLeaderEpoch);
+  EXPECT_EQ(results.at(2).error, kOffsetOutOfRange);
+  EXPECT_EQ(results.at(3).current_leader.value().leader_id, 2);
+  EXPECT_EQ(results.at(4).error, kUnknownTopicOrPartition);
+}
+
+TEST_F(Fetch, ContinuesWaitAfterTakeover) {
+  consumer.send_request(make_fetch(30'000));
+  consumer.send_request(MetadataRequest{});
+  world.run_for(10ms);
+  run_takeover();
+  producer.call_broker(make_produce(0, "value"));
+  EXPECT_THAT(get_values(consumer.receive_response<FetchRequest>()), ElementsAre("value"));
+  EXPECT_EQ(consumer.receive_response<MetadataRequest>().topics.size(), 1);
+}
+
+TEST_F(Fetch, BoundsMemoryOfConsumersThatStopReading) {
+  producer.call_broker(make_produce(0, std::string(1'000'000, 'x')));
+  std::deque<TestClient> stalled_clients;
+  for (int index = 0; index < 12; ++index) {
+    TestClient& client = stalled_clients.emplace_back(*this);
+    client.stream->set_input_paused(true);
+    for (int count = 0; count < 20; ++count) client.send_request(make_fetch(0));
+  }
+  EXPECT_FALSE(world.run_until(
+      [&] { return server->get_statistics().output_size > kOutputBudget + 1'100'000; }, 3s));
+  EXPECT_EQ(get_values(consumer.call_broker(make_fetch(0))).size(), 1);
+  world.run_for(11min);
+  EXPECT_EQ(server->get_statistics().output_size, 0);
+  EXPECT_EQ(server->get_statistics().connection_count, 2);
+}
+
+TEST_F(Fetch, AnswersOffsetQueries) {
+  producer.call_broker(make_produce(0, "value"));
+  const ListOffsetsRequest by_time{.topics = {{kTopic, {{.timestamp = 900}}}}};
+  EXPECT_EQ(get_first_partition(consumer.call_broker(by_time)).timestamp, 1000);
+  const OffsetForLeaderEpochRequest by_epoch{.topics = {{kTopic, {{.leader_epoch = 1}}}}};
+  EXPECT_EQ(get_first_partition(consumer.call_broker(by_epoch)).end_offset, 1);
+}
+
+}  // namespace
+}  // namespace vrlog::kafka

@@ -1,0 +1,205 @@
+#include <gtest/gtest.h>
+
+#include "kafka/coordinator/state.h"
+#include "test_broker.h"
+
+namespace vrlog::kafka {
+namespace {
+
+constexpr const char* kGroupId = "group";
+
+// A group member whose assignment is its own member ID.
+struct Member : TestClient {
+  using TestClient::TestClient;
+
+  void start_join() {
+    if (request.member_id.empty() && !request.instance_id) {
+      const JoinGroupResponse response = call_broker(request);
+      EXPECT_EQ(response.error, kMemberIdRequired);
+      request.member_id = response.member_id;
+    }
+    send_request(request);
+  }
+
+  std::string finish_join() {
+    joined = receive_response<JoinGroupRequest>();
+    EXPECT_EQ(joined.error, kNoError);
+    request.member_id = joined.member_id;
+    SyncGroupRequest sync{kGroupId, joined.generation, request.member_id, request.instance_id};
+    for (const JoinedMember& member : joined.members) {
+      sync.assignments.push_back({member.member_id, Buffer::copy_from(to_bytes(member.member_id))});
+    }
+    return std::string(to_string_view(call_broker(sync).assignment));
+  }
+
+  std::string join_group() {
+    start_join();
+    return finish_join();
+  }
+
+  KafkaError send_heartbeat() {
+    return call_broker(HeartbeatRequest{kGroupId, joined.generation, request.member_id,
+                                        request.instance_id})
+        .error;
+  }
+
+  KafkaError commit_offset(std::int64_t offset) {
+    OffsetCommitRequest commit{kGroupId, joined.generation, request.member_id, request.instance_id};
+    commit.topics = {{kTopic, {{.offset = offset, .leader_epoch = 3, .metadata = "note"}}}};
+    return get_first_partition(call_broker(commit)).error;
+  }
+
+  OffsetFetchPartition fetch_offset() {
+    const TopicList<std::int32_t> topics{{kTopic, {0}}};
+    return get_first_partition(call_broker(OffsetFetchRequest{kGroupId, topics}));
+  }
+
+  JoinGroupRequest request{.group_id = kGroupId,
+                           .session_timeout_ms = 10'000,
+                           .rebalance_timeout_ms = 30'000,
+                           .protocol_type = "consumer",
+                           .protocols = {{"range"}}};
+  JoinGroupResponse joined;
+};
+
+class Group : public testing::Test, public TestBroker {
+ protected:
+  void start_second_join() {
+    first.join_group();
+    second.start_join();
+    world.run_for(10ms);
+    EXPECT_EQ(first.send_heartbeat(), kRebalanceInProgress);
+  }
+
+  void finish_second_join() {
+    const std::string assignment = first.join_group();
+    EXPECT_EQ(assignment, first.request.member_id);
+    EXPECT_FALSE(second.finish_join().empty());
+    EXPECT_EQ(second.joined.generation, 2);
+  }
+
+  KafkaError delete_group() {
+    return outsider.call_broker(DeleteGroupsRequest{{kGroupId}}).groups.at(0).error;
+  }
+
+  DescribedGroup describe_group() {
+    return outsider.call_broker(DescribeGroupsRequest{{kGroupId}}).groups.at(0);
+  }
+
+  Member first{*this};
+  Member second{*this};
+  Member outsider{*this};
+};
+
+TEST_F(Group, KeepsMembersAndOffsetsThroughFailover) {
+  start_second_join();
+  EXPECT_EQ(first.commit_offset(5), kNoError);
+  finish_second_join();
+  router.fail_over_coordinator();
+  EXPECT_EQ(first.send_heartbeat(), kNoError);
+  EXPECT_EQ(second.send_heartbeat(), kNoError);
+  EXPECT_EQ(second.fetch_offset().offset, 5);
+  EXPECT_EQ(second.fetch_offset().leader_epoch, 3);
+  EXPECT_EQ(second.fetch_offset().metadata, "note");
+  EXPECT_EQ(describe_group().state, "Stable");
+}
+
+TEST_F(Group, ContinuesWaitingJoinAfterTakeover) {
+  second.request.instance_id = "static";
+  start_second_join();
+  run_takeover();
+  world.run_for(10ms);
+  finish_second_join();
+  EXPECT_EQ(describe_group().members.size(), 2);
+}
+
+TEST_F(Group, ExpiresSilentMemberAndFencesItsCommit) {
+  start_second_join();
+  second.finish_join();
+  EXPECT_EQ(second.joined.members.size(), 1);
+  EXPECT_EQ(first.commit_offset(5), kUnknownMemberId);
+  --second.joined.generation;
+  EXPECT_EQ(second.commit_offset(5), kIllegalGeneration);
+  EXPECT_EQ(second.fetch_offset().offset, -1);
+}
+
+TEST_F(Group, RemovesMemberThatHeartbeatsButNeverRejoins) {
+  start_second_join();
+  while (first.send_heartbeat() == kRebalanceInProgress) world.run_for(1s);
+  second.finish_join();
+  EXPECT_EQ(second.joined.members.size(), 1);
+}
+
+TEST_F(Group, ReplacesStaticMemberWithoutRebalance) {
+  first.request.instance_id = second.request.instance_id = "static";
+  const std::string assignment = first.join_group();
+  EXPECT_EQ(second.join_group(), assignment);
+  EXPECT_EQ(second.joined.generation, 1);
+  router.fail_over_coordinator();
+  EXPECT_EQ(first.send_heartbeat(), kFencedInstanceId);
+  EXPECT_EQ(second.send_heartbeat(), kNoError);
+}
+
+TEST_F(Group, SelectsProtocolThatAllMembersSupport) {
+  first.request.protocols = {{"sticky"}, {"range"}};
+  start_second_join();
+  finish_second_join();
+  EXPECT_EQ(first.joined.protocol_name, "range");
+  outsider.request.protocols = {{"sticky"}};
+  EXPECT_EQ(outsider.call_broker(outsider.request).error, kInconsistentGroupProtocol);
+}
+
+TEST_F(Group, AllowsResetAndDeletionOnlyWhenEmpty) {
+  EXPECT_EQ(delete_group(), kGroupIdNotFound);
+  first.join_group();
+  EXPECT_EQ(outsider.commit_offset(7), kUnknownMemberId);
+  EXPECT_EQ(delete_group(), kNonEmptyGroup);
+
+  EXPECT_EQ(first.call_broker(LeaveGroupRequest{kGroupId, first.request.member_id}, 1).error,
+            kNoError);
+  EXPECT_EQ(outsider.commit_offset(7), kNoError);
+  EXPECT_EQ(outsider.call_broker(ListGroupsRequest{}).groups.at(0).state, "Empty");
+  EXPECT_EQ(delete_group(), kNoError);
+  EXPECT_EQ(describe_group().state, "Dead");
+  EXPECT_EQ(outsider.fetch_offset().offset, -1);
+}
+
+TEST_F(Group, GivesRecreatedTopicNoOffsets) {
+  outsider.commit_offset(7);
+  ++backend.topics[0].id;
+  EXPECT_EQ(outsider.fetch_offset().offset, -1);
+  EXPECT_TRUE(outsider.call_broker(OffsetFetchRequest{kGroupId}).topics.empty());
+}
+
+TEST_F(Group, NeverReportsMissingOffsetWhenItCannotKnow) {
+  outsider.commit_offset(7);
+  router.held_groups = {{kConsumerGroupTopic, 0}};
+  world.schedule_event(1s, [this] { router.fail_requests(vsr::Outcome::kNotExecuted); });
+  EXPECT_EQ(outsider.fetch_offset().error, kNotCoordinator);
+  backend.topics.clear();
+  EXPECT_EQ(outsider.fetch_offset().error, kUnknownTopicOrPartition);
+}
+
+TEST_F(Group, HoldsFindCoordinatorUntilPartitionsExist) {
+  backend.coordinator_partition_count = 0;
+  world.schedule_event(1s, [this] { backend.coordinator_partition_count = 1; });
+  EXPECT_EQ(first.call_broker(FindCoordinatorRequest{kGroupId}).host, "node-1");
+}
+
+TEST(CoordinatorState, ExpiresOnlyGroupsThatStayIdle) {
+  CoordinatorState state;
+  for (const char* group_id : {"idle", "committing", "joined"}) {
+    state.apply_change(OffsetsCommitted{group_id, {{get_partition(0), {}}}});
+  }
+  state.apply_change(GroupChanged{"joined", {.members = {{"member", {}}}}});
+  for (int hour = 0; hour <= 3; ++hour) {
+    EXPECT_EQ(state.groups.size(), 3);
+    state.apply_change(OffsetsCommitted{"committing"});
+    state.apply_change(HourElapsed{.retention_hours = 3});
+  }
+  EXPECT_EQ(state.groups.size(), 2);
+  EXPECT_FALSE(state.groups.contains("idle"));
+}
+
+}  // namespace
+}  // namespace vrlog::kafka

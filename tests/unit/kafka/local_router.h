@@ -1,0 +1,106 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "../partition/manual_host.h"
+#include "kafka/coordinator/coordinator.h"
+
+namespace vrlog::kafka {
+
+// Delivers requests to real, unreplicated state machines, which it creates on first use.
+class LocalRouter : public vsr::RequestRouter {
+ public:
+  struct Submission {
+    GroupId group;
+    vsr::Request request;
+    vsr::ReplyCallback on_reply;
+  };
+
+  explicit LocalRouter(io::EventLoop& loop) : loop_(loop) { tick_replicas(); }
+
+  void submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) override {
+    Submission submission{group, std::move(request), std::move(on_reply)};
+    if (held_groups.contains(group)) return held_requests.push_back(std::move(submission));
+    loop_.defer_task([this, submission = std::move(submission)]() mutable {
+      Replica& replica = get_replica(submission.group);
+      replica.machine->handle_request(std::move(submission.request),
+                                      std::move(submission.on_reply));
+      replica.machine->flush_requests();
+      replica.commit_proposals();
+    });
+  }
+
+  void release_requests() {
+    held_groups.clear();
+    for (Submission& held : std::exchange(held_requests, {})) {
+      submit_request(held.group, std::move(held.request), std::move(held.on_reply));
+    }
+  }
+
+  void fail_requests(vsr::Outcome outcome) {
+    held_groups.clear();
+    for (Submission& held : std::exchange(held_requests, {})) held.on_reply({.outcome = outcome});
+  }
+
+  // Replaces the coordinator with one that has only its snapshot.
+  void fail_over_coordinator() {
+    Replica& replica = get_replica({kConsumerGroupTopic, 0});
+    replica.machine->stop_leading();
+    const Buffer snapshot = replica.machine->save_snapshot(format::kFormat1);
+    replica.machine = create_coordinator(loop_, replica.host);
+    CHECK(replica.machine->load_snapshot(snapshot, format::kFormat1));
+    replica.start_view();
+  }
+
+  std::set<GroupId> held_groups;
+  std::vector<Submission> held_requests;
+
+ private:
+  struct Replica {
+    partition::ManualHost host;
+    std::unique_ptr<vsr::StateMachine> machine;
+    format::Entry head;
+
+    void commit_proposals() {
+      for (; !host.proposals.empty(); host.proposals.pop_front()) {
+        head = make_next_entry(head, host.proposals.front());
+        CHECK(machine->apply_entry(head));
+        host.proposals.front().on_outcome(vsr::Outcome::kCompleted);
+      }
+    }
+
+    void start_view() {
+      host.proposals.push_back({.kind = format::EntryKind::kViewStart,
+                                .on_outcome = [this](vsr::Outcome) { machine->start_leading(); }});
+      commit_proposals();
+    }
+  };
+
+  Replica& get_replica(GroupId group) {
+    Replica& replica = replicas_[group];
+    if (replica.machine) return replica;
+    const std::string directory = fmt::format("/{}", group);
+    CHECK(loop_.get_disk().create_directory(directory));
+    replica.machine = group.topic == kConsumerGroupTopic
+                          ? create_coordinator(loop_, replica.host)
+                          : partition::create_partition(group, directory, replica.host, cache_);
+    replica.start_view();
+    return replica;
+  }
+
+  void tick_replicas() {
+    for (auto& [group, replica] : replicas_) {
+      replica.machine->handle_tick();
+      replica.commit_proposals();
+    }
+    timer_->start_timer(100ms);
+  }
+
+  io::EventLoop& loop_;
+  storage::SegmentCache cache_{loop_, {}};
+  std::map<GroupId, Replica> replicas_;
+  std::unique_ptr<io::Timer> timer_ = loop_.create_timer([this] { tick_replicas(); });
+};
+
+}  // namespace vrlog::kafka
