@@ -35,8 +35,11 @@ std::vector<Vote> select_logs(std::vector<Vote> votes, const format::Membership&
     hit_probe<"vsr.all_members_selection">();
     return {votes.front()};
   }
-  // A hole can be an uncommitted entry that no other replica has, so intact logs come first.
-  std::ranges::stable_partition(selected, [](const Vote& vote) { return !vote.message.has_holes; });
+  // A hole can be an uncommitted entry that no other replica has, so an intact log is preferred. A
+  // lower intact log is never offered: its quorum may rest on a disk that was rolled back.
+  const auto intact =
+      std::ranges::find_if(selected, [](const Vote& vote) { return !vote.message.has_holes; });
+  if (intact != selected.end()) return {*intact};
   return selected;
 }
 

@@ -187,6 +187,7 @@ class Replica {
   void receive_message(NodeId sender, const Heartbeat& heartbeat);
   void receive_view_message(Peer& peer);
   void receive_commit(const Peer& peer);
+  void handle_unknown_commit();
   Announcement make_announcement() const;
   Heartbeat make_heartbeat(const Peer& peer);
   void announce_changes();

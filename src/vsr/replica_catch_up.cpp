@@ -153,7 +153,7 @@ bool Replica::adopt_committed_entry(NodeId sender, format::Entry entry) {
       return false;
     }
     commit_through(op - 1);
-    if (is_primary()) leave_normal_status("a later view has committed entries");
+    handle_unknown_commit();
     if (!admit_entry(entry)) return true;
     truncate_after(op - 1);
     append_entry(std::move(entry));

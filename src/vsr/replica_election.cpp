@@ -40,7 +40,7 @@ Candidacy Replica::get_candidacy() const {
 const Peer* Replica::find_primary_peer() const { return peers_.find_peer(get_view_primary().node); }
 
 bool Replica::suspects_primary() const {
-  if (is_primary()) return !reaches_majority();
+  if (is_primary()) return now_ > current_.deadline && !reaches_majority();
   if (now_ > current_.deadline) return true;
   if (is_view_primary()) {
     // A state transfer takes longer than another view change.

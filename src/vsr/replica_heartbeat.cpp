@@ -25,6 +25,8 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
   }
   receive_commit(*peer);
   if (!needs_reply) return;
+  // A primary that waits for its first majority gives the exchange of nonces time to finish.
+  if (is_primary()) restart_view_deadline();
   // The reply must reflect this heartbeat. An announcement to all peers makes it unnecessary.
   const Announcement previous = announced_;
   advance_protocol();
@@ -48,13 +50,18 @@ void Replica::receive_commit(const Peer& peer) {
   if (log_.contains(commit)) {
     commit_through(commit.op);
   } else if (commit.op > commit_) {
-    if (!is_primary()) return;
-    hit_probe<"vsr.primary_behind_commit">();
-    leave_normal_status("a later view has committed entries");
+    handle_unknown_commit();
   } else if (commit.op >= log_.get_base_op() && &peer == find_primary_peer() &&
              find_start_view() != nullptr) {
     stop_diverged_replica(peer.node, commit.op);
   }
+}
+
+// An entry that the log lacks is committed. For a primary, that proves a later view.
+void Replica::handle_unknown_commit() {
+  if (!is_primary()) return;
+  hit_probe<"vsr.primary_behind_commit">();
+  leave_normal_status("a later view has committed entries");
 }
 
 Replica::Announcement Replica::make_announcement() const {

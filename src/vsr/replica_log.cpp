@@ -137,7 +137,7 @@ void Replica::install_checkpoint(const format::CheckpointId& checkpoint,
   } else {
     // The log is shorter than the checkpoint or conflicts with it, so no entry of it is needed.
     hit_probe<"vsr.checkpoint_replaces_log">();
-    if (is_primary()) leave_normal_status("a later view has committed entries");
+    handle_unknown_commit();
     log_ = Log(checkpoint);
     commit_ = installed_op_ = op;
     staged_.discard_through(op);

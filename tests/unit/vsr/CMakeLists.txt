@@ -1,0 +1,1 @@
+vrlog_add_unit_test(vsr vrlog_vsr)

@@ -1,0 +1,160 @@
+#include "group_fixture.h"
+
+namespace vrlog::vsr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Recovery : public GroupFixture {
+ protected:
+  // Commits entries that only nodes 1 and 2 hold, and crashes every node. Returns the disk of node
+  // 2 from before those entries.
+  DiskImage commit_without_node3(SimulatedGroup& group) {
+    DiskImage backup = get_disk(kNode2);
+    group.kill_process(kNode3);
+    commit_commands(5);
+    crash_all_nodes();
+    return backup;
+  }
+
+  void expect_wait_for_node1(SimulatedGroup& group) {
+    start_nodes({kNode2, kNode3});
+    EXPECT_FALSE(group.commit_command(20s));
+    EXPECT_THAT(group.get_replica(kNode3).get_status().awaited_nodes, ElementsAre(kNode1));
+    start_nodes({kNode1});
+    EXPECT_TRUE(group.commit_command(100ms)) << group.describe_replicas();
+    expect_convergence();
+  }
+};
+
+TEST_F(Recovery, BareMajorityStartsAfterTheBootWait) {
+  SimulatedGroup& group = start_group();
+  commit_without_node3(group);
+  start_nodes({kNode2, kNode3});
+  EXPECT_FALSE(group.commit_command(group.options.replica.boot_wait - 1ms));
+  EXPECT_TRUE(group.commit_command(100ms));
+}
+
+TEST_F(Recovery, UnknownHeadCountsTowardNoMajority) {
+  SimulatedGroup& group = start_group();
+  commit_without_node3(group);
+  get_disk(kNode2).damage_tail(5);
+  expect_wait_for_node1(group);
+}
+
+TEST_F(Recovery, HoleNeverCountsAsAnAbsentEntry) {
+  SimulatedGroup& group = start_group();
+  commit_without_node3(group);
+  get_disk(kNode2).damage_entries([](const format::Entry& entry) { return entry.op > Op{4}; });
+  expect_wait_for_node1(group);
+}
+
+TEST_F(Recovery, RestoredDiskCountsTowardNoMajority) {
+  SimulatedGroup& group = start_group();
+  get_disk(kNode2) = commit_without_node3(group);
+  get_disk(kNode2).state.damage.is_restored = true;
+  expect_wait_for_node1(group);
+}
+
+TEST_F(Recovery, StrictQuorumSurvivesAnUndetectedRollback) {
+  SimulatedGroup& group = start_group({.replica = {.cold_start_quorum = ColdStartQuorum::kStrict}});
+  get_disk(kNode2) = commit_without_node3(group);
+  expect_wait_for_node1(group);
+}
+
+// This is the documented limit of ColdStartQuorum::kMajority. It also shows that the checker works.
+TEST_F(Recovery, BareMajorityLosesEntriesToAnUndetectedRollback) {
+  SimulatedGroup& group = start_group();
+  get_disk(kNode2) = commit_without_node3(group);
+  start_nodes({kNode2, kNode3});
+  EXPECT_THAT([&] { group.commit_command(5s); },
+              testing::ThrowsMessage<std::logic_error>(HasSubstr("two entries are committed")));
+}
+
+TEST_F(Recovery, UndecidableTailsOnEveryMemberDoNotDeadlock) {
+  SimulatedGroup& group = start_group();
+  commit_without_node3(group);
+  for (const NodeId id : group.target_nodes) get_disk(id).damage_tail(id == kNode1 ? 2 : 0);
+  start_nodes({kNode1, kNode2, kNode3});
+  EXPECT_EQ(group.get_replica(kNode2).get_role(), Role::kRecovering);
+  EXPECT_TRUE(group.commit_command(10ms));
+  expect_convergence();
+}
+
+TEST_F(Recovery, CombinesLogsWithHolesInDifferentRanges) {
+  SimulatedGroup& group = start_group();
+  commit_without_node3(group);
+  for (const NodeId id : {kNode1, kNode2}) {
+    get_disk(id).damage_entries(
+        [&](const format::Entry& entry) { return entry.op.value % 2 == id.value % 2; });
+  }
+  start_nodes({kNode1, kNode2});
+  EXPECT_TRUE(group.commit_command(3s));
+}
+
+TEST_F(Recovery, IntactMajorityIgnoresAHoleThatNoPeerCanFill) {
+  SimulatedGroup& group = start_group();
+  group.isolate_node(kNode1);
+  const format::EntryId id = group.propose_command(kNode1).value();
+  group.run_for(1ms);
+  crash_all_nodes();
+  group.blocked_links.clear();
+  get_disk(kNode1).damage_entries([&](const format::Entry& entry) { return entry.op == id.op; });
+  start_nodes({kNode1, kNode2, kNode3});
+  EXPECT_TRUE(group.commit_command(10ms));
+  expect_convergence();
+}
+
+TEST_F(Recovery, WipedOrRestoredMemberReturnsAsANewIncarnation) {
+  for (const bool is_wiped : {false, true}) {
+    SimulatedGroup& group = start_group();
+    const format::Member previous = get_disk(kNode3).state.identity;
+    group.kill_process(kNode3);
+    get_disk(kNode3).state.damage.is_restored = true;
+    if (is_wiped) group.get_node(kNode3).get_disk().reset();
+    start_nodes({kNode3});
+    expect_convergence();
+    EXPECT_FALSE(group.reported_membership.contains(previous));
+  }
+}
+
+TEST_F(Recovery, PrimaryThatIsProvedRestoredStopsLeading) {
+  SimulatedGroup& group = start_group();
+  const format::Member previous = get_disk(kNode1).state.identity;
+  group.get_node(kNode3).pause_process(10ms);
+  group.get_node(kNode1).call_replica([](Replica& replica, MonotonicTime now) {
+    replica.mark_restored(now);
+    EXPECT_EQ(replica.get_role(), Role::kRecovering);
+  });
+  EXPECT_FALSE(group.commit_command(9ms));
+  expect_convergence();
+  EXPECT_TRUE(group.reported_membership.contains(previous));
+}
+
+TEST_F(Recovery, LogBeyondTheOffsetLimitProvesTheRecordStale) {
+  SimulatedGroup& group = start_group({.replica = {.offset_block_size = 10}});
+  const format::DurableState old_state = get_disk(kNode2).state;
+  commit_commands(50);
+  crash_all_nodes();
+  get_disk(kNode2).state = old_state;
+  start_nodes({kNode2});
+  EXPECT_THAT(group.get_replica(kNode2).get_status().wait_reason, HasSubstr("old copy"));
+}
+
+TEST_F(Recovery, ReplicaWithAnotherCommittedLogStops) {
+  SimulatedGroup& group = start_group();
+  group.get_node(kNode3).write_checkpoint();
+  group.run_for(5ms);
+  group.kill_process(kNode3);
+  commit_commands(3);
+  format::DurableState& state = get_disk(kNode3).state;
+  state.log_head.checksum = ++state.checkpoint.entry.checksum;
+  start_nodes({kNode3});
+  group.run_for(1s);
+  EXPECT_THAT(group.get_replica(kNode3).get_status().wait_reason, HasSubstr("differs"));
+  EXPECT_TRUE(group.commit_command(1ms));
+}
+
+}  // namespace
+}  // namespace vrlog::vsr

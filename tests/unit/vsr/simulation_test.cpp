@@ -1,0 +1,71 @@
+// Random fault schedules. VRLOG_VSR_FIRST_SEED and VRLOG_VSR_SEED_COUNT select other seeds.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "base/probe.h"
+#include "fault_injector.h"
+
+namespace vrlog::vsr {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 30s;
+constexpr int kRoundCount = 3;
+constexpr std::uint64_t kDefaultSeedCount = 1000;
+
+std::uint64_t read_environment_integer(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+void check_recovery(SimulatedGroup& group, FaultInjector& injector) {
+  const auto require_progress = [&](bool has_progress, std::string_view description) {
+    if (!has_progress) throw std::logic_error(std::string(description));
+  };
+  require_progress(group.commit_command(kRecoveryTimeout), "no entry commits after the faults");
+  group.allows_new_incarnations = true;
+  const auto has_caught_up = [&, commit = group.checker.get_commit()](NodeId id) {
+    const Replica* replica = group.get_node(id).get_replica();
+    return replica != nullptr && replica->get_applied_id().op >= commit &&
+           replica->get_role() <= Role::kBackup;
+  };
+  require_progress(
+      group.run_until([&] { return std::ranges::all_of(group.target_nodes, has_caught_up); },
+                      kRecoveryTimeout),
+      "a replica does not catch up under load");
+  injector.stop_load();
+  require_progress(group.run_until([&] { return group.is_converged(); }, kRecoveryTimeout),
+                   "the replicas do not converge");
+}
+
+testing::AssertionResult run_seed(std::uint64_t seed) {
+  SimulatedGroup group(draw_group_options(seed));
+  FaultInjector injector(group);
+  try {
+    for (int round = 0; round < kRoundCount; ++round) {
+      injector.run_round(injector.draw_recoverable_profile());
+      check_recovery(group, injector);
+    }
+    if (group.draw_percent(30)) {
+      injector.run_round(DiskFaultProfile::kUnlimited);
+      group.run_for(3s);
+    }
+  } catch (const std::logic_error& error) {
+    return testing::AssertionFailure()
+           << "seed=" << seed << ": " << error.what() << group.describe_replicas();
+  }
+  return testing::AssertionSuccess();
+}
+
+TEST(Simulation, StaysSafeAndRecoversUnderRandomFaults) {
+  const std::uint64_t first_seed = read_environment_integer("VRLOG_VSR_FIRST_SEED", 1);
+  const std::uint64_t count = read_environment_integer("VRLOG_VSR_SEED_COUNT", kDefaultSeedCount);
+  for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
+    ASSERT_TRUE(run_seed(seed));
+  }
+  if (count < kDefaultSeedCount) return;
+  for (const auto& [name, hit_count] : get_probe_counts()) EXPECT_GT(hit_count, 0) << name;
+}
+
+}  // namespace
+}  // namespace vrlog::vsr
