@@ -1,0 +1,1 @@
+vrlog_add_library(control vrlog_vsr vrlog_net)

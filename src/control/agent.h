@@ -1,0 +1,124 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "control/metadata.h"
+#include "control/options.h"
+#include "control/reports.h"
+#include "net/peer_network.h"
+#include "vsr/state_machine.h"
+
+namespace vrlog::control {
+
+// The names of the Agent's node-wide files.
+inline constexpr std::string_view kMetadataFileName = "metadata";
+inline constexpr std::string_view kProducerIdFileName = "producer-ids";
+
+// What an Agent needs from its node. No method may call the Agent before it returns.
+class AgentHost {
+ public:
+  virtual ~AgentHost() = default;
+
+  // Atomically replaces a node-wide file. content is one frame.
+  virtual void write_node_file(std::string_view name, Buffer content, Task on_durable) = 0;
+  // Stores cluster_id in the node record and passes it to every PeerNetwork.
+  virtual void join_cluster(ClusterId cluster_id, Task on_durable) = 0;
+  // Called for each heartbeat.
+  virtual NodeReport get_node_report() = 0;
+
+  // Versions increase. Every change to an assignment that includes or included this node is durable
+  // here before it is published, so no later boot sees an older assignment of a local replica.
+  virtual void publish_metadata(std::shared_ptr<const ClusterMetadata> metadata) = 0;
+  // Each element replaces the leader table's entry for its group.
+  virtual void publish_leaders(std::vector<LeaderInfo> changes) = 0;
+  // Replaces the set of nodes that the control primary takes for down. It is empty while no control
+  // primary is reachable.
+  virtual void publish_down_nodes(std::set<NodeId> down_nodes) = 0;
+
+  // The cluster refuses this node (kRefused or kUnsupportedVersion). The node must stop.
+  virtual void handle_join_refusal(const Error& error) = 0;
+  // The control group has heard a WAL position above boot_wal_positions from this DiskId. The node
+  // must mark its directory as restored and boot again. The Agent does nothing more.
+  virtual void handle_disk_rollback(const std::string& reason) = 0;
+};
+
+struct AgentOptions {
+  NodeRegistration node;
+  std::vector<io::Address> seeds;
+  // From the node record.
+  ClusterId cluster_id;
+  std::vector<std::uint64_t> boot_wal_positions;
+  // The content of the node-wide files at boot; empty for one that is missing or damaged.
+  Buffer metadata_file;
+  Buffer producer_id_file;
+  ControlOptions control;
+};
+
+struct AgentStatistics {
+  std::uint64_t session_count = 0;
+  std::uint64_t heartbeat_count = 0;
+  std::uint64_t delta_count = 0;
+  std::uint64_t snapshot_count = 0;
+  std::uint64_t metadata_write_count = 0;
+  std::uint64_t leader_lookup_count = 0;
+};
+
+// A node's part of the control plane. It lives on shard 0, and exchanges frames of
+// FrameFamily::kControl with other Agents on Lane::kRequest; it needs no RequestRouter.
+class Agent {
+ public:
+  using AdminCallback = Function<void(Result<nlohmann::json>)>;
+
+  // Starts to work in the loop's next iteration. get_metadata() holds the cached metadata at once;
+  // that version is not published.
+  static std::unique_ptr<Agent> create_agent(AgentOptions options, io::EventLoop& loop,
+                                             net::PeerNetwork& network, AgentHost& host);
+
+  virtual ~Agent() = default;
+
+  // Returns the state machine for the local replica of kControlGroup. At most one exists at a time.
+  // Destroy it before the Agent.
+  virtual std::unique_ptr<vsr::StateMachine> create_state_machine(vsr::StateMachineHost& host) = 0;
+
+  // Shard 0's net::PeerHost passes these on: control frames, and the other events of every lane.
+  virtual std::optional<io::Address> find_peer_address(NodeId node) const = 0;
+  virtual Result<> handle_frame(const net::FrameSource& source, const format::Frame& frame) = 0;
+  virtual void handle_connected(const net::PeerIdentity& peer) = 0;
+  virtual void handle_disconnected(const net::Disconnection& disconnection) = 0;
+  virtual void handle_requester_closed(net::ConnectionId connection) = 0;
+
+  // The last published metadata. Never null.
+  virtual std::shared_ptr<const ClusterMetadata> get_metadata() const = 0;
+  // Returns the control primary that this process is registered with now, or NodeId{}.
+  virtual NodeId get_control_primary() const = 0;
+  virtual AgentStatistics get_statistics() const = 0;
+
+  // Call it when a local replica starts to serve as primary and whenever the report changes; for
+  // stored_size, about once a second is enough. An unchanged report costs one map lookup.
+  virtual void report_group(GroupReport report) = 0;
+  // The local replica no longer leads group.
+  virtual void withdraw_group(GroupId group) = 0;
+  // Sets why the local replica of group is not voting or has no primary, for `cluster status`. An
+  // empty reason clears it.
+  virtual void report_replica_problem(GroupId group, std::string reason) = 0;
+  // A client or the router needs the leader of group. While no control primary is reachable, the
+  // Agent asks the group's replicas, at a limited rate. Otherwise it does nothing.
+  virtual void refresh_leader(GroupId group) = 0;
+
+  // Reports an ID that the cluster has never issued. It needs no control quorum once the node has
+  // registered with its present disk. on_done may run inside the call.
+  virtual void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) = 0;
+  // Starts to create kConsumerGroupTopic, unless it exists or is being created.
+  virtual void create_consumer_group_topic() = 0;
+
+  // Runs a control operation of docs/admin-api.md; kNotFound for any other name. A change is
+  // published on this node before on_done runs, which is never inside the call.
+  virtual void call_admin(const std::string& operation, const nlohmann::json& arguments,
+                          AdminCallback on_done) = 0;
+
+  // The node leaves its data directory to a successor process. The Agent writes no more files and
+  // sends no more heartbeats or reports. call_admin keeps working.
+  virtual void stop_reporting() = 0;
+};
+
+}  // namespace vrlog::control

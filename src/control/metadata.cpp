@@ -1,0 +1,140 @@
+#include "control/metadata.h"
+
+namespace vrlog::control {
+namespace {
+
+auto* find_record(const auto& records, const auto& key) {
+  const auto found = records.find(key);
+  return found == records.end() ? nullptr : found->second.get();
+}
+
+Result<> validate_delta(const ClusterMetadata& base, const MetadataDelta& delta) {
+  std::map<TopicId, std::size_t> partition_counts;
+  for (const TopicDefinition& topic : delta.topics) partition_counts[topic.id] = 0;
+  for (const auto& [group, assignment] : delta.assignments) {
+    const Topic* topic = base.find_topic(group.topic);
+    if (topic == nullptr && !partition_counts.contains(group.topic)) {
+      return make_error(ErrorCode::kCorruption, "group={} has no topic", group);
+    }
+    std::size_t& partition_count = partition_counts[group.topic];
+    if (topic != nullptr) partition_count = std::max(partition_count, topic->partitions.size());
+    if (group.partition > partition_count) {
+      return make_error(ErrorCode::kCorruption, "group={} is beyond partition_count={}", group,
+                        partition_count);
+    }
+    if (assignment.membership.members.empty() || assignment.target_nodes.empty()) {
+      return make_error(ErrorCode::kCorruption, "group={} has no member or no target", group);
+    }
+    if (group.partition == partition_count) ++partition_count;
+  }
+  return {};
+}
+
+void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta) {
+  std::map<TopicId, Topic*> copies;
+  const auto get_mutable_topic = [&](TopicId id) -> Topic& {
+    Topic*& copy = copies[id];
+    if (copy == nullptr) {
+      std::shared_ptr<const Topic>& shared = metadata.topics[id];
+      auto owner = shared ? std::make_shared<Topic>(*shared) : std::make_shared<Topic>();
+      copy = owner.get();
+      shared = std::move(owner);
+    }
+    return *copy;
+  };
+  for (const TopicDefinition& definition : delta.topics) {
+    Topic& topic = get_mutable_topic(definition.id);
+    static_cast<TopicDefinition&>(topic) = definition;
+    topic.config = make_topic_config(definition.settings);
+    metadata.topic_ids[definition.name] = definition.id;
+  }
+  for (const auto& [group, assignment] : delta.assignments) {
+    auto& partitions = get_mutable_topic(group.topic).partitions;
+    if (group.partition == partitions.size()) partitions.emplace_back();
+    partitions[group.partition] = std::make_shared<const Assignment>(assignment);
+  }
+  for (const TopicId id : delta.deleted_topics) {
+    if (const Topic* topic = metadata.find_topic(id)) metadata.topic_ids.erase(topic->name);
+    metadata.topics.erase(id);
+  }
+}
+
+}  // namespace
+
+bool Assignment::is_moving() const {
+  return target_nodes.size() != membership.members.size() ||
+         !std::ranges::all_of(membership.members, [&](const format::Member& member) {
+           return has_target(member.node);
+         });
+}
+
+std::vector<NodeId> Assignment::list_member_nodes() const {
+  std::vector<NodeId> nodes(membership.members.size());
+  std::ranges::transform(membership.members, nodes.begin(), &format::Member::node);
+  return nodes;
+}
+
+const NodeInfo* ClusterMetadata::find_node(NodeId node) const { return find_record(nodes, node); }
+
+const Topic* ClusterMetadata::find_topic(TopicId topic) const { return find_record(topics, topic); }
+
+const Topic* ClusterMetadata::find_topic(std::string_view name) const {
+  const auto found = topic_ids.find(name);
+  return found == topic_ids.end() ? nullptr : find_topic(found->second);
+}
+
+const Assignment* ClusterMetadata::find_assignment(GroupId group) const {
+  const Topic* topic = find_topic(group.topic);
+  if (topic == nullptr || group.partition >= topic->partitions.size()) return nullptr;
+  return topic->partitions[group.partition].get();
+}
+
+const User* ClusterMetadata::find_user(std::string_view name) const {
+  return find_record(users, name);
+}
+
+Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta) {
+  if (delta.cluster_id) {
+    TRY(validate_delta(ClusterMetadata{}, delta));
+    *this = ClusterMetadata{.cluster_id = *delta.cluster_id};
+  } else if (delta.version == version + 1) {
+    TRY(validate_delta(*this, delta));
+  } else {
+    return make_error(ErrorCode::kCorruption,
+                      "metadata delta version={} does not follow version={}", delta.version,
+                      version);
+  }
+  version = delta.version;
+  if (delta.next_topic_id) next_topic_id = *delta.next_topic_id;
+  if (delta.formats) formats = *delta.formats;
+  if (delta.roll) roll = *delta.roll;
+  if (delta.rebalance) rebalance = *delta.rebalance;
+  for (const NodeInfo& node : delta.nodes) nodes[node.id] = std::make_shared<const NodeInfo>(node);
+  apply_topic_changes(*this, delta);
+  for (const auto& [name, user] : delta.users) {
+    if (user) {
+      users[name] = std::make_shared<const User>(*user);
+    } else {
+      users.erase(name);
+    }
+  }
+  return {};
+}
+
+MetadataDelta ClusterMetadata::make_snapshot() const {
+  MetadataDelta snapshot{.version = version,
+                         .cluster_id = cluster_id,
+                         .next_topic_id = next_topic_id,
+                         .formats = formats,
+                         .roll = roll,
+                         .rebalance = rebalance};
+  for (const auto& [id, node] : nodes) snapshot.nodes.push_back(*node);
+  for (const auto& [id, topic] : topics) snapshot.topics.push_back(*topic);
+  for_each_group([&](GroupId group, const Assignment& assignment) {
+    snapshot.assignments.emplace_hint(snapshot.assignments.end(), group, assignment);
+  });
+  for (const auto& [name, user] : users) snapshot.users[name] = *user;
+  return snapshot;
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "control/records.h"
+
+namespace vrlog::control {
+
+inline constexpr std::string_view kControlTopicName = "__control";
+inline constexpr std::string_view kConsumerGroupTopicName = "__consumer_offsets";
+
+struct Topic : TopicDefinition {
+  // Derived from settings.
+  TopicConfig config;
+  std::vector<std::shared_ptr<const Assignment>> partitions;
+};
+
+// The replicated state of the cluster. Copies share their unchanged records, so a record whose
+// address is equal in two versions has not changed between them.
+struct ClusterMetadata {
+  // ClusterId{} until the node has joined a cluster.
+  ClusterId cluster_id;
+  MetadataVersion version;
+  // A user topic whose ID is below this and that is absent was deleted. Internal topics never are.
+  TopicId next_topic_id = kFirstUserTopic;
+  FormatState formats;
+  RollState roll;
+  RebalanceState rebalance;
+  std::map<NodeId, std::shared_ptr<const NodeInfo>> nodes;
+  // Includes kControlTopic, and kConsumerGroupTopic once it exists.
+  std::map<TopicId, std::shared_ptr<const Topic>> topics;
+  std::map<std::string, TopicId, std::less<>> topic_ids;
+  std::map<std::string, std::shared_ptr<const User>, std::less<>> users;
+
+  // Each returns null if there is no such record.
+  const NodeInfo* find_node(NodeId node) const;
+  const Topic* find_topic(TopicId topic) const;
+  const Topic* find_topic(std::string_view name) const;
+  const Assignment* find_assignment(GroupId group) const;
+  const User* find_user(std::string_view name) const;
+
+  bool is_topic_deleted(TopicId topic) const {
+    return topic >= kFirstUserTopic && topic < next_topic_id && !topics.contains(topic);
+  }
+
+  // Calls callback(GroupId, const Assignment&) for each group, in order.
+  void for_each_group(auto callback) const {
+    for (const auto& [id, topic] : topics) {
+      for (std::uint32_t index = 0; index < topic->partitions.size(); ++index) {
+        callback(GroupId{.topic = id, .partition = index}, *topic->partitions[index]);
+      }
+    }
+  }
+
+  // delta is a snapshot or has the next version. An error leaves the metadata unchanged.
+  Result<> apply_delta(const MetadataDelta& delta);
+  MetadataDelta make_snapshot() const;
+};
+
+// An entry of the leader table, which is soft state and may be stale.
+struct LeaderInfo {
+  GroupId group;
+  NodeId leader;
+  LeaderEpoch leader_epoch;
+  // The nodes whose members are voting and caught up, the leader included.
+  std::vector<NodeId> in_sync_nodes;
+
+  bool operator==(const LeaderInfo&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group", self.group);
+    field("leader", self.leader);
+    field("leader_epoch", self.leader_epoch);
+    field("in_sync_nodes", self.in_sync_nodes);
+  }
+};
+
+}  // namespace vrlog::control

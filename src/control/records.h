@@ -1,0 +1,264 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/topic_config.h"
+#include "format/membership.h"
+#include "net/identity.h"
+
+// The records that make up the cluster metadata.
+namespace vrlog::control {
+
+// The number of deltas that the control group has committed. `cluster init` creates version 1.
+using MetadataVersion = StrongInteger<struct MetadataVersionTag, std::uint64_t>;
+
+// What a process declares when it registers.
+struct NodeRegistration {
+  NodeId id;
+  DiskId disk_id;
+  net::ProcessId process_id;
+  std::string rack;
+  io::Address peer_address;
+  io::Address kafka_address;
+  io::Address admin_address;
+  std::string build_version;
+  std::string build_id;
+  format::VersionRange format_versions = format::kSupportedVersions;
+
+  bool operator==(const NodeRegistration&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("id", self.id);
+    field("disk_id", self.disk_id);
+    field("process_id", self.process_id);
+    field("rack", self.rack);
+    field("peer_address", self.peer_address);
+    field("kafka_address", self.kafka_address);
+    field("admin_address", self.admin_address);
+    field("build_version", self.build_version);
+    field("build_id", self.build_id);
+    field("format_versions", self.format_versions);
+  }
+};
+
+// A decommissioned node holds no replica, and its disk may not register again.
+BOOST_DEFINE_FIXED_ENUM_CLASS(NodeState, std::uint8_t, kActive, kDecommissioning, kDecommissioned)
+
+struct RestartPermit {
+  // The permit ends by itself once another process of the node has caught up.
+  net::ProcessId process_id;
+  // Empty for `node drain`.
+  std::string target_build_id;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("process_id", self.process_id);
+    field("target_build_id", self.target_build_id);
+  }
+};
+
+struct NodeInfo : NodeRegistration {
+  // The version that registered process_id. It is also the index of that process's producer ID
+  // block. MetadataVersion{} means that the node has only taken part in `cluster init`.
+  MetadataVersion registration_version;
+  NodeState state = NodeState::kActive;
+  // Set by `node drain`, until the next process of the node registers.
+  bool is_draining = false;
+  std::optional<RestartPermit> permit;
+
+  // If false, the node hands over its primaries and is given none.
+  bool can_lead() const { return state == NodeState::kActive && !is_draining; }
+
+  static void visit_fields(auto& self, auto& field) {
+    NodeRegistration::visit_fields(self, field);
+    field("registration_version", self.registration_version);
+    field("state", self.state);
+    field("is_draining", self.is_draining);
+    field("permit", self.permit);
+  }
+};
+
+struct Assignment {
+  // The founders, or the latest membership that a serving primary reported.
+  format::Membership membership;
+  // The nodes that should hold the group. The first is the preferred primary.
+  std::vector<NodeId> target_nodes;
+  // The version in the initial DurableState of every founder.
+  FormatVersion founding_format_version = format::kFormat1;
+  // The partition was given up for salvage. It must never accept another append.
+  bool is_sealed = false;
+
+  bool has_target(NodeId node) const { return std::ranges::count(target_nodes, node) > 0; }
+  bool includes_node(NodeId node) const {
+    return has_target(node) || membership.find_member(node) != nullptr;
+  }
+  // Returns whether the members' nodes differ from target_nodes.
+  bool is_moving() const;
+  std::vector<NodeId> list_member_nodes() const;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("membership", self.membership);
+    field("target_nodes", self.target_nodes);
+    field("founding_format_version", self.founding_format_version);
+    field("is_sealed", self.is_sealed);
+  }
+};
+
+struct TopicDefinition {
+  TopicId id;
+  std::string name;
+  std::uint32_t replica_count = 0;
+  TopicSettings settings;
+  // A primary whose group is at another version proposes kSetFormat.
+  FormatVersion format_version = format::kFormat1;
+
+  bool is_internal() const { return id < kFirstUserTopic; }
+
+  static void visit_fields(auto& self, auto& field) {
+    field("id", self.id);
+    field("name", self.name);
+    field("replica_count", self.replica_count);
+    field("settings", self.settings);
+    field("format_version", self.format_version);
+  }
+};
+
+BOOST_DEFINE_FIXED_ENUM_CLASS(ScramMechanism, std::uint8_t, kSha256, kSha512)
+BOOST_DEFINE_FIXED_ENUM_CLASS(ResourceKind, std::uint8_t, kTopic, kGroup, kCluster)
+BOOST_DEFINE_FIXED_ENUM_CLASS(Right, std::uint8_t, kRead, kWrite, kAdminister)
+
+// The strings hold raw bytes.
+struct ScramVerifier {
+  std::string salt;
+  std::uint32_t iteration_count = 0;
+  std::string stored_key;
+  std::string server_key;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("salt", self.salt);
+    field("iteration_count", self.iteration_count);
+    field("stored_key", self.stored_key);
+    field("server_key", self.server_key);
+  }
+};
+
+// Allows right on each resource whose name starts with prefix.
+struct Grant {
+  ResourceKind resource = ResourceKind::kTopic;
+  std::string prefix;
+  Right right = Right::kRead;
+
+  auto operator<=>(const Grant&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("resource", self.resource);
+    field("prefix", self.prefix);
+    field("right", self.right);
+  }
+};
+
+struct User {
+  std::map<ScramMechanism, ScramVerifier> verifiers;
+  std::set<Grant> grants;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("verifiers", self.verifiers);
+    field("grants", self.grants);
+  }
+};
+
+// An `upgrade finalize` that waits for every node to raise its floor.
+struct PendingFinalize {
+  FormatVersion version;
+  // Empty for the whole cluster.
+  std::set<TopicId> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("version", self.version);
+    field("topics", self.topics);
+  }
+};
+
+struct FormatState {
+  // The version of node-wide files and messages, and of new topics.
+  FormatVersion level = format::kFormat1;
+  // No group is above this version. A node raises its own floor to it at once, and lowers its floor
+  // to it when no byte on its disk is newer.
+  FormatVersion floor = format::kFormat1;
+  std::optional<PendingFinalize> pending_finalize;
+  // The last version that changed level, floor or a topic's format_version.
+  MetadataVersion change_version;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("level", self.level);
+    field("floor", self.floor);
+    field("pending_finalize", self.pending_finalize);
+    field("change_version", self.change_version);
+  }
+};
+
+struct RollState {
+  // While this is not empty, `node upgrade` is granted no permit.
+  std::string pause_reason;
+  // The nodes whose failure caused the pause, which ends when all of them are back.
+  std::set<NodeId> failed_nodes;
+  // The reason for each build ID that is granted no permit.
+  std::map<std::string, std::string> blocked_builds;
+  // Requests that started before the last `upgrade abort` carry a lower count.
+  std::uint64_t abort_count = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("pause_reason", self.pause_reason);
+    field("failed_nodes", self.failed_nodes);
+    field("blocked_builds", self.blocked_builds);
+    field("abort_count", self.abort_count);
+  }
+};
+
+struct RebalanceState {
+  bool is_running = false;
+  // Limits the bytes a second that one node copies for groups that are moving. 0 means no limit.
+  std::uint64_t bytes_per_second = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("is_running", self.is_running);
+    field("bytes_per_second", self.bytes_per_second);
+  }
+};
+
+// Replaces the records that it holds. A delta from the empty metadata is a snapshot.
+struct MetadataDelta {
+  // The version after this delta.
+  MetadataVersion version;
+  // Present only in a snapshot.
+  std::optional<ClusterId> cluster_id;
+  std::optional<TopicId> next_topic_id;
+  std::optional<FormatState> formats;
+  std::optional<RollState> roll;
+  std::optional<RebalanceState> rebalance;
+  std::vector<NodeInfo> nodes;
+  std::vector<TopicDefinition> topics;
+  // A partition index that equals the topic's partition count adds a partition.
+  std::map<GroupId, Assignment> assignments;
+  std::vector<TopicId> deleted_topics;
+  // No value deletes the user.
+  std::map<std::string, std::optional<User>> users;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("version", self.version);
+    field("cluster_id", self.cluster_id);
+    field("next_topic_id", self.next_topic_id);
+    field("formats", self.formats);
+    field("roll", self.roll);
+    field("rebalance", self.rebalance);
+    field("nodes", self.nodes);
+    field("topics", self.topics);
+    field("assignments", self.assignments);
+    field("deleted_topics", self.deleted_topics);
+    field("users", self.users);
+  }
+};
+
+}  // namespace vrlog::control

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "control/records.h"
+
+// What a node tells the control primary. All of it is soft state.
+namespace vrlog::control {
+
+// kPending: a member changed its build, and the replicas have not compared digests since.
+BOOST_DEFINE_FIXED_ENUM_CLASS(DigestState, std::uint8_t, kMatched, kPending, kMismatched)
+
+// From a primary that has committed the first entry of its view in membership.epoch.
+struct GroupReport {
+  GroupId group;
+  LeaderEpoch leader_epoch;
+  format::Membership membership;
+  // The nodes whose members are voting and caught up, the primary included.
+  std::vector<NodeId> in_sync_nodes;
+  std::uint64_t stored_size = 0;
+  // The group's active version.
+  FormatVersion format_version = format::kFormat1;
+  DigestState digest_state = DigestState::kMatched;
+  // The feature in use that the previous format version cannot hold, if any.
+  std::string revert_blocker;
+
+  bool operator==(const GroupReport&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group", self.group);
+    field("leader_epoch", self.leader_epoch);
+    field("membership", self.membership);
+    field("in_sync_nodes", self.in_sync_nodes);
+    field("stored_size", self.stored_size);
+    field("format_version", self.format_version);
+    field("digest_state", self.digest_state);
+    field("revert_blocker", self.revert_blocker);
+  }
+};
+
+struct NodeReport {
+  // ShardStore::get_wal_position() of each shard. The values may be stale.
+  std::vector<std::uint64_t> wal_positions;
+  // The durable values of the node record.
+  FormatVersion format_level = format::kFormat1;
+  FormatVersion format_floor = format::kFormat1;
+  // The latest metadata version for which the durable state of every local replica was found at its
+  // topic's format_version.
+  MetadataVersion converted_version;
+  bool is_disk_full = false;
+
+  bool operator==(const NodeReport&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("wal_positions", self.wal_positions);
+    field("format_level", self.format_level);
+    field("format_floor", self.format_floor);
+    field("converted_version", self.converted_version);
+    field("is_disk_full", self.is_disk_full);
+  }
+};
+
+}  // namespace vrlog::control
