@@ -63,9 +63,19 @@ TEST(Simulation, StaysSafeAndRecoversUnderRandomFaults) {
   for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
     ASSERT_TRUE(run_seed(seed));
   }
-  if (count < kDefaultSeedCount) return;
-  for (const auto& [name, hit_count] : get_probe_counts()) EXPECT_GT(hit_count, 0) << name;
 }
+
+// The seeds and the scenarios together must reach every rare branch of the protocol.
+class ProbeCoverage final : public testing::Environment {
+  void TearDown() override {
+    const testing::UnitTest& tests = *testing::UnitTest::GetInstance();
+    if (tests.test_to_run_count() < tests.total_test_count()) return;
+    for (const auto& [name, hit_count] : get_probe_counts()) EXPECT_GT(hit_count, 0) << name;
+  }
+};
+
+[[maybe_unused]] const auto* const kProbeCoverage =
+    testing::AddGlobalTestEnvironment(new ProbeCoverage);
 
 }  // namespace
 }  // namespace vrlog::vsr

@@ -161,6 +161,20 @@ TEST_F(Reconfiguration, RefusesMembersThatCannotFormAMajority) {
   EXPECT_EQ(get_error({self, {.node = kNode4}, {.node = kNode5}}), ErrorCode::kFailedPrecondition);
 }
 
+TEST_F(Reconfiguration, PrimaryThatMissedAnEpochStopsLeadingAtTheFirstHeartbeat) {
+  SimulatedGroup& group = start_group({.spare_count = 1});
+  group.isolate_node(kNode1);
+  group.get_node(kNode1).pause_process(3s);
+  group.target_nodes = {kNode2, kNode3, kNode4};
+  group.run_for(2s);
+  group.target_nodes = {kNode1, kNode2, kNode3};
+  group.blocked_links.clear();
+  ASSERT_TRUE(group.get_replica(kNode1).get_leading_view());
+  EXPECT_TRUE(group.run_until([&] { return !group.get_replica(kNode1).get_leading_view(); },
+                              1s + kHeartbeatInterval));
+  expect_convergence();
+}
+
 TEST_F(Reconfiguration, NextPrimaryCommitsAnInheritedEntry) {
   SimulatedGroup& group = start_group({.spare_count = 1});
   group.target_nodes = {kNode2, kNode3, kNode4};
