@@ -51,14 +51,11 @@ class RandomHistory {
   void check_convergence() {
     backup_.copy_entries_from(primary_);
     RC_ASSERT(backup_.write_checkpoint());
-    // The first call only finishes the pass that start_repair began.
-    backup_.run_scrub_pass();
-    backup_.run_scrub_pass();
-    RC_ASSERT(has_damage_ || !backup_.get_store().find_damaged_range());
-    for (int attempt = 0; attempt < 1000; ++attempt) backup_.repair_from(primary_);
-    RC_ASSERT(!backup_.get_store().find_damaged_range() && !backup_.host.fatal_error);
+    repair_backup();
     backup_.machine.power_off();
     backup_.restart_replica();
+    // A cached index or unsynced pages can hide a lost file until the power is cut.
+    repair_backup();
     RC_ASSERT(backup_.save_snapshot() == primary_.save_snapshot());
     RC_ASSERT(backup_.read_stored_batches() ==
               primary_.get_committed_batches(primary_.partition->get_offset_range().start));
@@ -68,6 +65,15 @@ class RandomHistory {
  private:
   std::int64_t pick_below(std::uint64_t limit) {
     return static_cast<std::int64_t>(random_() % limit);
+  }
+
+  void repair_backup() {
+    // The first call only finishes the pass that start_repair began.
+    backup_.run_scrub_pass();
+    backup_.run_scrub_pass();
+    RC_ASSERT(has_damage_ || !backup_.get_store().find_damaged_range());
+    for (int attempt = 0; attempt < 1000; ++attempt) backup_.repair_from(primary_);
+    RC_ASSERT(!backup_.get_store().find_damaged_range() && !backup_.host.fatal_error);
   }
 
   // Imports some chunks, and installs the primary's snapshot if they reach its end.
