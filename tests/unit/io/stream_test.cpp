@@ -108,6 +108,9 @@ TEST_F(StreamTest, ListenerTableHoldsConnectionsBetweenListeners) {
 }
 
 TEST_F(StreamTest, RefusesConnectionsNearDescriptorLimitAndRecovers) {
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  GTEST_SKIP() << "the sanitizer's type checks need free descriptors";
+#endif
   rlimit original{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original), 0);
   const rlimit lowered{.rlim_cur = 128, .rlim_max = original.rlim_max};

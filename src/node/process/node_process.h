@@ -1,0 +1,29 @@
+#pragma once
+
+#include "node/process/channel.h"
+#include "node/process/node_runtime.h"
+#include "node/process/supervision.h"
+
+namespace vrlog::node {
+
+// What the main thread of `node start` owns.
+struct NodeProcess {
+  ConfigSource source;
+  SignalQueue& signals;
+  NodeRuntime runtime;
+  // Absent if another process holds the name.
+  io::Descriptor upgrade_listener{};
+};
+
+// Serves one `node upgrade` command as the predecessor. Returns whether this process has released
+// its storage and must exit, or an error if it has done so and no successor serves the node.
+Result<bool> serve_upgrade(NodeProcess& process, Channel command);
+
+// Boots the node as the successor. It returns once this process is responsible for the node.
+Result<> take_over_node(NodeProcess& process, Channel& predecessor);
+
+// The next two functions only log a failure: a node with a full disk must still boot.
+void publish_process_id(const NodeConfig& config);
+void publish_binary(const NodeConfig& config);
+
+}  // namespace vrlog::node

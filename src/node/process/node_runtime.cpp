@@ -1,0 +1,176 @@
+#include "node/process/node_runtime.h"
+
+#include <sched.h>
+#include <sysexits.h>
+#include <nlohmann/json.hpp>
+
+#include <future>
+
+#include "io/linux/tls_context.h"
+#include "net/identity.h"
+#include "node/process/channel.h"
+#include "node/process/preflight.h"
+#include "storage/data_directory.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr Duration kDrainTimeout = 5s;
+// How long clients are given to follow the leader hints before their connections close.
+constexpr Duration kRedirectPeriod = 200ms;
+// The longest wait for a call that has no timeout of its own.
+constexpr Duration kCallTimeout = 30s;
+constexpr int kMaxAutomaticShardCount = 2;
+
+Result<std::uint32_t> choose_shard_count(const NodeConfig& config) {
+  const auto record =
+      TRY(storage::read_node_record(io::get_linux_disk(), make_inspection_options(config.options)));
+  if (record) return record->shard_count;
+  if (config.shard_count != 0) return config.shard_count;
+  cpu_set_t cores;
+  if (::sched_getaffinity(0, sizeof(cores), &cores) != 0) return kMaxAutomaticShardCount;
+  return std::min(CPU_COUNT(&cores), kMaxAutomaticShardCount);
+}
+
+}  // namespace
+
+Result<io::LoopOptions> make_loop_options(const NodeConfig& config) {
+  io::LoopOptions options;
+  if (!config.has_tls()) return options;
+  const auto load_context = [&](io::TlsVerification verification) {
+    const io::TlsFiles files{config.tls_ca_file, config.tls_certificate_file, config.tls_key_file};
+    return io::TlsContext::load_context(files, verification).map_error([](const Error& error) {
+      return Error{ErrorCode::kRefused, error.message};
+    });
+  };
+  options.peer_tls = TRY(load_context(io::TlsVerification::kMutual));
+  if (config.has_kafka_tls())
+    options.client_tls = TRY(load_context(io::TlsVerification::kServerHost));
+  const std::string name = options.peer_tls->get_certificate_name();
+  const std::string expected_name = net::make_certificate_name(config.options.node_id);
+  if (name == expected_name) return options;
+  return make_error(ErrorCode::kRefused,
+                    "tls_certificate_file={} names {:?}, not {:?}; issue one for this node_id with "
+                    "`vrlog cert`",
+                    config.tls_certificate_file, name, expected_name);
+}
+
+NodeRuntime::~NodeRuntime() {
+  admin_server_.reset();
+  for (const auto& loop : loops_) loop->request_stop();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+Result<> NodeRuntime::start_admin_server() {
+  const io::Descriptor listener = TRY(listeners_->open_listener(config_.admin_listen_address));
+  admin_server_ = TRY(AdminServer::start_server(config_, listener.get()));
+  if (node_) admin_server_->attach_node(*node_, *loops_.front());
+  return {};
+}
+
+Result<> NodeRuntime::boot_node() {
+  certificate_times_ = read_certificate_times();
+  loop_options_ = TRY(make_loop_options(config_));
+  loop_options_.listeners = listeners_;
+  std::vector<io::EventLoop*> loops(TRY(choose_shard_count(config_)));
+  for (io::EventLoop*& loop : loops) {
+    loop = loops_.emplace_back(TRY(io::create_event_loop(loop_options_))).get();
+  }
+  node_ = TRY(Node::boot_node(config_.options, loops, *this));
+  for (const auto& loop : loops_) {
+    threads_.emplace_back([&loop = *loop, name = fmt::format("vrlog-shard-{}", threads_.size())] {
+      ::pthread_setname_np(::pthread_self(), name.c_str());
+      loop.run_until_stopped();
+    });
+  }
+  if (admin_server_) admin_server_->attach_node(*node_, *loops_.front());
+  return {};
+}
+
+void NodeRuntime::post_call(Function<void(Node&)> call) {
+  loops_.front()->post_task([this, call = std::move(call)]() mutable { call(*node_); });
+}
+
+template <typename Value>
+Result<Value> NodeRuntime::wait_for_call(Duration timeout, auto start) {
+  const auto promise = std::make_shared<std::promise<Result<Value>>>();
+  std::future<Result<Value>> future = promise->get_future();
+  post_call([promise, start = std::move(start)](Node& node) {
+    start(node, [promise](Result<Value> result = {}) { promise->set_value(std::move(result)); });
+  });
+  if (future.wait_for(timeout) == std::future_status::ready) return future.get();
+  return make_error(ErrorCode::kTimeout, "the node did not answer within {} s", timeout / 1s);
+}
+
+Result<nlohmann::json> NodeRuntime::call_admin(std::string operation, nlohmann::json arguments) {
+  return wait_for_call<nlohmann::json>(kCallTimeout, [=](Node& node, auto on_done) {
+    node.call_admin(operation, arguments, on_done);
+  });
+}
+
+Result<> NodeRuntime::start_accepting_clients() {
+  return wait_for_call<void>(
+      kCallTimeout, [](Node& node, auto on_done) { on_done(node.start_accepting_clients()); });
+}
+
+Result<> NodeRuntime::drain_primaries() {
+  return wait_for_call<void>(
+      kCallTimeout, [](Node& node, auto on_done) { node.drain_primaries(kDrainTimeout, on_done); });
+}
+
+Result<> NodeRuntime::wait_until_caught_up(Duration timeout) {
+  return wait_for_call<void>(timeout + kCallTimeout, [timeout](Node& node, auto on_done) {
+    node.wait_until_caught_up(timeout, on_done);
+  });
+}
+
+Result<> NodeRuntime::release_storage() {
+  admin_server_->stop_accepting();
+  return wait_for_call<void>(kCallTimeout,
+                             [](Node& node, auto on_done) { node.release_storage(on_done); });
+}
+
+void NodeRuntime::prepare_to_exit() {
+  const auto log_failure = [](const Result<>& result) {
+    if (!result) log_warning("event=drain_incomplete reason={:?}", result.error().message);
+  };
+  log_failure(drain_primaries());
+  post_call([](Node& node) { node.redirect_clients(); });
+  std::this_thread::sleep_for(kRedirectPeriod);
+  listeners_->close_listeners();
+  log_failure(release_storage());
+  // A connection that closes between requests leaves no append with an unknown outcome.
+  log_failure(wait_for_call<void>(kDrainTimeout, [](Node& node, auto on_done) {
+    node.export_connections([](ExportedConnection /*connection*/) {}, on_done);
+  }));
+}
+
+std::vector<std::filesystem::file_time_type> NodeRuntime::read_certificate_times() const {
+  std::error_code error;
+  return {std::filesystem::last_write_time(config_.tls_ca_file, error),
+          std::filesystem::last_write_time(config_.tls_certificate_file, error),
+          std::filesystem::last_write_time(config_.tls_key_file, error)};
+}
+
+void NodeRuntime::reload_certificates(bool is_forced) {
+  if (!config_.has_tls()) return;
+  const auto previous_times = std::exchange(certificate_times_, read_certificate_times());
+  if (certificate_times_ == previous_times && !is_forced) return;
+  const Result<> result = [this]() -> Result<> {
+    TRY(make_loop_options(config_));
+    if (loop_options_.client_tls) TRY(loop_options_.client_tls->reload_files());
+    return loop_options_.peer_tls->reload_files();
+  }();
+  if (result) return log_info("event=certificates_reloaded");
+  log_warning("event=certificates_not_reloaded reason={:?}", result.error().message);
+}
+
+// Exits at once: closed connections make the peers change views, and a failed disk could block any
+// orderly shutdown.
+void NodeRuntime::stop_node(const Error& error) {
+  log_error("event={} reason={:?}", is_refusal(error) ? "node_refused" : "node_failed",
+            error.message);
+  std::_Exit(is_refusal(error) ? EX_CONFIG : EXIT_FAILURE);
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <filesystem>
+#include <thread>
+
+#include "io/linux/linux_event_loop.h"
+#include "io/linux/listener_table.h"
+#include "node/admin/admin_server.h"
+#include "node/config/config.h"
+#include "node/node.h"
+
+namespace vrlog::node {
+
+// Loads the TLS files that config names.
+Result<io::LoopOptions> make_loop_options(const NodeConfig& config);
+
+// A Node with its shard threads and admin server. The main thread drives it with blocking calls.
+class NodeRuntime final : private NodeEnvironment {
+ public:
+  explicit NodeRuntime(NodeConfig config) : config_(std::move(config)) {}
+  ~NodeRuntime() override;
+
+  // In either order. Until the node has booted, the admin server reports that it is not ready.
+  Result<> start_admin_server();
+  Result<> boot_node();
+
+  void post_call(Function<void(Node&)> call);
+  Result<nlohmann::json> call_admin(std::string operation, nlohmann::json arguments);
+  Result<> start_accepting_clients();
+  Result<> drain_primaries();
+  Result<> wait_until_caught_up(Duration timeout);
+  // Also stops accepting admin connections.
+  Result<> release_storage();
+  // Moves primaries and clients to other nodes before an exit that has no successor.
+  void prepare_to_exit();
+
+  // Loads the TLS files again if they have changed, or if is_forced.
+  void reload_certificates(bool is_forced);
+
+  const NodeConfig& get_config() const { return config_; }
+  io::ListenerTable& get_listeners() { return *listeners_; }
+
+ private:
+  void stop_node(const Error& error) override;
+
+  // Runs start(node, on_done) on the first shard, and returns what it passes to on_done.
+  template <typename Value>
+  Result<Value> wait_for_call(Duration timeout, auto start);
+  std::vector<std::filesystem::file_time_type> read_certificate_times() const;
+
+  NodeConfig config_;
+  std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
+  io::LoopOptions loop_options_;
+  std::vector<std::filesystem::file_time_type> certificate_times_;
+  std::vector<std::unique_ptr<io::LinuxEventLoop>> loops_;
+  std::unique_ptr<Node> node_;
+  std::vector<std::thread> threads_;
+  std::unique_ptr<AdminServer> admin_server_;
+};
+
+}  // namespace vrlog::node

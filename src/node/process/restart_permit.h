@@ -1,0 +1,28 @@
+#pragma once
+
+#include "node/process/messages.h"
+#include "node/process/node_runtime.h"
+
+namespace vrlog::node {
+
+// This node's request to the control group for permission to restart.
+class RestartPermit {
+ public:
+  explicit RestartPermit(NodeRuntime& runtime) : runtime_(runtime) {}
+
+  // Returns the reason to wait and call again, or nothing if the node may restart on the build of
+  // target. An error ends the upgrade.
+  Result<std::optional<std::string>> request_permit(const ChannelHello& target);
+  // Ends the permit or the request, if this object made one.
+  void withdraw_request();
+
+ private:
+  NodeRuntime& runtime_;
+  bool was_requested_ = false;
+  std::optional<std::uint64_t> abort_count_;
+};
+
+// Lets the next node restart, but not on failed_build. A failure is only logged.
+void release_permit(NodeRuntime& runtime, const std::optional<FailedBuild>& failed_build);
+
+}  // namespace vrlog::node

@@ -1,0 +1,102 @@
+#include "node/process/run_node.h"
+
+#include <sys/auxv.h>
+
+#include "node/process/node_process.h"
+#include "node/process/successor_process.h"
+#include "node/process/upgrade_socket.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr Duration kCertificatePollInterval = 2s;
+
+Result<> boot_first_process(NodeProcess& process) {
+  const NodeConfig& config = process.runtime.get_config();
+  // Before the boot, so that `node upgrade` does not take a booting node for one that is down.
+  auto upgrade_listener = listen_for_upgrades(config.options.data_directory);
+  const Result<> admin_result = process.runtime.start_admin_server();
+  // A second process for a running node fails to listen too, but must report the refusal.
+  if (upgrade_listener) TRY(admin_result);
+  TRY(process.runtime.boot_node());
+  TRY(admin_result);
+  TRY(process.runtime.start_accepting_clients());
+  if (!upgrade_listener) upgrade_listener = listen_for_upgrades(config.options.data_directory);
+  if (upgrade_listener) {
+    process.upgrade_listener = *std::move(upgrade_listener);
+  } else {
+    log_warning("event=upgrades_unavailable reason={:?}", upgrade_listener.error().message);
+  }
+  publish_binary(config);
+  publish_process_id(config);
+  notify_systemd("READY=1");
+  return {};
+}
+
+Result<> serve_until_stopped(NodeProcess& process) {
+  const NodeOptions& options = process.runtime.get_config().options;
+  log_info("event=process_serving node={} version={} build={}", options.node_id,
+           options.build_version, options.build_id);
+  while (!process.signals.is_stop_requested()) {
+    process.runtime.reload_certificates(process.signals.take_reload_request());
+    const int ready =
+        wait_until_readable({process.signals.get_descriptor(), process.upgrade_listener.get()},
+                            kCertificatePollInterval);
+    if (ready < 0 || ready != process.upgrade_listener.get()) continue;
+    if (Result<Channel> command = accept_upgrade_channel(process.upgrade_listener); !command) {
+      log_warning("event=upgrade_refused reason={:?}", command.error().message);
+    } else if (TRY(serve_upgrade(process, *std::move(command)))) {
+      return {};
+    }
+  }
+  log_info("event=process_draining");
+  notify_systemd("STOPPING=1");
+  process.runtime.prepare_to_exit();
+  remove_own_pid_file(process.runtime.get_config().pid_file);
+  log_info("event=process_stopped");
+  return {};
+}
+
+Result<> run_process(const ConfigSource& source, std::optional<Channel>& predecessor) {
+  if (predecessor) TRY(predecessor->negotiate_version());
+  SignalQueue signals;
+  NodeConfig config = TRY(load_config(source));
+  const BuildInfo build = get_build_info();
+  config.options.build_version = build.version;
+  config.options.build_id = build.id;
+  set_log_level(config.log_level);
+  io::raise_descriptor_limit();
+
+  NodeProcess process{source, signals, NodeRuntime(std::move(config))};
+  TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));
+  predecessor.reset();
+  return serve_until_stopped(process);
+}
+
+}  // namespace
+
+Result<> run_node(const ConfigSource& source) {
+  std::optional<Channel> predecessor = take_predecessor_channel();
+  Result<> result = run_process(source, predecessor);
+  if (!result && predecessor) predecessor->send_failure(result.error());
+  return result;
+}
+
+void publish_process_id(const NodeConfig& config) {
+  if (const Result<> result = write_pid_file(config.pid_file); !result) {
+    log_error("event=pid_file_not_written reason={:?}", result.error().message);
+  }
+}
+
+void publish_binary(const NodeConfig& config) {
+  // A process that was started through the link must not undo a change made during its boot.
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the kernel reports the address as an integer.
+  if (config.binary_link == reinterpret_cast<const char*>(::getauxval(AT_EXECFN))) return;
+  const std::optional<std::string> binary = find_own_binary();
+  if (!binary) return;
+  if (const Result<> result = update_binary_link(config.binary_link, *binary); !result) {
+    log_error("event=binary_link_not_written reason={:?}", result.error().message);
+  }
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+
+#include "node/config/config.h"
+#include "node/process/channel.h"
+#include "node/process/supervision.h"
+
+namespace vrlog::node {
+
+// A child `node start` process that takes its instructions from a channel. Destroying the object
+// kills the process and waits for it, unless it was detached.
+class SuccessorProcess {
+ public:
+  // Runs binary, and returns once it has passed its preflight. It has then changed nothing, and
+  // waits for a BootRequest. A stop request in signals, which may be null, ends any wait.
+  static Result<std::unique_ptr<SuccessorProcess>> start_process(const std::string& binary,
+                                                                 const ConfigSource& source,
+                                                                 const PreflightRequest& request,
+                                                                 SignalQueue* signals);
+
+  SuccessorProcess(pid_t process, Channel channel, SignalQueue* signals)
+      : process_(process), channel_(std::move(channel)), signals_(signals) {}
+  ~SuccessorProcess();
+
+  Result<> wait_for_step(TakeoverStep expected_step, MonotonicTime deadline);
+  // Waits for the process to exit, and kills it after grace_period. Returns its wait status.
+  int wait_for_exit(Duration grace_period);
+  // Sends SIGTERM, and ends any wait of the process for this one.
+  void request_stop();
+  void detach_process() { wait_status_ = 0; }
+
+  pid_t get_process_id() const { return process_; }
+  Channel& get_channel() { return channel_; }
+  const ChannelHello& get_hello() const { return hello_; }
+
+ private:
+  Result<> run_preflight(const PreflightRequest& request);
+  // Replaces the error of a closed channel with the way in which the process ended.
+  Error explain_error(Error error);
+
+  pid_t process_;
+  Channel channel_;
+  SignalQueue* signals_;
+  ChannelHello hello_;
+  std::optional<int> wait_status_;
+};
+
+// Returns the channel to the parent if start_process started this process.
+std::optional<Channel> take_predecessor_channel();
+
+}  // namespace vrlog::node
