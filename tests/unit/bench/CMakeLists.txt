@@ -1,0 +1,1 @@
+vrlog_add_unit_test(bench vrlog_bench vrlog_environment rdkafka)
