@@ -15,6 +15,9 @@ struct StorageOptions {
   // the directory is formatted. One write holds at most an eighth of it, and at most 8 MiB.
   std::uint64_t wal_size = 128 << 20;
   std::uint32_t max_wal_writes_in_flight = 2;
+  // While a write is in flight, another starts only once this many bytes are queued. Overlapping
+  // small writes costs CPU and gains no latency; see journal/wal-writes-in-flight.md.
+  std::uint64_t min_overlapping_write_size = 128 << 10;
   // An idle shard declares its last write durable after one to two times this delay.
   Duration marker_delay = 50ms;
   // The disk is full while fewer bytes than this are available.

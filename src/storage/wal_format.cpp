@@ -27,10 +27,14 @@ bool is_valid_wal_size(std::uint64_t size) {
   return size >= kMinWalSize && size <= kMaxWalSize && size % io::kBlockSize == 0;
 }
 
+SectorHeader peek_sector(Bytes sector) {
+  return {.write_position = endian::load_little_u64(&sector[kWritePositionField]),
+          .index = endian::load_little_u16(&sector[kIndexField]),
+          .count = endian::load_little_u16(&sector[kCountField])};
+}
+
 std::optional<SectorHeader> parse_sector(Bytes sector, std::uint32_t salt) {
-  const SectorHeader header{.write_position = endian::load_little_u64(&sector[kWritePositionField]),
-                            .index = endian::load_little_u16(&sector[kIndexField]),
-                            .count = endian::load_little_u16(&sector[kCountField])};
+  const SectorHeader header = peek_sector(sector);
   if (endian::load_little_u32(sector.data()) != compute_sector_checksum(sector, salt) ||
       header.write_position % io::kBlockSize != 0 || header.count % kSectorsPerBlock != 0 ||
       header.index * kSectorSize >= header.get_write_size()) {

@@ -87,6 +87,8 @@ struct SectorHeader {
   std::size_t get_write_size() const { return count == 0 ? io::kBlockSize : count * kSectorSize; }
 };
 
+// Reads the header without verifying it.
+SectorHeader peek_sector(Bytes sector);
 // Returns nullopt for a damaged sector.
 std::optional<SectorHeader> parse_sector(Bytes sector, std::uint32_t salt);
 

@@ -98,10 +98,15 @@ void WalWriter::schedule_flush() {
   }));
 }
 
+bool WalWriter::can_start_write() const {
+  const auto count = std::ranges::count(writes_, true, &StartedWrite::has_entries);
+  return count == 0 || (count < options_.max_wal_writes_in_flight &&
+                        queued_size_ >= options_.min_overlapping_write_size);
+}
+
 void WalWriter::flush_queues() {
   const bool was_full = std::exchange(is_full_, false);
-  while (std::ranges::count(writes_, true, &StartedWrite::has_entries) <
-         options_.max_wal_writes_in_flight) {
+  while (can_start_write()) {
     const bool has_started = relocations_.empty()
                                  ? write_entries(entries_, wal_.geometry.get_capacity())
                                  : write_entries(relocations_, wal_.geometry.size);

@@ -83,6 +83,7 @@ class WalWriter {
   std::size_t get_max_entry_count() const;
   std::size_t get_summary_size(std::size_t head_count) const;
   void schedule_flush();
+  bool can_start_write() const;
   void flush_queues();
   bool write_entries(Queue& queue, std::uint64_t usable_size);
   void write_marker();

@@ -18,6 +18,7 @@ struct Scenario {
   std::uint32_t writes_in_flight = 0;
   std::uint32_t entries_per_second = 0;
   std::uint32_t body_size = 0;
+  std::uint32_t min_overlapping_write_size = 0;
 };
 
 double to_milliseconds(Duration duration) {
@@ -77,6 +78,7 @@ class Benchmark {
     options_.shard_count = scenario.log_count;
     options_.storage.wal_size = scenario.log_count > 6 ? 2 << 20 : 128 << 20;
     options_.storage.max_wal_writes_in_flight = scenario.writes_in_flight;
+    options_.storage.min_overlapping_write_size = scenario.min_overlapping_write_size;
     options_.storage.reserve_file_size = 0;
   }
 
@@ -188,10 +190,12 @@ int main(int argument_count, char** arguments) {
       Benchmark(path, {replica_count, replica_count, 2, rate, 170}).print_row();
     }
   }
-  for (const std::uint32_t writes_in_flight : {1, 2, 4, 8}) {
-    Benchmark(path, {24, 1, writes_in_flight, 7'500, 170}).print_row();
-    Benchmark(path, {24, 1, writes_in_flight, 100'000, 1'700}).print_row();
-    Benchmark(path, {24, 1, writes_in_flight, 4'000, 128 << 10}).print_row();
+  for (const auto& [writes_in_flight, min_size] :
+       {std::pair{1U, 0U}, {2, 0}, {4, 0}, {8, 0}, {2, 128 << 10}}) {
+    fmt::print("min_overlapping_write_size={}\n", min_size);
+    Benchmark(path, {24, 1, writes_in_flight, 7'500, 170, min_size}).print_row();
+    Benchmark(path, {24, 1, writes_in_flight, 100'000, 1'700, min_size}).print_row();
+    Benchmark(path, {24, 1, writes_in_flight, 4'000, 128 << 10, min_size}).print_row();
   }
   return 0;
 }

@@ -49,7 +49,10 @@ TestNode::TestNode(std::uint64_t seed) : world(seed), machine(world.add_machine(
   set_log_level(LogLevel::kOff);
   options.path = "/data";
   options.node_id = NodeId{1};
-  options.storage = {.wal_size = kMinWalSize, .min_available_bytes = 0, .reserve_file_size = 0};
+  options.storage = {.wal_size = kMinWalSize,
+                     .min_overlapping_write_size = 0,
+                     .min_available_bytes = 0,
+                     .reserve_file_size = 0};
   get_files().create_directories(options.path);
 }
 
