@@ -19,6 +19,7 @@ class FileQueue {
   void submit_work(Work work, Task on_done);
   // Drops all completions, and all work that is not running.
   void cancel_work();
+  bool is_running() const { return is_running_; }
 
  private:
   struct Item {

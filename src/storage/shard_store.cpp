@@ -259,7 +259,27 @@ void ShardStore::continue_closing() {
   wal_.stop_writing();
   record_.wal.tail = find_oldest_position();
   record_.wal.phase = WalPhase::kClosed;
-  write_shard_record(std::exchange(on_closed_, nullptr));
+  write_shard_record([this, on_closed = std::exchange(on_closed_, nullptr)]() mutable {
+    records_.stop_writing();
+    wait_for_file_work(std::move(on_closed));
+  });
+}
+
+// A successor process may use the directory as soon as the store is closed.
+void ShardStore::wait_for_file_work(Task on_done) {
+  FileQueue* queue = &table_growth_;
+  table_growth_.cancel_work();
+  for (auto& [group, slot] : slots_) {
+    slot.files.cancel_work();
+    if (slot.files.is_running()) queue = &slot.files;
+  }
+  if (!queue->is_running()) {
+    on_done();
+    return;
+  }
+  queue->submit_work(
+      [](io::Disk&) { return Result<>(); },
+      [this, on_done = std::move(on_done)]() mutable { wait_for_file_work(std::move(on_done)); });
 }
 
 void ShardStore::handle_file_error(const Error& error) {

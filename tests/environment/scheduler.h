@@ -20,6 +20,9 @@ class Scheduler {
   Duration get_elapsed_time() const { return now_; }
   std::uint64_t get_event_count() const { return next_sequence_; }
   Random& get_random() { return random_; }
+  // The host whose event loop is in an iteration, or an empty string. It labels log lines.
+  std::string_view get_running_host() const { return running_host_; }
+  void set_running_host(std::string_view host) { running_host_ = host; }
 
   // Runs task after delay, outside of any process.
   void schedule_event(Duration delay, Task task);
@@ -46,6 +49,7 @@ class Scheduler {
 
   Random random_;
   Duration now_{};
+  std::string_view running_host_;
   std::uint64_t next_sequence_ = 0;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
   std::vector<Task> tasks_;

@@ -198,9 +198,11 @@ void SimulatedLoop::run_iteration() {
   if (process_.is_paused() || !process_.is_alive()) return;
   CHECK(!is_running_, "a callback must not call run_for or run_until");
   is_running_ = true;
+  scheduler_.set_running_host(machine_.get_host());
   run_tasks(ready_tasks_);
   while (!deferred_tasks_.empty()) run_tasks(deferred_tasks_);
   run_tasks(output_tasks_);
+  scheduler_.set_running_host({});
   is_running_ = false;
   busy_end_ = scheduler_.get_elapsed_time() +
               scheduler_.get_random().generate_delay(machine_.get_options().iteration_time);
