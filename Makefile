@@ -9,7 +9,7 @@ TEST_JOBS ?= $(shell scripts/count_jobs.sh 4 3072)
 build_targets = cmake --preset $(1) --log-level=WARNING && \
 	cmake --build build/$(1) --parallel $(JOBS) --target $(2)
 
-.PHONY: build run test test-asan test-tsan lint package releases clean build-packages test-packages
+.PHONY: bench build run test test-asan test-tsan lint package releases clean build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -26,6 +26,11 @@ test: test-packages
 lint: test-packages
 	cmake --preset release --log-level=WARNING
 	scripts/lint.sh $(JOBS)
+
+# For example: make bench BENCH_ARGS="--cases latency idle --repeats 1"
+bench: build
+	@scripts/install_packages.sh scripts/packages-bench.txt
+	PYTHONPATH=bench $(PYTHON) -m suite $(BENCH_ARGS)
 
 clean:
 	rm -rf build

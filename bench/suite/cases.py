@@ -1,0 +1,263 @@
+"""The cases. Their docstrings appear in --help."""
+
+import math
+import statistics
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from suite.cluster import NODE_IDS, TOPIC, Cluster, VrlogCluster
+from suite.experiment import PARTITION_COUNT, Experiment
+from suite.processes import measure_seconds
+from suite.results import Target
+
+# Three nodes that each lead 2,500 appends/s.
+FLEET_LOAD = {"rate": 7500, "threads": 2, "consumer_threads": 1}
+MANY_CONNECTIONS = {"producers": 1008, "partitions_per_producer": 1}
+LARGE_BATCHES = {"producers": PARTITION_COUNT, "partitions_per_producer": 1, "batch": 500}
+RECORD_SIZE = 100
+# A Kafka batch of one such record.
+BATCH_SIZE = 170
+MAX_P99_MS = 10
+
+
+def measure_latency(experiment: Experiment) -> None:
+    """Append and consumer latency, and CPU, at 7,500 appends/s."""
+    with experiment.start_cluster() as cluster:
+        load = experiment.run_load(cluster, **FLEET_LOAD)
+    for percentile, max_ratio in ((50, 1.5), (99, 2)):
+        latency_ms = load.get_latency_ms(percentile)
+        experiment.record_value(f"p{percentile}, ms", latency_ms)
+        experiment.record_value(f"p{percentile} / roofline",
+                                latency_ms / experiment.roofline.get_latency_ms(percentile),
+                                ("<=", max_ratio))
+    experiment.record_value("consumer p99 - append p99, ms",
+                            load.get_latency_ms(99, "delivery_latency") - load.get_latency_ms(),
+                            ("<=", 1))
+    experiment.record_value("CPU per append, us", load.busy_core_count / load.rate * 1e6,
+                            ("<=", 150))
+    experiment.record_value("generator lateness p99, ms", load.get_latency_ms(99, "lateness"))
+
+
+def sweep_rates(experiment: Experiment, partition_count: int, target: Target) -> None:
+    """Finds the capacity in a closed loop, and then offers fractions of it in an open loop."""
+    with experiment.start_cluster(partition_count) as cluster:
+        for in_flight in (1, 5):
+            peak = experiment.run_load(cluster, in_flight=in_flight, **MANY_CONNECTIONS)
+            name = f"closed loop, {in_flight} in flight"
+            experiment.record_value(f"{name}: appends/s", peak.rate)
+            experiment.record_value(f"{name}: p99, ms", peak.get_latency_ms())
+            experiment.record_value(f"{name}: busy cores", peak.busy_core_count)
+    points = []
+    for fraction in (0.05, 0.25, 0.5, 0.7, 0.85, 0.95):
+        # A new cluster for each point bounds the disk usage.
+        with experiment.start_cluster(partition_count) as cluster:
+            load = experiment.run_load(cluster, rate=int(peak.rate * fraction), **MANY_CONNECTIONS)
+        points.append((load.rate, load.get_latency_ms()))
+        print(f"    {load.rate:,.0f} appends/s: p99 {load.get_latency_ms()} ms, lateness p99 "
+              f"{load.get_latency_ms(99, 'lateness')} ms, {load.busy_core_count:.1f} busy cores")
+    curves = experiment.results.curves.setdefault(experiment.case_name, {})
+    curves.setdefault(experiment.system.name, []).append(points)
+    best_rate = max((rate for rate, p99_ms in points if p99_ms <= MAX_P99_MS), default=0)
+    experiment.record_value(f"open loop, p99 <= {MAX_P99_MS} ms: appends/s", best_rate, target)
+
+
+def measure_single_records(experiment: Experiment) -> None:
+    """One record a request over 1,008 connections to 24 partitions."""
+    sweep_rates(experiment, PARTITION_COUNT, (">=", 1_000_000))
+
+
+def measure_one_partition(experiment: Experiment) -> None:
+    """One record a request over 1,008 connections to one partition."""
+    sweep_rates(experiment, 1, (">=", 200_000))
+
+
+def measure_batches(experiment: Experiment) -> None:
+    """500 records a request. Either target suffices."""
+    with experiment.start_cluster() as cluster:
+        load = experiment.run_load(cluster, **LARGE_BATCHES)
+    stored_rate = load.rate * RECORD_SIZE * len(NODE_IDS)
+    experiment.record_value("appends/s", load.rate, (">=", 3_800_000))
+    experiment.record_value("or % of disk bandwidth",
+                            100 * stored_rate / experiment.roofline.disk_bytes_per_second,
+                            (">=", 75))
+    experiment.record_value("p99, ms", load.get_latency_ms())
+
+
+def measure_shards(experiment: Experiment) -> None:
+    """Single-record capacity with 1, 2 and 4 shards and cores a node."""
+    rates = {}
+    for count in (1, 2, 4):
+        with experiment.start_cluster(cpus_per_node=count) as cluster:
+            rates[count] = experiment.run_load(cluster, producers=504 * count,
+                                               partitions_per_producer=1).rate
+        experiment.record_value(f"shard_count={count}: appends/s", rates[count])
+        if count > 1:
+            experiment.record_value(f"shard_count={count}: % of linear",
+                                    100 * rates[count] / count / rates[1], (">=", 80))
+
+
+def store_cold_data(experiment: Experiment, cluster: Cluster) -> int:
+    """Appends 250 MB for each second of a measurement, evicts it and returns its size."""
+    load = experiment.run_load(cluster, rate=250_000, record_size=1000, drain_timeout="10m",
+                               **LARGE_BATCHES)
+    cluster.stop_nodes()
+    cluster.evict_page_cache()
+    cluster.start_nodes()
+    return int(load.report["check"]["acknowledged_count"]) * 1000
+
+
+def measure_replay(experiment: Experiment) -> None:
+    """Append latency while a consumer replays cold data."""
+    with experiment.start_cluster() as cluster:
+        store_cold_data(experiment, cluster)
+        undisturbed = experiment.run_load(cluster, **FLEET_LOAD)
+        load = experiment.run_load(cluster, replay_consumers=1, replay_rate="220MB", **FLEET_LOAD)
+    replay_rate = load.report["total"]["replayed_bytes"] / load.report["duration_s"]
+    experiment.record_value("MB/s", replay_rate / 1e6, (">=", 200))
+    experiment.record_value("p99 / undisturbed p99",
+                            load.get_latency_ms() / undisturbed.get_latency_ms(), ("<=", 2))
+
+
+def measure_rebuild(experiment: Experiment) -> None:
+    """Append latency while a wiped node is refilled."""
+    node_id = NODE_IDS[-1]
+    with experiment.start_cluster() as cluster:
+        assert isinstance(cluster, VrlogCluster)
+        size = store_cold_data(experiment, cluster)
+        undisturbed = experiment.run_load(cluster, **FLEET_LOAD)
+        cluster.wipe_node(node_id)
+        load = experiment.run_load(cluster, partial(cluster.rebuild_node, node_id), **FLEET_LOAD)
+    experiment.record_value("MB/s", size / load.report["duration_s"] / 1e6, (">=", 200))
+    experiment.record_value("p99 / undisturbed p99",
+                            load.get_latency_ms() / undisturbed.get_latency_ms(), ("<=", 2))
+
+
+def offer_burst(experiment: Experiment, cluster: Cluster, base_rate: int, burst_rate: int) -> float:
+    """Offers burst_rate for a second, and returns the throughput until its backlog has cleared."""
+    steady_s = 3
+    schedule = f"{experiment.warmup_s + steady_s}s:{base_rate},1s:{burst_rate},1h:{base_rate}"
+    load = experiment.run_load(cluster, partial(time.sleep, steady_s + 10), schedule=schedule,
+                               uniform_arrivals="true", **MANY_CONNECTIONS)
+    timeline = load.report["timeline"]
+    points_per_second = 10
+    start_index = end_index = steady_s * points_per_second
+    completed_count = 0
+    for point_count, point in enumerate(timeline[start_index:], start=1):
+        completed_count += point["acknowledged_count"]
+        end_index += 1
+        # The appends of the last point may still be in flight.
+        seconds_after_burst = (point_count - 1) / points_per_second - 1
+        if completed_count >= burst_rate + base_rate * max(0, seconds_after_burst):
+            break
+
+    def get_typical_p99_ms(first_index: int) -> float:
+        points = timeline[first_index:first_index + points_per_second]
+        latencies = [point["append_latency"]["p99_ms"] or math.inf for point in points]
+        return float(statistics.median(latencies or [math.inf]))
+
+    experiment.record_value("p99 1 s after the backlog / p99 before",
+                            get_typical_p99_ms(end_index + points_per_second)
+                            / get_typical_p99_ms(start_index - points_per_second), ("<=", 2))
+    experiment.record_value("max latency, ms", load.report["total"]["append_latency"]["max_ms"])
+    experiment.record_value("peak resident MiB", cluster.read_peak_resident_mib())
+    return completed_count * points_per_second / (end_index - start_index)
+
+
+def measure_burst(experiment: Experiment) -> None:
+    """A second at 20 times 7,500 appends/s."""
+    with experiment.start_cluster() as cluster:
+        offer_burst(experiment, cluster, FLEET_LOAD["rate"], 20 * FLEET_LOAD["rate"])
+
+
+def measure_overload(experiment: Experiment) -> None:
+    """A second at 3 times the single-record capacity."""
+    with experiment.start_cluster() as cluster:
+        capacity = int(experiment.run_load(cluster, **MANY_CONNECTIONS).rate)
+        rate = offer_burst(experiment, cluster, capacity // 10, 3 * capacity)
+    experiment.record_value("throughput, % of capacity", 100 * rate / capacity, (">=", 90))
+
+
+def measure_memory(experiment: Experiment) -> None:
+    """Resident memory with 9 replicas, 200 connections and 2,500 appends/s led by each node."""
+    with experiment.start_cluster(9) as cluster:
+        experiment.run_load(cluster, producers=200, **FLEET_LOAD)
+        experiment.record_value("peak resident MiB", cluster.read_peak_resident_mib(), ("<=", 128))
+
+
+def measure_idle_cpu(experiment: Experiment) -> None:
+    """CPU of an idle node with 1,000 replicas."""
+    with experiment.start_cluster(1000) as cluster:
+        time.sleep(experiment.warmup_s)
+        initial_seconds = cluster.read_cpu_seconds()
+        time.sleep(experiment.duration_s)
+        seconds_per_node = (cluster.read_cpu_seconds() - initial_seconds) / len(NODE_IDS)
+    experiment.record_value("% of a core", 100 * seconds_per_node / experiment.duration_s,
+                            ("<=", 2))
+
+
+def measure_disk_space(experiment: Experiment) -> None:
+    """Growth of a data directory for single-record batches."""
+    with experiment.start_cluster() as cluster:
+        cluster.stop_nodes()
+        initial_size = cluster.read_allocated_bytes(1)
+        cluster.start_nodes()
+        load = experiment.run_load(cluster, **MANY_CONNECTIONS)
+        cluster.stop_nodes()
+        growth = cluster.read_allocated_bytes(1) - initial_size
+    batch_bytes = load.report["check"]["acknowledged_count"] * BATCH_SIZE
+    experiment.record_value("allocated bytes / batch bytes", growth / batch_bytes, ("<=", 1.1))
+
+
+def measure_record_sizes(experiment: Experiment) -> None:
+    """Single-record throughput from 20 B to 1 MB."""
+    for size in (20, 1000, 30_000, 1_000_000):
+        with experiment.start_cluster() as cluster:
+            load = experiment.run_load(cluster, record_size=size, partitions_per_producer=1,
+                                       producers=1008 if size <= 1000 else PARTITION_COUNT)
+        experiment.record_value(f"{size:,} B: MB/s", load.rate * size / 1e6)
+
+
+def measure_partition_counts(experiment: Experiment) -> None:
+    """Topic creation, uneven traffic and restart with 1 to 10,000 partitions."""
+    for count in (1, 100, 1000, 10_000):
+        with experiment.start_cluster(0) as cluster:
+            experiment.record_value(f"{count:,}: creation, s",
+                                    measure_seconds(partial(cluster.create_topic, TOPIC, count)))
+            load = experiment.run_load(cluster, keys=100_000, record_size="20:20,100:75,4KiB:5",
+                                       **FLEET_LOAD)
+            experiment.record_value(f"{count:,}: p99, ms", load.get_latency_ms())
+            experiment.record_value(f"{count:,}: consumer p99, ms",
+                                    load.get_latency_ms(99, "delivery_latency"))
+            cluster.stop_nodes()
+            experiment.record_value(f"{count:,}: restart, s", measure_seconds(cluster.start_nodes))
+
+
+@dataclass(frozen=True)
+class Case:
+    function: Callable[[Experiment], None]
+    includes_peers: bool = False
+
+    @property
+    def description(self) -> str:
+        return self.function.__doc__ or ""
+
+
+# The cases that include peers are the default.
+CASES = {
+    "latency": Case(measure_latency, includes_peers=True),
+    "single": Case(measure_single_records, includes_peers=True),
+    "batched": Case(measure_batches, includes_peers=True),
+    "one-partition": Case(measure_one_partition),
+    "shards": Case(measure_shards),
+    "replay": Case(measure_replay),
+    "rebuild": Case(measure_rebuild),
+    "burst": Case(measure_burst),
+    "overload": Case(measure_overload),
+    "memory": Case(measure_memory),
+    "idle": Case(measure_idle_cpu),
+    "space": Case(measure_disk_space),
+    "sizes": Case(measure_record_sizes),
+    "partitions": Case(measure_partition_counts),
+}

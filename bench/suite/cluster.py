@@ -1,0 +1,131 @@
+"""Three brokers on loopback, each on its own CPUs."""
+
+import json
+import os
+import shutil
+from abc import ABC, abstractmethod
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from suite.processes import (capture_output, pin_command, poll_until, read_cpu_seconds,
+                             read_peak_resident_mib)
+
+NODE_IDS = (1, 2, 3)
+TOPIC = "bench"
+
+
+@dataclass(frozen=True)
+class System:
+    """A broker's binary and configuration: one column of the results."""
+
+    name: str
+    cluster_class: type["Cluster"]
+    binary: Path
+    settings: dict[str, str] = field(default_factory=dict)
+
+
+class Cluster(ABC):
+    # The --driver of vrlog-bench.
+    driver: str
+
+    def __init__(self, system: System, directory: Path, base_port: int, cpus_per_node: int) -> None:
+        """The nodes take the first CPUs and the generator the others. With too few, they share."""
+        self.system = system
+        self.directory = directory
+        self.base_port = base_port
+        self.cpus_per_node = cpus_per_node
+        self.cpus = sorted(os.sched_getaffinity(0))
+        self.generator_cpus = self.cpus[len(NODE_IDS) * cpus_per_node:] or self.cpus
+
+    def get_node_cpus(self, node_id: int) -> list[int]:
+        indexes = range((node_id - 1) * self.cpus_per_node, node_id * self.cpus_per_node)
+        return [self.cpus[index % len(self.cpus)] for index in indexes]
+
+    def get_client_port(self, node_id: int) -> int:
+        return self.base_port + 3 * (node_id - 1)
+
+    def get_addresses(self, port_offset: int = 0) -> str:
+        return ",".join(f"127.0.0.1:{self.get_client_port(node_id) + port_offset}"
+                        for node_id in NODE_IDS)
+
+    def get_data_directory(self, node_id: int) -> Path:
+        return self.directory / f"node-{node_id}" / "data"
+
+    def read_cpu_seconds(self) -> float:
+        return sum(map(read_cpu_seconds, self.list_pids()))
+
+    def read_peak_resident_mib(self) -> float:
+        return max(map(read_peak_resident_mib, self.list_pids()))
+
+    def read_allocated_bytes(self, node_id: int) -> int:
+        return int(capture_output("du", "-sB1", self.get_data_directory(node_id)).split()[0])
+
+    def evict_page_cache(self) -> None:
+        """Requires that the nodes are stopped."""
+        for path in filter(Path.is_file, self.directory.glob("node-*/data/**/*")):
+            with path.open("rb") as file:
+                os.fdatasync(file)
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    @abstractmethod
+    def start_nodes(self) -> None:
+        """Returns when the cluster is ready."""
+
+    @abstractmethod
+    def stop_nodes(self) -> None:
+        """Keeps their data."""
+
+    @abstractmethod
+    def list_pids(self) -> list[int]:
+        """Requires that the nodes are running."""
+
+    @abstractmethod
+    def create_topic(self, name: str, partition_count: int) -> None:
+        """Returns when every partition has a leader."""
+
+
+class VrlogCluster(Cluster):
+    driver = "kafka"
+
+    def run_dev(self, cpus: list[int], command: str, *arguments: object) -> None:
+        capture_output(*pin_command(cpus, self.system.binary, "dev", command,
+                                    "--dir", self.directory, *arguments))
+
+    def start_nodes(self) -> None:
+        settings = {"shard_count": str(self.cpus_per_node), **self.system.settings}
+        self.run_dev(self.cpus, "up", "--base-port", self.base_port,
+                     *(f"--set={key}={value}" for key, value in settings.items()))
+        for node_id, pid in zip(NODE_IDS, self.list_pids()):
+            cpu_list = ",".join(map(str, self.get_node_cpus(node_id)))
+            capture_output("taskset", "--all-tasks", "--pid", "--cpu-list", cpu_list, pid)
+
+    def stop_nodes(self) -> None:
+        if self.get_data_directory(1).exists():
+            self.run_dev(self.cpus, "down")
+
+    def list_pids(self) -> list[int]:
+        return [int(self.get_data_directory(node_id).with_name("pid").read_text())
+                for node_id in NODE_IDS]
+
+    def create_topic(self, name: str, partition_count: int) -> None:
+        capture_output(self.system.binary, "topic", "create", name, "--partitions", partition_count,
+                       "--replicas", len(NODE_IDS), "--admin", self.get_addresses(2))
+
+    def wipe_node(self, node_id: int) -> None:
+        self.run_dev(self.generator_cpus, "stop", node_id)
+        shutil.rmtree(self.get_data_directory(node_id))
+        self.get_data_directory(node_id).mkdir()
+        poll_until(lambda: self.count_in_sync_replicas() == {len(NODE_IDS) - 1},
+                   f"node {node_id} to leave the in-sync lists")
+
+    def rebuild_node(self, node_id: int) -> None:
+        self.run_dev(self.get_node_cpus(node_id), "start", node_id)
+        poll_until(lambda: self.count_in_sync_replicas() == {len(NODE_IDS)},
+                   f"node {node_id} to catch up", timeout_s=600)
+
+    def count_in_sync_replicas(self) -> set[int]:
+        """Returns the distinct lengths of the in-sync lists of all partitions."""
+        metadata = json.loads(capture_output(*pin_command(
+            self.generator_cpus, "kcat", "-LJ", "-b", f"127.0.0.1:{self.get_client_port(1)}")))
+        return {len(partition["isrs"])
+                for topic in metadata["topics"] for partition in topic["partitions"]}

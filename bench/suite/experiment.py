@@ -1,0 +1,104 @@
+"""The operations that cases are written in."""
+
+import json
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from suite.cluster import TOPIC, Cluster, System
+from suite.processes import BenchmarkError, measure_seconds, pin_command
+from suite.results import Results, Target
+from suite.roofline import Roofline
+
+PARTITION_COUNT = 24
+
+
+@dataclass(frozen=True)
+class Measurement:
+    # The output of `vrlog-bench run --json`.
+    report: Any
+    # Of all nodes, after the warm-up.
+    busy_core_count: float
+
+    @property
+    def rate(self) -> float:
+        return float(self.report["total"]["appends_per_second"])
+
+    def get_latency_ms(self, percentile: int = 99, metric: str = "append_latency") -> float:
+        return float(self.report["total"][metric][f"p{percentile}_ms"])
+
+
+@dataclass(frozen=True)
+class Experiment:
+    """One run of one case on one system."""
+
+    case_name: str
+    system: System
+    roofline: Roofline
+    results: Results
+    bench_binary: Path
+    data_directory: Path
+    output_directory: Path
+    base_port: int
+    warmup_s: int
+    duration_s: int
+
+    def record_value(self, name: str, value: float, target: Target | None = None) -> None:
+        self.results.add_value(self.case_name, name, self.system.name, value, target)
+
+    @contextmanager
+    def start_cluster(self, partition_count: int = PARTITION_COUNT,
+                      cpus_per_node: int = 2) -> Iterator[Cluster]:
+        """Starts a new cluster. It has the topic TOPIC unless partition_count is 0."""
+        with tempfile.TemporaryDirectory(dir=self.data_directory) as directory:
+            cluster = self.system.cluster_class(self.system, Path(directory), self.base_port,
+                                                cpus_per_node)
+            try:
+                cluster.start_nodes()
+                if partition_count:
+                    cluster.create_topic(TOPIC, partition_count)
+                yield cluster
+            finally:
+                for log_path in cluster.directory.glob("node-*/node.log"):
+                    name = f"{self.case_name}-{cluster.driver}-{log_path.parent.name}.log"
+                    shutil.copy(log_path, self.output_directory / name)
+                cluster.stop_nodes()
+
+    def run_load(self, cluster: Cluster, action: Callable[[], object] | None = None, /,
+                 **flags: object) -> Measurement:
+        """flags are options of `vrlog-bench run`, with underscores for hyphens. If action is given,
+        the measurement lasts while it runs. A run that is not correct raises BenchmarkError."""
+        cpu_count = len(cluster.generator_cpus)
+        flags = {"driver": cluster.driver, "bootstrap": cluster.get_addresses(), "topic": TOPIC,
+                 "warmup": f"{self.warmup_s}s", "duration": "0s", "startup_timeout": "2m",
+                 "threads": max(1, cpu_count * 2 // 3), "consumer_threads": 1 + cpu_count // 16,
+                 **flags}
+        command = pin_command(
+            cluster.generator_cpus, self.bench_binary, "run", "--json", "--quiet",
+            *(f"--{name.replace('_', '-')}={value}" for name, value in flags.items()))
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                              text=True) as process:
+            try:
+                assert process.stderr
+                if (line := process.stderr.readline()) != "load started\n":
+                    raise BenchmarkError(f"{' '.join(command)}: {line.strip()}")
+                time.sleep(self.warmup_s)
+                initial_cpu_seconds = cluster.read_cpu_seconds()
+                # vrlog-bench rounds the duration up to a multiple of 100 ms.
+                seconds = measure_seconds(action or (lambda: time.sleep(self.duration_s - 0.07)))
+                cpu_seconds = cluster.read_cpu_seconds() - initial_cpu_seconds
+                process.terminate()
+                output, errors = process.communicate()
+            finally:
+                process.kill()
+        report = json.loads(output or "{}")
+        if not report.get("ok"):
+            raise BenchmarkError(f"{' '.join(command)}: {report.get('error') or errors} "
+                                 f"{report.get('check', {}).get('examples', '')}")
+        return Measurement(report, cpu_seconds / seconds)
