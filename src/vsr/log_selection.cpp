@@ -26,7 +26,8 @@ bool has_quorum(const Vote& candidate, const std::vector<Vote>& votes,
 }  // namespace
 
 std::vector<Vote> select_logs(std::vector<Vote> votes, const format::Membership& membership) {
-  std::ranges::stable_sort(votes, std::ranges::greater{}, get_rank);
+  std::ranges::sort(votes, std::ranges::greater{},
+                    [](const Vote& vote) { return std::pair(get_rank(vote), vote.node); });
   std::vector<Vote> selected;
   std::ranges::copy_if(votes, std::back_inserter(selected), [&](const Vote& vote) {
     return !vote.message.is_recovering && has_quorum(vote, votes, membership);
