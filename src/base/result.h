@@ -26,6 +26,8 @@ enum class ErrorCode : std::uint8_t {
   kUnsupportedVersion,
   // Any other reason for a node to refuse to boot or join. Exit status 78.
   kRefused,
+  // The node changed its durable identity, and its process must boot again.
+  kRestartRequired,
 };
 
 struct Error {

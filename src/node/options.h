@@ -8,6 +8,11 @@
 #include "base/time.h"
 #include "format/version.h"
 #include "io/network.h"
+#include "kafka/server.h"
+#include "net/options.h"
+#include "storage/options.h"
+#include "storage/segment/segment_cache.h"
+#include "vsr/options.h"
 
 namespace vrlog::node {
 
@@ -29,8 +34,14 @@ struct NodeOptions {
   std::string build_id;
   format::VersionRange format_versions = format::kSupportedVersions;
 
-  Duration tick_interval = 50ms;
-  Duration heartbeat_interval = 100ms;
+  vsr::ReplicaOptions replica;
+  storage::StorageOptions storage;
+  storage::SegmentOptions segments;
+  net::PeerOptions peers;
+  kafka::ServerOptions kafka;
+
+  Duration tick_interval = vsr::kTickInterval;
+  Duration heartbeat_interval = vsr::kHeartbeatInterval;
   // How long a request waits for its group to have a reachable primary.
   Duration request_hold_timeout = 5s;
   // A replica with unsaved entries takes a checkpoint at least this often.
@@ -43,6 +54,10 @@ struct NodeOptions {
   // Limits for the whole node, in bytes a second.
   std::uint64_t transfer_rate = std::uint64_t{256} << 20U;
   std::uint64_t scrub_rate = std::uint64_t{8} << 20U;
+  // The pause before each pass of the scrubber.
+  Duration scrub_interval = 10min;
+  // The replicas of a group compare state digests this often, if its log has grown.
+  Duration digest_interval = 60s;
 };
 
 }  // namespace vrlog::node

@@ -29,6 +29,8 @@ class StateMachineHost {
   // after this call, that this replica leads. It may be called at any time.
   virtual void confirm_leadership(ProposalCallback on_outcome) = 0;
 
+  // The largest body that every node's WAL can store.
+  virtual std::size_t get_max_command_size() const { return std::size_t{2} << 20U; }
   virtual FormatVersion get_format_version() const = 0;
   // The leader epoch as of the last applied entry.
   virtual LeaderEpoch get_leader_epoch() const = 0;
