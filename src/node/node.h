@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "io/event_loop.h"
 #include "node/options.h"
+#include "node/statistics.h"
 
 namespace vrlog::node {
 
@@ -49,6 +50,8 @@ class Node {
   // Runs an operation of docs/admin-api.md.
   virtual void call_admin(const std::string& operation, const nlohmann::json& arguments,
                           AdminCallback on_done) = 0;
+
+  virtual void collect_statistics(Function<void(NodeStatistics)> on_done) = 0;
 
   // Hands over all primaries, and declines to lead until cancel_drain. Clients are still served, by
   // forwarding. Reports kTimeout if a group that has other members is still led from here.

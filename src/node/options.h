@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "control/options.h"
 #include "format/version.h"
 #include "io/network.h"
 #include "kafka/server.h"
@@ -39,6 +40,7 @@ struct NodeOptions {
   storage::SegmentOptions segments;
   net::PeerOptions peers;
   kafka::ServerOptions kafka;
+  control::ControlOptions control;
 
   Duration tick_interval = vsr::kTickInterval;
   Duration heartbeat_interval = vsr::kHeartbeatInterval;

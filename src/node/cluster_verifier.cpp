@@ -1,0 +1,186 @@
+#include "node/cluster_verifier.h"
+
+#include <nlohmann/json.hpp>
+
+#include "node/completion.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr std::size_t kConcurrentGroupCount = 32;
+constexpr std::uint64_t kBytesPerCall = 16 << 20;
+// How long a member may be unreachable, behind or under repair before that counts as a difference.
+constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
+
+struct ClusterVerifier::Run {
+  std::vector<GroupId> groups;
+  std::size_t next_index = 0;
+  std::uint64_t replica_count = 0;
+  std::int64_t record_count = 0;
+  nlohmann::json differences = nlohmann::json::array();
+};
+
+// Compares the members of one group up to the highest end offset that any of them had at the start.
+class ClusterVerifier::GroupComparison {
+ public:
+  GroupComparison(ClusterVerifier& verifier, GroupId group, std::shared_ptr<Run> run)
+      : verifier_(verifier),
+        group_(group),
+        run_(std::move(run)),
+        timer_(verifier.loop_.create_timer([this] { describe_members(); })) {}
+
+  void start_comparison(Task on_done) {
+    on_done_ = std::move(on_done);
+    progress_time_ = verifier_.loop_.get_monotonic_time();
+    timer_->start_timer(Duration::zero());
+  }
+
+ private:
+  // Passes the replies of all members to handle_replies, or retries if a call fails.
+  template <typename Arguments, typename Reply = typename Arguments::Reply>
+  void call_members(const Arguments& arguments,
+                    void (GroupComparison::*handle_replies)(const std::vector<Reply>&)) {
+    const auto replies = std::make_shared<Result<std::vector<Reply>>>(tl::in_place, nodes_.size());
+    const Completion completion([=, this] {
+      if (*replies) {
+        (this->*handle_replies)(**replies);
+      } else {
+        retry_comparison(replies->error().message);
+      }
+    });
+    for (std::size_t index = 0; index < nodes_.size(); ++index) {
+      auto on_reply = [=, part = completion.add_part()](const Result<Reply>& reply) mutable {
+        if (!reply) *replies = tl::make_unexpected(reply.error());
+        if (*replies) (**replies)[index] = *reply;
+        part();
+      };
+      verifier_.caller_.call_replica(nodes_[index], group_, arguments, std::move(on_reply));
+    }
+    completion.seal_parts();
+  }
+
+  void describe_members() {
+    const control::Assignment* assignment = verifier_.view_.metadata->find_assignment(group_);
+    if (assignment == nullptr) return finish_comparison({});
+    nodes_ = assignment->list_member_nodes();
+    call_members(DescribeReplica{}, &GroupComparison::compare_states);
+  }
+
+  void compare_states(const std::vector<DescribeReplica::Reply>& replies) {
+    Offset highest_end;
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      const DescribeReplica::Reply& reply = replies[index];
+      const bool differs = std::ranges::any_of(replies, [&](const DescribeReplica::Reply& other) {
+        return other.applied.op == reply.applied.op &&
+               (other.applied != reply.applied || other.state_digest != reply.state_digest);
+      });
+      if (differs || reply.has_digest_mismatch) {
+        return finish_comparison(fmt::format("the state digest of node {} at op={} differs from a peer's",
+                                             nodes_[index], reply.applied.op));
+      }
+      position_ = std::max(position_, reply.records.start);
+      highest_end = std::max(highest_end, reply.records.end);
+    }
+    end_ = end_.value_or(highest_end);
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      if (replies[index].records.end >= *end_) continue;
+      return retry_comparison(fmt::format("node {} ends at offset={}, below a peer's offset={}",
+                                          nodes_[index], replies[index].records.end, *end_));
+    }
+    checksum_records();
+  }
+
+  void checksum_records() {
+    if (position_ >= *end_) return finish_comparison({});
+    call_members(ChecksumRecords{.range = {position_, *end_}, .max_size = kBytesPerCall},
+                 &GroupComparison::compare_checksums);
+  }
+
+  void compare_checksums(const std::vector<ChecksumRecords::Reply>& replies) {
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      if (replies[index] == replies.front() && replies[index].end > position_) continue;
+      return finish_comparison(fmt::format("nodes {} and {} store different records in offsets [{}, {})",
+                                           nodes_.front(), nodes_[index], position_, replies.front().end));
+    }
+    run_->record_count += replies.front().end - position_;
+    position_ = replies.front().end;
+    progress_time_ = verifier_.loop_.get_monotonic_time();
+    checksum_records();
+  }
+
+  void retry_comparison(const std::string& reason) {
+    // After the first difference the verdict is known, so other groups wait less.
+    const Duration timeout = run_->differences.empty() ? kRetryTimeout : 4 * kRetryDelay;
+    if (verifier_.loop_.get_monotonic_time() - progress_time_ > timeout) {
+      return finish_comparison(reason);
+    }
+    timer_->start_timer(kRetryDelay);
+  }
+
+  // Destroys this object.
+  void finish_comparison(const std::string& difference) {
+    run_->replica_count += nodes_.size();
+    const control::Topic* topic = verifier_.view_.metadata->find_topic(group_.topic);
+    if (!difference.empty() && topic != nullptr) {
+      run_->differences.push_back(
+          {{"topic", topic->name}, {"partition", group_.partition}, {"reason", difference}});
+    }
+    std::exchange(on_done_, nullptr)();
+  }
+
+  ClusterVerifier& verifier_;
+  GroupId group_;
+  std::shared_ptr<Run> run_;
+  std::unique_ptr<io::Timer> timer_;
+  Task on_done_;
+  std::vector<NodeId> nodes_;
+  // The records below position_ are equal or expired.
+  Offset position_;
+  std::optional<Offset> end_;
+  MonotonicTime progress_time_;
+};
+
+ClusterVerifier::ClusterVerifier(io::EventLoop& loop, ReplicaCaller& caller,
+                                 const ClusterView& view)
+    : loop_(loop), caller_(caller), view_(view) {}
+
+ClusterVerifier::~ClusterVerifier() = default;
+
+void ClusterVerifier::verify_cluster(Function<void(Result<nlohmann::json>)> on_done) {
+  if (view_.metadata->cluster_id == ClusterId{}) {
+    on_done(make_error(ErrorCode::kUnavailable, "the node has joined no cluster"));
+    return;
+  }
+  const auto run = std::make_shared<Run>();
+  view_.metadata->for_each_group(
+      [&](GroupId group, const control::Assignment& /*assignment*/) { run->groups.push_back(group); });
+  const Completion completion([run, on_done = std::move(on_done)]() mutable {
+    on_done(nlohmann::json{{"is_consistent", run->differences.empty()},
+                           {"group_count", run->groups.size()},
+                           {"replica_count", run->replica_count},
+                           {"record_count", run->record_count},
+                           {"differences", run->differences}});
+  });
+  for (std::size_t count = 0; count < kConcurrentGroupCount; ++count) {
+    compare_next_group(run, completion.add_part());
+  }
+  completion.seal_parts();
+}
+
+void ClusterVerifier::compare_next_group(const std::shared_ptr<Run>& run, Task on_last) {
+  if (run->next_index == run->groups.size()) {
+    on_last();
+    return;
+  }
+  const auto comparison =
+      comparisons_.emplace(comparisons_.end(), *this, run->groups[run->next_index++], run);
+  comparison->start_comparison([=, this, on_last = std::move(on_last)]() mutable {
+    comparisons_.erase(comparison);
+    compare_next_group(run, std::move(on_last));
+  });
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <set>
+
+#include "control/metadata.h"
+
+namespace vrlog::node {
+
+// One shard's copy of what the control plane has published. All of it may be stale.
+struct ClusterView {
+  std::shared_ptr<const control::ClusterMetadata> metadata =
+      std::make_shared<const control::ClusterMetadata>();
+  absl::flat_hash_map<GroupId, control::LeaderInfo> leaders;
+  std::set<NodeId> down_nodes;
+  // Increases with each change.
+  std::uint64_t generation = 0;
+
+  const control::LeaderInfo* find_leader(GroupId group) const {
+    const auto found = leaders.find(group);
+    return found == leaders.end() ? nullptr : &found->second;
+  }
+};
+
+}  // namespace vrlog::node

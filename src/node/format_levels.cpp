@@ -1,0 +1,93 @@
+#include "node/format_levels.h"
+
+#include <atomic>
+
+#include "base/log.h"
+
+namespace vrlog::node {
+namespace {
+
+struct ShardReport {
+  storage::WalPosition wal_position = 0;
+  bool is_disk_full = false;
+  // Every replica's durable record and checkpoint are at its topic's format version.
+  bool is_converted = false;
+};
+
+ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& metadata) {
+  ReplicaSet* replicas = shard.get_replicas();
+  if (replicas == nullptr) return {};
+  const storage::ShardStore& store = replicas->get_context().store;
+  ShardReport report{store.get_wal_position(), store.is_disk_full(), true};
+  replicas->for_each_replica([&](HostedReplica& replica) {
+    const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
+    const format::DurableState& state = replica.get_protocol().get_durable_state();
+    if (topic == nullptr || state.format_version != topic->format_version ||
+        state.checkpoint.entry.op < replica.get_format_change_op()) {
+      report.is_converted = false;
+    }
+  });
+  return report;
+}
+
+}  // namespace
+
+FormatLevels::FormatLevels(const ShardSet& shards, storage::NodeStore& store,
+                           control::NodeReport report)
+    : shards_(shards), store_(store), report_(std::move(report)) {
+  report_.format_level = store.get_record().format_level;
+  report_.format_floor = store.get_record().format_floor;
+}
+
+void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> metadata) {
+  if (std::exchange(is_busy_, true)) return;
+  const auto handle_reports = [this, metadata](const std::vector<ShardReport>& reports) {
+    for (std::size_t index = 0; index < reports.size(); ++index) {
+      report_.wal_positions[index] =
+          std::max(report_.wal_positions[index], reports[index].wal_position);
+    }
+    report_.is_disk_full = std::ranges::any_of(reports, &ShardReport::is_disk_full);
+    const bool is_converted = std::ranges::all_of(reports, &ShardReport::is_converted);
+    if (is_converted) report_.converted_version = metadata->version;
+
+    const control::FormatState& formats = metadata->formats;
+    const bool has_joined = metadata->cluster_id != ClusterId{};
+    if (has_joined && (formats.floor > report_.format_floor || formats.level != report_.format_level)) {
+      set_levels(formats.level, std::max(formats.floor, report_.format_floor));
+    } else if (has_joined && formats.floor < report_.format_floor && is_converted) {
+      lower_floor(formats.floor);
+    } else {
+      is_busy_ = false;
+    }
+  };
+  shards_.query_all([metadata](Shard& shard) { return make_shard_report(shard, *metadata); },
+                    lifetime_.guard_callback(handle_reports));
+}
+
+void FormatLevels::set_levels(FormatVersion level, FormatVersion floor) {
+  store_.set_format_levels(level, floor, [=, this] {
+    log_info("event=format_levels_changed level={} floor={}", level, floor);
+    shards_.post_to_all([level](Shard& shard) { shard.set_format_level(level); });
+    report_.format_level = level;
+    report_.format_floor = floor;
+    is_busy_ = false;
+  });
+}
+
+void FormatLevels::lower_floor(FormatVersion floor) {
+  const auto purged_count = std::make_shared<std::atomic<std::size_t>>();
+  const auto purge = [floor, purged_count](Shard& shard, Task on_done) {
+    if (shard.get_replicas() == nullptr) return;
+    shard.get_replicas()->get_context().store.purge_newer_formats(
+        floor, [purged_count, on_done = std::move(on_done)](const Result<>& result) mutable {
+          if (result) ++*purged_count;
+          on_done();
+        });
+  };
+  shards_.run_on_all(purge, lifetime_.guard_callback([=, this] {
+    is_busy_ = *purged_count == shards_.shards.size();
+    if (is_busy_) set_levels(report_.format_level, floor);
+  }));
+}
+
+}  // namespace vrlog::node

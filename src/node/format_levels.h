@@ -1,0 +1,30 @@
+#pragma once
+
+#include "node/shard_set.h"
+#include "storage/node_store.h"
+
+namespace vrlog::node {
+
+// Keeps the node's durable format level and floor at the cluster's, and collects the node's report
+// for the control group.
+class FormatLevels {
+ public:
+  FormatLevels(const ShardSet& shards, storage::NodeStore& store, control::NodeReport report);
+
+  const control::NodeReport& get_report() const { return report_; }
+
+  // Refreshes the report, and starts the next step toward metadata.formats unless one is running.
+  void poll_shards(std::shared_ptr<const control::ClusterMetadata> metadata);
+
+ private:
+  void set_levels(FormatVersion level, FormatVersion floor);
+  void lower_floor(FormatVersion floor);
+
+  const ShardSet& shards_;
+  storage::NodeStore& store_;
+  control::NodeReport report_;
+  bool is_busy_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,186 @@
+#include "node/kafka_backend.h"
+
+#include <nlohmann/json.hpp>
+
+#include "node/loop_callback.h"
+
+namespace vrlog::node {
+namespace {
+
+// The bytes that a partition adds to one batch to make it a command.
+constexpr std::size_t kCommandOverhead = 256;
+// Cached Metadata responses expire this often, so that leaders are looked up again while the
+// control group is down.
+constexpr Duration kMetadataCacheLifetime = 200ms;
+
+kafka::BrokerInfo to_broker(const control::NodeInfo& node) {
+  return {.node = node.id, .address = node.kafka_address, .rack = node.rack};
+}
+
+kafka::ScramVerifier find_verifier(const control::User& user, control::ScramMechanism mechanism) {
+  const auto found = user.verifiers.find(mechanism);
+  if (found == user.verifiers.end()) return {};
+  const control::ScramVerifier& verifier = found->second;
+  return {verifier.salt, verifier.iteration_count, verifier.stored_key, verifier.server_key};
+}
+
+kafka::Right to_kafka_right(control::Right right) {
+  if (right == control::Right::kRead) return kafka::Right::kRead;
+  return right == control::Right::kWrite ? kafka::Right::kWrite : kafka::Right::kAdminister;
+}
+
+std::pair<std::string, nlohmann::json> make_admin_call(const kafka::TopicChange& change) {
+  using Kind = kafka::TopicChange::Kind;
+  nlohmann::json arguments{{"name", change.name}, {"dry_run", change.is_dry_run}};
+  if (change.kind == Kind::kDelete) return {"topic.delete", arguments};
+  if (change.partition_count) arguments["partitions"] = *change.partition_count;
+  if (change.replica_count) arguments["replicas"] = *change.replica_count;
+  for (const auto& [name, value] : change.settings) {
+    arguments["config"][name] = value ? nlohmann::json(*value) : nlohmann::json();
+  }
+  return {change.kind == Kind::kCreate ? "topic.create" : "topic.alter", arguments};
+}
+
+}  // namespace
+
+void KafkaBackend::index_topics(std::size_t max_command_size) {
+  topics_by_name_.clear();
+  topics_.clear();
+  for (const auto& [id, topic] : view_.metadata->topics) {
+    if (topic->is_internal()) continue;
+    const std::size_t max_batch_size =
+        std::min<std::size_t>(topic->config.max_message_bytes, max_command_size - kCommandOverhead);
+    const kafka::TopicInfo& info =
+        topics_[id] = {.id = id,
+                       .name = topic->name,
+                       .partition_count = static_cast<std::uint32_t>(topic->partitions.size()),
+                       .max_batch_size = static_cast<std::uint32_t>(max_batch_size)};
+    topics_by_name_[info.name] = &info;
+  }
+}
+
+std::uint64_t KafkaBackend::get_metadata_generation() const {
+  return view_.generation +
+         (loop_.get_monotonic_time().time_since_epoch() / kMetadataCacheLifetime);
+}
+
+std::vector<kafka::BrokerInfo> KafkaBackend::list_brokers() const {
+  std::vector<kafka::BrokerInfo> brokers{*find_broker(options_.node_id)};
+  for (const auto& [id, node] : view_.metadata->nodes) {
+    if (id != options_.node_id && node->state != control::NodeState::kDecommissioned) {
+      brokers.push_back(to_broker(*node));
+    }
+  }
+  std::ranges::sort(brokers, {}, &kafka::BrokerInfo::node);
+  return brokers;
+}
+
+std::optional<kafka::BrokerInfo> KafkaBackend::find_broker(NodeId node) const {
+  if (node == options_.node_id) {
+    return kafka::BrokerInfo{node, options_.kafka_advertised_address, options_.rack};
+  }
+  const control::NodeInfo* info = view_.metadata->find_node(node);
+  return info != nullptr ? std::optional(to_broker(*info)) : std::nullopt;
+}
+
+std::vector<const kafka::TopicInfo*> KafkaBackend::list_topics() const {
+  std::vector<const kafka::TopicInfo*> topics;
+  topics.reserve(topics_.size());
+  for (const auto& [id, topic] : topics_) topics.push_back(&topic);
+  return topics;
+}
+
+const kafka::TopicInfo* KafkaBackend::find_topic(std::string_view name) const {
+  const auto found = topics_by_name_.find(name);
+  return found == topics_by_name_.end() ? nullptr : found->second;
+}
+
+const kafka::TopicInfo* KafkaBackend::find_topic_by_id(TopicId id) const {
+  const auto found = topics_.find(id);
+  return found == topics_.end() ? nullptr : &found->second;
+}
+
+std::vector<kafka::TopicSetting> KafkaBackend::list_topic_settings(TopicId id) const {
+  std::vector<kafka::TopicSetting> settings;
+  if (const control::Topic* topic = view_.metadata->find_topic(id)) {
+    for (const auto& setting : control::list_effective_settings(topic->settings)) {
+      settings.push_back({setting.name, setting.value, setting.is_default});
+    }
+  }
+  return settings;
+}
+
+kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
+  const control::Assignment* assignment = view_.metadata->find_assignment(group);
+  if (assignment == nullptr) return {.leader = options_.node_id};
+  if (described_groups_.empty()) {
+    loop_.defer_task([this] {
+      node_.call_agent([groups = std::exchange(described_groups_, {})](control::Agent& agent) {
+        for (const GroupId described : groups) agent.refresh_leader(described);
+      });
+    });
+  }
+  described_groups_.push_back(group);
+
+  kafka::PartitionInfo info{.replicas = assignment->list_member_nodes()};
+  if (const control::LeaderInfo* leader = view_.find_leader(group)) {
+    info.leader = leader->leader;
+    info.leader_epoch = leader->leader_epoch;
+    info.in_sync_replicas = leader->in_sync_nodes;
+  } else {
+    info.leader = info.replicas.front();
+  }
+  return info;
+}
+
+bool KafkaBackend::should_serve(GroupId group) {
+  if (!is_redirecting_) return true;
+  const control::LeaderInfo* leader = view_.find_leader(group);
+  return leader == nullptr || leader->leader == options_.node_id;
+}
+
+std::uint32_t KafkaBackend::get_coordinator_partition_count() {
+  if (const control::Topic* topic = view_.metadata->find_topic(kConsumerGroupTopic)) {
+    return topic->partitions.size();
+  }
+  node_.call_agent([](control::Agent& agent) { agent.create_consumer_group_topic(); });
+  return 0;
+}
+
+void KafkaBackend::allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) {
+  node_.call_agent([reply = bind_to_loop(loop_, std::move(on_done))](control::Agent& agent) mutable {
+    agent.allocate_producer_id(std::move(reply));
+  });
+}
+
+void KafkaBackend::change_topic(const kafka::TopicChange& change,
+                                Function<void(Result<>)> on_done) {
+  auto reply =
+      bind_to_loop(loop_, [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
+        on_done(result.map([](const nlohmann::json& /*topic*/) {}));
+      });
+  node_.call_agent(
+      [call = make_admin_call(change), reply = std::move(reply)](control::Agent& agent) mutable {
+        agent.call_admin(call.first, call.second, std::move(reply));
+      });
+}
+
+std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_name) const {
+  const control::User* user = view_.metadata->find_user(user_name);
+  if (user == nullptr) return std::nullopt;
+  kafka::Account account{.sha256 = find_verifier(*user, control::ScramMechanism::kSha256),
+                         .sha512 = find_verifier(*user, control::ScramMechanism::kSha512)};
+  for (const control::Grant& grant : user->grants) {
+    // A right on the cluster applies to its topics and its groups.
+    const kafka::Right right = to_kafka_right(grant.right);
+    if (grant.resource != control::ResourceKind::kGroup) {
+      account.grants.push_back({kafka::ResourceKind::kTopic, grant.prefix, right});
+    }
+    if (grant.resource != control::ResourceKind::kTopic) {
+      account.grants.push_back({kafka::ResourceKind::kGroup, grant.prefix, right});
+    }
+  }
+  return account;
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "io/event_loop.h"
+#include "kafka/backend.h"
+#include "node/cluster_view.h"
+#include "node/node_services.h"
+#include "node/options.h"
+
+namespace vrlog::node {
+
+// Presents the cluster metadata and the control plane's operations to one shard's kafka::Server.
+class KafkaBackend final : public kafka::Backend {
+ public:
+  KafkaBackend(const NodeOptions& options, io::EventLoop& loop, const ClusterView& view,
+               NodeServices& node)
+      : options_(options), loop_(loop), view_(view), node_(node) {}
+
+  // Follows each change of the view's metadata. No batch may exceed max_command_size once packed.
+  void index_topics(std::size_t max_command_size);
+  // From now on, requests for partitions that another node is known to lead are not forwarded.
+  void redirect_clients() { is_redirecting_ = true; }
+
+  ClusterId get_cluster_id() const override { return view_.metadata->cluster_id; }
+  FormatVersion get_format_version() const override { return view_.metadata->formats.level; }
+  std::uint64_t get_metadata_generation() const override;
+  std::vector<kafka::BrokerInfo> list_brokers() const override;
+  std::optional<kafka::BrokerInfo> find_broker(NodeId node) const override;
+  std::vector<const kafka::TopicInfo*> list_topics() const override;
+  const kafka::TopicInfo* find_topic(std::string_view name) const override;
+  const kafka::TopicInfo* find_topic_by_id(TopicId id) const override;
+  std::vector<kafka::TopicSetting> list_topic_settings(TopicId id) const override;
+  kafka::PartitionInfo describe_partition(GroupId group) override;
+  bool should_serve(GroupId group) override;
+  std::uint32_t get_coordinator_partition_count() override;
+  void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
+  void change_topic(const kafka::TopicChange& change, Function<void(Result<>)> on_done) override;
+  std::optional<kafka::Account> find_account(std::string_view user_name) const override;
+
+ private:
+  const NodeOptions& options_;
+  io::EventLoop& loop_;
+  const ClusterView& view_;
+  NodeServices& node_;
+  std::map<TopicId, kafka::TopicInfo> topics_;
+  // The keys are the names in topics_.
+  absl::flat_hash_map<std::string_view, const kafka::TopicInfo*> topics_by_name_;
+  // The groups whose leaders the agent is about to be asked to refresh.
+  std::vector<GroupId> described_groups_;
+  bool is_redirecting_ = false;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,296 @@
+#include "node/node.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "node/cluster_verifier.h"
+#include "node/condition_waiter.h"
+#include "node/directory_check.h"
+#include "node/format_levels.h"
+#include "node/node_status.h"
+#include "node/schemas.h"
+#include "node/shard_conditions.h"
+
+namespace vrlog::node {
+namespace {
+
+// A checkpoint only shortens the successor's boot, so a slow one is not awaited.
+constexpr Duration kFinalCheckpointTimeout = 1s;
+
+Buffer find_node_file(const storage::DataDirectory& directory, std::string_view name) {
+  const auto found = directory.files.find(std::string(name));
+  return found == directory.files.end() ? Buffer() : found->second.content;
+}
+
+class RunningNode final : public Node, NodeServices, control::AgentHost {
+ public:
+  RunningNode(NodeOptions options, io::EventLoop& loop, NodeEnvironment& environment)
+      : options_(std::move(options)), loop_(loop), environment_(environment), shards_{loop} {
+    options_.kafka.node_id = options_.node_id;
+  }
+
+  // The control group's state machine must not outlive the agent, nor the agent the network.
+  ~RunningNode() override {
+    for (const auto& shard : shards_.shards) shard->destroy_storage();
+  }
+
+  Result<> start_shards(const std::vector<io::EventLoop*>& loops,
+                        storage::DataDirectory& directory) {
+    identity_ = {.cluster_id = directory.node.cluster_id,
+                 .node_id = options_.node_id,
+                 .disk_id = directory.node.disk_id,
+                 .process_id = net::ProcessId{loop_.generate_random()},
+                 .advertised_address = options_.peer_advertised_address,
+                 .build_version = options_.build_version,
+                 .build_id = options_.build_id,
+                 .format_support = directory.options.support};
+    store_.emplace(loop_, directory, [this](const Error& error) { stop_node(error); });
+
+    std::vector<RequestExchange*> exchanges;
+    control::NodeReport report;
+    const auto shard_count = static_cast<std::uint32_t>(loops.size());
+    for (std::uint32_t index = 0; index < shard_count; ++index) {
+      shards_.shards.push_back(std::make_unique<Shard>(
+          options_, identity_, net::PeerNetwork::Shard{index, shard_count}, *loops[index],
+          static_cast<NodeServices&>(*this)));
+      exchanges.push_back(&get_shard(index).get_exchange());
+      report.wal_positions.push_back(directory.shards[index].wal_position);
+    }
+    Shard& first_shard = get_shard(0);
+    levels_.emplace(shards_, *store_, report);
+    verifier_.emplace(loop_, first_shard.get_caller(), first_shard.get_view());
+    agent_ = control::Agent::create_agent(make_agent_options(directory, report.wal_positions),
+                                          loop_, first_shard.get_network(), *this);
+    for (const auto& shard : shards_.shards) {
+      shard->get_exchange().connect_shards(exchanges);
+      TRY(shard->open_storage(directory.shards[shard->get_index()]));
+      shard->set_format_level(directory.node.format_level);
+    }
+    TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
+    for (const auto& shard : shards_.shards) shard->apply_metadata(agent_->get_metadata());
+    return {};
+  }
+
+  Result<> start_accepting_clients() override {
+    client_listener_ = TRY(loop_.get_network().listen_on(
+        options_.kafka_listen_address, io::StreamKind::kClient,
+        [this](std::unique_ptr<io::Socket> socket) {
+          choose_client_shard().post_task([socket = std::move(socket)](Shard& shard) mutable {
+            shard.get_server().adopt_socket(std::move(socket));
+          });
+        }));
+    return {};
+  }
+
+  void call_admin(const std::string& operation, const nlohmann::json& arguments,
+                  AdminCallback on_done) override {
+    if (operation == "node.status") {
+      collect_node_status(shards_, options_, *agent_, std::move(on_done));
+    } else if (operation == "cluster.verify") {
+      verifier_->verify_cluster(std::move(on_done));
+    } else {
+      agent_->call_admin(operation, arguments, std::move(on_done));
+    }
+  }
+
+  void collect_statistics(Function<void(NodeStatistics)> on_done) override {
+    shards_.query_all(std::mem_fn(&Shard::get_statistics),
+                      [this, on_done = std::move(on_done)](std::vector<ShardStatistics> shards) mutable {
+                        on_done({.shards = std::move(shards),
+                                 .agent = agent_->get_statistics(),
+                                 .metadata = agent_->get_metadata(),
+                                 .control_primary = agent_->get_control_primary()});
+                      });
+  }
+
+  void drain_primaries(Duration timeout, Function<void(Result<>)> on_done) override {
+    set_draining(true);
+    waiter_.wait_until(check_drained, timeout, std::move(on_done));
+  }
+
+  void cancel_drain() override { set_draining(false); }
+
+  void redirect_clients() override {
+    shards_.post_to_all([](Shard& shard) { shard.get_backend().redirect_clients(); });
+  }
+
+  void release_storage(Task on_released) override {
+    shards_.post_to_all([](Shard& shard) {
+      shard.get_replicas()->for_each_replica(
+          [](HostedReplica& replica) { replica.get_checkpointer().request_checkpoint(); });
+    });
+    auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
+      agent_->stop_reporting();
+      shards_.run_on_all(std::mem_fn(&Shard::release_storage),
+                         [this, on_released = std::move(on_released)]() mutable {
+                           levels_.reset();
+                           store_.reset();
+                           on_released();
+                         });
+    };
+    waiter_.wait_until(check_checkpointed, kFinalCheckpointTimeout, std::move(release));
+  }
+
+  void export_connections(Function<void(ExportedConnection)> on_connection, Task on_done) override {
+    client_listener_.reset();
+    on_exported_ = std::move(on_connection);
+    const auto pass_connection = [this](std::unique_ptr<io::Socket> socket, Buffer session) {
+      bind_to_loop(loop_, std::ref(on_exported_))(
+          ExportedConnection{std::move(socket), std::move(session)});
+    };
+    shards_.run_on_all(
+        [pass_connection](Shard& shard, Task on_shard_done) {
+          shard.get_server().export_connections(pass_connection, std::move(on_shard_done));
+        },
+        std::move(on_done));
+  }
+
+  void import_connection(ExportedConnection connection) override {
+    choose_client_shard().post_task([connection = std::move(connection)](Shard& shard) mutable {
+      shard.get_server().import_connection(std::move(connection.socket), connection.session);
+    });
+  }
+
+  void wait_until_caught_up(Duration timeout, Function<void(Result<>)> on_done) override {
+    waiter_.wait_until(check_caught_up, timeout, std::move(on_done));
+  }
+
+ private:
+  control::AgentOptions make_agent_options(const storage::DataDirectory& directory,
+                                           std::vector<std::uint64_t> wal_positions) const {
+    return {.node = {.id = options_.node_id,
+                     .disk_id = identity_.disk_id,
+                     .process_id = identity_.process_id,
+                     .rack = options_.rack,
+                     .peer_address = options_.peer_advertised_address,
+                     .kafka_address = options_.kafka_advertised_address,
+                     .admin_address = options_.admin_advertised_address,
+                     .build_version = options_.build_version,
+                     .build_id = options_.build_id,
+                     .format_versions = options_.format_versions},
+            .seeds = options_.seeds,
+            .cluster_id = identity_.cluster_id,
+            .boot_wal_positions = std::move(wal_positions),
+            .metadata_file = find_node_file(directory, control::kMetadataFileName),
+            .producer_id_file = find_node_file(directory, control::kProducerIdFileName),
+            .control = options_.control};
+  }
+
+  Shard& choose_client_shard() { return get_shard(client_count_++ % shards_.shards.size()); }
+
+  void set_draining(bool is_draining) const {
+    shards_.post_to_all([is_draining](Shard& shard) {
+      if (ReplicaSet* replicas = shard.get_replicas()) replicas->set_draining(is_draining);
+    });
+  }
+
+  // NodeServices
+
+  Shard& get_shard(std::size_t index) override { return *shards_.shards[index]; }
+  control::Agent& get_agent() override { return *agent_; }
+  void stop_node(const Error& error) override { environment_.stop_node(error); }
+
+  void call_agent(Function<void(control::Agent&)> task) override {
+    loop_.post_task([this, task = std::move(task)]() mutable { task(*agent_); });
+  }
+
+  void report_disk_rollback(std::string reason) override {
+    loop_.post_task([this, reason = std::move(reason)] { handle_disk_rollback(reason); });
+  }
+
+  // control::AgentHost
+
+  void write_node_file(std::string_view name, Buffer content, Task on_durable) override {
+    if (!store_) return;
+    const FormatVersion version = format::parse_envelope(content).value().version;
+    store_->write_file(std::string(name), {std::move(content), version}, std::move(on_durable));
+  }
+
+  void join_cluster(ClusterId cluster_id, Task on_durable) override {
+    if (!store_) return;
+    store_->set_cluster_id(cluster_id, [=, this, on_durable = std::move(on_durable)]() mutable {
+      const auto tell_network = [cluster_id](Shard& shard, Task on_shard_done) {
+        shard.get_network().set_cluster_id(cluster_id);
+        on_shard_done();
+      };
+      shards_.run_on_all(tell_network, std::move(on_durable));
+    });
+  }
+
+  control::NodeReport get_node_report() override {
+    if (!levels_) return {};
+    levels_->poll_shards(agent_->get_metadata());
+    return levels_->get_report();
+  }
+
+  void publish_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) override {
+    shards_.post_to_all([metadata](Shard& shard) { shard.apply_metadata(metadata); });
+    if (levels_) levels_->poll_shards(std::move(metadata));
+  }
+
+  void publish_leaders(std::vector<control::LeaderInfo> changes) override {
+    shards_.post_to_all([shared = std::make_shared<const decltype(changes)>(std::move(changes))](
+                            Shard& shard) { shard.apply_leaders(*shared); });
+  }
+
+  void publish_down_nodes(std::set<NodeId> down_nodes) override {
+    shards_.post_to_all([down_nodes](Shard& shard) { shard.apply_down_nodes(down_nodes); });
+  }
+
+  void handle_join_refusal(const Error& error) override { stop_node(error); }
+
+  void handle_disk_rollback(const std::string& reason) override {
+    if (!store_ || std::exchange(is_rolled_back_, true)) return;
+    store_->mark_restored([this, reason] {
+      stop_node(make_error(ErrorCode::kRestartRequired,
+                           "data_directory={:?} has lost completed writes: {}",
+                           options_.data_directory, reason).value());
+    });
+  }
+
+  NodeOptions options_;
+  io::EventLoop& loop_;
+  NodeEnvironment& environment_;
+  net::PeerIdentity identity_;
+  ShardSet shards_;
+  ConditionWaiter waiter_{shards_};
+  // Both are absent once the storage is released.
+  std::optional<storage::NodeStore> store_;
+  std::optional<FormatLevels> levels_;
+  std::optional<ClusterVerifier> verifier_;
+  std::unique_ptr<control::Agent> agent_;
+  std::unique_ptr<io::Listener> client_listener_;
+  Function<void(ExportedConnection)> on_exported_;
+  std::size_t client_count_ = 0;
+  bool is_rolled_back_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
+                                              const std::vector<io::EventLoop*>& loops,
+                                              NodeEnvironment& environment) {
+  io::EventLoop& loop = *loops.front();
+  storage::DataDirectory directory = TRY(storage::inspect_directory(
+      loop.get_disk(), {.path = options.data_directory,
+                        .node_id = options.node_id,
+                        .shard_count = static_cast<std::uint32_t>(loops.size()),
+                        .support = make_format_support(options.format_versions),
+                        .storage = options.storage}));
+  TRY(check_checkpoints(directory));
+  if (!directory.is_empty && directory.shards.size() != loops.size()) {
+    return make_error(ErrorCode::kRefused,
+                      "data_directory={:?} was formatted with shard_count={}, not {}; restore that "
+                      "setting",
+                      options.data_directory, directory.shards.size(), loops.size());
+  }
+  for (const std::string& finding : directory.findings) {
+    log_warning("event=storage_damage_found finding={:?}", finding);
+  }
+  TRY(storage::start_directory(loop, directory));
+  auto node = std::make_unique<RunningNode>(options, loop, environment);
+  TRY(node->start_shards(loops, directory));
+  return node;
+}
+
+}  // namespace vrlog::node

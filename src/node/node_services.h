@@ -1,0 +1,25 @@
+#pragma once
+
+#include "control/agent.h"
+
+namespace vrlog::node {
+
+class Shard;
+
+// What a shard needs from its node. Any shard may call a method unless it says otherwise.
+class NodeServices {
+ public:
+  virtual ~NodeServices() = default;
+
+  // Only Shard::post_task may be called on another shard's object.
+  virtual Shard& get_shard(std::size_t index) = 0;
+  // Only for shard 0.
+  virtual control::Agent& get_agent() = 0;
+  // Runs task on shard 0, in a later iteration.
+  virtual void call_agent(Function<void(control::Agent&)> task) = 0;
+  virtual void stop_node(const Error& error) = 0;
+  // A peer has proved that the disk lost completed writes. The node boots again as a restored one.
+  virtual void report_disk_rollback(std::string reason) = 0;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,83 @@
+#include "node/node_status.h"
+
+#include <nlohmann/json.hpp>
+
+#include "node/shard_conditions.h"
+
+namespace vrlog::node {
+namespace {
+
+struct ShardStatus {
+  std::string waiting_for;
+  bool is_voting = false;
+  std::vector<nlohmann::json> replicas;
+};
+
+std::string_view get_role_name(vsr::Role role) {
+  constexpr std::array kNames{"primary", "backup", "view_change", "recovering", "learner"};
+  return kNames.at(static_cast<std::size_t>(role));
+}
+
+nlohmann::json describe_replica(const HostedReplica& replica,
+                                const control::ClusterMetadata& metadata) {
+  const vsr::Replica& protocol = replica.get_protocol();
+  const vsr::ReplicaStatus status = protocol.get_status();
+  const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
+  const vsr::RecordStore* records = replica.get_machine().get_record_store();
+  return {{"topic", topic != nullptr ? topic->name : ""},
+          {"partition", replica.get_group().partition},
+          {"role", get_role_name(status.role)},
+          {"wait_reason", status.wait_reason},
+          {"membership_epoch", status.view.epoch.value},
+          {"view", status.view.view.value},
+          {"leader_epoch", replica.get_leader_epoch().value},
+          {"head_op", status.head.value},
+          {"commit_op", status.commit.value},
+          {"applied_op", status.applied.value},
+          {"checkpoint_op", protocol.get_durable_state().checkpoint.entry.op.value},
+          {"start_offset", records != nullptr ? records->get_stored_range().start.value : 0},
+          {"end_offset", protocol.get_applied_end_offset().value},
+          {"offset_limit", protocol.get_durable_state().offset_limit.value},
+          {"format_version", protocol.get_format_version().value},
+          {"is_damaged",
+           status.has_holes || (records != nullptr && records->find_damaged_range())}};
+}
+
+ShardStatus make_shard_status(Shard& shard) {
+  ShardStatus status{.waiting_for = check_caught_up(shard)};
+  if (shard.get_replicas() == nullptr) return status;
+  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
+    status.is_voting = status.is_voting || replica.is_voting();
+    status.replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
+  });
+  return status;
+}
+
+}  // namespace
+
+void collect_node_status(const ShardSet& shards, const NodeOptions& options,
+                         const control::Agent& agent,
+                         Function<void(Result<nlohmann::json>)> on_done) {
+  shards.query_all(make_shard_status, [&options, &agent, on_done = std::move(on_done)](
+                                          std::vector<ShardStatus> statuses) mutable {
+    ShardStatus total;
+    for (ShardStatus& status : statuses) {
+      if (total.waiting_for.empty()) total.waiting_for = status.waiting_for;
+      total.is_voting = total.is_voting || status.is_voting;
+      std::ranges::move(status.replicas, std::back_inserter(total.replicas));
+    }
+    on_done(nlohmann::json{{"node_id", options.node_id.value},
+                           {"cluster_id", fmt::format("{:016x}", agent.get_metadata()->cluster_id)},
+                           {"build_version", options.build_version},
+                           {"build_id", options.build_id},
+                           {"shard_count", statuses.size()},
+                           {"metadata_version", agent.get_metadata()->version.value},
+                           {"is_registered", agent.get_control_primary() != NodeId{}},
+                           {"is_ready", total.waiting_for.empty()},
+                           {"waiting_for", total.waiting_for},
+                           {"is_voting", total.is_voting},
+                           {"replicas", total.replicas}});
+  });
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "node/shard_set.h"
+
+namespace vrlog::node {
+
+// Reports the response of `node.status`, which needs no other node.
+void collect_node_status(const ShardSet& shards, const NodeOptions& options,
+                         const control::Agent& agent,
+                         Function<void(Result<nlohmann::json>)> on_done);
+
+}  // namespace vrlog::node

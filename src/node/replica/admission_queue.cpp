@@ -1,0 +1,35 @@
+#include "node/replica/admission_queue.h"
+
+namespace vrlog::node {
+
+void AdmissionQueue::set_location(PrimaryLocation location) {
+  if (location.token != location_.token) {
+    for (const WaitingRequest& waiting : requests_) waiting.reply_address.send_location({});
+    requests_.clear();
+  }
+  location_ = location;
+  if (is_location_final()) answer_probes();
+}
+
+void AdmissionQueue::add_request(RoutedRequest& routed, ReplyAddress reply_address) {
+  if (routed.token == AdmissionToken{}) {
+    probes_.push_back(std::move(reply_address));
+    if (is_location_final()) answer_probes();
+  } else if (routed.token == location_.token) {
+    requests_.push_back({std::move(routed.request), std::move(reply_address)});
+  } else {
+    reply_address.send_location({});
+  }
+}
+
+void AdmissionQueue::answer_probes() {
+  for (const ReplyAddress& probe : probes_) probe.send_location(location_);
+  probes_.clear();
+}
+
+bool AdmissionQueue::is_location_final() const {
+  return location_.token != AdmissionToken{} ||
+         (location_.node != NodeId{} && location_.node != node_id_);
+}
+
+}  // namespace vrlog::node

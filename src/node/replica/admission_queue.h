@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "node/routing/outbox.h"
+
+namespace vrlog::node {
+
+// The requests that wait for a primary's state machine, and the probes that wait for a primary.
+class AdmissionQueue {
+ public:
+  struct WaitingRequest {
+    vsr::Request request;
+    ReplyAddress reply_address;
+  };
+
+  explicit AdmissionQueue(NodeId node_id) : node_id_(node_id) {}
+
+  // location has a token while this replica leads. A change of token refuses all waiting requests.
+  void set_location(PrimaryLocation location);
+  const PrimaryLocation& get_location() const { return location_; }
+
+  // Queues the request if it has the current token. Otherwise it answers or holds it as a probe.
+  void add_request(RoutedRequest& routed, ReplyAddress reply_address);
+  void answer_probes();
+
+  std::deque<WaitingRequest>& get_requests() { return requests_; }
+
+ private:
+  // False while the primary is unknown, or is this replica and has not started its view.
+  bool is_location_final() const;
+
+  NodeId node_id_;
+  PrimaryLocation location_;
+  std::deque<WaitingRequest> requests_;
+  std::vector<ReplyAddress> probes_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,82 @@
+#include "node/replica/checkpointer.h"
+
+#include "node/replica/hosted_replica.h"
+
+namespace vrlog::node {
+
+storage::VersionedContent encode_checkpoint(const ReplicaSnapshot& snapshot) {
+  const FormatVersion version = snapshot.protocol_state.format_version;
+  return {.content = format::encode_value(snapshot, version), .version = version};
+}
+
+Checkpointer::Checkpointer(ReplicaContext& context, HostedReplica& replica)
+    : context_(context),
+      replica_(replica),
+      started_op_(replica.get_protocol().get_applied_id().op),
+      lifetime_(std::in_place) {
+  // A random phase keeps the replicas of a node from syncing at the same moment.
+  const auto interval = static_cast<std::uint64_t>(context.options.checkpoint_interval.count());
+  next_checkpoint_time_ =
+      context.loop.get_monotonic_time() + Duration(context.loop.generate_random() % interval);
+}
+
+void Checkpointer::handle_tick(MonotonicTime now) {
+  if (now < next_checkpoint_time_) return;
+  next_checkpoint_time_ = now + context_.options.checkpoint_interval;
+  request_checkpoint();
+}
+
+void Checkpointer::request_checkpoint() {
+  if (!lifetime_) return;
+  is_requested_ = true;
+  context_.loop.defer_task(lifetime_->guard_callback([this] { start_checkpoint(); }));
+}
+
+void Checkpointer::start_checkpoint() {
+  if (write_count_ > 0 || !std::exchange(is_requested_, false)) return;
+  if (replica_.get_protocol().get_applied_id().op == started_op_) return;
+  write_snapshot(replica_.save_snapshot(), [this](format::CheckpointId id) {
+    replica_.send_event(
+        [&](vsr::Replica& protocol, MonotonicTime now) { protocol.record_checkpoint(id, now); });
+  });
+}
+
+void Checkpointer::install_checkpoint(ReplicaSnapshot snapshot, Task on_installed) {
+  is_installing_ = true;
+  write_snapshot(snapshot, [this, state = snapshot.protocol_state,
+                            on_installed = std::move(on_installed)](format::CheckpointId id) mutable {
+    is_installing_ = false;
+    replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.install_checkpoint(id, state, now);
+    });
+    on_installed();
+  });
+}
+
+void Checkpointer::write_snapshot(const ReplicaSnapshot& snapshot,
+                                  Function<void(format::CheckpointId)> on_written) {
+  ++write_count_;
+  started_op_ = snapshot.entry.op;
+  is_durability_pending_ = true;
+  auto finish = lifetime_->guard_callback(
+      [this, on_written = std::move(on_written)](format::CheckpointId id) mutable {
+        --write_count_;
+        on_written(id);
+        start_checkpoint();
+      });
+  replica_.get_machine().sync_records(lifetime_->guard_callback(
+      [this, entry = snapshot.entry, end_offset = snapshot.end_offset,
+       content = encode_checkpoint(snapshot), finish = std::move(finish)]() mutable {
+        context_.store.write_checkpoint(replica_.get_group(), entry, end_offset, std::move(content),
+                                        std::move(finish));
+      }));
+}
+
+void Checkpointer::handle_state_durable() {
+  const Op durable_op = replica_.get_protocol().get_durable_state().checkpoint.entry.op;
+  if (durable_op == started_op_ && std::exchange(is_durability_pending_, false)) {
+    replica_.get_machine().handle_checkpoint_durable();
+  }
+}
+
+}  // namespace vrlog::node

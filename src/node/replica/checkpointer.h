@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/lifetime.h"
+#include "node/replica/replica_context.h"
+
+namespace vrlog::node {
+
+// Takes one replica's checkpoints: snapshot, sync the records, write the file, and name it in the
+// durable record.
+class Checkpointer {
+ public:
+  Checkpointer(ReplicaContext& context, HostedReplica& replica);
+
+  // Starts a checkpoint after this iteration, or after the one in progress, if any entry is unsaved.
+  void request_checkpoint();
+  // Makes a peer's snapshot, which the state machine has loaded, the protocol's applied state.
+  void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);
+  void cancel_checkpoints() { lifetime_.reset(); }
+
+  void handle_tick(MonotonicTime now);
+  void handle_state_durable();
+
+  bool is_busy() const { return is_requested_ || is_durability_pending_; }
+  // While true, the state machine is ahead of the protocol, and no snapshot may be saved.
+  bool is_installing() const { return is_installing_; }
+
+ private:
+  void start_checkpoint();
+  void write_snapshot(const ReplicaSnapshot& snapshot,
+                      Function<void(format::CheckpointId)> on_written);
+
+  ReplicaContext& context_;
+  HostedReplica& replica_;
+  // The op of the last checkpoint that was started.
+  Op started_op_;
+  MonotonicTime next_checkpoint_time_;
+  std::uint32_t write_count_ = 0;
+  bool is_requested_ = false;
+  bool is_installing_ = false;
+  bool is_durability_pending_ = false;
+  std::optional<Lifetime> lifetime_;
+};
+
+storage::VersionedContent encode_checkpoint(const ReplicaSnapshot& snapshot);
+
+}  // namespace vrlog::node

@@ -1,0 +1,46 @@
+#include "node/replica/heartbeat_exchange.h"
+
+#include "base/probe.h"
+
+namespace vrlog::node {
+
+HeartbeatExchange::HeartbeatExchange(std::uint32_t shard_index, const storage::ShardStore& store,
+                                     const PeerSender& peers)
+    : shard_index_(shard_index),
+      store_(store),
+      peers_(peers),
+      boot_position_(store.get_wal_position()) {}
+
+void HeartbeatExchange::send_heartbeats(ReplicaSet& replicas, MonotonicTime now) {
+  std::map<NodeId, std::vector<vsr::Heartbeat>> heartbeats_by_node;
+  replicas.for_each_replica([&](HostedReplica& replica) {
+    replica.collect_heartbeats(now, [&](NodeId node, const vsr::Heartbeat& heartbeat) {
+      heartbeats_by_node[node].push_back(heartbeat);
+    });
+  });
+  for (auto& [node, heartbeats] : heartbeats_by_node) {
+    peers_.send_message(node, net::Lane::kReplication,
+                        HeartbeatBundle{.shard_index = shard_index_,
+                                        .boot_wal_position = boot_position_,
+                                        .wal_position = store_.get_wal_position(),
+                                        .heartbeats = std::move(heartbeats)});
+  }
+}
+
+bool HeartbeatExchange::check_wal_position(const net::PeerIdentity& sender,
+                                           const HeartbeatBundle& bundle) {
+  WitnessedPosition& witnessed = positions_[{sender.node_id, bundle.shard_index}];
+  if (witnessed.disk_id == sender.disk_id && witnessed.process_id != sender.process_id &&
+      bundle.boot_wal_position < witnessed.position) {
+    hit_probe<"node.rollback_witnessed">();
+    peers_.send_message(sender.node_id, net::Lane::kReplication,
+                        RollbackNotice{.process_id = sender.process_id,
+                                       .shard_index = bundle.shard_index,
+                                       .witnessed_position = witnessed.position});
+    return false;
+  }
+  witnessed = {sender.disk_id, sender.process_id, bundle.wal_position};
+  return true;
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "node/replica/replica_set.h"
+
+namespace vrlog::node {
+
+// Sends the heartbeats of one shard's replicas, in one frame for each node, and remembers the WAL
+// positions that other nodes send with theirs.
+class HeartbeatExchange {
+ public:
+  HeartbeatExchange(std::uint32_t shard_index, const storage::ShardStore& store,
+                    const PeerSender& peers);
+
+  void send_heartbeats(ReplicaSet& replicas, MonotonicTime now);
+
+  // Returns false, and tells the sender, if its disk has lost writes that it reported earlier.
+  bool check_wal_position(const net::PeerIdentity& sender, const HeartbeatBundle& bundle);
+
+ private:
+  struct WitnessedPosition {
+    DiskId disk_id;
+    net::ProcessId process_id;
+    storage::WalPosition position = 0;
+  };
+
+  std::uint32_t shard_index_;
+  const storage::ShardStore& store_;
+  const PeerSender& peers_;
+  storage::WalPosition boot_position_;
+  // Keyed by the sender's node and shard index.
+  std::map<std::pair<NodeId, std::uint32_t>, WitnessedPosition> positions_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,304 @@
+#include "node/replica/hosted_replica.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace vrlog::node {
+namespace {
+
+// The bytes of request bodies that share one entry. A larger request gets an entry of its own.
+constexpr std::size_t kMaxPackedSize = 512 << 10;
+constexpr Duration kCachePinDuration = 3s;
+constexpr std::size_t kPinnedCacheFactor = 4;
+constexpr std::uint32_t kTicksPerMachineTick = 2;
+constexpr std::uint32_t kTicksPerProbeAnswer = 20;
+
+}  // namespace
+
+HostedReplica::HostedReplica(ReplicaContext& context, vsr::BootState boot)
+    : context_(context),
+      group_(boot.durable.group),
+      replica_(context.options.replica, *this, std::move(boot)),
+      admission_(context.options.node_id),
+      checkpointer_(context, *this) {}
+
+Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
+    ReplicaContext& context, vsr::BootState boot,
+    const std::optional<storage::VersionedContent>& checkpoint, MachineFactory create_machine) {
+  ReplicaSnapshot snapshot;
+  if (checkpoint) {
+    snapshot = TRY(format::decode_value<ReplicaSnapshot>(checkpoint->content, checkpoint->version));
+  }
+  boot.applied = snapshot.protocol_state;
+  boot.boot_id = context.loop.generate_random();
+  std::unique_ptr<HostedReplica> hosted(new HostedReplica(context, std::move(boot)));
+  hosted->machine_ = TRY(create_machine(static_cast<vsr::StateMachineHost&>(*hosted)));
+  if (checkpoint) TRY(hosted->load_snapshot(snapshot));
+  return hosted;
+}
+
+void HostedReplica::close_replica() {
+  is_closed_ = true;
+  if (is_leading()) stop_leading();
+  admission_.set_location({});
+  admission_.answer_probes();
+  proposals_.abandon_proposals();
+  checkpointer_.cancel_checkpoints();
+  transfer_.reset();
+  repair_.reset();
+}
+
+void HostedReplica::report_fatal_error(const Error& error) {
+  is_closed_ = true;
+  context_.owner.handle_fatal_error(
+      make_error(error.code, "group {}: {}", group_, error.message).value());
+}
+
+void HostedReplica::send_frame(NodeId node, const Buffer& frame) {
+  if (!is_closed_) context_.network.send_frame(node, net::Lane::kReplication, frame);
+}
+
+void HostedReplica::write_entry(const format::Entry& entry) {
+  if (is_closed_) return;
+  if (const std::size_t limit = context_.store.get_max_entry_size(); entry.frame.size() > limit) {
+    report_fatal_error(make_error(ErrorCode::kRefused,
+                                  "entry size={} exceeds this WAL's limit={}; give the node an empty "
+                                  "data directory and the wal_size of its peers",
+                                  entry.frame.size(), limit).value());
+    return;
+  }
+  wal_sequences_.push_back(context_.store.append_entry(entry));
+  context_.owner.watch_wal_sequence(group_, wal_sequences_.back());
+}
+
+void HostedReplica::handle_wal_progress(storage::WalSequence durable_sequence) {
+  std::size_t entry_count = 0;
+  for (; !wal_sequences_.empty() && wal_sequences_.front() <= durable_sequence; ++entry_count) {
+    wal_sequences_.pop_front();
+  }
+  if (entry_count == 0) return;
+  replica_.handle_entries_durable(entry_count, get_time());
+  schedule_advance();
+}
+
+void HostedReplica::write_state(const format::DurableState& state) {
+  if (is_closed_) return;
+  context_.store.write_state(state, lifetime_.guard_callback([this] {
+    if (is_closed_) return;
+    send_event(std::mem_fn(&vsr::Replica::handle_state_durable));
+    checkpointer_.handle_state_durable();
+  }));
+}
+
+ReplicaSnapshot HostedReplica::save_snapshot() const {
+  const vsr::AppliedState& state = replica_.get_applied_state();
+  return {.entry = replica_.get_applied_id(),
+          .end_offset = replica_.get_applied_end_offset(),
+          .leader_epoch = leader_epoch_,
+          .protocol_state = state,
+          .machine_state = machine_->save_snapshot(state.format_version)};
+}
+
+Result<> HostedReplica::load_snapshot(const ReplicaSnapshot& snapshot) {
+  leader_epoch_ = snapshot.leader_epoch;
+  return machine_->load_snapshot(snapshot.machine_state, snapshot.protocol_state.format_version);
+}
+
+void HostedReplica::pin_entry_cache() { cache_pin_deadline_ = get_time() + kCachePinDuration; }
+
+void HostedReplica::request_state_transfer(NodeId donor) {
+  if (is_closed_ || transfer_) return;
+  transfer_ = std::make_unique<StateTransfer>(
+      context_, group_, donor, machine_->get_record_store(),
+      [this](Result<ReplicaSnapshot> snapshot) { install_snapshot(std::move(snapshot)); });
+}
+
+void HostedReplica::install_snapshot(Result<ReplicaSnapshot> snapshot) {
+  if (!snapshot || snapshot->entry.op <= replica_.get_applied_id().op) {
+    hit_probe<"node.state_transfer_failed">();
+    log_warning("event=state_transfer_failed group={} reason={:?}", group_,
+                snapshot ? "the donor is not ahead" : snapshot.error().message);
+    transfer_.reset();
+    schedule_advance();
+    return;
+  }
+  proposals_.abandon_proposals();
+  if (const Result<> loaded = load_snapshot(*snapshot); !loaded) {
+    report_fatal_error(loaded.error());
+    return;
+  }
+  checkpointer_.install_checkpoint(*std::move(snapshot), [this] {
+    hit_probe<"node.state_transfer_completed">();
+    log_info("event=state_transfer_completed group={} op={}", group_, replica_.get_applied_id().op);
+    ++context_.statistics.state_transfer_count;
+    transfer_.reset();
+  });
+}
+
+void HostedReplica::handle_tick(MonotonicTime now) {
+  if (is_closed_) return;
+  replica_.handle_tick(now);
+  advance_replica();
+  if (++tick_count_ % kTicksPerMachineTick != 0) return;
+  if (is_leading()) machine_->handle_tick();
+  if (tick_count_ % kTicksPerProbeAnswer == 0) admission_.answer_probes();
+  if (cache_pin_deadline_ && *cache_pin_deadline_ <= now) cache_pin_deadline_.reset();
+  expire_requests(now);
+  checkpointer_.handle_tick(now);
+  vsr::RecordStore* records = machine_->get_record_store();
+  if (records == nullptr || !records->find_damaged_range()) {
+    repair_.reset();
+  } else if (!repair_) {
+    repair_ = std::make_unique<RecordRepair>(context_, replica_, *records);
+  }
+}
+
+void HostedReplica::schedule_advance() {
+  if (std::exchange(is_advance_scheduled_, true)) return;
+  context_.loop.defer_task(lifetime_.guard_callback([this] {
+    is_advance_scheduled_ = false;
+    advance_replica();
+  }));
+}
+
+void HostedReplica::advance_replica() {
+  apply_entries();
+  if (is_closed_) return;
+  if (!is_leading() && can_start_leading()) {
+    leading_view_ = replica_.get_leading_view();
+    led_epoch_ = leader_epoch_;
+ machine_->start_leading();
+    publish_location();
+  } else if (!is_leading() && replica_.get_primary() != get_primary()) {
+    publish_location();
+  }
+  if (is_leading()) admit_requests();
+  if (!proposals_.has_waiting_barriers()) return;
+  if (!is_leading()) {
+    proposals_.drop_waiting_barriers();
+    proposals_.resolve_proposals({}, {});
+  } else if (replica_.can_propose()) {
+    propose_entry(format::EntryKind::kBarrier, {}, 0, nullptr);
+  }
+}
+
+void HostedReplica::apply_entries() {
+  while (!is_closed_) {
+    if (is_leading() && (is_isolated_ || leading_view_ != replica_.get_leading_view())) {
+stop_leading();
+}
+    if (transfer_ || machine_->is_backlogged()) break;
+    const format::Entry* entry = replica_.take_committed_entry();
+    if (entry == nullptr) break;
+    if (entry->kind == format::EntryKind::kViewStart) ++leader_epoch_;
+    if (const Result<> applied = machine_->apply_entry(*entry); !applied) {
+      report_fatal_error(applied.error());
+      return;
+    }
+    context_.store.mark_applied(*entry);
+    if (entry->kind == format::EntryKind::kDigest) {
+      replica_.report_digest({entry->op, compute_checksum(save_snapshot().machine_state)},
+                             get_time());
+    } else if (entry->kind == format::EntryKind::kSetFormat) {
+ format_change_op_ = entry->op;
+      checkpointer_.request_checkpoint();
+    }
+    proposals_.resolve_proposals(entry->prepared_in, entry->get_id());
+  }
+  replica_.trim_cache(cache_pin_deadline_ ? kPinnedCacheFactor * context_.options.entry_cache_size
+                                          : context_.entry_cache_share);
+}
+
+bool HostedReplica::can_start_leading() const {
+  // After an isolation the view is the same, and its earlier proposals must be applied first.
+  const std::optional<format::EpochView> view = replica_.get_leading_view();
+  return view && !is_isolated_ && std::pair(*view, replica_.get_applied_id().op) >= last_proposal_;
+}
+
+void HostedReplica::stop_leading() {
+  leading_view_.reset();
+  machine_->stop_leading();
+  proposals_.drop_waiting_barriers();
+  proposals_.resolve_proposals({}, {});
+  publish_location();
+}
+
+void HostedReplica::publish_location() {
+  PrimaryLocation location{.node = replica_.get_primary()};
+  if (is_leading()) {
+    location = {.node = context_.options.node_id,
+                .leader_epoch = leader_epoch_,
+                .token = AdmissionToken{context_.loop.generate_random() | 1U}};
+  }
+  admission_.set_location(location);
+  context_.owner.handle_primary_change(*this);
+}
+
+void HostedReplica::handle_request(RoutedRequest& request, ReplyAddress reply_address) {
+  admission_.add_request(request, std::move(reply_address));
+  schedule_advance();
+}
+
+void HostedReplica::admit_requests() {
+  auto& requests = admission_.get_requests();
+  while (!requests.empty() && can_propose()) {
+    const std::size_t max_size = std::min(kMaxPackedSize, context_.max_command_size / 2);
+    std::size_t count = 0;
+    std::size_t size = 0;
+    std::uint64_t offset_count = 0;
+    for (const AdmissionQueue::WaitingRequest& waiting : requests) {
+      size += waiting.request.body.size();
+      if (count > 0 && size > max_size) break;
+      offset_count += waiting.request.offset_count;
+      ++count;
+    }
+    if (!replica_.reserve_offsets(offset_count, get_time())) return;
+    admission_stall_start_.reset();
+    is_admitting_ = true;
+    for (; count > 0; --count) {
+      machine_->handle_request(std::move(requests.front().request),
+                               std::move(requests.front().reply_address));
+      requests.pop_front();
+    }
+    machine_->flush_requests();
+    is_admitting_ = false;
+  }
+}
+
+// The senders of the waiting requests have timed out. A new token refuses those requests.
+void HostedReplica::expire_requests(MonotonicTime now) {
+  if (admission_.get_requests().empty()) {
+    admission_stall_start_.reset();
+  } else if (!admission_stall_start_) {
+    admission_stall_start_ = now;
+  } else if (now - *admission_stall_start_ > context_.options.request_hold_timeout) {
+    publish_location();
+  }
+}
+
+bool HostedReplica::can_propose() const {
+  return is_admitting_ || (is_leading() && leading_view_ == replica_.get_leading_view() &&
+                           replica_.can_propose() && !context_.store.is_backlogged(group_));
+}
+
+void HostedReplica::propose_command(Buffer body, std::uint32_t offset_count,
+                                    vsr::ProposalCallback on_outcome) {
+  propose_entry(format::EntryKind::kCommand, std::move(body), offset_count, std::move(on_outcome));
+}
+
+void HostedReplica::confirm_leadership(vsr::ProposalCallback on_outcome) {
+  proposals_.add_barrier(std::move(on_outcome));
+  schedule_advance();
+}
+
+void HostedReplica::propose_entry(format::EntryKind kind, Buffer body, std::uint32_t offset_count,
+                                  vsr::ProposalCallback on_outcome) {
+  CHECK(is_leading(), "group={}", group_);
+  const format::EntryId id = replica_.propose_entry(kind, std::move(body), offset_count, get_time());
+  last_proposal_ = {*leading_view_, id.op};
+  proposals_.add_proposal(*leading_view_, id, std::move(on_outcome));
+  schedule_advance();
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/lifetime.h"
+#include "node/replica/admission_queue.h"
+#include "node/replica/checkpointer.h"
+#include "node/replica/proposal_tracker.h"
+#include "node/replica/record_repair.h"
+#include "node/replica/replica_context.h"
+#include "node/replica/state_transfer.h"
+#include "vsr/replica.h"
+
+namespace vrlog::node {
+
+// Runs one vsr::Replica: performs its I/O, applies its entries to the state machine, and passes
+// requests to the state machine while it leads.
+class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
+ public:
+  using MachineFactory =
+      absl::FunctionRef<Result<std::unique_ptr<vsr::StateMachine>>(vsr::StateMachineHost&)>;
+
+  // checkpoint is the file that boot.durable names, if any. It supplies boot.applied.
+  static Result<std::unique_ptr<HostedReplica>> open_replica(
+      ReplicaContext& context, vsr::BootState boot,
+      const std::optional<storage::VersionedContent>& checkpoint, MachineFactory create_machine);
+
+  // Passes an event to the protocol as event(replica, now), and acts on its consequences.
+  void send_event(auto event) {
+    event(replica_, get_time());
+    schedule_advance();
+  }
+
+  void handle_tick(MonotonicTime now);
+  void handle_wal_progress(storage::WalSequence durable_sequence);
+  void handle_request(RoutedRequest& request, ReplyAddress reply_address);
+  // Applies entries and admits requests at the end of this iteration.
+  void schedule_advance();
+  // A primary that reaches no majority serves nothing, so that its clients look for another one.
+  void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
+  // Answers every request. The replica then does no more I/O, and can only be destroyed.
+  void close_replica();
+
+  ReplicaSnapshot save_snapshot() const;
+  // Raises this replica's share of the entry cache, for a peer that installs its snapshot.
+  void pin_entry_cache();
+
+  GroupId get_group() const { return group_; }
+  bool is_leading() const { return leading_view_.has_value(); }
+  bool is_voting() const {
+ return replica_.get_role() == vsr::Role::kPrimary || replica_.get_role() == vsr::Role::kBackup; }
+  // Whether this process has led the last view whose first entry it applied.
+  bool was_last_to_lead() const { return led_epoch_ == leader_epoch_; }
+  // The op of the last kSetFormat entry that this process applied.
+  Op get_format_change_op() const { return format_change_op_; }
+  // The primary as far as this replica knows, or NodeId{}.
+  NodeId get_primary() const { return admission_.get_location().node; }
+  LeaderEpoch get_leader_epoch() const override { return leader_epoch_; }
+  bool can_propose() const override;
+  const vsr::Replica& get_protocol() const { return replica_; }
+  vsr::StateMachine& get_machine() const { return *machine_; }
+  Checkpointer& get_checkpointer() { return checkpointer_; }
+
+  void collect_heartbeats(MonotonicTime now,
+                          absl::FunctionRef<void(NodeId, const vsr::Heartbeat&)> add_heartbeat) {
+    replica_.collect_heartbeats(now, add_heartbeat);
+  }
+
+ private:
+  HostedReplica(ReplicaContext& context, vsr::BootState boot);
+
+  // vsr::Effects
+  void send_frame(NodeId node, const Buffer& frame) override;
+  void write_entry(const format::Entry& entry) override;
+  void write_state(const format::DurableState& state) override;
+  void request_state_transfer(NodeId donor) override;
+
+  // vsr::StateMachineHost
+  void propose_command(Buffer body, std::uint32_t offset_count,
+                       vsr::ProposalCallback on_outcome) override;
+  void confirm_leadership(vsr::ProposalCallback on_outcome) override;
+  std::size_t get_max_command_size() const override { return context_.max_command_size; }
+  FormatVersion get_format_version() const override { return replica_.get_format_version(); }
+  const format::Membership& get_membership() const override { return replica_.get_membership(); }
+  bool is_disk_full() const override { return context_.store.is_disk_full(); }
+  void report_fatal_error(const Error& error) override;
+  void request_checkpoint() override { checkpointer_.request_checkpoint(); }
+  void resume_applying() override { schedule_advance(); }
+
+  MonotonicTime get_time() const { return context_.loop.get_monotonic_time(); }
+  Result<> load_snapshot(const ReplicaSnapshot& snapshot);
+  void install_snapshot(Result<ReplicaSnapshot> snapshot);
+  void advance_replica();
+  void apply_entries();
+  bool can_start_leading() const;
+  void stop_leading();
+  void publish_location();
+  void admit_requests();
+  void expire_requests(MonotonicTime now);
+  void propose_entry(format::EntryKind kind, Buffer body, std::uint32_t offset_count,
+                     vsr::ProposalCallback on_outcome);
+
+  ReplicaContext& context_;
+  GroupId group_;
+  vsr::Replica replica_;
+  std::unique_ptr<vsr::StateMachine> machine_;
+  LeaderEpoch leader_epoch_;
+  std::optional<LeaderEpoch> led_epoch_;
+  Op format_change_op_;
+  // The view in which the state machine leads.
+  std::optional<format::EpochView> leading_view_;
+  AdmissionQueue admission_;
+  // Since when the first waiting request has not been admitted.
+  std::optional<MonotonicTime> admission_stall_start_;
+  ProposalTracker proposals_;
+  std::pair<format::EpochView, Op> last_proposal_;
+  std::deque<storage::WalSequence> wal_sequences_;
+  Checkpointer checkpointer_;
+  // While it exists, no entry is applied.
+  std::unique_ptr<StateTransfer> transfer_;
+  std::unique_ptr<RecordRepair> repair_;
+  std::optional<MonotonicTime> cache_pin_deadline_;
+  std::uint32_t tick_count_ = 0;
+  bool is_isolated_ = false;
+  bool is_admitting_ = false;
+  bool is_advance_scheduled_ = false;
+  bool is_closed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::node

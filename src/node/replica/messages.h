@@ -1,0 +1,174 @@
+#pragma once
+
+#include <variant>
+
+#include "net/identity.h"
+#include "vsr/boot_state.h"
+#include "vsr/messages.h"
+#include "vsr/state_machine.h"
+
+// What the hosts of a group's replicas store and exchange, beside the protocol's own messages.
+namespace vrlog::node {
+
+// The applied state of a replica: the content of a checkpoint file and of a state transfer.
+struct ReplicaSnapshot {
+  format::EntryId entry;
+  Offset end_offset;
+  LeaderEpoch leader_epoch;
+  vsr::AppliedState protocol_state;
+  // Encoded at protocol_state.format_version.
+  Buffer machine_state;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("entry", self.entry);
+    field("end_offset", self.end_offset);
+    field("leader_epoch", self.leader_epoch);
+    field("protocol_state", self.protocol_state);
+    field("machine_state", self.machine_state);
+  }
+};
+
+// Reads stored records from start, or from the first stored offset if that is higher. The chunk is
+// empty at the end of the stored range.
+struct ReadRecords {
+  struct Reply {
+    vsr::RecordChunk chunk;
+    vsr::OffsetRange stored;
+
+    static void visit_fields(auto& self, auto& field) {
+      field("chunk", self.chunk);
+      field("stored", self.stored);
+    }
+  };
+
+  Offset start;
+  std::uint32_t max_size = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("start", self.start);
+    field("max_size", self.max_size);
+  }
+};
+
+// The replica also keeps the entries that follow the snapshot in memory for a while.
+struct ReadSnapshot {
+  using Reply = ReplicaSnapshot;
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
+struct DescribeReplica {
+  struct Reply {
+    format::Member identity;
+    format::EntryId applied;
+    Checksum state_digest;
+    bool has_digest_mismatch = false;
+    // The applied records that are stored.
+    vsr::OffsetRange records;
+
+    static void visit_fields(auto& self, auto& field) {
+      field("identity", self.identity);
+      field("applied", self.applied);
+      field("state_digest", self.state_digest);
+      field("has_digest_mismatch", self.has_digest_mismatch);
+      field("records", self.records);
+    }
+  };
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
+// Checksums the stored batches of range, and stops early after about max_size bytes.
+struct ChecksumRecords {
+  struct Reply {
+    Offset end;
+    Checksum checksum;
+
+    bool operator==(const Reply&) const = default;
+
+    static void visit_fields(auto& self, auto& field) {
+      field("end", self.end);
+      field("checksum", self.checksum);
+    }
+  };
+
+  vsr::OffsetRange range;
+  std::uint64_t max_size = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("range", self.range);
+    field("max_size", self.max_size);
+  }
+};
+
+struct CallFailure {
+  std::string message;
+
+  static void visit_fields(auto& self, auto& field) { field("message", self.message); }
+};
+
+using CallArguments = std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords>;
+using CallResult = std::variant<CallFailure, ReadRecords::Reply, ReadSnapshot::Reply,
+                                DescribeReplica::Reply, ChecksumRecords::Reply>;
+using CallCallback = Function<void(CallResult)>;
+
+struct ReplicaCall {
+  static constexpr format::FrameType kFrameType{0x0703};
+
+  std::uint64_t id = 0;
+  GroupId group;
+  CallArguments arguments;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("id", self.id);
+    field("group", self.group);
+    field("arguments", self.arguments);
+  }
+};
+
+struct ReplicaCallReply {
+  static constexpr format::FrameType kFrameType{0x0704};
+
+  std::uint64_t id = 0;
+  CallResult result;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("id", self.id);
+    field("result", self.result);
+  }
+};
+
+// The heartbeats of one shard's replicas for one node.
+struct HeartbeatBundle {
+  static constexpr format::FrameType kFrameType{0x0705};
+
+  std::uint32_t shard_index = 0;
+  // The end of the shard's durable WAL writes when its process booted, and now.
+  std::uint64_t boot_wal_position = 0;
+  std::uint64_t wal_position = 0;
+  std::vector<vsr::Heartbeat> heartbeats;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("shard_index", self.shard_index);
+    field("boot_wal_position", self.boot_wal_position);
+    field("wal_position", self.wal_position);
+    field("heartbeats", self.heartbeats);
+  }
+};
+
+// The receiving process booted with a WAL that ends below a position its disk had reported.
+struct RollbackNotice {
+  static constexpr format::FrameType kFrameType{0x0706};
+
+  net::ProcessId process_id;
+  std::uint32_t shard_index = 0;
+  std::uint64_t witnessed_position = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("process_id", self.process_id);
+    field("shard_index", self.shard_index);
+    field("witnessed_position", self.witnessed_position);
+  }
+};
+
+}  // namespace vrlog::node

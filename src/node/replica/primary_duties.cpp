@@ -1,0 +1,166 @@
+#include "node/replica/primary_duties.h"
+
+#include <fmt/ranges.h>
+
+#include "base/checksum.h"
+#include "base/log.h"
+
+namespace vrlog::node {
+namespace {
+
+using control::DigestState;
+
+constexpr Duration kDigestRetryInterval = 1s;
+
+// Returns whether condition has been true at every call for at least duration.
+bool has_held_for(bool condition, std::optional<MonotonicTime>& since, Duration duration,
+                  MonotonicTime now) {
+  since = condition ? std::optional(since.value_or(now)) : std::nullopt;
+  return since && now - *since >= duration;
+}
+
+// Returns one replica for each of nodes, or nothing if a node has neither a member nor a caught-up
+// learner. A learner on a member's node is the successor of that member.
+std::vector<format::Member> choose_members(const std::vector<NodeId>& nodes,
+                                           const format::Membership& membership,
+                                           const std::vector<vsr::ReplicaProgress>& progress) {
+  std::vector<format::Member> members;
+  for (const NodeId node : nodes) {
+    const auto learner = std::ranges::find_if(progress, [&](const vsr::ReplicaProgress& peer) {
+      return peer.identity.node == node && !peer.is_voting && peer.is_caught_up;
+    });
+    const format::Member* member =
+        learner != progress.end() ? &learner->identity : membership.find_member(node);
+    if (member == nullptr) return {};
+    members.push_back(*member);
+  }
+  return members;
+}
+
+std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
+                          bool vsr::ReplicaProgress::*flag) {
+  return std::ranges::count_if(
+      progress, [&](const vsr::ReplicaProgress& peer) { return peer.is_voting && peer.*flag; });
+}
+
+}  // namespace
+
+void PrimaryDuties::reconcile_group(const control::ClusterMetadata& metadata, MonotonicTime now) {
+  const Progress progress = replica_.get_protocol().get_progress();
+  const bool lacks_majority = count_members(progress, &vsr::ReplicaProgress::is_reachable) <
+                              replica_.get_protocol().get_membership().get_majority_size();
+  replica_.set_isolated(
+      has_held_for(lacks_majority, isolated_since_, options_.replica.failure_timeout, now));
+
+  const GroupId group = replica_.get_group();
+  const control::Assignment* assignment = metadata.find_assignment(group);
+  if (assignment == nullptr || assignment->target_nodes.empty()) return;
+  reconcile_digests(metadata, progress, now);
+  // Older metadata could name the targets that the present epoch has already left.
+  if (assignment->membership.epoch == replica_.get_protocol().get_membership().epoch) {
+    reconcile_members(*assignment, progress);
+  }
+  reconcile_format(metadata.find_topic(group.topic)->format_version);
+  reconcile_primary(metadata.find_node(assignment->target_nodes.front()), progress, now);
+}
+
+void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
+                                      const Progress& progress) {
+  const format::Membership& membership = replica_.get_protocol().get_membership();
+  const bool has_learner = progress.size() > membership.members.size();
+  if (!(has_learner || assignment.is_moving()) || !replica_.can_propose()) return;
+  std::vector<format::Member> members = choose_members(assignment.target_nodes, membership, progress);
+  if (members.empty()) {
+    members = choose_members(assignment.list_member_nodes(), membership, progress);
+  }
+  if (members.empty() || std::ranges::is_permutation(members, membership.members)) return;
+  replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+    // It fails while too few of members are caught up, and the next call tries again.
+    (void)protocol.propose_reconfiguration(members, now);
+  });
+}
+
+void PrimaryDuties::reconcile_format(FormatVersion version) {
+  if (version == replica_.get_protocol().get_format_version() || !replica_.can_propose()) return;
+  replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+    // It fails for a version that this build lacks, which the control group refuses to assign.
+    (void)protocol.propose_format(version, now);
+  });
+}
+
+void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
+                                      const Progress& progress, MonotonicTime now) {
+  const vsr::Replica& protocol = replica_.get_protocol();
+  const std::vector<format::Member>& members = protocol.get_membership().members;
+  if (std::exchange(builds_version_, metadata.version) != metadata.version) {
+    Checksum builds;
+    for (const format::Member& member : members) {
+      const control::NodeInfo* node = metadata.find_node(member.node);
+      if (node != nullptr) builds = compute_checksum(to_bytes(node->build_id), builds);
+    }
+    if (std::exchange(member_builds_, builds) != builds) {
+      digest_state_ = DigestState::kPending;
+      digest_op_ = {};
+    }
+  }
+
+  const std::optional<vsr::DigestComparison> digests = protocol.compare_digests();
+  if (digests && digests->op == digest_op_) {
+    if (digests->mismatching_nodes.empty()) {
+      if (digests->pending_nodes.empty()) digest_state_ = DigestState::kMatched;
+    } else if (std::exchange(digest_state_, DigestState::kMismatched) != DigestState::kMismatched) {
+      log_error("event=digest_mismatch group={} op={} nodes={}", replica_.get_group(), digest_op_,
+                fmt::join(digests->mismatching_nodes, ","));
+    }
+  }
+
+  const bool is_due =
+      digest_state_ == DigestState::kPending
+          ? digest_op_ == Op{} || now - digest_time_ >= kDigestRetryInterval
+          : protocol.get_applied_id().op > digest_op_ && now - digest_time_ >= options_.digest_interval;
+  if (!is_due || count_members(progress, &vsr::ReplicaProgress::is_caught_up) < members.size() ||
+      !replica_.can_propose()) {
+    return;
+  }
+  digest_time_ = now;
+  replica_.send_event([&](vsr::Replica& replica, MonotonicTime time) {
+    digest_op_ = replica.propose_entry(format::EntryKind::kDigest, {}, 0, time).op;
+  });
+}
+
+void PrimaryDuties::reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
+                                      MonotonicTime now) {
+  const bool is_ready = preferred != nullptr && preferred->id != options_.node_id &&
+                        preferred->can_lead() &&
+                        std::ranges::any_of(progress, [&](const vsr::ReplicaProgress& peer) {
+                          return peer.identity.node == preferred->id && peer.is_voting &&
+                                 peer.is_caught_up && peer.is_willing_to_lead;
+                        });
+  if (!has_held_for(is_ready, preferred_ready_since_, options_.primary_return_delay, now)) return;
+  replica_.send_event([&](vsr::Replica& protocol, MonotonicTime time) {
+    protocol.start_handover(preferred->id, time);
+  });
+}
+
+std::optional<control::GroupReport> PrimaryDuties::take_report(MonotonicTime now) {
+  const vsr::Replica& protocol = replica_.get_protocol();
+  control::GroupReport report{.group = replica_.get_group(),
+                              .leader_epoch = replica_.get_leader_epoch(),
+                              .membership = protocol.get_membership(),
+                              .stored_size = report_.stored_size,
+                              .format_version = protocol.get_format_version(),
+                              .digest_state = digest_state_};
+  for (const vsr::ReplicaProgress& peer : protocol.get_progress()) {
+    if (peer.is_voting && peer.is_caught_up) report.in_sync_nodes.push_back(peer.identity.node);
+  }
+  const vsr::RecordStore* records = replica_.get_machine().get_record_store();
+  if (records != nullptr && now >= next_size_report_time_) {
+    next_size_report_time_ = now + 1s;
+    report.stored_size = records->get_stored_size();
+  }
+  if (report == report_) return std::nullopt;
+  report_ = report;
+  return report;
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "control/metadata.h"
+#include "control/reports.h"
+#include "node/replica/hosted_replica.h"
+
+namespace vrlog::node {
+
+// Moves a group toward the state that the cluster metadata assigns to it: members, format version
+// and preferred primary. It exists while the replica is the primary of one view.
+class PrimaryDuties {
+ public:
+  PrimaryDuties(const NodeOptions& options, HostedReplica& replica)
+      : options_(options), replica_(replica) {}
+
+  void reconcile_group(const control::ClusterMetadata& metadata, MonotonicTime now);
+
+  // Returns the report for the control group, unless it equals the last one.
+  std::optional<control::GroupReport> take_report(MonotonicTime now);
+  // The control group has forgotten the last report.
+  void reset_report() { report_ = {}; }
+
+ private:
+  using Progress = std::vector<vsr::ReplicaProgress>;
+
+  void reconcile_members(const control::Assignment& assignment, const Progress& progress);
+  void reconcile_format(FormatVersion version);
+  void reconcile_digests(const control::ClusterMetadata& metadata, const Progress& progress,
+                         MonotonicTime now);
+  void reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
+                         MonotonicTime now);
+
+  const NodeOptions& options_;
+  HostedReplica& replica_;
+  control::GroupReport report_;
+  MonotonicTime next_size_report_time_ = MonotonicTime::min();
+  std::optional<MonotonicTime> isolated_since_;
+  std::optional<MonotonicTime> preferred_ready_since_;
+
+  control::MetadataVersion builds_version_;
+  Checksum member_builds_;
+  control::DigestState digest_state_ = control::DigestState::kPending;
+  // The last kDigest entry that was proposed with the present member_builds_, and when.
+  Op digest_op_;
+  MonotonicTime digest_time_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,42 @@
+#include "node/replica/proposal_tracker.h"
+
+#include "base/probe.h"
+
+namespace vrlog::node {
+
+void ProposalTracker::add_proposal(format::EpochView view, format::EntryId entry,
+                                   vsr::ProposalCallback on_outcome) {
+  for (vsr::ProposalCallback& barrier : barriers_) {
+    proposals_.push_back({view, entry, std::move(barrier)});
+  }
+  barriers_.clear();
+  if (on_outcome) proposals_.push_back({view, entry, std::move(on_outcome)});
+}
+
+void ProposalTracker::resolve_proposals(format::EpochView view, format::EntryId applied) {
+  while (!proposals_.empty()) {
+    const Proposal& first = proposals_.front();
+    if (first.entry == applied && applied.op > Op{}) {
+      complete_first(vsr::Outcome::kCompleted);
+    } else if (first.entry.op <= applied.op || first.view < view) {
+      // Views never decrease along a log, so no entry of an earlier view can follow.
+      hit_probe<"node.proposal_dropped">();
+      complete_first(vsr::Outcome::kNotExecuted);
+    } else {
+      return;
+    }
+  }
+}
+
+void ProposalTracker::abandon_proposals() {
+  drop_waiting_barriers();
+  while (!proposals_.empty()) complete_first(vsr::Outcome::kUnknown);
+}
+
+void ProposalTracker::complete_first(vsr::Outcome outcome) {
+  vsr::ProposalCallback on_outcome = std::move(proposals_.front().on_outcome);
+  proposals_.pop_front();
+  on_outcome(outcome);
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "vsr/state_machine.h"
+
+namespace vrlog::node {
+
+// Finds the outcome of each entry that a replica proposed, also after its view has ended.
+// Only resolve_proposals and abandon_proposals run callbacks.
+class ProposalTracker {
+ public:
+  // on_outcome may be null. The entry also serves every barrier that still waits for one.
+  void add_proposal(format::EpochView view, format::EntryId entry,
+                    vsr::ProposalCallback on_outcome);
+
+  // on_outcome shares the outcome of the next proposal.
+  void add_barrier(vsr::ProposalCallback on_outcome) { barriers_.push_back(std::move(on_outcome)); }
+  bool has_waiting_barriers() const { return !barriers_.empty(); }
+  // The replica will propose nothing more: waiting barriers end with the proposals before them.
+  void drop_waiting_barriers() { add_proposal({}, {}, nullptr); }
+
+  // Reports the outcomes that follow from the applied entry, which was prepared in view.
+  void resolve_proposals(format::EpochView view, format::EntryId applied);
+  // Reports kUnknown for all.
+  void abandon_proposals();
+
+  
+
+ private:
+  struct Proposal {
+    format::EpochView view;
+    format::EntryId entry;
+    vsr::ProposalCallback on_outcome;
+  };
+
+  void complete_first(vsr::Outcome outcome);
+
+  std::deque<Proposal> proposals_;
+  std::vector<vsr::ProposalCallback> barriers_;
+};
+
+}  // namespace vrlog::node

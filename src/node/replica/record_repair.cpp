@@ -1,0 +1,76 @@
+#include "node/replica/record_repair.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace vrlog::node {
+namespace {
+
+// The delay after each round in which no member supplied the records.
+constexpr Duration kRetryDelay = 500ms;
+
+}  // namespace
+
+RecordRepair::RecordRepair(ReplicaContext& context, const vsr::Replica& protocol,
+                           vsr::RecordStore& records)
+    : context_(context),
+      protocol_(protocol),
+      records_(records),
+      retry_timer_(context.loop.create_timer([this] { request_chunk(); })) {
+  request_chunk();
+}
+
+void RecordRepair::request_chunk() {
+  context_.limiter.acquire_permit(lifetime_.guard_callback([this](TransferLimiter::Permit permit) {
+    permit_ = std::move(permit);
+    read_chunk();
+  }));
+}
+
+void RecordRepair::read_chunk() {
+  const std::optional<vsr::OffsetRange> damage = records_.find_damaged_range();
+  std::vector<format::Member> peers = protocol_.get_membership().members;
+  std::erase_if(peers, [&](format::Member peer) { return peer.node == context_.options.node_id; });
+  if (!damage || peers.empty()) {
+    permit_.reset();
+    retry_timer_->start_timer(kRetryDelay);
+    return;
+  }
+  const NodeId donor = peers[member_index_ % peers.size()].node;
+  const ReadRecords arguments{
+      .start = damage->start,
+      .max_size = static_cast<std::uint32_t>(context_.options.transfer_chunk_size)};
+  auto on_reply = [this, donor, start = damage->start](Result<ReadRecords::Reply> reply) {
+    if (!reply) {
+      finish_chunk(tl::make_unexpected(reply.error()));
+    } else if (reply->chunk.range.start > start || reply->chunk.range.end <= start) {
+      finish_chunk(make_error(ErrorCode::kNotFound, "node {} lacks offset={}", donor, start));
+    } else {
+      hit_probe<"node.records_repaired">();
+      context_.limiter.charge_bytes(reply->chunk.bytes.size());
+      records_.repair_chunk(
+          std::move(reply->chunk),
+          lifetime_.guard_callback([this](const Result<>& result) { finish_chunk(result); }));
+    }
+  };
+  context_.caller.call_replica(donor, protocol_.get_durable_state().group, arguments,
+                               lifetime_.guard_callback(on_reply));
+}
+
+void RecordRepair::finish_chunk(const Result<>& result) {
+  permit_.reset();
+  if (result) {
+    failure_count_ = 0;
+    request_chunk();
+    return;
+  }
+  ++member_index_;
+  const std::size_t member_count = protocol_.get_membership().members.size();
+  if (++failure_count_ == member_count) {
+    log_warning("event=repair_waiting group={} reason={:?}", protocol_.get_durable_state().group,
+                result.error().message);
+  }
+  retry_timer_->start_timer(failure_count_ % member_count == 0 ? kRetryDelay : Duration::zero());
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "base/lifetime.h"
+#include "node/replica/replica_context.h"
+#include "vsr/replica.h"
+
+namespace vrlog::node {
+
+// Replaces a replica's damaged records with copies from the other members, which it tries in turn.
+class RecordRepair {
+ public:
+  RecordRepair(ReplicaContext& context, const vsr::Replica& protocol, vsr::RecordStore& records);
+
+ private:
+  void request_chunk();
+  void read_chunk();
+  void finish_chunk(const Result<>& result);
+
+  ReplicaContext& context_;
+  const vsr::Replica& protocol_;
+  vsr::RecordStore& records_;
+  std::size_t member_index_ = 0;
+  std::size_t failure_count_ = 0;
+  TransferLimiter::Permit permit_;
+  std::unique_ptr<io::Timer> retry_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "node/options.h"
+#include "node/replica/replica_caller.h"
+#include "node/replica/transfer_limiter.h"
+#include "node/statistics.h"
+#include "storage/segment/segment_cache.h"
+#include "storage/shard_store.h"
+
+namespace vrlog::node {
+
+class HostedReplica;
+
+class ReplicaOwner {
+ public:
+  virtual ~ReplicaOwner() = default;
+
+  // Must call handle_wal_progress on the group's replica once sequence is durable.
+  virtual void watch_wal_sequence(GroupId group, storage::WalSequence sequence) = 0;
+  // The replica's primary changed, or it started or stopped leading.
+  virtual void handle_primary_change(HostedReplica& replica) = 0;
+  virtual void handle_fatal_error(const Error& error) = 0;
+};
+
+// What the replicas of one shard share.
+struct ReplicaContext {
+  const NodeOptions& options;
+  io::EventLoop& loop;
+  net::PeerNetwork& network;
+  ReplicaCaller& caller;
+  storage::ShardStore& store;
+  storage::SegmentCache& segment_cache;
+  TransferLimiter& limiter;
+  ReplicaOwner& owner;
+  // Each replica's share of NodeOptions::entry_cache_size.
+  std::size_t entry_cache_share = 0;
+  // The lowest limit of any node in the cluster.
+  std::size_t max_command_size = 0;
+  TransferStatistics statistics;
+};
+
+}  // namespace vrlog::node

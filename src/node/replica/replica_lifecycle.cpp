@@ -1,0 +1,209 @@
+#include "base/log.h"
+#include "base/probe.h"
+#include "kafka/coordinator/coordinator.h"
+#include "node/completion.h"
+#include "node/replica/replica_set.h"
+#include "node/sharding.h"
+
+// The part of ReplicaSet that opens, creates, replaces and removes replicas.
+namespace vrlog::node {
+
+Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recovered) {
+  for (storage::RecoveredReplica& replica : recovered) {
+    if (!replica.state || replica.is_checkpoint_lost) {
+      hit_probe<"node.replica_unusable">();
+      slots_[replica.group].state = SlotState::kUnusable;
+      continue;
+    }
+    TRY(open_replica({.durable = *replica.state, .entries = std::move(replica.entries)},
+                     replica.checkpoint));
+  }
+  return {};
+}
+
+Result<> ReplicaSet::open_replica(vsr::BootState boot,
+                                  const std::optional<storage::VersionedContent>& checkpoint) {
+  const GroupId group = boot.durable.group;
+  const bool is_new = boot.is_new;
+  Slot& slot = slots_[group];
+  const auto create_machine =
+      [&](vsr::StateMachineHost& host) -> Result<std::unique_ptr<vsr::StateMachine>> {
+    if (group == kControlGroup) return dependencies_.node.get_agent().create_state_machine(host);
+    if (group.topic == kConsumerGroupTopic) return kafka::create_coordinator(context_.loop, host);
+    auto partition = partition::create_partition(group, store_.get_segment_directory(group), host,
+                                                 segment_cache_);
+    if (!is_new) TRY(partition->open_segments());
+    slot.partition = partition.get();
+    return partition;
+  };
+  slot.replica =
+      TRY(HostedReplica::open_replica(context_, std::move(boot), checkpoint, create_machine));
+  slot.state = SlotState::kOpened;
+  return {};
+}
+
+void ReplicaSet::start_replica(Slot& slot) {
+  slot.state = SlotState::kRunning;
+  running_[slot.replica->get_group()] = slot.replica.get();
+  configure_partition(slot);
+  slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+    protocol.start_protocol(now);
+    protocol.set_willing_to_lead(is_willing_to_lead_, now);
+  });
+}
+
+void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
+  const auto previous = std::exchange(metadata_, std::move(metadata));
+  update_willingness();
+  const control::RebalanceState& rebalance = metadata_->rebalance;
+  const bool has_limit = rebalance.is_running && rebalance.bytes_per_second > 0;
+  limiter_.set_rate((has_limit ? rebalance.bytes_per_second : context_.options.transfer_rate) /
+                    dependencies_.shard_count);
+
+  for (auto& [group, slot] : slots_) {
+    if (slot.state == SlotState::kOpened) start_replica(slot);
+    reconcile_replica(group);
+  }
+  for (const auto& [id, topic] : metadata_->topics) {
+    if (previous && previous->find_topic(id) == topic.get()) continue;
+    for (std::uint32_t index = 0; index < topic->partitions.size(); ++index) {
+      const GroupId group{.topic = id, .partition = index};
+      if (topic->partitions[index]->includes_node(context_.options.node_id) &&
+          get_shard_index(group, dependencies_.shard_count) == dependencies_.shard_index &&
+          !slots_.contains(group)) {
+        reconcile_replica(group);
+      }
+    }
+  }
+}
+
+void ReplicaSet::reconcile_replica(GroupId group) {
+  if (is_closing_) return;
+  const NodeId node_id = context_.options.node_id;
+  const control::Assignment* assignment = metadata_->find_assignment(group);
+  const auto found = slots_.find(group);
+  if (found == slots_.end()) {
+    if (assignment == nullptr) return;
+    const format::Member founder{node_id,
+                                 format::derive_founding_incarnation(dependencies_.disk_id, group)};
+    const format::Membership& membership = assignment->membership;
+    if (membership.epoch == MembershipEpoch{} && membership.contains(founder)) {
+      create_replica(
+          vsr::make_founder_state(group, founder, membership, assignment->founding_format_version));
+    } else {
+      create_learner(group);
+    }
+    return;
+  }
+
+  const Slot& slot = found->second;
+  if (slot.state == SlotState::kChanging) return;
+  // The replica can be a member of an epoch that no primary has reported yet.
+  const auto is_newer_member = [&] {
+    const format::Membership& membership = slot.replica->get_protocol().get_membership();
+    return membership.epoch > assignment->membership.epoch &&
+           membership.find_member(node_id) != nullptr;
+  };
+  if (metadata_->is_topic_deleted(group.topic) ||
+      (assignment != nullptr && !assignment->includes_node(node_id) &&
+       !(slot.replica && is_newer_member()))) {
+    remove_replica(group);
+  } else if (assignment != nullptr && slot.replica) {
+    configure_partition(slot);
+    slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.add_membership_hint(assignment->membership, now);
+    });
+  }
+}
+
+void ReplicaSet::configure_partition(const Slot& slot) const {
+  const GroupId group = slot.replica->get_group();
+  const control::Assignment* assignment = metadata_->find_assignment(group);
+  if (slot.partition == nullptr || assignment == nullptr) return;
+  const control::TopicConfig& config = metadata_->find_topic(group.topic)->config;
+  slot.partition->set_config({.retention_ms = config.retention_ms,
+                              .retention_bytes = config.retention_bytes,
+                              .segment_bytes = config.segment_bytes,
+                              .timestamp_type = config.uses_log_append_time
+                                                    ? partition::TimestampType::kLogAppendTime
+                                                    : partition::TimestampType::kCreateTime});
+}
+
+void ReplicaSet::create_learner(GroupId group) {
+  const control::Assignment* assignment = metadata_->find_assignment(group);
+  const NodeId node_id = context_.options.node_id;
+  if (assignment == nullptr || !assignment->includes_node(node_id) || is_closing_) return;
+  hit_probe<"node.learner_created">();
+  const format::DurableState state =
+      vsr::make_learner_state(group, {node_id, Incarnation{context_.loop.generate_random()}},
+                              assignment->membership, assignment->founding_format_version);
+  close_replica(group, [this, state] { create_replica(state); });
+}
+
+void ReplicaSet::create_replica(const format::DurableState& state) {
+  if (is_closing_) return;
+  slots_[state.group].state = SlotState::kChanging;
+  store_.create_replica(state, [this, state] {
+    if (is_closing_) return;
+    log_info("event=replica_created group={} incarnation={:x}", state.group,
+             state.identity.incarnation);
+    if (const Result<> opened = open_replica({.durable = state, .is_new = true}, {}); !opened) {
+      handle_fatal_error(opened.error());
+      return;
+    }
+    start_replica(slots_.at(state.group));
+    reconcile_replica(state.group);
+  });
+}
+
+void ReplicaSet::close_replica(GroupId group, Task on_closed) {
+  Slot& slot = slots_[group];
+  slot.state = SlotState::kChanging;
+  if (!slot.replica) {
+    on_closed();
+    return;
+  }
+  running_.erase(group);
+  slot.replica->close_replica();
+  closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());
+  Task destroy = [this, &slot, on_closed = std::move(on_closed)]() mutable {
+    context_.loop.post_task(
+        lifetime_.guard_callback([&slot, on_closed = std::move(on_closed)]() mutable {
+          slot.duties.reset();
+          slot.duties_view.reset();
+          slot.partition = nullptr;
+          slot.replica.reset();
+          on_closed();
+        }));
+  };
+  if (slot.partition != nullptr) {
+    slot.partition->close_segments(std::move(destroy));
+  } else {
+    destroy();
+  }
+}
+
+void ReplicaSet::remove_replica(GroupId group) {
+  close_replica(group, [this, group] {
+    if (is_closing_) return;
+    store_.remove_replica(group, [this, group] {
+      hit_probe<"node.replica_removed">();
+      log_info("event=replica_removed group={}", group);
+      slots_.erase(group);
+      reconcile_replica(group);
+    });
+  });
+}
+
+void ReplicaSet::close_replicas(Task on_closed) {
+  is_closing_ = true;
+  Completion completion([this, on_closed = std::move(on_closed)]() mutable {
+    store_.close_store(std::move(on_closed));
+  });
+  for (const auto& [group, slot] : slots_) {
+    if (slot.state == SlotState::kRunning) close_replica(group, completion.add_part());
+  }
+  completion.seal_parts();
+}
+
+}  // namespace vrlog::node

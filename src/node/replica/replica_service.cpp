@@ -1,0 +1,92 @@
+#include "node/replica/replica_service.h"
+
+#include "base/checksum.h"
+#include "storage/segment/batch_view.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr std::size_t kMaxChunkSize = 4 << 20;
+
+void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback on_done) {
+  vsr::RecordStore& records = *replica.get_machine().get_record_store();
+  const vsr::OffsetRange stored = records.get_stored_range();
+  const Offset start = std::max(call.start, stored.start);
+  if (start >= stored.end) {
+    on_done(ReadRecords::Reply{.chunk = {.range = {stored.end, stored.end}},
+                               .stored = stored});
+    return;
+  }
+  records.read_chunk(start, std::min<std::size_t>(call.max_size, kMaxChunkSize),
+                     [stored, on_done = std::move(on_done)](Result<vsr::RecordChunk> chunk) mutable {
+                       if (chunk) {
+                         on_done(ReadRecords::Reply{*std::move(chunk), stored});
+                       } else {
+                         on_done(CallFailure{chunk.error().message});
+                       }
+                     });
+}
+
+void answer_call(HostedReplica& replica, const ReadSnapshot& /*call*/, CallCallback on_done) {
+  replica.pin_entry_cache();
+  on_done(replica.save_snapshot());
+}
+
+void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCallback on_done) {
+  const ReplicaSnapshot snapshot = replica.save_snapshot();
+  const auto digests = replica.get_protocol().compare_digests();
+  DescribeReplica::Reply reply{
+      .identity = replica.get_protocol().get_durable_state().identity,
+      .applied = snapshot.entry,
+      .state_digest = compute_checksum(snapshot.machine_state),
+      .has_digest_mismatch = digests && !digests->mismatching_nodes.empty()};
+  if (const vsr::RecordStore* records = replica.get_machine().get_record_store()) {
+    reply.records = {records->get_stored_range().start, snapshot.end_offset};
+  }
+  on_done(reply);
+}
+
+// Chains the checksum batch by batch, so that it does not depend on where chunks end.
+void checksum_batches(vsr::RecordStore& records, ChecksumRecords remaining, Checksum checksum,
+                      CallCallback on_done) {
+  if (remaining.range.start >= remaining.range.end || remaining.max_size == 0) {
+    on_done(ChecksumRecords::Reply{.end = remaining.range.start, .checksum = checksum});
+    return;
+  }
+  auto on_chunk = [&records, remaining, checksum,
+                   on_done = std::move(on_done)](const Result<vsr::RecordChunk>& chunk) mutable {
+    if (!chunk) {
+      on_done(CallFailure{chunk.error().message});
+      return;
+    }
+    Bytes bytes = chunk->bytes;
+    while (const auto batch = storage::take_batch(bytes)) {
+      if (batch->get_base_offset() >= remaining.range.end) break;
+      checksum = compute_checksum(batch->get_bytes(), checksum);
+      remaining.range.start = batch->get_end_offset();
+    }
+    remaining.max_size -= std::min<std::uint64_t>(remaining.max_size, chunk->bytes.size());
+    checksum_batches(records, remaining, checksum, std::move(on_done));
+  };
+  records.read_chunk(remaining.range.start, kMaxChunkSize / 4, std::move(on_chunk));
+}
+
+void answer_call(HostedReplica& replica, const ChecksumRecords& call, CallCallback on_done) {
+  checksum_batches(*replica.get_machine().get_record_store(), call, {}, std::move(on_done));
+}
+
+}  // namespace
+
+void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCallback on_done) {
+  const bool reads_records = std::holds_alternative<ReadRecords>(arguments) ||
+                             std::holds_alternative<ChecksumRecords>(arguments);
+  if (reads_records && replica.get_machine().get_record_store() == nullptr) {
+    on_done(CallFailure{"the group stores no records"});
+  } else if (!reads_records && replica.get_checkpointer().is_installing()) {
+    on_done(CallFailure{"the replica is installing a snapshot"});
+  } else {
+    std::visit([&](const auto& call) { answer_call(replica, call, std::move(on_done)); }, arguments);
+  }
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,188 @@
+#include "node/replica/replica_set.h"
+
+namespace vrlog::node {
+namespace {
+
+// The bytes of an entry's frame that are not its body, with room for later format versions.
+constexpr std::size_t kEntryOverhead = 256;
+constexpr std::uint32_t kTicksPerReconciliation = 2;
+constexpr std::uint32_t kTicksPerProblemReport = 10;
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard& recovered)
+    : dependencies_(dependencies),
+      store_(dependencies.loop, recovered, *this),
+      segment_cache_(dependencies.loop, dependencies.options.segments),
+      limiter_(dependencies.loop, dependencies.options.transfer_rate / dependencies.shard_count),
+      context_{.options = dependencies.options,
+               .loop = dependencies.loop,
+               .network = dependencies.network,
+               .caller = dependencies.caller,
+               .store = store_,
+               .segment_cache = segment_cache_,
+               .limiter = limiter_,
+               .owner = *this,
+               .entry_cache_share = dependencies.options.entry_cache_size,
+               .max_command_size = store_.get_max_entry_size() - kEntryOverhead} {}
+
+void ReplicaSet::watch_wal_sequence(GroupId group, storage::WalSequence sequence) {
+  wal_sequences_.emplace_back(sequence, group);
+}
+
+void ReplicaSet::handle_entries_durable(storage::WalSequence sequence) {
+  while (!wal_sequences_.empty() && wal_sequences_.front().first <= sequence) {
+    HostedReplica* replica = find_replica(wal_sequences_.front().second);
+    wal_sequences_.pop_front();
+    if (replica != nullptr) replica->handle_wal_progress(sequence);
+  }
+}
+
+void ReplicaSet::handle_checkpoint_needed(GroupId group) {
+  if (HostedReplica* replica = find_replica(group)) replica->get_checkpointer().request_checkpoint();
+}
+
+void ReplicaSet::handle_disk_full_changed(bool /*is_full*/) { update_willingness(); }
+
+void ReplicaSet::handle_backlog_cleared() {
+  for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
+}
+
+void ReplicaSet::handle_fatal_error(const Error& error) { dependencies_.node.stop_node(error); }
+
+void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
+  if (HostedReplica* replica = find_replica(heartbeat.group)) {
+    replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.handle_heartbeat(sender, heartbeat, now);
+    });
+    return;
+  }
+  const auto slot = slots_.find(heartbeat.group);
+  const auto* start_view = heartbeat.find_message<vsr::StartView>();
+  if (slot != slots_.end() && slot->second.state == SlotState::kUnusable && start_view != nullptr &&
+      start_view->is_serving) {
+    create_learner(heartbeat.group);
+  }
+}
+
+void ReplicaSet::handle_tick(MonotonicTime now) {
+  const bool should_reconcile = ++tick_count_ % kTicksPerReconciliation == 0;
+  for (auto& [group, slot] : slots_) {
+    if (slot.state != SlotState::kRunning) continue;
+    slot.replica->handle_tick(now);
+    if (!should_reconcile) continue;
+    update_duties(slot);
+    if (slot.duties) {
+      report_group(slot);
+      slot.duties->reconcile_group(*metadata_, now);
+    } else if (slot.replica->get_protocol().needs_new_incarnation()) {
+      create_learner(group);
+    }
+  }
+  if (should_reconcile) update_cache_share();
+  if (tick_count_ % kTicksPerProblemReport == 0) report_problems();
+}
+
+// Busy replicas share what the replicas below their share leave unused.
+void ReplicaSet::update_cache_share() {
+  std::size_t remaining_size = context_.options.entry_cache_size;
+  std::size_t busy_count = 0;
+  for_each_replica([&](const HostedReplica& replica) {
+    const std::size_t size = replica.get_protocol().get_cache_size();
+    if (size >= context_.entry_cache_share / 2) {
+      ++busy_count;
+    } else {
+      remaining_size -= std::min(remaining_size, size);
+    }
+  });
+  context_.entry_cache_share =
+      std::max(remaining_size / std::max<std::size_t>(busy_count, 1),
+               context_.options.entry_cache_size / std::max<std::size_t>(slots_.size(), 1));
+}
+
+void ReplicaSet::set_draining(bool is_draining) {
+  is_draining_ = is_draining;
+  update_willingness();
+}
+
+void ReplicaSet::update_willingness() {
+  const control::NodeInfo* node =
+      metadata_ ? metadata_->find_node(context_.options.node_id) : nullptr;
+  const bool is_willing =
+      !is_draining_ && !store_.is_disk_full() && (node == nullptr || node->can_lead());
+  if (std::exchange(is_willing_to_lead_, is_willing) == is_willing) return;
+  broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) { protocol.set_willing_to_lead(is_willing, now); });
+}
+
+void ReplicaSet::handle_primary_change(HostedReplica& replica) {
+  dependencies_.router.handle_primary_hint(replica.get_group(), replica.get_primary());
+  Slot& slot = slots_.at(replica.get_group());
+  update_duties(slot);
+  report_group(slot);
+}
+
+void ReplicaSet::update_duties(Slot& slot) const {
+  const std::optional<format::EpochView> view = slot.replica->get_protocol().get_leading_view();
+  if (std::exchange(slot.duties_view, view) == view) return;
+  slot.duties.reset();
+  if (view) slot.duties.emplace(context_.options, *slot.replica);
+}
+
+void ReplicaSet::report_group(Slot& slot) {
+  if (!slot.replica->is_leading() || !slot.duties) {
+    if (!std::exchange(slot.is_reported, false)) return;
+    if (slot.duties) slot.duties->reset_report();
+    dependencies_.node.call_agent(
+        [group = slot.replica->get_group()](control::Agent& agent) { agent.withdraw_group(group); });
+    return;
+  }
+  std::optional<control::GroupReport> report =
+      slot.duties->take_report(context_.loop.get_monotonic_time());
+  if (!report) return;
+  slot.is_reported = true;
+  dependencies_.node.call_agent([report = *std::move(report)](control::Agent& agent) mutable {
+    agent.report_group(std::move(report));
+  });
+}
+
+std::map<GroupId, std::string> ReplicaSet::list_problems() const {
+  std::map<GroupId, std::string> problems;
+  for (const auto& [group, slot] : slots_) {
+    if (slot.state == SlotState::kUnusable) {
+      problems[group] = "its durable record or checkpoint is lost, and it waits for a primary";
+    } else if (slot.state != SlotState::kRunning) {
+      problems[group] = "its files are being created or removed";
+    } else if (!slot.replica->is_voting()) {
+      const vsr::ReplicaStatus status = slot.replica->get_protocol().get_status();
+      problems[group] = status.wait_reason.empty() ? "it is a learner" : status.wait_reason;
+    }
+  }
+  return problems;
+}
+
+void ReplicaSet::report_problems() {
+  std::map<GroupId, std::string> changes = list_problems();
+  if (changes == reported_problems_) return;
+  // A problem that has ended is reported with an empty reason.
+  for (const auto& [group, reason] : std::exchange(reported_problems_, changes)) {
+    changes.try_emplace(group);
+  }
+  dependencies_.node.call_agent([changes = std::move(changes)](control::Agent& agent) {
+    for (const auto& [group, reason] : changes) agent.report_replica_problem(group, reason);
+  });
+}
+
+void ReplicaSet::add_statistics(ShardStatistics& statistics) const {
+  statistics.storage = store_.get_statistics();
+  statistics.segments = segment_cache_.get_statistics();
+  statistics.transfers = context_.statistics;
+  statistics.is_disk_full = store_.is_disk_full();
+  statistics.replicas = closed_totals_;
+  for_each_replica([&](const HostedReplica& replica) {
+    statistics.replicas.add_counters(replica.get_protocol().get_statistics());
+    statistics.replicas.add_gauges(replica.get_protocol().get_status(),
+                                   replica.get_machine().get_record_store());
+  });
+}
+
+}  // namespace vrlog::node

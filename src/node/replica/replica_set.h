@@ -1,0 +1,136 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+
+#include "node/node_services.h"
+#include "node/replica/hosted_replica.h"
+#include "node/replica/primary_duties.h"
+#include "node/routing/router.h"
+#include "node/statistics.h"
+#include "partition/partition.h"
+#include "storage/data_directory.h"
+
+namespace vrlog::node {
+
+// One shard's store and replicas. It creates and removes replicas as the cluster metadata says.
+class ReplicaSet final : storage::ShardListener, ReplicaOwner {
+ public:
+  struct Dependencies {
+    const NodeOptions& options;
+    io::EventLoop& loop;
+    net::PeerNetwork& network;
+    ReplicaCaller& caller;
+    Router& router;
+    NodeServices& node;
+    DiskId disk_id;
+    std::size_t shard_index = 0;
+    std::size_t shard_count = 1;
+  };
+
+  ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard& recovered);
+
+  // replica_lifecycle.cpp
+  Result<> open_replicas(std::vector<storage::RecoveredReplica> recovered);
+  // The first call also starts the recovered replicas.
+  void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
+  // Closes every replica and the store. The set can then only be destroyed.
+  void close_replicas(Task on_closed);
+
+  // Returns a running replica, or null.
+  HostedReplica* find_replica(GroupId group) const {
+    const auto found = running_.find(group);
+    return found == running_.end() ? nullptr : found->second;
+  }
+
+  void for_each_replica(auto callback) const {
+    for (const auto& [group, slot] : slots_) {
+      if (slot.state == SlotState::kRunning) callback(*slot.replica);
+    }
+  }
+
+  // Calls HostedReplica::send_event on every running replica.
+  void broadcast_event(auto event) const {
+    for_each_replica([&](HostedReplica& replica) { replica.send_event(event); });
+  }
+
+  void handle_tick(MonotonicTime now);
+  void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
+  void set_draining(bool is_draining);
+
+  // Returns why each replica that is not voting in a started view, or is missing, is in that state.
+  std::map<GroupId, std::string> list_problems() const;
+  void add_statistics(ShardStatistics& statistics) const;
+  ReplicaContext& get_context() { return context_; }
+
+ private:
+  enum class SlotState : std::uint8_t {
+    kOpened,
+    kRunning,
+    // Its files are being created, replaced or removed.
+    kChanging,
+    // Its durable record or checkpoint is lost. Its segments are kept until the group is seen to
+    // serve without it.
+    kUnusable,
+  };
+
+  struct Slot {
+    SlotState state = SlotState::kChanging;
+    std::unique_ptr<HostedReplica> replica;
+    // The replica's state machine, if it is a data partition.
+    partition::Partition* partition = nullptr;
+    std::optional<PrimaryDuties> duties;
+    std::optional<format::EpochView> duties_view;
+    bool is_reported = false;
+  };
+
+  // storage::ShardListener
+  void handle_entries_durable(storage::WalSequence sequence) override;
+  void handle_checkpoint_needed(GroupId group) override;
+  void handle_disk_full_changed(bool is_full) override;
+  void handle_backlog_cleared() override;
+  void handle_fatal_error(const Error& error) override;
+
+  // ReplicaOwner
+  void watch_wal_sequence(GroupId group, storage::WalSequence sequence) override;
+  void handle_primary_change(HostedReplica& replica) override;
+
+  void update_willingness();
+  void update_cache_share();
+  void update_duties(Slot& slot) const;
+  void report_group(Slot& slot);
+  void report_problems();
+
+  // replica_lifecycle.cpp
+  Result<> open_replica(vsr::BootState boot,
+                        const std::optional<storage::VersionedContent>& checkpoint);
+  void start_replica(Slot& slot);
+  void reconcile_replica(GroupId group);
+  void configure_partition(const Slot& slot) const;
+  void create_learner(GroupId group);
+  void create_replica(const format::DurableState& state);
+  void close_replica(GroupId group, Task on_closed);
+  void remove_replica(GroupId group);
+
+  Dependencies dependencies_;
+  storage::ShardStore store_;
+  storage::SegmentCache segment_cache_;
+  TransferLimiter limiter_;
+  ReplicaContext context_;
+  std::shared_ptr<const control::ClusterMetadata> metadata_;
+  std::map<GroupId, Slot> slots_;
+  absl::flat_hash_map<GroupId, HostedReplica*> running_;
+  std::deque<std::pair<storage::WalSequence, GroupId>> wal_sequences_;
+  std::map<GroupId, std::string> reported_problems_;
+  // The counters of replicas that no longer exist.
+  ReplicaTotals closed_totals_;
+  std::uint32_t tick_count_ = 0;
+  bool is_draining_ = false;
+  bool is_willing_to_lead_ = true;
+  bool is_closing_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/lifetime.h"
+#include "node/replica/replica_context.h"
+
+namespace vrlog::node {
+
+// Copies the records that a replica lacks from one donor, and then fetches a snapshot that they
+// cover. The record store keeps what was copied, so a later transfer resumes after it.
+class StateTransfer {
+ public:
+  using Callback = Function<void(Result<ReplicaSnapshot>)>;
+
+  // records may be null. on_done never runs inside this call, and may destroy the transfer.
+  StateTransfer(ReplicaContext& context, GroupId group, NodeId donor, vsr::RecordStore* records,
+                Callback on_done);
+
+ private:
+  void read_chunk();
+  void import_chunk(ReadRecords::Reply reply);
+  void read_snapshot();
+  // Ends the transfer if the snapshot's records are all stored.
+  void continue_after_snapshot();
+  void finish_transfer(Result<ReplicaSnapshot> result);
+
+  // Returns a callback that passes a value on to step, and ends the transfer after an error.
+  template <typename Value, typename Step>
+  Function<void(Result<Value>)> make_step(Step step);
+
+  ReplicaContext& context_;
+  GroupId group_;
+  NodeId donor_;
+  vsr::RecordStore* records_;
+  Callback on_done_;
+  TransferLimiter::Permit permit_;
+  // The donor's end when the transfer began. Later records are not throttled, so the transfer
+  // finishes at any append rate.
+  std::optional<Offset> throttled_end_;
+  std::optional<ReplicaSnapshot> snapshot_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/lifetime.h"
+#include "io/event_loop.h"
+
+namespace vrlog::node {
+
+// Bounds the rate and the number of the chunks that one shard copies from its peers at a time.
+class TransferLimiter {
+ public:
+  // The right to copy one chunk. Destroying the last copy returns it.
+  using Permit = std::shared_ptr<void>;
+
+  TransferLimiter(io::EventLoop& loop, std::uint64_t bytes_per_second);
+
+  void set_rate(std::uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  // Grants permits in order, and never inside this call.
+  void acquire_permit(Function<void(Permit)> on_acquired);
+  // Delays later permits by the time that size bytes take at the rate.
+  void charge_bytes(std::size_t size);
+
+ private:
+  void schedule_grant();
+  void grant_permit();
+
+  io::EventLoop& loop_;
+  std::uint64_t bytes_per_second_;
+  std::size_t permit_count_ = 0;
+  MonotonicTime next_grant_time_;
+  std::deque<Function<void(Permit)>> waiters_;
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+// Returns the time that size bytes take at bytes_per_second.
+Duration compute_transfer_time(std::size_t size, std::uint64_t bytes_per_second);
+
+}  // namespace vrlog::node

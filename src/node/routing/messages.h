@@ -1,0 +1,72 @@
+#pragma once
+
+#include <vector>
+
+#include "format/envelope.h"
+#include "vsr/request.h"
+
+namespace vrlog::node {
+
+// Names one period in which a primary admits requests. A token that was refused once is never
+// accepted again, so a primary executes a prefix of the requests that are sent with one token.
+using AdmissionToken = StrongInteger<struct AdmissionTokenTag, std::uint64_t>;
+
+struct RoutedRequest {
+  std::uint64_t id = 0;
+  GroupId group;
+  // AdmissionToken{} makes this a probe, which asks only for a PrimaryLocation.
+  AdmissionToken token;
+  vsr::Request request;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("id", self.id);
+    field("group", self.group);
+    field("token", self.token);
+    field("request", self.request);
+  }
+};
+
+struct PrimaryLocation {
+  // The primary as far as the answering replica knows, or NodeId{}.
+  NodeId node;
+  // These are set only by the primary itself.
+  LeaderEpoch leader_epoch;
+  AdmissionToken token;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("node", self.node);
+    field("leader_epoch", self.leader_epoch);
+    field("token", self.token);
+  }
+};
+
+struct RoutedReply {
+  std::uint64_t id = 0;
+  vsr::Reply reply;
+  // The answer to a probe.
+  PrimaryLocation location;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("id", self.id);
+    field("reply", self.reply);
+    field("location", self.location);
+  }
+};
+
+struct ForwardedRequests {
+  static constexpr format::FrameType kFrameType{0x0701};
+
+  std::vector<RoutedRequest> requests;
+
+  static void visit_fields(auto& self, auto& field) { field("requests", self.requests); }
+};
+
+struct ForwardedReplies {
+  static constexpr format::FrameType kFrameType{0x0702};
+
+  std::vector<RoutedReply> replies;
+
+  static void visit_fields(auto& self, auto& field) { field("replies", self.replies); }
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,85 @@
+#include "node/routing/request_exchange.h"
+
+#include "node/sharding.h"
+
+namespace vrlog::node {
+namespace {
+
+using Requests = std::vector<RoutedRequest>;
+using Replies = std::vector<RoutedReply>;
+
+}  // namespace
+
+template <typename Message, typename Action>
+void RequestExchange::pass_messages(RequestExchange& target, std::vector<Message>& messages,
+                                    Action action) {
+  if (&target == this) {
+    action(messages);
+    return;
+  }
+  target.loop_.post_task([action, moved = std::move(messages)]() mutable { action(moved); });
+}
+
+void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchanges) {
+  exchanges_ = exchanges;
+  const std::size_t own_index = std::ranges::find(exchanges, this) - exchanges.begin();
+  for (RequestExchange* target : exchanges) {
+    const auto execute = [target, own_index](Requests& requests) {
+      target->execute_requests(requests, target->shard_replies_[own_index]);
+    };
+    const auto complete = [target](Replies& replies) { target->handler_.handle_replies(replies); };
+    shard_requests_.emplace_back(new Outbox<RoutedRequest>(
+        loop_, [=, this](Requests& requests) { pass_messages(*target, requests, execute); }));
+    shard_replies_.emplace_back(new Outbox<RoutedReply>(
+        loop_, [=, this](Replies& replies) { pass_messages(*target, replies, complete); }));
+  }
+}
+
+void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
+  if (node == node_id_) {
+    const std::size_t index = get_shard_index(request.group, exchanges_.size());
+    shard_requests_[index]->add_message(std::move(request));
+    return;
+  }
+  OutboxPointer<RoutedRequest>& outbox = node_requests_[node];
+  if (!outbox) {
+    outbox = new Outbox<RoutedRequest>(loop_, [this, node](Requests& requests) {
+      peers_.send_message(node, net::Lane::kRequest, ForwardedRequests{std::move(requests)});
+    });
+  }
+  outbox->add_message(std::move(request));
+}
+
+void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
+                                                ForwardedRequests forwarded) {
+  std::vector<Requests> requests_by_shard(exchanges_.size());
+  for (RoutedRequest& request : forwarded.requests) {
+    const std::size_t index = get_shard_index(request.group, exchanges_.size());
+    requests_by_shard[index].push_back(std::move(request));
+  }
+  for (std::size_t index = 0; index < exchanges_.size(); ++index) {
+    if (requests_by_shard[index].empty()) continue;
+    RequestExchange* target = exchanges_[index];
+    pass_messages(*target, requests_by_shard[index], [=, this](Requests& requests) {
+      target->execute_requests(requests, target->make_connection_outbox(*this, connection));
+    });
+  }
+}
+
+OutboxPointer<RoutedReply> RequestExchange::make_connection_outbox(RequestExchange& receiver,
+                                                                   net::ConnectionId connection) {
+  const auto send = [&receiver, connection](Replies& replies) {
+    receiver.peers_.send_reply(connection, ForwardedReplies{std::move(replies)});
+  };
+  return new Outbox<RoutedReply>(
+      loop_, [this, &receiver, send](Replies& replies) { pass_messages(receiver, replies, send); });
+}
+
+void RequestExchange::execute_requests(Requests& requests,
+                                       const OutboxPointer<RoutedReply>& reply_outbox) {
+  for (RoutedRequest& request : requests) {
+    handler_.execute_request(request, {.outbox = reply_outbox, .id = request.id});
+  }
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "node/peer_sender.h"
+#include "node/routing/outbox.h"
+
+namespace vrlog::node {
+
+class RequestHandler {
+ public:
+  virtual ~RequestHandler() = default;
+
+  // Called on the shard of request.group.
+  virtual void execute_request(RoutedRequest& request, ReplyAddress reply_address) = 0;
+  // Called on the shard that sent the requests.
+  virtual void handle_replies(std::vector<RoutedReply>& replies) = 0;
+};
+
+// Carries one shard's requests to a named node, in order and in batches, and their replies back.
+class RequestExchange {
+ public:
+  RequestExchange(NodeId node_id, io::EventLoop& loop, const PeerSender& peers,
+                  RequestHandler& handler)
+      : node_id_(node_id), loop_(loop), peers_(peers), handler_(handler) {}
+
+  // exchanges has one element for each shard of the node, this one included.
+  void connect_shards(const std::vector<RequestExchange*>& exchanges);
+
+  void send_request(NodeId node, RoutedRequest&& request);
+
+  // From now on, requests to this node go through the network, to the successor process.
+  void forward_local_requests() { node_id_ = {}; }
+
+  void handle_forwarded_requests(net::ConnectionId connection, ForwardedRequests forwarded);
+
+ private:
+  using ReplySink = Function<void(std::vector<RoutedReply>&)>;
+
+  void execute_requests(std::vector<RoutedRequest>& requests,
+                        const OutboxPointer<RoutedReply>& reply_outbox);
+  // Returns an outbox on this shard for replies that receiver sends on its connection.
+  OutboxPointer<RoutedReply> make_connection_outbox(RequestExchange& receiver,
+                                                    net::ConnectionId connection);
+  // Runs action(messages) on the shard of target: at once if that is this shard.
+  template <typename Message, typename Action>
+  void pass_messages(RequestExchange& target, std::vector<Message>& messages, Action action);
+
+  NodeId node_id_;
+  io::EventLoop& loop_;
+  const PeerSender& peers_;
+  RequestHandler& handler_;
+  // Indexed by shard.
+  std::vector<RequestExchange*> exchanges_;
+  std::vector<OutboxPointer<RoutedRequest>> shard_requests_;
+  std::vector<OutboxPointer<RoutedReply>> shard_replies_;
+  std::map<NodeId, OutboxPointer<RoutedRequest>> node_requests_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,257 @@
+#include "node/routing/route.h"
+
+#include "base/probe.h"
+
+namespace vrlog::node {
+namespace {
+
+using vsr::Outcome;
+
+constexpr Duration kCheckInterval = 50ms;
+constexpr Duration kProbeTimeout = 250ms;
+// How long a former primary on another node may still answer, once its successor is known.
+constexpr Duration kFormerPrimaryTimeout = 250ms;
+constexpr std::uint32_t kImmediateProbeCount = 4;
+
+}  // namespace
+
+Route::Route(GroupId group, std::uint64_t id_prefix, RouteContext& context)
+    : group_(group),
+      id_prefix_(id_prefix),
+      context_(context),
+      timer_(context.loop.create_timer([this] { check_deadlines(); })) {}
+
+std::uint64_t Route::make_id(IdKind kind, std::uint32_t sequence) const {
+  return id_prefix_ | (static_cast<std::uint64_t>(kind) << 32U) | sequence;
+}
+
+void Route::submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply) {
+  if (!is_check_scheduled_) schedule_check(kCheckInterval);
+  const bool is_ordered = request.is_ordered;
+  const std::uint32_t sequence =
+      is_ordered ? first_ordered_sequence_ + ordered_.size() : next_unordered_sequence_++;
+  PendingRequest& pending = is_ordered ? ordered_.emplace_back() : unordered_[sequence];
+  pending.request = std::move(request);
+  pending.on_reply = std::move(on_reply);
+  if (has_primary() && !has_waiting_requests_ && ordered_token_ == primary_.token) {
+    send_request(pending, is_ordered ? IdKind::kOrdered : IdKind::kUnordered, sequence);
+  } else if (!std::exchange(has_waiting_requests_, true)) {
+    send_waiting_requests();
+  }
+}
+
+void Route::send_request(PendingRequest& pending, IdKind kind, std::uint32_t sequence) {
+  pending.node = primary_.node;
+  pending.token = primary_.token;
+  if (kind == IdKind::kOrdered) {
+    ++ordered_in_flight_count_;
+  } else {
+    // A long poll waits for as long as its primary leads.
+    pending.deadline = MonotonicTime::max();
+  }
+  if (primary_.node != context_.options.node_id) ++context_.statistics.forwarded_request_count;
+  context_.exchange.send_request(primary_.node, {.id = make_id(kind, sequence),
+                                                 .group = group_,
+                                                 .token = primary_.token,
+                                                 .request = pending.request});
+}
+
+void Route::send_waiting_requests() {
+  if (!has_waiting_requests_) return;
+  if (!has_primary()) {
+    probe_next_candidate();
+    return;
+  }
+  for (auto& [sequence, pending] : unordered_) {
+    if (pending.node == NodeId{}) send_request(pending, IdKind::kUnordered, sequence);
+  }
+  if (ordered_in_flight_count_ > 0) return;
+  ordered_token_ = primary_.token;
+  has_waiting_requests_ = false;
+  std::uint32_t sequence = first_ordered_sequence_;
+  for (PendingRequest& pending : ordered_) {
+    if (pending.on_reply) send_request(pending, IdKind::kOrdered, sequence);
+    ++sequence;
+  }
+}
+
+void Route::handle_reply(RoutedReply& reply) {
+  const auto sequence = static_cast<std::uint32_t>(reply.id);
+  if (reply.id == make_id(IdKind::kOrdered, sequence)) {
+    handle_ordered_reply(sequence, reply.reply);
+  } else if (reply.id == make_id(IdKind::kUnordered, sequence)) {
+    handle_unordered_reply(sequence, reply.reply);
+  } else if (reply.location.token != AdmissionToken{} ||
+             (probed_node_ != NodeId{} && sequence == probe_sequence_)) {
+    handle_location(reply.location);
+  }
+}
+
+void Route::handle_ordered_reply(std::uint32_t sequence, vsr::Reply& reply) {
+  const std::uint32_t index = sequence - first_ordered_sequence_;
+  if (index >= ordered_.size() || ordered_[index].node == NodeId{}) return;
+  PendingRequest& pending = ordered_[index];
+  --ordered_in_flight_count_;
+  if (reply.outcome == Outcome::kUnknown) {
+    hit_probe<"router.unknown_outcome">();
+    fail_ordered_requests();
+    return;
+  }
+  if (reply.outcome == Outcome::kNotExecuted) {
+    hit_probe<"router.ordered_request_resubmitted">();
+    requeue_request(pending);
+  } else {
+    pending.node = {};
+    vsr::ReplyCallback on_reply = std::exchange(pending.on_reply, nullptr);
+    while (!ordered_.empty() && !ordered_.front().on_reply) {
+      ordered_.pop_front();
+      ++first_ordered_sequence_;
+    }
+    on_reply(std::move(reply));
+  }
+  if (ordered_in_flight_count_ == 0 || !has_primary()) send_waiting_requests();
+}
+
+void Route::handle_unordered_reply(std::uint32_t sequence, vsr::Reply& reply) {
+  const auto found = unordered_.find(sequence);
+  if (found == unordered_.end()) return;
+  if (reply.outcome == Outcome::kCompleted) {
+    unordered_.extract(found).mapped().on_reply(std::move(reply));
+  } else if (found->second.node != NodeId{}) {
+    requeue_request(found->second);
+    send_waiting_requests();
+  }
+}
+
+void Route::requeue_request(PendingRequest& pending) {
+  if (pending.token == primary_.token) primary_ = {};
+  pending.node = {};
+  if (!pending.request.is_ordered) pending.deadline.reset();
+  has_waiting_requests_ = true;
+  ++context_.statistics.resubmitted_request_count;
+}
+
+void Route::fail_ordered_requests() {
+  if (ordered_token_ == primary_.token) primary_ = {};
+  std::deque<PendingRequest> failed = std::exchange(ordered_, {});
+  first_ordered_sequence_ += failed.size();
+  ordered_in_flight_count_ = 0;
+  for (PendingRequest& pending : failed) {
+    if (!pending.on_reply) continue;
+    ++context_.statistics.failed_request_count;
+    pending.on_reply(
+        {.outcome = pending.node == NodeId{} ? Outcome::kNotExecuted : Outcome::kUnknown});
+  }
+  send_waiting_requests();
+}
+
+void Route::handle_disconnection(const net::Disconnection& disconnection) {
+  const NodeId node = disconnection.node;
+  if (primary_.node == node) primary_ = {};
+  for (auto& [sequence, pending] : unordered_) {
+    if (pending.node == node) requeue_request(pending);
+  }
+  if (std::ranges::count(ordered_, node, &PendingRequest::node) > 0) {
+    hit_probe<"router.connection_lost_in_flight">();
+    if (disconnection.was_connected) fail_ordered_requests();
+    for (PendingRequest& pending : ordered_) {
+      if (pending.node != node) continue;
+      --ordered_in_flight_count_;
+      requeue_request(pending);
+    }
+  }
+  if (probed_node_ == node) handle_location({});
+  send_waiting_requests();
+}
+
+void Route::handle_primary_hint(NodeId node) {
+  if (node == NodeId{} || node == primary_.node || node == probed_node_) return;
+  // A hint can be stale, so the current primary stays in use until node confirms that it leads.
+  if (is_idle()) {
+    primary_ = {};
+  } else {
+    send_probe(node);
+  }
+}
+
+void Route::send_probe(NodeId node) {
+  probed_node_ = node;
+  probe_deadline_ = context_.loop.get_monotonic_time() + kProbeTimeout;
+  context_.exchange.send_request(
+      node, {.id = make_id(IdKind::kProbe, ++probe_sequence_), .group = group_});
+}
+
+void Route::probe_next_candidate() {
+  if (is_idle() || probed_node_ != NodeId{} ||
+      context_.loop.get_monotonic_time() < probe_deadline_) {
+    return;
+  }
+  const std::vector<NodeId> candidates = context_.list_candidates(group_);
+  if (!candidates.empty()) send_probe(candidates[candidate_index_++ % candidates.size()]);
+}
+
+void Route::handle_location(PrimaryLocation location) {
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  probed_node_ = {};
+  probe_deadline_ = now;
+  if (location.token != AdmissionToken{}) {
+    failed_probe_count_ = 0;
+    candidate_index_ = 0;
+    if (location.leader_epoch >= primary_.leader_epoch) primary_ = location;
+  } else if (has_primary()) {
+    return;
+  } else if (++failed_probe_count_ % kImmediateProbeCount == 0) {
+    const std::uint32_t round = std::min(failed_probe_count_ / kImmediateProbeCount, 8U);
+    const Duration delay = std::min<Duration>(250us * (1U << round), kCheckInterval);
+    probe_deadline_ = now + delay;
+    schedule_check(delay);
+  } else if (location.node != NodeId{}) {
+    send_probe(location.node);
+  }
+  send_waiting_requests();
+}
+
+void Route::schedule_check(Duration delay) {
+  is_check_scheduled_ = true;
+  timer_->start_timer(delay);
+}
+
+void Route::check_deadlines() {
+  is_check_scheduled_ = false;
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  const auto check_expiry = [&](PendingRequest& pending) {
+    if (!pending.deadline) pending.deadline = now + context_.options.request_hold_timeout;
+    const bool is_remote = pending.node != NodeId{} && pending.node != context_.options.node_id;
+    if (is_remote && has_primary() && pending.token != primary_.token) {
+      pending.deadline = std::min(*pending.deadline, now + kFormerPrimaryTimeout);
+    }
+    return pending.on_reply && *pending.deadline <= now;
+  };
+  if (std::ranges::count_if(ordered_, check_expiry) > 0) {
+    hit_probe<"router.request_timed_out">();
+    fail_ordered_requests();
+  }
+  for (auto next = unordered_.begin(); next != unordered_.end();) {
+    const auto current = next++;
+    if (!check_expiry(current->second)) continue;
+    if (current->second.node != NodeId{}) {
+      requeue_request(current->second);
+    } else {
+      ++context_.statistics.failed_request_count;
+      const bool was_sent = current->second.token != AdmissionToken{};
+      unordered_.extract(current).mapped().on_reply(
+          {.outcome = was_sent ? Outcome::kUnknown : Outcome::kNotExecuted});
+    }
+  }
+  if (is_idle()) {
+    has_waiting_requests_ = false;
+    probed_node_ = {};
+    probe_deadline_ = now;
+    return;
+  }
+  schedule_check(kCheckInterval);
+  if (probed_node_ != NodeId{} && probe_deadline_ <= now) handle_location({});
+  send_waiting_requests();
+}
+
+}  // namespace vrlog::node

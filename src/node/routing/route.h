@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "node/options.h"
+#include "node/routing/request_exchange.h"
+#include "node/statistics.h"
+
+namespace vrlog::node {
+
+// What the routes of one shard share.
+struct RouteContext {
+  const NodeOptions& options;
+  io::EventLoop& loop;
+  RequestExchange& exchange;
+  // Returns the nodes that may hold a replica of the group, the likeliest primary first.
+  Function<std::vector<NodeId>(GroupId)> list_candidates;
+  RouterStatistics statistics;
+};
+
+// One shard's requests to one group, and the search for that group's primary.
+//
+// Invariant: all ordered requests in flight carry the same token. A request is sent again only after
+// a kNotExecuted reply, and only once none is in flight, so they execute at most once and in order.
+class Route {
+ public:
+  // The bits of a request ID that the route assigns. id_prefix supplies the higher ones.
+  static constexpr unsigned kLocalIdBits = 36;
+
+  Route(GroupId group, std::uint64_t id_prefix, RouteContext& context);
+
+  void submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply);
+  void handle_reply(RoutedReply& reply);
+  // node may have become the primary.
+  void handle_primary_hint(NodeId node);
+  void handle_disconnection(const net::Disconnection& disconnection);
+
+ private:
+  enum class IdKind : std::uint8_t { kOrdered, kUnordered, kProbe };
+
+  struct PendingRequest {
+    vsr::Request request;
+    // Null once the request is answered.
+    vsr::ReplyCallback on_reply;
+    // Set by the first check of deadlines that sees the request, to keep the clock off the hot path.
+    std::optional<MonotonicTime> deadline;
+    // NodeId{} unless the request is in flight.
+    NodeId node;
+    AdmissionToken token;
+  };
+
+  bool has_primary() const { return primary_.token != AdmissionToken{}; }
+  bool is_idle() const { return ordered_.empty() && unordered_.empty(); }
+  std::uint64_t make_id(IdKind kind, std::uint32_t sequence) const;
+
+  void send_request(PendingRequest& pending, IdKind kind, std::uint32_t sequence);
+  void send_waiting_requests();
+  void handle_ordered_reply(std::uint32_t sequence, vsr::Reply& reply);
+  void handle_unordered_reply(std::uint32_t sequence, vsr::Reply& reply);
+  // Makes a request that was in flight wait for a primary again.
+  void requeue_request(PendingRequest& pending);
+  void fail_ordered_requests();
+
+  void send_probe(NodeId node);
+  void probe_next_candidate();
+  void handle_location(PrimaryLocation location);
+
+  void schedule_check(Duration delay);
+  void check_deadlines();
+
+  GroupId group_;
+  std::uint64_t id_prefix_;
+  RouteContext& context_;
+  PrimaryLocation primary_;
+
+  std::deque<PendingRequest> ordered_;
+  std::uint32_t first_ordered_sequence_ = 0;
+  std::size_t ordered_in_flight_count_ = 0;
+  AdmissionToken ordered_token_;
+  std::map<std::uint32_t, PendingRequest> unordered_;
+  std::uint32_t next_unordered_sequence_ = 0;
+  bool has_waiting_requests_ = false;
+
+  // The node whose answer to a probe is awaited, or NodeId{}.
+  NodeId probed_node_;
+  std::uint32_t probe_sequence_ = 0;
+  std::uint32_t failed_probe_count_ = 0;
+  std::uint32_t candidate_index_ = 0;
+  // When the awaited probe times out, or the next one may be sent.
+  MonotonicTime probe_deadline_ = MonotonicTime::min();
+
+  std::unique_ptr<io::Timer> timer_;
+  bool is_check_scheduled_ = false;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,259 @@
+#include "node/shard.h"
+
+#include "base/log.h"
+#include "node/loop_callback.h"
+#include "node/replica/replica_service.h"
+#include "node/sharding.h"
+
+namespace vrlog::node {
+
+Shard::Storage::Storage(const ReplicaSet::Dependencies& dependencies, const PeerSender& peers,
+                        storage::RecoveredShard& recovered)
+    : replicas(dependencies, recovered),
+      heartbeats(dependencies.shard_index, replicas.get_context().store, peers),
+      scrubber(replicas.get_context(), replicas,
+               dependencies.options.scrub_rate / dependencies.shard_count) {}
+
+Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
+             net::PeerNetwork::Shard position, io::EventLoop& loop, NodeServices& node)
+    : options_(options),
+      identity_(identity),
+      position_(position),
+      loop_(loop),
+      node_(node),
+      network_(net::PeerNetwork::create_network(identity, position, options.peers, loop, *this)),
+      peers_{.network = *network_},
+      exchange_(options.node_id, loop, peers_, *this),
+      router_({.options = options,
+               .loop = loop,
+               .exchange = exchange_,
+               .list_candidates = std::bind_front(&Shard::list_candidates, this)}),
+      caller_(options.node_id, loop, peers_, std::bind_front(&Shard::call_local_replica, this)),
+      backend_(options, loop, view_, node),
+      server_(kafka::create_server(options.kafka, loop, router_, backend_)) {}
+
+Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
+  const ReplicaSet::Dependencies dependencies{.options = options_,
+                                              .loop = loop_,
+                                              .network = *network_,
+                                              .caller = caller_,
+                                              .router = router_,
+                                              .node = node_,
+                                              .disk_id = identity_.disk_id,
+                                              .shard_index = position_.index,
+                                              .shard_count = position_.count};
+  storage_ = std::make_unique<Storage>(dependencies, peers_, recovered);
+  storage_->tick_timer = loop_.create_timer([this] { handle_tick(); });
+  storage_->tick_timer->start_timer(Duration::zero());
+  max_command_size_ = storage_->replicas.get_context().max_command_size;
+  return storage_->replicas.open_replicas(std::move(recovered.replicas));
+}
+
+void Shard::release_storage(Task on_released) {
+  storage_->replicas.close_replicas(
+      bind_to_loop(loop_, [this, on_released = std::move(on_released)]() mutable {
+        storage_.reset();
+        on_released();
+      }));
+  network_->stop_serving();
+  exchange_.forward_local_requests();
+}
+
+void Shard::handle_tick() {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  storage_->tick_timer->start_timer(options_.tick_interval);
+  storage_->replicas.handle_tick(now);
+  const std::int64_t ticks_per_heartbeat = options_.heartbeat_interval / options_.tick_interval;
+  if (storage_->tick_count++ % std::max<std::int64_t>(ticks_per_heartbeat, 1) == 0) {
+    storage_->heartbeats.send_heartbeats(storage_->replicas, now);
+  }
+}
+
+void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
+  const bool has_deleted_topic = std::ranges::any_of(
+      view_.metadata->topics, [&](const auto& topic) { return !metadata->find_topic(topic.first); });
+  if (has_deleted_topic) {
+    absl::erase_if(view_.leaders,
+                   [&](const auto& leader) { return metadata->is_topic_deleted(leader.first.topic); });
+  }
+  view_.metadata = std::move(metadata);
+  ++view_.generation;
+  backend_.index_topics(max_command_size_);
+  if (storage_) storage_->replicas.apply_metadata(view_.metadata);
+}
+
+void Shard::apply_leaders(const std::vector<control::LeaderInfo>& changes) {
+  ++view_.generation;
+  for (const control::LeaderInfo& change : changes) {
+    view_.leaders[change.group] = change;
+    router_.handle_primary_hint(change.group, change.leader);
+  }
+}
+
+void Shard::set_format_level(FormatVersion level) {
+  peers_.format_level = level;
+  if (storage_) storage_->replicas.get_context().store.set_format_level(level);
+}
+
+ShardStatistics Shard::get_statistics() const {
+  ShardStatistics statistics{.kafka = server_->get_statistics(),
+                             .peers = network_->get_statistics(),
+                             .router = router_.get_statistics()};
+  if (storage_) storage_->replicas.add_statistics(statistics);
+  return statistics;
+}
+
+template <typename Action>
+void Shard::run_on_home_shard(GroupId group, Action action) {
+  const std::size_t index = get_shard_index(group, position_.count);
+  if (index == position_.index) {
+    action(*this);
+  } else {
+    node_.get_shard(index).post_task(std::move(action));
+  }
+}
+
+HostedReplica* Shard::find_replica(GroupId group) const {
+  return storage_ ? storage_->replicas.find_replica(group) : nullptr;
+}
+
+std::vector<NodeId> Shard::list_candidates(GroupId group) {
+  std::vector<NodeId> candidates;
+  const auto add_candidate = [&](NodeId node) {
+    if (node != NodeId{} && std::ranges::count(candidates, node) == 0) candidates.push_back(node);
+  };
+  const control::Assignment* assignment = view_.metadata->find_assignment(group);
+  if (assignment == nullptr) return candidates;
+  // The local replica knows the primary first, and holds the probe during a view change.
+  if (storage_ && assignment->includes_node(options_.node_id)) add_candidate(options_.node_id);
+  if (const control::LeaderInfo* leader = view_.find_leader(group)) add_candidate(leader->leader);
+  for (const format::Member& member : assignment->membership.members) add_candidate(member.node);
+  for (const NodeId node : assignment->target_nodes) add_candidate(node);
+  std::ranges::stable_partition(candidates, [&](NodeId node) {
+    return node == options_.node_id ? storage_ != nullptr : !view_.down_nodes.contains(node);
+  });
+  return candidates;
+}
+
+void Shard::execute_request(RoutedRequest& request, ReplyAddress reply_address) {
+  if (HostedReplica* replica = find_replica(request.group)) {
+    replica->handle_request(request, std::move(reply_address));
+  } else {
+    reply_address.send_location({});
+  }
+}
+
+void Shard::call_local_replica(GroupId group, const CallArguments& arguments,
+                               CallCallback on_done) {
+  run_on_home_shard(group, [=, reply = bind_to_loop(loop_, std::move(on_done))](Shard& home) mutable {
+    if (HostedReplica* replica = home.find_replica(group)) {
+      serve_call(*replica, arguments, std::move(reply));
+    } else {
+      reply(CallResult(CallFailure{"it runs no replica of the group"}));
+    }
+  });
+}
+
+std::optional<io::Address> Shard::find_peer_address(NodeId node) {
+  if (node == options_.node_id) return options_.peer_advertised_address;
+  if (position_.index == 0) return node_.get_agent().find_peer_address(node);
+  const control::NodeInfo* info = view_.metadata->find_node(node);
+  return info != nullptr ? std::optional(info->peer_address) : std::nullopt;
+}
+
+void Shard::pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Socket> socket) {
+  node_.get_shard(shard_index).post_task([socket = std::move(socket)](Shard& shard) mutable {
+    shard.network_->adopt_socket(std::move(socket));
+  });
+}
+
+void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
+  if (position_.index == 0) node_.get_agent().handle_connected(peer);
+  if (lane != net::Lane::kReplication || !storage_) return;
+  storage_->replicas.broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
+    protocol.handle_peer_connected(peer.node_id, now);
+  });
+}
+
+void Shard::handle_disconnected(const net::Disconnection& disconnection) {
+  if (position_.index == 0) node_.get_agent().handle_disconnected(disconnection);
+  if (disconnection.lane == net::Lane::kRequest) {
+    router_.handle_disconnection(disconnection);
+  } else if (disconnection.lane == net::Lane::kBulk) {
+    caller_.handle_disconnection(disconnection.node);
+  } else if (disconnection.was_reset && storage_) {
+    storage_->replicas.broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.handle_peer_reset(disconnection.node, now);
+    });
+  }
+}
+
+void Shard::handle_requester_closed(net::ConnectionId connection) {
+  if (position_.index == 0) node_.get_agent().handle_requester_closed(connection);
+}
+
+Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame& frame) {
+  const format::FrameFamily family = format::get_frame_family(frame.envelope.type);
+  if (family == format::FrameFamily::kControl && position_.index == 0) {
+    return node_.get_agent().handle_frame(source, frame);
+  }
+  if (family == format::FrameFamily::kVsr) {
+    const GroupId group = TRY(vsr::peek_group(frame));
+    run_on_home_shard(group, [sender = source.peer.node_id, group, frame](Shard& home) {
+      home.handle_protocol_frame(sender, group, frame);
+    });
+    return {};
+  }
+  using Message = std::variant<ForwardedRequests, ForwardedReplies, ReplicaCall, ReplicaCallReply,
+                               HeartbeatBundle, RollbackNotice>;
+  return format::dispatch_frame<Message>(
+      frame, [&](auto message) { handle_message(source, std::move(message)); });
+}
+
+void Shard::handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame) {
+  HostedReplica* replica = find_replica(group);
+  if (replica == nullptr) return;
+  replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+    if (const Result<> result = protocol.handle_frame(sender, frame, now); !result) {
+      log_warning("event=frame_rejected group={} sender={} reason={:?}", group, sender,
+                  result.error().message);
+    }
+  });
+}
+
+void Shard::handle_message(const net::FrameSource& source, ForwardedRequests message) {
+  exchange_.handle_forwarded_requests(source.connection, std::move(message));
+}
+
+void Shard::handle_message(const net::FrameSource& /*source*/, ForwardedReplies message) {
+  router_.handle_replies(message.replies);
+}
+
+void Shard::handle_message(const net::FrameSource& source, const ReplicaCall& message) {
+  call_local_replica(message.group, message.arguments,
+                     [this, connection = source.connection, id = message.id](CallResult result) {
+                       peers_.send_reply(connection, ReplicaCallReply{id, std::move(result)});
+                     });
+}
+
+void Shard::handle_message(const net::FrameSource& /*source*/, ReplicaCallReply message) {
+  caller_.handle_reply(std::move(message));
+}
+
+void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle& message) {
+  if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message)) return;
+  for (const vsr::Heartbeat& heartbeat : message.heartbeats) {
+    run_on_home_shard(heartbeat.group, [sender = source.peer.node_id, heartbeat](Shard& home) {
+      if (home.storage_) home.storage_->replicas.handle_heartbeat(sender, heartbeat);
+    });
+  }
+}
+
+void Shard::handle_message(const net::FrameSource& source, const RollbackNotice& message) {
+  if (message.process_id != identity_.process_id) return;
+  node_.report_disk_rollback(fmt::format("node {} saw WAL position={} on shard {}",
+                                         source.peer.node_id, message.witnessed_position,
+                                         message.shard_index));
+}
+
+}  // namespace vrlog::node

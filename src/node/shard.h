@@ -1,0 +1,106 @@
+#pragma once
+
+#include "kafka/server.h"
+#include "node/cluster_view.h"
+#include "node/kafka_backend.h"
+#include "node/replica/heartbeat_exchange.h"
+#include "node/replica/replica_set.h"
+#include "node/replica/scrubber.h"
+#include "node/routing/router.h"
+
+namespace vrlog::node {
+
+// Everything that runs on one event loop: clients, peer connections, routes and replicas.
+class Shard final : net::PeerHost, RequestHandler {
+ public:
+  Shard(const NodeOptions& options, const net::PeerIdentity& identity,
+        net::PeerNetwork::Shard position, io::EventLoop& loop, NodeServices& node);
+
+  // Blocks. The replicas start with the first apply_metadata.
+  Result<> open_storage(storage::RecoveredShard& recovered);
+  void release_storage(Task on_released);
+  void destroy_storage() { storage_.reset(); }
+
+  // Thread-safe.
+  void post_task(Function<void(Shard&)> task) {
+    loop_.post_task([this, task = std::move(task)]() mutable { task(*this); });
+  }
+
+  void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
+  void apply_leaders(const std::vector<control::LeaderInfo>& changes);
+  void apply_down_nodes(std::set<NodeId> down_nodes) { view_.down_nodes = std::move(down_nodes); }
+  void set_format_level(FormatVersion level);
+
+  // Returns null once the storage is released.
+  ReplicaSet* get_replicas() { return storage_ ? &storage_->replicas : nullptr; }
+  std::size_t get_index() const { return position_.index; }
+  const ClusterView& get_view() const { return view_; }
+  net::PeerNetwork& get_network() { return *network_; }
+  RequestExchange& get_exchange() { return exchange_; }
+  Router& get_router() { return router_; }
+  ReplicaCaller& get_caller() { return caller_; }
+  KafkaBackend& get_backend() { return backend_; }
+  kafka::Server& get_server() { return *server_; }
+  ShardStatistics get_statistics() const;
+
+ private:
+  // The parts that need the data directory.
+  struct Storage {
+    Storage(const ReplicaSet::Dependencies& dependencies, const PeerSender& peers,
+            storage::RecoveredShard& recovered);
+
+    ReplicaSet replicas;
+    HeartbeatExchange heartbeats;
+    Scrubber scrubber;
+    std::unique_ptr<io::Timer> tick_timer;
+    std::uint64_t tick_count = 0;
+  };
+
+  // net::PeerHost
+  std::optional<io::Address> find_peer_address(NodeId node) override;
+  void pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Socket> socket) override;
+  Result<> handle_frame(const net::FrameSource& source, const format::Frame& frame) override;
+  void handle_connected(const net::PeerIdentity& peer, net::Lane lane) override;
+  void handle_disconnected(const net::Disconnection& disconnection) override;
+  void handle_requester_closed(net::ConnectionId connection) override;
+
+  // RequestHandler
+  void execute_request(RoutedRequest& request, ReplyAddress reply_address) override;
+  void handle_replies(std::vector<RoutedReply>& replies) override {
+    router_.handle_replies(replies);
+  }
+
+  void handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame);
+  void handle_message(const net::FrameSource& source, ForwardedRequests message);
+  void handle_message(const net::FrameSource& source, ForwardedReplies message);
+  void handle_message(const net::FrameSource& source, const ReplicaCall& message);
+  void handle_message(const net::FrameSource& source, ReplicaCallReply message);
+  void handle_message(const net::FrameSource& source, const HeartbeatBundle& message);
+  void handle_message(const net::FrameSource& source, const RollbackNotice& message);
+
+  // Runs action(shard) on the shard of group: at once if that is this shard.
+  template <typename Action>
+  void run_on_home_shard(GroupId group, Action action);
+  HostedReplica* find_replica(GroupId group) const;
+  void call_local_replica(GroupId group, const CallArguments& arguments, CallCallback on_done);
+  std::vector<NodeId> list_candidates(GroupId group);
+  void handle_tick();
+
+  const NodeOptions& options_;
+  const net::PeerIdentity& identity_;
+  net::PeerNetwork::Shard position_;
+  io::EventLoop& loop_;
+  NodeServices& node_;
+  ClusterView view_;
+  std::size_t max_command_size_ = 0;
+  std::unique_ptr<net::PeerNetwork> network_;
+  PeerSender peers_;
+  RequestExchange exchange_;
+  Router router_;
+  ReplicaCaller caller_;
+  std::unique_ptr<Storage> storage_;
+  KafkaBackend backend_;
+  std::unique_ptr<kafka::Server> server_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,52 @@
+#include "node/shard_conditions.h"
+
+#include "node/shard.h"
+
+namespace vrlog::node {
+namespace {
+
+std::string describe_problem(const Shard& shard, GroupId group, std::string_view problem) {
+  const control::Topic* topic = shard.get_view().metadata->find_topic(group.topic);
+  return fmt::format("topic={:?} partition={}: {}", topic != nullptr ? topic->name : "",
+                     group.partition, problem);
+}
+
+std::string check_no_replica(Shard& shard, auto has_problem, std::string_view problem) {
+  std::string text;
+  if (shard.get_replicas() == nullptr) return text;
+  shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
+    if (text.empty() && has_problem(replica)) {
+      text = describe_problem(shard, replica.get_group(), problem);
+    }
+  });
+  return text;
+}
+
+}  // namespace
+
+std::string check_drained(Shard& shard) {
+  const auto still_leads = [](const HostedReplica& replica) {
+    return replica.get_protocol().get_membership().members.size() > 1 && replica.was_last_to_lead();
+  };
+  return check_no_replica(shard, still_leads, "no other member has taken over as primary");
+}
+
+std::string check_checkpointed(Shard& shard) {
+  const auto is_busy = [](HostedReplica& replica) { return replica.get_checkpointer().is_busy(); };
+  return check_no_replica(shard, is_busy, "a checkpoint is in progress");
+}
+
+std::string check_caught_up(Shard& shard) {
+  if (shard.get_replicas() == nullptr) return "the node has released its data directory";
+  if (shard.get_view().metadata->cluster_id == ClusterId{}) return "the node has joined no cluster";
+  for (const auto& [group, problem] : shard.get_replicas()->list_problems()) {
+    // A learner can copy for hours, and no majority depends on it.
+    const HostedReplica* replica = shard.get_replicas()->find_replica(group);
+    if (replica == nullptr || replica->get_protocol().get_role() != vsr::Role::kLearner) {
+      return describe_problem(shard, group, problem);
+    }
+  }
+  return {};
+}
+
+}  // namespace vrlog::node

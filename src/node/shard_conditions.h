@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+// The conditions that a restart waits for. Each returns what the shard still lacks, or an empty
+// string.
+namespace vrlog::node {
+
+class Shard;
+
+// Every group that has other members has started a view with another primary.
+std::string check_drained(Shard& shard);
+
+// No checkpoint is in progress.
+std::string check_checkpointed(Shard& shard);
+
+// The node has joined a cluster, and each of its members holds the log of a started view.
+std::string check_caught_up(Shard& shard);
+
+}  // namespace vrlog::node

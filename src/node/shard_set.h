@@ -1,0 +1,43 @@
+#pragma once
+
+#include "node/completion.h"
+#include "node/loop_callback.h"
+#include "node/shard.h"
+
+namespace vrlog::node {
+
+// Runs an action on every shard of a node. Call it on shard 0, where on_done runs too. Each shard
+// gets its own copy of the action.
+struct ShardSet {
+  io::EventLoop& loop;
+  std::vector<std::unique_ptr<Shard>> shards;
+
+  void post_to_all(const auto& action) const {
+    for (const auto& shard : shards) shard->post_task(action);
+  }
+
+  // Calls action(shard, on_shard_done), and on_done once every shard has called on_shard_done.
+  void run_on_all(const auto& action, Task on_done) const {
+    const Completion completion(std::move(on_done));
+    for (const auto& shard : shards) {
+      shard->post_task([action, part = bind_to_loop(loop, completion.add_part())](
+                           Shard& target) mutable { action(target, Task(std::move(part))); });
+    }
+    completion.seal_parts();
+  }
+
+  // Calls on_done with the result of query(shard) for each shard, in shard order.
+  template <typename Query, typename Value = std::invoke_result_t<Query, Shard&>>
+  void query_all(const Query& query,
+                 std::type_identity_t<Function<void(std::vector<Value>)>> on_done) const {
+    auto values = std::make_shared<std::vector<Value>>(shards.size());
+    run_on_all(
+        [query, values](Shard& shard, Task on_shard_done) {
+          (*values)[shard.get_index()] = query(shard);
+          on_shard_done();
+        },
+        [values, on_done = std::move(on_done)]() mutable { on_done(std::move(*values)); });
+  }
+};
+
+}  // namespace vrlog::node
