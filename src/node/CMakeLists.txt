@@ -1,4 +1,4 @@
-vrlog_add_library(node vrlog_vsr vrlog_net vrlog_storage)
+vrlog_add_library(node vrlog_kafka vrlog_control vrlog_partition vrlog_vsr vrlog_net vrlog_storage)
 set_source_files_properties(process/build_info.cpp PROPERTIES
                             COMPILE_DEFINITIONS VRLOG_VERSION="${PROJECT_VERSION}")
 target_link_options(vrlog_node INTERFACE LINKER:--build-id)

@@ -78,8 +78,9 @@ class ClusterVerifier::GroupComparison {
                (other.applied != reply.applied || other.state_digest != reply.state_digest);
       });
       if (differs || reply.has_digest_mismatch) {
-        return finish_comparison(fmt::format("the state digest of node {} at op={} differs from a peer's",
-                                             nodes_[index], reply.applied.op));
+        return finish_comparison(
+            fmt::format("the state digest of node {} at op={} differs from a peer's", nodes_[index],
+                        reply.applied.op));
       }
       position_ = std::max(position_, reply.records.start);
       highest_end = std::max(highest_end, reply.records.end);
@@ -102,8 +103,9 @@ class ClusterVerifier::GroupComparison {
   void compare_checksums(const std::vector<ChecksumRecords::Reply>& replies) {
     for (std::size_t index = 0; index < replies.size(); ++index) {
       if (replies[index] == replies.front() && replies[index].end > position_) continue;
-      return finish_comparison(fmt::format("nodes {} and {} store different records in offsets [{}, {})",
-                                           nodes_.front(), nodes_[index], position_, replies.front().end));
+      return finish_comparison(
+          fmt::format("nodes {} and {} store different records in offsets [{}, {})", nodes_.front(),
+                      nodes_[index], position_, replies.front().end));
     }
     run_->record_count += replies.front().end - position_;
     position_ = replies.front().end;
@@ -155,8 +157,9 @@ void ClusterVerifier::verify_cluster(Function<void(Result<nlohmann::json>)> on_d
     return;
   }
   const auto run = std::make_shared<Run>();
-  view_.metadata->for_each_group(
-      [&](GroupId group, const control::Assignment& /*assignment*/) { run->groups.push_back(group); });
+  view_.metadata->for_each_group([&](GroupId group, const control::Assignment& /*assignment*/) {
+    run->groups.push_back(group);
+  });
   const Completion completion([run, on_done = std::move(on_done)]() mutable {
     on_done(nlohmann::json{{"is_consistent", run->differences.empty()},
                            {"group_count", run->groups.size()},

@@ -9,9 +9,10 @@ constexpr Duration kPollInterval = 5ms;
 
 void ConditionWaiter::wait_until(Condition condition, Duration timeout,
                                  Function<void(Result<>)> on_done) {
-  const auto wait = waits_.insert(waits_.end(), {.condition = std::move(condition),
-                                                 .deadline = shards_.loop.get_monotonic_time() + timeout,
-                                                 .on_done = std::move(on_done)});
+  const auto wait =
+      waits_.insert(waits_.end(), {.condition = std::move(condition),
+                                   .deadline = shards_.loop.get_monotonic_time() + timeout,
+                                   .on_done = std::move(on_done)});
   wait->timer = shards_.loop.create_timer([this, wait] { poll_shards(wait); });
   poll_shards(wait);
 }

@@ -52,7 +52,8 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
 
     const control::FormatState& formats = metadata->formats;
     const bool has_joined = metadata->cluster_id != ClusterId{};
-    if (has_joined && (formats.floor > report_.format_floor || formats.level != report_.format_level)) {
+    if (has_joined &&
+        (formats.floor > report_.format_floor || formats.level != report_.format_level)) {
       set_levels(formats.level, std::max(formats.floor, report_.format_floor));
     } else if (has_joined && formats.floor < report_.format_floor && is_converted) {
       lower_floor(formats.floor);

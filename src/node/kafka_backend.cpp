@@ -148,15 +148,16 @@ std::uint32_t KafkaBackend::get_coordinator_partition_count() {
 }
 
 void KafkaBackend::allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) {
-  node_.call_agent([reply = bind_to_loop(loop_, std::move(on_done))](control::Agent& agent) mutable {
-    agent.allocate_producer_id(std::move(reply));
-  });
+  node_.call_agent(
+      [reply = bind_to_loop(loop_, std::move(on_done))](control::Agent& agent) mutable {
+        agent.allocate_producer_id(std::move(reply));
+      });
 }
 
 void KafkaBackend::change_topic(const kafka::TopicChange& change,
                                 Function<void(Result<>)> on_done) {
-  auto reply =
-      bind_to_loop(loop_, [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
+  auto reply = bind_to_loop(
+      loop_, [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
         on_done(result.map([](const nlohmann::json& /*topic*/) {}));
       });
   node_.call_agent(

@@ -50,9 +50,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     control::NodeReport report;
     const auto shard_count = static_cast<std::uint32_t>(loops.size());
     for (std::uint32_t index = 0; index < shard_count; ++index) {
-      shards_.shards.push_back(std::make_unique<Shard>(
-          options_, identity_, net::PeerNetwork::Shard{index, shard_count}, *loops[index],
-          static_cast<NodeServices&>(*this)));
+      shards_.shards.push_back(
+          std::make_unique<Shard>(options_, identity_, net::PeerNetwork::Shard{index, shard_count},
+                                  *loops[index], static_cast<NodeServices&>(*this)));
       exchanges.push_back(&get_shard(index).get_exchange());
       report.wal_positions.push_back(directory.shards[index].wal_position);
     }
@@ -94,13 +94,14 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void collect_statistics(Function<void(NodeStatistics)> on_done) override {
-    shards_.query_all(std::mem_fn(&Shard::get_statistics),
-                      [this, on_done = std::move(on_done)](std::vector<ShardStatistics> shards) mutable {
-                        on_done({.shards = std::move(shards),
-                                 .agent = agent_->get_statistics(),
-                                 .metadata = agent_->get_metadata(),
-                                 .control_primary = agent_->get_control_primary()});
-                      });
+    shards_.query_all(
+        std::mem_fn(&Shard::get_statistics),
+        [this, on_done = std::move(on_done)](std::vector<ShardStatistics> shards) mutable {
+          on_done({.shards = std::move(shards),
+                   .agent = agent_->get_statistics(),
+                   .metadata = agent_->get_metadata(),
+                   .control_primary = agent_->get_control_primary()});
+        });
   }
 
   void drain_primaries(Duration timeout, Function<void(Result<>)> on_done) override {
@@ -135,8 +136,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     client_listener_.reset();
     on_exported_ = std::move(on_connection);
     const auto pass_connection = [this](std::unique_ptr<io::Socket> socket, Buffer session) {
-      bind_to_loop(loop_, std::ref(on_exported_))(
-          ExportedConnection{std::move(socket), std::move(session)});
+      bind_to_loop(
+          loop_, std::ref(on_exported_))(ExportedConnection{std::move(socket), std::move(session)});
     };
     shards_.run_on_all(
         [pass_connection](Shard& shard, Task on_shard_done) {
@@ -244,7 +245,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     store_->mark_restored([this, reason] {
       stop_node(make_error(ErrorCode::kRestartRequired,
                            "data_directory={:?} has lost completed writes: {}",
-                           options_.data_directory, reason).value());
+                           options_.data_directory, reason)
+                    .value());
     });
   }
 

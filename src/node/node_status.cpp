@@ -24,23 +24,23 @@ nlohmann::json describe_replica(const HostedReplica& replica,
   const vsr::ReplicaStatus status = protocol.get_status();
   const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
   const vsr::RecordStore* records = replica.get_machine().get_record_store();
-  return {{"topic", topic != nullptr ? topic->name : ""},
-          {"partition", replica.get_group().partition},
-          {"role", get_role_name(status.role)},
-          {"wait_reason", status.wait_reason},
-          {"membership_epoch", status.view.epoch.value},
-          {"view", status.view.view.value},
-          {"leader_epoch", replica.get_leader_epoch().value},
-          {"head_op", status.head.value},
-          {"commit_op", status.commit.value},
-          {"applied_op", status.applied.value},
-          {"checkpoint_op", protocol.get_durable_state().checkpoint.entry.op.value},
-          {"start_offset", records != nullptr ? records->get_stored_range().start.value : 0},
-          {"end_offset", protocol.get_applied_end_offset().value},
-          {"offset_limit", protocol.get_durable_state().offset_limit.value},
-          {"format_version", protocol.get_format_version().value},
-          {"is_damaged",
-           status.has_holes || (records != nullptr && records->find_damaged_range())}};
+  return {
+      {"topic", topic != nullptr ? topic->name : ""},
+      {"partition", replica.get_group().partition},
+      {"role", get_role_name(status.role)},
+      {"wait_reason", status.wait_reason},
+      {"membership_epoch", status.view.epoch.value},
+      {"view", status.view.view.value},
+      {"leader_epoch", replica.get_leader_epoch().value},
+      {"head_op", status.head.value},
+      {"commit_op", status.commit.value},
+      {"applied_op", status.applied.value},
+      {"checkpoint_op", protocol.get_durable_state().checkpoint.entry.op.value},
+      {"start_offset", records != nullptr ? records->get_stored_range().start.value : 0},
+      {"end_offset", protocol.get_applied_end_offset().value},
+      {"offset_limit", protocol.get_durable_state().offset_limit.value},
+      {"format_version", protocol.get_format_version().value},
+      {"is_damaged", status.has_holes || (records != nullptr && records->find_damaged_range())}};
 }
 
 ShardStatus make_shard_status(Shard& shard) {

@@ -4,6 +4,7 @@
 #include "format/catalog.h"
 #include "kafka/schemas.h"
 #include "net/schemas.h"
+#include "node/process/schemas.h"
 #include "node/replica/messages.h"
 #include "node/routing/messages.h"
 #include "partition/schemas.h"
@@ -21,6 +22,7 @@ format::Catalog make_catalog() {
   partition::register_schemas(catalog);
   control::register_schemas(catalog);
   kafka::register_schemas(catalog);
+  register_process_schemas(catalog);
   catalog.add_type<ForwardedRequests>("node.ForwardedRequests");
   catalog.add_type<ForwardedReplies>("node.ForwardedReplies");
   catalog.add_type<ReplicaCall>("node.ReplicaCall");

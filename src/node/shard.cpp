@@ -70,11 +70,13 @@ void Shard::handle_tick() {
 }
 
 void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
-  const bool has_deleted_topic = std::ranges::any_of(
-      view_.metadata->topics, [&](const auto& topic) { return !metadata->find_topic(topic.first); });
+  const bool has_deleted_topic =
+      std::ranges::any_of(view_.metadata->topics,
+                          [&](const auto& topic) { return !metadata->find_topic(topic.first); });
   if (has_deleted_topic) {
-    absl::erase_if(view_.leaders,
-                   [&](const auto& leader) { return metadata->is_topic_deleted(leader.first.topic); });
+    absl::erase_if(view_.leaders, [&](const auto& leader) {
+      return metadata->is_topic_deleted(leader.first.topic);
+    });
   }
   view_.metadata = std::move(metadata);
   ++view_.generation;
@@ -145,13 +147,14 @@ void Shard::execute_request(RoutedRequest& request, ReplyAddress reply_address) 
 
 void Shard::call_local_replica(GroupId group, const CallArguments& arguments,
                                CallCallback on_done) {
-  run_on_home_shard(group, [=, reply = bind_to_loop(loop_, std::move(on_done))](Shard& home) mutable {
-    if (HostedReplica* replica = home.find_replica(group)) {
-      serve_call(*replica, arguments, std::move(reply));
-    } else {
-      reply(CallResult(CallFailure{"it runs no replica of the group"}));
-    }
-  });
+  run_on_home_shard(group,
+                    [=, reply = bind_to_loop(loop_, std::move(on_done))](Shard& home) mutable {
+                      if (HostedReplica* replica = home.find_replica(group)) {
+                        serve_call(*replica, arguments, std::move(reply));
+                      } else {
+                        reply(CallResult(CallFailure{"it runs no replica of the group"}));
+                      }
+                    });
 }
 
 std::optional<io::Address> Shard::find_peer_address(NodeId node) {

@@ -43,14 +43,15 @@ void Checkpointer::start_checkpoint() {
 
 void Checkpointer::install_checkpoint(ReplicaSnapshot snapshot, Task on_installed) {
   is_installing_ = true;
-  write_snapshot(snapshot, [this, state = snapshot.protocol_state,
-                            on_installed = std::move(on_installed)](format::CheckpointId id) mutable {
-    is_installing_ = false;
-    replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
-      protocol.install_checkpoint(id, state, now);
-    });
-    on_installed();
-  });
+  write_snapshot(snapshot,
+                 [this, state = snapshot.protocol_state,
+                  on_installed = std::move(on_installed)](format::CheckpointId id) mutable {
+                   is_installing_ = false;
+                   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+                     protocol.install_checkpoint(id, state, now);
+                   });
+                   on_installed();
+                 });
 }
 
 void Checkpointer::write_snapshot(const ReplicaSnapshot& snapshot,

@@ -11,7 +11,8 @@ class Checkpointer {
  public:
   Checkpointer(ReplicaContext& context, HostedReplica& replica);
 
-  // Starts a checkpoint after this iteration, or after the one in progress, if any entry is unsaved.
+  // Starts a checkpoint after this iteration, or after the one in progress, if any entry is
+  // unsaved.
   void request_checkpoint();
   // Makes a peer's snapshot, which the state machine has loaded, the protocol's applied state.
   void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);

@@ -56,16 +56,19 @@ void HostedReplica::report_fatal_error(const Error& error) {
 }
 
 void HostedReplica::send_frame(NodeId node, const Buffer& frame) {
-  if (!is_closed_) context_.network.send_frame(node, net::Lane::kReplication, frame);
+  if (!is_closed_ && !is_suspended_)
+    context_.network.send_frame(node, net::Lane::kReplication, frame);
 }
 
 void HostedReplica::write_entry(const format::Entry& entry) {
   if (is_closed_) return;
   if (const std::size_t limit = context_.store.get_max_entry_size(); entry.frame.size() > limit) {
-    report_fatal_error(make_error(ErrorCode::kRefused,
-                                  "entry size={} exceeds this WAL's limit={}; give the node an empty "
-                                  "data directory and the wal_size of its peers",
-                                  entry.frame.size(), limit).value());
+    report_fatal_error(
+        make_error(ErrorCode::kRefused,
+                   "entry size={} exceeds this WAL's limit={}; give the node an empty "
+                   "data directory and the wal_size of its peers",
+                   entry.frame.size(), limit)
+            .value());
     return;
   }
   wal_sequences_.push_back(context_.store.append_entry(entry));
@@ -111,6 +114,10 @@ void HostedReplica::request_state_transfer(NodeId donor) {
   if (is_closed_ || transfer_) return;
   transfer_ = std::make_unique<StateTransfer>(
       context_, group_, donor, machine_->get_record_store(),
+      [this](Offset end) {
+        const std::int64_t offset_count = end - replica_.get_applied_end_offset();
+        return offset_count <= 0 || replica_.reserve_offsets(offset_count, get_time());
+      },
       [this](Result<ReplicaSnapshot> snapshot) { install_snapshot(std::move(snapshot)); });
 }
 
@@ -168,7 +175,7 @@ void HostedReplica::advance_replica() {
   if (!is_leading() && can_start_leading()) {
     leading_view_ = replica_.get_leading_view();
     led_epoch_ = leader_epoch_;
- machine_->start_leading();
+    machine_->start_leading();
     publish_location();
   } else if (!is_leading() && replica_.get_primary() != get_primary()) {
     publish_location();
@@ -186,9 +193,9 @@ void HostedReplica::advance_replica() {
 void HostedReplica::apply_entries() {
   while (!is_closed_) {
     if (is_leading() && (is_isolated_ || leading_view_ != replica_.get_leading_view())) {
-stop_leading();
-}
-    if (transfer_ || machine_->is_backlogged()) break;
+      stop_leading();
+    }
+    if (transfer_ || is_suspended_ || machine_->is_backlogged()) break;
     const format::Entry* entry = replica_.take_committed_entry();
     if (entry == nullptr) break;
     if (entry->kind == format::EntryKind::kViewStart) ++leader_epoch_;
@@ -201,7 +208,7 @@ stop_leading();
       replica_.report_digest({entry->op, compute_checksum(save_snapshot().machine_state)},
                              get_time());
     } else if (entry->kind == format::EntryKind::kSetFormat) {
- format_change_op_ = entry->op;
+      format_change_op_ = entry->op;
       checkpointer_.request_checkpoint();
     }
     proposals_.resolve_proposals(entry->prepared_in, entry->get_id());
@@ -295,7 +302,8 @@ void HostedReplica::confirm_leadership(vsr::ProposalCallback on_outcome) {
 void HostedReplica::propose_entry(format::EntryKind kind, Buffer body, std::uint32_t offset_count,
                                   vsr::ProposalCallback on_outcome) {
   CHECK(is_leading(), "group={}", group_);
-  const format::EntryId id = replica_.propose_entry(kind, std::move(body), offset_count, get_time());
+  const format::EntryId id =
+      replica_.propose_entry(kind, std::move(body), offset_count, get_time());
   last_proposal_ = {*leading_view_, id.op};
   proposals_.add_proposal(*leading_view_, id, std::move(on_outcome));
   schedule_advance();

@@ -39,6 +39,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void schedule_advance();
   // A primary that reaches no majority serves nothing, so that its clients look for another one.
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
+  // A suspended replica sends and applies nothing, and keeps its state.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   // Answers every request. The replica then does no more I/O, and can only be destroyed.
   void close_replica();
 
@@ -49,7 +51,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   GroupId get_group() const { return group_; }
   bool is_leading() const { return leading_view_.has_value(); }
   bool is_voting() const {
- return replica_.get_role() == vsr::Role::kPrimary || replica_.get_role() == vsr::Role::kBackup; }
+    return replica_.get_role() == vsr::Role::kPrimary || replica_.get_role() == vsr::Role::kBackup;
+  }
   // Whether this process has led the last view whose first entry it applied.
   bool was_last_to_lead() const { return led_epoch_ == leader_epoch_; }
   // The op of the last kSetFormat entry that this process applied.
@@ -64,7 +67,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
 
   void collect_heartbeats(MonotonicTime now,
                           absl::FunctionRef<void(NodeId, const vsr::Heartbeat&)> add_heartbeat) {
-    replica_.collect_heartbeats(now, add_heartbeat);
+    if (!is_suspended_) replica_.collect_heartbeats(now, add_heartbeat);
   }
 
  private:
@@ -123,6 +126,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::optional<MonotonicTime> cache_pin_deadline_;
   std::uint32_t tick_count_ = 0;
   bool is_isolated_ = false;
+  bool is_suspended_ = false;
   bool is_admitting_ = false;
   bool is_advance_scheduled_ = false;
   bool is_closed_ = false;

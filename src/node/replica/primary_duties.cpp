@@ -38,7 +38,7 @@ std::vector<format::Member> choose_members(const std::vector<NodeId>& nodes,
 }
 
 std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
-                          bool vsr::ReplicaProgress::*flag) {
+                          bool vsr::ReplicaProgress::* flag) {
   return std::ranges::count_if(
       progress, [&](const vsr::ReplicaProgress& peer) { return peer.is_voting && peer.*flag; });
 }
@@ -69,7 +69,8 @@ void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
   const format::Membership& membership = replica_.get_protocol().get_membership();
   const bool has_learner = progress.size() > membership.members.size();
   if (!(has_learner || assignment.is_moving()) || !replica_.can_propose()) return;
-  std::vector<format::Member> members = choose_members(assignment.target_nodes, membership, progress);
+  std::vector<format::Member> members =
+      choose_members(assignment.target_nodes, membership, progress);
   if (members.empty()) {
     members = choose_members(assignment.list_member_nodes(), membership, progress);
   }
@@ -110,14 +111,14 @@ void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
       if (digests->pending_nodes.empty()) digest_state_ = DigestState::kMatched;
     } else if (std::exchange(digest_state_, DigestState::kMismatched) != DigestState::kMismatched) {
       log_error("event=digest_mismatch group={} op={} nodes={}", replica_.get_group(), digest_op_,
-                fmt::join(digests->mismatching_nodes, ","));
+                fmt::to_string(fmt::join(digests->mismatching_nodes, ",")));
     }
   }
 
-  const bool is_due =
-      digest_state_ == DigestState::kPending
-          ? digest_op_ == Op{} || now - digest_time_ >= kDigestRetryInterval
-          : protocol.get_applied_id().op > digest_op_ && now - digest_time_ >= options_.digest_interval;
+  const bool is_due = digest_state_ == DigestState::kPending
+                          ? digest_op_ == Op{} || now - digest_time_ >= kDigestRetryInterval
+                          : protocol.get_applied_id().op > digest_op_ &&
+                                now - digest_time_ >= options_.digest_interval;
   if (!is_due || count_members(progress, &vsr::ReplicaProgress::is_caught_up) < members.size() ||
       !replica_.can_propose()) {
     return;

@@ -26,8 +26,6 @@ class ProposalTracker {
   // Reports kUnknown for all.
   void abandon_proposals();
 
-  
-
  private:
   struct Proposal {
     format::EpochView view;

@@ -24,7 +24,7 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
 Result<> ReplicaSet::open_replica(vsr::BootState boot,
                                   const std::optional<storage::VersionedContent>& checkpoint) {
   const GroupId group = boot.durable.group;
-  const bool is_new = boot.is_new;
+  const bool has_segments = !boot.is_new || checkpoint;
   Slot& slot = slots_[group];
   const auto create_machine =
       [&](vsr::StateMachineHost& host) -> Result<std::unique_ptr<vsr::StateMachine>> {
@@ -32,7 +32,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
     if (group.topic == kConsumerGroupTopic) return kafka::create_coordinator(context_.loop, host);
     auto partition = partition::create_partition(group, store_.get_segment_directory(group), host,
                                                  segment_cache_);
-    if (!is_new) TRY(partition->open_segments());
+    if (has_segments) TRY(partition->open_segments());
     slot.partition = partition.get();
     return partition;
   };
@@ -96,23 +96,39 @@ void ReplicaSet::reconcile_replica(GroupId group) {
     return;
   }
 
-  const Slot& slot = found->second;
+  Slot& slot = found->second;
   if (slot.state == SlotState::kChanging) return;
-  // The replica can be a member of an epoch that no primary has reported yet.
-  const auto is_newer_member = [&] {
-    const format::Membership& membership = slot.replica->get_protocol().get_membership();
-    return membership.epoch > assignment->membership.epoch &&
-           membership.find_member(node_id) != nullptr;
-  };
-  if (metadata_->is_topic_deleted(group.topic) ||
-      (assignment != nullptr && !assignment->includes_node(node_id) &&
-       !(slot.replica && is_newer_member()))) {
+  if (metadata_->is_topic_deleted(group.topic)) {
     remove_replica(group);
   } else if (assignment != nullptr && slot.replica) {
-    configure_partition(slot);
-    slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
-      protocol.add_membership_hint(assignment->membership, now);
-    });
+    apply_assignment(slot, *assignment);
+  } else if (assignment != nullptr && !assignment->includes_node(node_id)) {
+    remove_replica(group);
+  }
+}
+
+void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignment) {
+  configure_partition(slot);
+  slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+    protocol.add_membership_hint(assignment.membership, now);
+  });
+
+  // The replica can be a member of an epoch that no primary has reported yet.
+  const NodeId node_id = context_.options.node_id;
+  const format::Membership& membership = slot.replica->get_protocol().get_membership();
+  const bool is_needed =
+      assignment.includes_node(node_id) || (membership.epoch > assignment.membership.epoch &&
+                                            membership.find_member(node_id) != nullptr);
+  // A primary that still takes the replica for caught up could make it a member again, so it is
+  // silent for several failure timeouts before its files are deleted.
+  slot.replica->set_suspended(!is_needed);
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  if (is_needed) {
+    slot.removal_time.reset();
+  } else if (!slot.removal_time) {
+    slot.removal_time = now + (6 * context_.options.replica.failure_timeout);
+  } else if (*slot.removal_time <= now) {
+    remove_replica(slot.replica->get_group());
   }
 }
 
@@ -140,14 +156,33 @@ void ReplicaSet::create_learner(GroupId group) {
   close_replica(group, [this, state] { create_replica(state); });
 }
 
-void ReplicaSet::create_replica(const format::DurableState& state) {
+// The new incarnation keeps the checkpoint and the segments. Each call advances one step.
+void ReplicaSet::reincarnate_replica(HostedReplica& replica) {
+  replica.set_suspended(true);
+  if (replica.get_checkpointer().is_busy()) return;
+  const format::DurableState& previous = replica.get_protocol().get_durable_state();
+  if (previous.checkpoint.entry != replica.get_protocol().get_applied_id()) {
+    replica.get_checkpointer().request_checkpoint();
+    return;
+  }
+  hit_probe<"node.replica_reincarnated">();
+  std::optional<storage::VersionedContent> checkpoint;
+  if (previous.checkpoint.entry.op > Op{}) checkpoint = encode_checkpoint(replica.save_snapshot());
+  const format::DurableState state =
+      vsr::make_reincarnated_state(previous, Incarnation{context_.loop.generate_random()});
+  close_replica(state.group, [=, this] { create_replica(state, checkpoint); });
+}
+
+void ReplicaSet::create_replica(const format::DurableState& state,
+                                std::optional<storage::VersionedContent> checkpoint) {
   if (is_closing_) return;
   slots_[state.group].state = SlotState::kChanging;
-  store_.create_replica(state, [this, state] {
+  store_.create_replica(state, [this, state, checkpoint = std::move(checkpoint)] {
     if (is_closing_) return;
     log_info("event=replica_created group={} incarnation={:x}", state.group,
              state.identity.incarnation);
-    if (const Result<> opened = open_replica({.durable = state, .is_new = true}, {}); !opened) {
+    const Result<> opened = open_replica({.durable = state, .is_new = true}, checkpoint);
+    if (!opened) {
       handle_fatal_error(opened.error());
       return;
     }

@@ -13,18 +13,18 @@ void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback o
   const vsr::OffsetRange stored = records.get_stored_range();
   const Offset start = std::max(call.start, stored.start);
   if (start >= stored.end) {
-    on_done(ReadRecords::Reply{.chunk = {.range = {stored.end, stored.end}},
-                               .stored = stored});
+    on_done(ReadRecords::Reply{.chunk = {.range = {stored.end, stored.end}}, .stored = stored});
     return;
   }
-  records.read_chunk(start, std::min<std::size_t>(call.max_size, kMaxChunkSize),
-                     [stored, on_done = std::move(on_done)](Result<vsr::RecordChunk> chunk) mutable {
-                       if (chunk) {
-                         on_done(ReadRecords::Reply{*std::move(chunk), stored});
-                       } else {
-                         on_done(CallFailure{chunk.error().message});
-                       }
-                     });
+  records.read_chunk(
+      start, std::min<std::size_t>(call.max_size, kMaxChunkSize),
+      [stored, on_done = std::move(on_done)](Result<vsr::RecordChunk> chunk) mutable {
+        if (chunk) {
+          on_done(ReadRecords::Reply{*std::move(chunk), stored});
+        } else {
+          on_done(CallFailure{chunk.error().message});
+        }
+      });
 }
 
 void answer_call(HostedReplica& replica, const ReadSnapshot& /*call*/, CallCallback on_done) {
@@ -85,7 +85,8 @@ void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCall
   } else if (!reads_records && replica.get_checkpointer().is_installing()) {
     on_done(CallFailure{"the replica is installing a snapshot"});
   } else {
-    std::visit([&](const auto& call) { answer_call(replica, call, std::move(on_done)); }, arguments);
+    std::visit([&](const auto& call) { answer_call(replica, call, std::move(on_done)); },
+               arguments);
   }
 }
 

@@ -39,7 +39,8 @@ void ReplicaSet::handle_entries_durable(storage::WalSequence sequence) {
 }
 
 void ReplicaSet::handle_checkpoint_needed(GroupId group) {
-  if (HostedReplica* replica = find_replica(group)) replica->get_checkpointer().request_checkpoint();
+  if (HostedReplica* replica = find_replica(group))
+    replica->get_checkpointer().request_checkpoint();
 }
 
 void ReplicaSet::handle_disk_full_changed(bool /*is_full*/) { update_willingness(); }
@@ -75,8 +76,10 @@ void ReplicaSet::handle_tick(MonotonicTime now) {
     if (slot.duties) {
       report_group(slot);
       slot.duties->reconcile_group(*metadata_, now);
+    } else if (slot.removal_time) {
+      reconcile_replica(group);
     } else if (slot.replica->get_protocol().needs_new_incarnation()) {
-      create_learner(group);
+      reincarnate_replica(*slot.replica);
     }
   }
   if (should_reconcile) update_cache_share();
@@ -111,7 +114,9 @@ void ReplicaSet::update_willingness() {
   const bool is_willing =
       !is_draining_ && !store_.is_disk_full() && (node == nullptr || node->can_lead());
   if (std::exchange(is_willing_to_lead_, is_willing) == is_willing) return;
-  broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) { protocol.set_willing_to_lead(is_willing, now); });
+  broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
+    protocol.set_willing_to_lead(is_willing, now);
+  });
 }
 
 void ReplicaSet::handle_primary_change(HostedReplica& replica) {
@@ -132,8 +137,9 @@ void ReplicaSet::report_group(Slot& slot) {
   if (!slot.replica->is_leading() || !slot.duties) {
     if (!std::exchange(slot.is_reported, false)) return;
     if (slot.duties) slot.duties->reset_report();
-    dependencies_.node.call_agent(
-        [group = slot.replica->get_group()](control::Agent& agent) { agent.withdraw_group(group); });
+    dependencies_.node.call_agent([group = slot.replica->get_group()](control::Agent& agent) {
+      agent.withdraw_group(group);
+    });
     return;
   }
   std::optional<control::GroupReport> report =

@@ -84,6 +84,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::optional<PrimaryDuties> duties;
     std::optional<format::EpochView> duties_view;
     bool is_reported = false;
+    // Set while the metadata does not name this node for the group.
+    std::optional<MonotonicTime> removal_time;
   };
 
   // storage::ShardListener
@@ -108,9 +110,12 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
                         const std::optional<storage::VersionedContent>& checkpoint);
   void start_replica(Slot& slot);
   void reconcile_replica(GroupId group);
+  void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
   void create_learner(GroupId group);
-  void create_replica(const format::DurableState& state);
+  void reincarnate_replica(HostedReplica& replica);
+  void create_replica(const format::DurableState& state,
+                      std::optional<storage::VersionedContent> checkpoint = {});
   void close_replica(GroupId group, Task on_closed);
   void remove_replica(GroupId group);
 

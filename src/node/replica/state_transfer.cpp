@@ -5,11 +5,13 @@
 namespace vrlog::node {
 
 StateTransfer::StateTransfer(ReplicaContext& context, GroupId group, NodeId donor,
-                             vsr::RecordStore* records, Callback on_done)
+                             vsr::RecordStore* records, Function<bool(Offset)> reserve_offsets,
+                             Callback on_done)
     : context_(context),
       group_(group),
       donor_(donor),
       records_(records),
+      reserve_offsets_(std::move(reserve_offsets)),
       on_done_(std::move(on_done)) {
   log_info("event=state_transfer_started group={} donor={}", group, donor);
   if (records == nullptr) {
@@ -51,12 +53,17 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
   if (!snapshot_) records_->discard_records(reply.stored.start);
   const Offset stored_end = records_->get_stored_range().end;
   if (snapshot_ && (range.start > stored_end || range.end <= stored_end)) {
-    finish_transfer(make_error(ErrorCode::kNotFound, "node {} no longer stores offset={}", donor_,
-                               stored_end));
+    finish_transfer(
+        make_error(ErrorCode::kNotFound, "node {} no longer stores offset={}", donor_, stored_end));
     return;
   }
   if (range.end <= stored_end) {
     read_snapshot();
+    return;
+  }
+  if (!reserve_offsets_(std::max(range.end, reply.stored.end))) {
+    reservation_timer_ = context_.loop.create_timer([this, reply] { import_chunk(reply); });
+    reservation_timer_->start_timer(2ms);
     return;
   }
   const std::size_t size = reply.chunk.bytes.size();

@@ -11,9 +11,10 @@ class StateTransfer {
  public:
   using Callback = Function<void(Result<ReplicaSnapshot>)>;
 
-  // records may be null. on_done never runs inside this call, and may destroy the transfer.
+  // records may be null. reserve_offsets returns whether the durable offset limit covers an offset,
+  // and raises it otherwise. on_done never runs inside this call, and may destroy the transfer.
   StateTransfer(ReplicaContext& context, GroupId group, NodeId donor, vsr::RecordStore* records,
-                Callback on_done);
+                Function<bool(Offset)> reserve_offsets, Callback on_done);
 
  private:
   void read_chunk();
@@ -31,6 +32,8 @@ class StateTransfer {
   GroupId group_;
   NodeId donor_;
   vsr::RecordStore* records_;
+  Function<bool(Offset)> reserve_offsets_;
+  std::unique_ptr<io::Timer> reservation_timer_;
   Callback on_done_;
   TransferLimiter::Permit permit_;
   // The donor's end when the transfer began. Later records are not throttled, so the transfer

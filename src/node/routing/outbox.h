@@ -10,7 +10,8 @@
 
 namespace vrlog::node {
 
-// Collects the messages of one event-loop iteration for one destination, and delivers them together.
+// Collects the messages of one event-loop iteration for one destination, and delivers them
+// together.
 template <typename Message>
 class Outbox : public boost::intrusive_ref_counter<Outbox<Message>, boost::thread_unsafe_counter> {
  public:

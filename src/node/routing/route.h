@@ -22,8 +22,9 @@ struct RouteContext {
 
 // One shard's requests to one group, and the search for that group's primary.
 //
-// Invariant: all ordered requests in flight carry the same token. A request is sent again only after
-// a kNotExecuted reply, and only once none is in flight, so they execute at most once and in order.
+// Invariant: all ordered requests in flight carry the same token. A request is sent again only
+// after a kNotExecuted reply, and only once none is in flight, so they execute at most once and in
+// order.
 class Route {
  public:
   // The bits of a request ID that the route assigns. id_prefix supplies the higher ones.
@@ -44,7 +45,8 @@ class Route {
     vsr::Request request;
     // Null once the request is answered.
     vsr::ReplyCallback on_reply;
-    // Set by the first check of deadlines that sees the request, to keep the clock off the hot path.
+    // Set by the first check of deadlines that sees the request, to keep the clock off the hot
+    // path.
     std::optional<MonotonicTime> deadline;
     // NodeId{} unless the request is in flight.
     NodeId node;
