@@ -1,0 +1,134 @@
+#!/usr/bin/python3
+"""Check vsr.pml exhaustively with Spin, and check that every seeded bug has a counterexample."""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+MODEL_PATH = Path(__file__).resolve().with_name("vsr.pml")
+
+CRASHES = "VIEW_COUNT=3 ENTRY_COUNT=2 CRASHES"
+LONG_LOGS = "VIEW_COUNT=3 ENTRY_COUNT=3 CRASHES"
+LOST_TAIL = "VIEW_COUNT=3 ENTRY_COUNT=2 UNKNOWN_HEADS"
+RESTORE = "VIEW_COUNT=3 ENTRY_COUNT=1 RESTORE_IS_DETECTED=1"
+ROLLBACK = "VIEW_COUNT=3 ENTRY_COUNT=1 RESTORE_IS_DETECTED=0"
+EPOCHS = "RECONFIGURATION VIEW_COUNT=4 EPOCH_VIEW=2 ENTRY_COUNT=2"
+EPOCH_RESTORE = "RECONFIGURATION EPOCH_VIEW=2 " + RESTORE
+
+CONFIGURATIONS = {
+    "crashes": CRASHES,
+    "crashes_four_views": "VIEW_COUNT=4 ENTRY_COUNT=1 CRASHES",
+    "reconfiguration": EPOCHS,
+    "reconfiguration_crashes": "RECONFIGURATION EPOCH_VIEW=1 " + CRASHES,
+} | {
+    f"{name}_replica{replica}": f"{definitions} FAULTY={replica}"
+    for name, definitions in [
+        ("lost_tail", LOST_TAIL),
+        ("restore", RESTORE),
+        ("strict_rollback", ROLLBACK),
+        ("reconfiguration_restore", EPOCH_RESTORE),
+    ]
+    for replica in range(3)
+}
+
+LARGE_CONFIGURATIONS = {
+    "crashes_three_entries": LONG_LOGS,
+    "reconfiguration_crashes_view_change": "RECONFIGURATION EPOCH_VIEW=2 " + CRASHES,
+} | {
+    f"restore_four_views_replica{replica}":
+        f"VIEW_COUNT=4 ENTRY_COUNT=1 RESTORE_IS_DETECTED=1 FAULTY={replica}"
+    for replica in range(3)
+}
+
+SEEDED_BUGS = {
+    "BUG_STATE_TRANSFER_OF_2012_PAPER": "VIEW_COUNT=3 ENTRY_COUNT=1",
+    "BUG_VOTE_BEFORE_VIEW_IS_DURABLE": CRASHES,
+    "BUG_ACKNOWLEDGE_BEFORE_ENTRY_IS_DURABLE": CRASHES,
+    "BUG_ACKNOWLEDGE_BEFORE_LOG_VIEW_IS_DURABLE": CRASHES,
+    "BUG_LOG_VIEW_IS_DURABLE_BEFORE_LOG": CRASHES,
+    "BUG_RESTARTED_PRIMARY_RESUMES_VIEW": CRASHES,
+    "BUG_LONGEST_LOG_WINS": CRASHES,
+    "BUG_BOOT_TAKES_LONGEST_CHAIN": LONG_LOGS,
+    "BUG_RECOVERING_REPLICA_COUNTS_IN_MAJORITY": LOST_TAIL + " FAULTY=1",
+    "BUG_STALE_START_VIEW_ENDS_RECOVERY": LOST_TAIL + " FAULTY=1",
+    "BUG_VOTE_OF_EARLIER_BOOT_COUNTS": RESTORE + " FAULTY=0",
+    "BUG_RESTORED_REPLICA_REUSES_VIEW": RESTORE + " FAULTY=1",
+    "BUG_RESTORED_REPLICA_RECOVERS_AT_END_OF_EPOCH": EPOCH_RESTORE + " FAULTY=0",
+    "BUG_STRICT_REPLICA_JOINS_ANY_FRESH_VIEW": ROLLBACK + " FAULTY=2",
+    "BUG_NEW_PRIMARY_APPENDS_AFTER_RECONFIGURE": EPOCHS,
+    "BUG_EPOCH_STARTS_BEFORE_COMMIT": EPOCHS,
+}
+
+
+@dataclass(frozen=True)
+class Check:
+    name: str
+    definitions: str
+    expects_violation: bool
+
+
+def run_verifier(check: Check) -> str:
+    """Generate, compile and run the verifier, and return its output or that of the failed step."""
+    definitions = [f"-D{definition}" for definition in check.definitions.split()]
+    # A search that stops at a counterexample takes less time than optimizing its verifier.
+    level = "-O0" if check.expects_violation else "-O1"
+    commands = [
+        ["spin", *definitions, "-a", str(MODEL_PATH)],
+        ["gcc", level, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=4096", "-o", "pan", "pan.c"],
+        # -E: a run ends when it has used all views and entries, which is not a deadlock.
+        ["./pan", "-E", "-n", "-m100000", "-w22"],
+    ]
+    with tempfile.TemporaryDirectory(prefix="vrlog-spin-") as directory:
+        for command in commands:
+            result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+            if result.returncode != 0:
+                break
+    return result.stdout + result.stderr
+
+
+def run_check(check: Check) -> bool:
+    """Print one result line, and return whether the result is the expected one."""
+    start_time = time.monotonic()
+    output = run_verifier(check)
+    if check.expects_violation:
+        has_passed = "assertion violated" in output and "invalid array index" not in output
+    else:
+        is_complete = not re.search("Search not completed|max search depth too small", output)
+        has_passed = is_complete and "errors: 0" in output
+    state_count = re.search(r"(\S+) states, stored", output)
+    if not has_passed or state_count is None:
+        print(f"FAILED {check.name} ({check.definitions})\n{output}", flush=True)
+        return False
+    verdict = "counterexample" if check.expects_violation else "safe"
+    seconds = time.monotonic() - start_time
+    print(f"{check.name:<46} {verdict:<14} {state_count[1]:>9} states {seconds:5.1f} s", flush=True)
+    return True
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("pattern", nargs="?", default="", help="run the checks that contain this")
+    parser.add_argument("--large", action="store_true", help="add searches of up to 4 GiB each")
+    parser.add_argument("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))))
+    arguments = parser.parse_args()
+    configurations = CONFIGURATIONS | (LARGE_CONFIGURATIONS if arguments.large else {})
+    checks = [Check(name, definitions, False) for name, definitions in configurations.items()]
+    checks += [Check(bug, f"{definitions} {bug}", True) for bug, definitions in SEEDED_BUGS.items()]
+    checks = [check for check in checks if arguments.pattern in check.name]
+    if not checks:
+        parser.error(f"no check's name contains pattern={arguments.pattern!r}")
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = list(executor.map(run_check, checks))
+    print(f"{sum(results)} of {len(results)} checks passed")
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
