@@ -41,24 +41,24 @@ void AppendHandler::stop_leading() {
 
 void AppendHandler::handle_append(const vsr::Request& request, Responder responder) {
   using Verdict = ProducerTable::Verdict;
-  const std::optional<BatchView> batch = storage::parse_batch(request.body);
-  if (!batch || batch->get_size() != request.body.size() ||
-      std::cmp_not_equal(batch->get_record_count(), request.offset_count)) {
+  const BatchView batch(request.body);
+  if (!storage::starts_with_batch(request.body) || batch.get_size() != request.body.size() ||
+      std::cmp_not_equal(batch.get_record_count(), request.offset_count)) {
     return responder.send_reply(AppendReply{.status = Status::kInvalidRequest});
   }
   const bool can_append = !is_refusing_appends();
   Verdict verdict = can_append ? Verdict::kAppend : Verdict::kRefuse;
-  if (batch->is_idempotent()) verdict = context_.state.producers.admit_batch(*batch, can_append);
+  if (batch.is_idempotent()) verdict = context_.state.producers.admit_batch(batch, can_append);
   switch (verdict) {
     case Verdict::kAppend:
-      return accept_batch(*batch, std::move(responder));
+      return accept_batch(batch, std::move(responder));
     case Verdict::kDuplicate:
-      return responder.send_reply(resolve_batch(*batch));
+      return responder.send_reply(resolve_batch(batch));
     case Verdict::kRefuse:
-      return refuse_batch(*batch, responder);
+      return refuse_batch(batch, responder);
     case Verdict::kDefer:
       hit_probe<"partition.batch_deferred">();
-      deferred_.push_back({Buffer::copy_from(batch->get_bytes().first(storage::kBatchHeaderSize)),
+      deferred_.push_back({Buffer::copy_from(batch.get_bytes().first(storage::kBatchHeaderSize)),
                            std::move(responder)});
   }
 }

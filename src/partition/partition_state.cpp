@@ -77,14 +77,15 @@ Result<> PartitionState::apply_command(const AppendCommand& command) {
   }
   RetentionSpan& span = log.spans.back();
   for (Bytes rest = command.batches; !rest.empty();) {
-    const std::optional<BatchView> batch = storage::take_batch(rest);
-    if (!batch || batch->get_base_offset() != log.end_offset) {
+    const BatchView batch(rest);
+    if (!storage::starts_with_batch(rest) || batch.get_base_offset() != log.end_offset) {
       return make_error(ErrorCode::kCorruption, "append command has no batch at end_offset={}",
                         log.end_offset);
     }
-    if (batch->is_idempotent()) producers.apply_batch(*batch, log.log_time);
-    log.end_offset = batch->get_end_offset();
-    span.max_timestamp = std::max(span.max_timestamp, batch->get_max_timestamp());
+    if (batch.is_idempotent()) producers.apply_batch(batch, log.log_time);
+    log.end_offset = batch.get_end_offset();
+    span.max_timestamp = std::max(span.max_timestamp, batch.get_max_timestamp());
+    rest = rest.subspan(batch.get_size());
   }
   span.end_offset = log.end_offset;
   span.size += command.batches.size();

@@ -4,19 +4,18 @@
 
 namespace vrlog::partition {
 
-std::optional<ProducerTable::Position> ProducerTable::Slot::get_expected_position() const {
+ProducerTable::Position ProducerTable::Slot::get_expected_position() const {
   if (proposed_count > 0) return proposed_end;
-  if (state.window.empty()) return std::nullopt;
   const ProducerBatch& last = state.window.back();
   return Position{state.epoch, advance_sequence(last.base_sequence, last.record_count)};
 }
 
 bool ProducerTable::Slot::is_next_position(Position position) const {
-  const std::optional<Position> expected = get_expected_position();
   // An unknown producer has expired, or its first batch was lost or overtaken. A client retries its
   // oldest batch first, so a refused batch that returns has no predecessor in flight.
-  if (!expected) return position.sequence == 0 || position == refused;
-  return position == *expected || (position.epoch > expected->epoch && position.sequence == 0);
+  if (!is_known()) return position.sequence == 0 || position == refused;
+  const Position expected = get_expected_position();
+  return position == expected || (position.epoch > expected.epoch && position.sequence == 0);
 }
 
 void ProducerTable::apply_batch(BatchView batch, LogTime log_time) {
@@ -77,7 +76,7 @@ ProducerTable::Verdict ProducerTable::admit_batch(BatchView batch, bool can_appe
     slot.refused.reset();
     return Verdict::kAppend;
   }
-  if (is_next || !slot.get_expected_position()) {
+  if (is_next || !slot.is_known()) {
     hit_probe<"partition.idempotent_batch_refused">();
     slot.refused = std::min(slot.refused.value_or(position), position);
     return Verdict::kRefuse;
@@ -118,7 +117,7 @@ void ProducerTable::discard_proposals() {
 }
 
 void ProducerTable::erase_unknown_producers() {
-  absl::erase_if(slots_, [](const auto& entry) { return !entry.second.get_expected_position(); });
+  absl::erase_if(slots_, [](const auto& entry) { return !entry.second.is_known(); });
   if (slots_.size() < slots_.capacity() / 4) slots_.rehash(0);
 }
 

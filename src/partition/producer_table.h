@@ -86,7 +86,7 @@ class ProducerTable {
 
  private:
   struct Position {
-    std::int16_t epoch = 0;
+    std::int32_t epoch = 0;
     std::int32_t sequence = 0;
 
     auto operator<=>(const Position&) const = default;
@@ -101,8 +101,9 @@ class ProducerTable {
     // The lowest batch that got a retriable error since the producer's last accepted batch.
     std::optional<Position> refused;
 
-    // Returns the start of the producer's next batch, unless the producer is unknown.
-    std::optional<Position> get_expected_position() const;
+    bool is_known() const { return proposed_count > 0 || !state.window.empty(); }
+    // Returns the start of a known producer's next batch.
+    Position get_expected_position() const;
     bool is_next_position(Position position) const;
   };
 

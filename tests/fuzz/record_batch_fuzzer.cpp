@@ -14,7 +14,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   BufferBuilder bytes(size);
   bytes.append({data, size});
   batch_field::Length::store(bytes.data(), size - batch_field::Length::kEnd);
-  batch_field::Crc::store(bytes.data(), compute_crc32c(Bytes(bytes).subspan(batch_field::Crc::kEnd)));
+  batch_field::Crc::store(bytes.data(),
+                          compute_crc32c(Bytes(bytes).subspan(batch_field::Crc::kEnd)));
   batch = bytes.finish();
   const bool is_valid = validate_batch(batch).has_value();
   Offset expected_offset;

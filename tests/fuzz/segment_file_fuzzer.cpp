@@ -28,7 +28,8 @@ void run_input(Bytes input) {
   io::Disk& disk = machine.start_process().get_loop().get_disk();
   const storage::SegmentName name{.directory = "/segments"};
   const Buffer batches = make_batches();
-  const auto file = disk.open_file(name.get_data_path(), {.is_writable = true, .should_create = true});
+  const auto file =
+      disk.open_file(name.get_data_path(), {.is_writable = true, .should_create = true});
   CHECK(storage::write_batches(**file, name.group, 0, {&batches, 1}));
   CHECK(storage::load_index(disk, name, kEndOffset, kIndexInterval));
 

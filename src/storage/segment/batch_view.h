@@ -78,16 +78,17 @@ class BatchView {
   const std::uint8_t* data_;
 };
 
-// Returns the batch at the start of bytes, if it is whole and its record count is positive.
+// Returns whether bytes start with a whole batch whose record count is positive.
+inline bool starts_with_batch(Bytes bytes) {
+  if (bytes.size() < kBatchHeaderSize) return false;
+  const std::size_t size = BatchView(bytes).get_size();
+  return size >= kBatchHeaderSize && size <= std::min(bytes.size(), kMaxStoredBatchSize) &&
+         BatchView(bytes).get_record_count() > 0;
+}
+
+// Hot paths call starts_with_batch instead: GCC copies the optional through the stack.
 inline std::optional<BatchView> parse_batch(Bytes bytes) {
-  if (bytes.size() < kBatchHeaderSize) return std::nullopt;
-  const BatchView batch(bytes);
-  const std::size_t size = batch.get_size();
-  if (size < kBatchHeaderSize || size > std::min(bytes.size(), kMaxStoredBatchSize) ||
-      batch.get_record_count() <= 0) {
-    return std::nullopt;
-  }
-  return batch;
+  return starts_with_batch(bytes) ? std::optional(BatchView(bytes)) : std::nullopt;
 }
 
 // Like parse_batch, and also removes the batch from the front of bytes:

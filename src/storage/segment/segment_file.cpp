@@ -112,15 +112,15 @@ Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cu
   }
   while (result.end.offset < limit && !result.is_damaged) {
     const MutableBytes rest = MutableBytes(bytes).subspan(result.end.position - start.position);
-    const std::optional<BatchView> batch = parse_batch(rest);
-    if (!batch) {
+    const BatchView batch(rest);
+    if (!starts_with_batch(rest)) {
       // max_size may have cut any batch but the first. A read that starts there decides.
       result.is_damaged = rest.size() == bytes.size();
       break;
     }
-    toggle_checksum(rest.first(batch->get_size()), name.group);
-    result.is_damaged = batch->get_base_offset() != result.end.offset;
-    if (!result.is_damaged) result.end.advance_past(*batch);
+    toggle_checksum(rest.first(batch.get_size()), name.group);
+    result.is_damaged = batch.get_base_offset() != result.end.offset;
+    if (!result.is_damaged) result.end.advance_past(batch);
   }
   bytes.truncate(result.end.position - start.position);
   result.batches = bytes.finish();

@@ -21,7 +21,7 @@ void TailBuffer::add_batch(BatchView batch, Offset segment_base, std::uint64_t p
     cache_.charge_unwritten_block(blocks_.back());
   }
   Block& block = blocks_.back();
-  std::ranges::copy(bytes, block.data.get() + block.get_size());
+  std::copy_n(bytes.data(), bytes.size(), block.data.get() + block.get_size());
   block.end.advance_past(batch);
   unwritten_size_ += bytes.size();
 }
