@@ -111,7 +111,7 @@ void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
       if (digests->pending_nodes.empty()) digest_state_ = DigestState::kMatched;
     } else if (std::exchange(digest_state_, DigestState::kMismatched) != DigestState::kMismatched) {
       log_error("event=digest_mismatch group={} op={} nodes={}", replica_.get_group(), digest_op_,
-                fmt::to_string(fmt::join(digests->mismatching_nodes, ",")));
+                fmt::format("{}", fmt::join(digests->mismatching_nodes, ",")));
     }
   }
 
