@@ -1,0 +1,1 @@
+vrlog_add_unit_test(node vrlog_node vrlog_environment)

@@ -1,0 +1,166 @@
+#include "node/routing/router.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+#include "environment/world.h"
+#include "node/replica/admission_queue.h"
+
+namespace vrlog::node {
+namespace {
+
+using testing::ElementsAre;
+using vsr::Outcome;
+
+constexpr GroupId kGroup{.topic = kFirstUserTopic, .partition = 0};
+constexpr std::uint32_t kNodeCount = 3;
+
+io::Address make_address(NodeId node) { return {fmt::format("node-{}", node), 9093}; }
+
+// The production router and admission queue on a real peer network. The test acts as the primary.
+struct RoutingNode final : net::PeerHost, RequestHandler {
+  RoutingNode(environment::World& world, NodeId id)
+      : options{.node_id = id},
+        process(world.add_machine(make_address(id).host).start_process()),
+        network(net::PeerNetwork::create_network(
+            {.cluster_id = ClusterId{1}, .node_id = id, .process_id = net::ProcessId{id.value}}, {},
+            {}, process.get_loop(), *this)),
+        peers{*network, format::kFormat1},
+        exchange(id, process.get_loop(), peers, *this),
+        router({options, process.get_loop(), exchange,
+                [](GroupId) { return std::vector{NodeId{1}, NodeId{2}, NodeId{3}}; }}),
+        admission(id) {
+    exchange.connect_shards({&exchange});
+    CHECK(network->start_listening(make_address(id)));
+  }
+
+  std::optional<io::Address> find_peer_address(NodeId node) override { return make_address(node); }
+  void pass_peer_socket(std::uint32_t /*index*/, std::unique_ptr<io::Socket> socket) override {
+    network->adopt_socket(std::move(socket));
+  }
+  Result<> handle_frame(const net::FrameSource& source, const format::Frame& frame) override {
+    if (frame.envelope.type == ForwardedRequests::kFrameType) {
+      exchange.handle_forwarded_requests(source.connection,
+                                         format::decode_frame<ForwardedRequests>(frame).value());
+    } else {
+      auto forwarded = format::decode_frame<ForwardedReplies>(frame).value();
+      router.handle_replies(forwarded.replies);
+    }
+    return {};
+  }
+  void handle_connected(const net::PeerIdentity& /*peer*/, net::Lane /*lane*/) override {}
+  void handle_disconnected(const net::Disconnection& disconnection) override {
+    router.handle_disconnection(disconnection);
+  }
+  void execute_request(RoutedRequest& request, ReplyAddress address) override {
+    admission.add_request(request, std::move(address));
+  }
+  void handle_replies(std::vector<RoutedReply>& replies) override {
+    router.handle_replies(replies);
+  }
+
+  NodeOptions options;
+  environment::Process& process;
+  std::unique_ptr<net::PeerNetwork> network;
+  PeerSender peers;
+  RequestExchange exchange;
+  Router router;
+  AdmissionQueue admission;
+};
+
+struct RoutingCluster {
+  explicit RoutingCluster(std::uint64_t seed = 1) : world(seed) {
+    for (std::uint32_t id = 1; id <= kNodeCount; ++id) nodes.emplace_back(world, NodeId{id});
+  }
+
+  // Node 1 submits an ordered request whose offset_count is its index.
+  void submit_request() {
+    nodes[0].router.submit_request(
+        kGroup, {.offset_count = submitted_count++, .is_ordered = true},
+        [this](const vsr::Reply& reply) { outcomes.push_back(reply.outcome); });
+  }
+
+  void elect_primary(std::uint32_t id) {
+    ++leader_epoch;
+    for (RoutingNode& node : nodes) {
+      PrimaryLocation location{.node = NodeId{id}};
+      if (node.options.node_id == location.node) {
+        location = {location.node, leader_epoch, AdmissionToken(leader_epoch.value)};
+      }
+      node.admission.set_location(location);
+    }
+  }
+
+  void execute_requests(std::size_t max_count) {
+    for (RoutingNode& node : nodes) {
+      auto& requests = node.admission.get_requests();
+      for (; max_count > 0 && !requests.empty(); --max_count) {
+        executed.push_back(requests.front().request.offset_count);
+        requests.front().reply_address({});
+        requests.pop_front();
+      }
+    }
+  }
+
+  environment::World world;
+  std::deque<RoutingNode> nodes;
+  LeaderEpoch leader_epoch;
+  std::uint32_t submitted_count = 0;
+  std::vector<std::uint32_t> executed;
+  std::vector<Outcome> outcomes;
+};
+
+TEST(Router, ExecutesEachRequestOnceAndInOrderThroughHandovers) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    RoutingCluster cluster(seed);
+    std::mt19937_64 random(seed);
+    cluster.elect_primary(1);
+    for (int step = 0; step < 300; ++step) {
+      cluster.submit_request();
+      if (random() % 20 == 0) cluster.elect_primary(1 + (random() % kNodeCount));
+      cluster.execute_requests(random() % 4);
+      cluster.world.run_for(std::chrono::microseconds(random() % 300));
+    }
+    for (int step = 0; step < 100; ++step) {
+      cluster.execute_requests(SIZE_MAX);
+      cluster.world.run_for(5ms);
+    }
+    std::vector<std::uint32_t> expected(cluster.submitted_count);
+    std::iota(expected.begin(), expected.end(), 0);
+    ASSERT_EQ(cluster.executed, expected) << "seed=" << seed;
+    ASSERT_EQ(cluster.outcomes, std::vector(expected.size(), Outcome::kCompleted));
+  }
+}
+
+TEST(Router, ReportsNotExecutedWhenNoPrimaryAppears) {
+  RoutingCluster cluster;
+  cluster.submit_request();
+  cluster.world.run_for(4s);
+  cluster.submit_request();
+  EXPECT_THAT(cluster.outcomes, ElementsAre());
+  cluster.world.run_for(2s);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kNotExecuted, Outcome::kNotExecuted));
+}
+
+TEST(Router, NeverResubmitsRequestWhosePrimaryDied) {
+  RoutingCluster cluster;
+  cluster.elect_primary(2);
+  cluster.submit_request();
+  cluster.world.run_for(100ms);
+  ASSERT_EQ(cluster.nodes[1].admission.get_requests().size(), 1U);
+  cluster.nodes[1].process.kill_process();
+  cluster.world.run_for(100ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown));
+
+  cluster.elect_primary(3);
+  cluster.submit_request();
+  cluster.world.run_for(100ms);
+  cluster.execute_requests(SIZE_MAX);
+  EXPECT_THAT(cluster.executed, ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace vrlog::node
