@@ -43,7 +43,7 @@ Result<ChannelHello> Channel::negotiate_version() {
   const ChannelHello local{.build = get_build_info()};
   // A side that has already closed may have sent its reason, so a failure to send is not reported.
   static_cast<void>(send_message(local));
-  const ChannelHello remote = TRY(receive_message<ChannelHello>());
+  ChannelHello remote = TRY(receive_message<ChannelHello>());
   if (!local.versions.overlaps(remote.versions)) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "vrlog {} has format range={}, which is disjoint from range={} of vrlog {}; "

@@ -8,7 +8,6 @@ namespace vrlog::node {
 
 // What the main thread of `node start` owns.
 struct NodeProcess {
-  ConfigSource source;
   SignalQueue& signals;
   NodeRuntime runtime;
   // Absent if another process holds the name.

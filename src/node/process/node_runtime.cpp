@@ -10,6 +10,7 @@
 #include "net/identity.h"
 #include "node/process/channel.h"
 #include "node/process/preflight.h"
+#include "node/process/successor_process.h"
 #include "storage/data_directory.h"
 
 namespace vrlog::node {
@@ -168,6 +169,10 @@ void NodeRuntime::reload_certificates(bool is_forced) {
 // Exits at once: closed connections make the peers change views, and a failed disk could block any
 // orderly shutdown.
 void NodeRuntime::stop_node(const Error& error) {
+  if (error.code == ErrorCode::kRestartRequired) {
+    log_warning("event=process_restarting reason={:?}", error.message);
+    log_error("event=restart_failed reason={:?}", restart_own_process(source_).message);
+  }
   log_error("event={} reason={:?}", is_refusal(error) ? "node_refused" : "node_failed",
             error.message);
   std::_Exit(is_refusal(error) ? EX_CONFIG : EXIT_FAILURE);

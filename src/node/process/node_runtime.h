@@ -19,7 +19,8 @@ Result<io::LoopOptions> make_loop_options(const NodeConfig& config);
 // A Node with its shard threads and admin server. The main thread drives it with blocking calls.
 class NodeRuntime final : private NodeEnvironment {
  public:
-  explicit NodeRuntime(NodeConfig config) : config_(std::move(config)) {}
+  NodeRuntime(ConfigSource source, NodeConfig config)
+      : source_(std::move(source)), config_(std::move(config)) {}
   ~NodeRuntime() override;
 
   // In either order. Until the node has booted, the admin server reports that it is not ready.
@@ -39,6 +40,7 @@ class NodeRuntime final : private NodeEnvironment {
   // Loads the TLS files again if they have changed, or if is_forced.
   void reload_certificates(bool is_forced);
 
+  const ConfigSource& get_source() const { return source_; }
   const NodeConfig& get_config() const { return config_; }
   io::ListenerTable& get_listeners() { return *listeners_; }
 
@@ -50,6 +52,7 @@ class NodeRuntime final : private NodeEnvironment {
   Result<Value> wait_for_call(Duration timeout, auto start);
   std::vector<std::filesystem::file_time_type> read_certificate_times() const;
 
+  ConfigSource source_;
   NodeConfig config_;
   std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
   io::LoopOptions loop_options_;

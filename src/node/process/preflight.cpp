@@ -3,14 +3,13 @@
 #include <set>
 
 #include "net/peer_network.h"
+#include "node/directory_check.h"
 #include "node/process/node_runtime.h"
 #include "node/process/upgrade_socket.h"
+#include "node/schemas.h"
 #include "storage/data_directory.h"
 
 namespace vrlog::node {
-
-format::FormatSupport make_format_support(format::VersionRange versions);
-
 namespace {
 
 // Probes use none of the host's callbacks.
@@ -48,7 +47,8 @@ storage::DirectoryOptions make_inspection_options(const NodeOptions& options) {
   return {.path = options.data_directory,
           .node_id = options.node_id,
           .support = make_format_support(options.format_versions),
-          .should_lock = false};
+          .should_lock = false,
+          .storage = options.storage};
 }
 
 Result<> run_preflight(const NodeConfig& config, const PreflightRequest& request) {
@@ -61,12 +61,12 @@ Result<> run_preflight(const NodeConfig& config, const PreflightRequest& request
   }
   const auto loop = TRY(io::create_event_loop(TRY(make_loop_options(config))));
   const storage::DirectoryOptions directory_options = make_inspection_options(options);
-  const storage::NodeRecord record =
-      TRY(storage::inspect_directory(loop->get_disk(), directory_options)).node;
+  const auto directory = TRY(storage::inspect_directory(loop->get_disk(), directory_options));
+  TRY(check_checkpoints(directory));
   const std::set addresses(request.peer_addresses.begin(), request.peer_addresses.end());
-  const net::PeerIdentity identity{.cluster_id = record.cluster_id,
+  const net::PeerIdentity identity{.cluster_id = directory.node.cluster_id,
                                    .node_id = options.node_id,
-                                   .disk_id = record.disk_id,
+                                   .disk_id = directory.node.disk_id,
                                    .advertised_address = options.peer_advertised_address,
                                    .build_version = options.build_version,
                                    .build_id = options.build_id,

@@ -67,7 +67,7 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
   set_log_level(config.log_level);
   io::raise_descriptor_limit();
 
-  NodeProcess process{source, signals, NodeRuntime(std::move(config))};
+  NodeProcess process{signals, NodeRuntime(source, std::move(config))};
   TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));
   predecessor.reset();
   return serve_until_stopped(process);

@@ -110,8 +110,8 @@ class Upgrade {
   }
 
   Result<> start_successor(const std::string& binary) {
-    successor_ = TRY(
-        SuccessorProcess::start_process(binary, process_.source, preflight_, &process_.signals));
+    successor_ = TRY(SuccessorProcess::start_process(binary, runtime_.get_source(), preflight_,
+                                                     &process_.signals));
     return {};
   }
 

@@ -25,11 +25,17 @@ std::vector<char*> make_pointers(std::vector<std::string>& texts) {
   return pointers;
 }
 
+std::vector<std::string> make_start_arguments(const std::string& binary,
+                                              const ConfigSource& source) {
+  std::vector<std::string> arguments = make_config_arguments(source);
+  arguments.insert(arguments.begin(), {binary, "node", "start"});
+  return arguments;
+}
+
 // posix_spawn copies no page tables, so the shards of a large process do not stall.
 Result<pid_t> spawn_node(const std::string& binary, const ConfigSource& source,
                          io::Descriptor channel) {
-  std::vector<std::string> arguments = make_config_arguments(source);
-  arguments.insert(arguments.begin(), {binary, "node", "start"});
+  std::vector<std::string> arguments = make_start_arguments(binary, source);
   std::vector<std::string> variables{fmt::format("{}=1", kTakeoverVariable)};
   for (char** variable = environ; *variable != nullptr; ++variable) {
     variables.emplace_back(*variable);
@@ -116,6 +122,13 @@ Error SuccessorProcess::explain_error(Error error) {
   error.message = WIFEXITED(status) ? fmt::format("it exited with status {}", WEXITSTATUS(status))
                                     : fmt::format("it was ended by signal {}", WTERMSIG(status));
   return error;
+}
+
+Error restart_own_process(const ConfigSource& source) {
+  const std::string binary = find_own_binary().value_or(kOwnBinary);
+  std::vector<std::string> arguments = make_start_arguments(binary, source);
+  ::execv(binary.c_str(), make_pointers(arguments).data());
+  return io::make_system_error("run", binary).value();
 }
 
 std::optional<Channel> take_predecessor_channel() {

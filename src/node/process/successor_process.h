@@ -48,6 +48,9 @@ class SuccessorProcess {
   std::optional<int> wait_status_;
 };
 
+// Replaces this process with a new `node start` of the same binary. It returns only on failure.
+Error restart_own_process(const ConfigSource& source);
+
 // Returns the channel to the parent if start_process started this process.
 std::optional<Channel> take_predecessor_channel();
 

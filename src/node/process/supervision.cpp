@@ -96,7 +96,8 @@ void notify_systemd(const std::string& state) {
       std::string_view(variable).copy(address.sun_path, sizeof(address.sun_path));
   if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
   const io::Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (::sendto(socket.get(), state.data(), state.size(), 0, reinterpret_cast<sockaddr*>(&address),
+  if (!socket ||
+      ::sendto(socket.get(), state.data(), state.size(), 0, reinterpret_cast<sockaddr*>(&address),
                offsetof(sockaddr_un, sun_path) + size) < 0) {
     log_warning("event=systemd_not_notified reason={:?}",
                 io::make_system_error("send to", variable).value().message);

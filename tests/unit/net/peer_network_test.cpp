@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "net/connection.h"
 #include "test_peer.h"
 
 namespace vrlog::net {
@@ -221,6 +222,15 @@ TEST_F(PeerNetworkTest, ClosesConnectionOnUnreadableFrame) {
   EXPECT_THAT(second.frames, IsEmpty());
   EXPECT_EQ(second.network->get_statistics().invalid_frame_count, 2);
   EXPECT_EQ(first.disconnections.size(), 2);
+}
+
+TEST(CheckPeer, BindsCertificateToClaimedNode) {
+  EXPECT_TRUE(check_peer(make_identity(1), make_identity(2), NodeId{}, "node-2"));
+  for (const char* name : {"node-3", "node-22", "admin:node-2", ""}) {
+    const Result<> result = check_peer(make_identity(1), make_identity(2), NodeId{}, name);
+    ASSERT_FALSE(result) << name;
+    EXPECT_EQ(result.error().code, ErrorCode::kRefused);
+  }
 }
 
 class OrderingTest : public PeerNetworkTest, public testing::WithParamInterface<int> {
