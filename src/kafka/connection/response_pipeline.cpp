@@ -72,7 +72,8 @@ bool ResponsePipeline::is_full() const {
   return appends_.size() >= kMaxPendingAppendCount || pending_batch_size_ >= kMaxPendingBatchSize;
 }
 
-Result<> ResponsePipeline::dispatch_produce(const RequestFrame& frame) {
+// Inlining the codec saves about 45 ns a request (journal/kafka-produce-path.md).
+[[gnu::flatten]] Result<> ResponsePipeline::dispatch_produce(const RequestFrame& frame) {
   ProduceRequest& request = context_.produce_request;
   ProduceResponse& response = context_.produce_response;
   if (Result<> decoded = decode_request(frame, request); !decoded) {
@@ -132,7 +133,7 @@ void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& bat
   const std::uint64_t append_number = first_append_number_ + appends_.size();
   if (appends_.full()) appends_.set_capacity(std::max<std::size_t>(2 * appends_.size(), 2));
   appends_.push_back({.batch = batch,
-                      .dispatch_time = context_.loop.get_monotonic_time(),
+                      .dispatch_time = context_.get_coarse_time(),
                       .response_position = base_position_ + responses_.size(),
                       .batch_size = static_cast<std::uint32_t>(records.size()),
                       .version = version});
@@ -172,8 +173,7 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, const vsr::R
     ++statistics.appended_batch_count;
     statistics.appended_record_count += append.batch.record_count;
     statistics.appended_byte_count += append.batch_size;
-    statistics.append_latency.record_latency(context_.loop.get_monotonic_time() -
-                                             append.dispatch_time);
+    statistics.append_latency.record_latency(context_.get_coarse_time() - append.dispatch_time);
   }
   statistics.pending_append_size -= append.batch_size;
   pending_batch_size_ -= append.batch_size;
@@ -187,8 +187,8 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, const vsr::R
   connection_.update_state();
 }
 
-KafkaError ResponsePipeline::record_result(const BatchIdentity& batch, KafkaError error,
-                                           bool has_response) {
+[[gnu::noinline]] KafkaError ResponsePipeline::record_result(const BatchIdentity& batch,
+                                                             KafkaError error, bool has_response) {
   error = session_.refusals.record_result(batch, error);
   if (error == kNoError) return error;
   ++context_.statistics.refused_batch_count;

@@ -86,6 +86,11 @@ void ServerContext::discard_stale_caches() {
   cached_body_size_ = 0;
 }
 
+MonotonicTime ServerContext::refresh_coarse_time() {
+  loop.defer_task(lifetime_.guard_callback([this] { coarse_time_.reset(); }));
+  return coarse_time_.emplace(loop.get_monotonic_time());
+}
+
 void ServerContext::log_refusal(const io::Address& client, std::string_view reason) {
   if (const MonotonicTime now = loop.get_monotonic_time(); now >= log_interval_end_) {
     log_interval_end_ = now + 1s;

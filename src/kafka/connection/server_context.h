@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include "base/lifetime.h"
 #include "kafka/protocol/produce.h"
 #include "kafka/security/password_checker.h"
 #include "kafka/server.h"
@@ -55,6 +56,9 @@ class ServerContext {
   // Returns encode_body(), or its earlier result for key and the current metadata generation.
   const Chunks& get_cached_body(std::string key, absl::FunctionRef<Chunks()> encode_body);
 
+  // Returns a time of this event-loop iteration. Appends share it to save clock reads.
+  MonotonicTime get_coarse_time() { return coarse_time_ ? *coarse_time_ : refresh_coarse_time(); }
+
   // Logs why a client was refused. It omits lines above 10 a second.
   void log_refusal(const io::Address& client, std::string_view reason);
 
@@ -73,6 +77,7 @@ class ServerContext {
  private:
   const std::vector<Grant>& get_grants(const std::string& user_name);
   void discard_stale_caches();
+  MonotonicTime refresh_coarse_time();
 
   std::uint64_t cache_generation_ = 0;
   absl::flat_hash_map<std::string, std::vector<Grant>> cached_grants_;
@@ -80,6 +85,8 @@ class ServerContext {
   std::size_t cached_body_size_ = 0;
   MonotonicTime log_interval_end_;
   std::uint32_t log_line_count_ = 0;
+  std::optional<MonotonicTime> coarse_time_;
+  Lifetime lifetime_;
 };
 
 protocol::Broker to_protocol_broker(const BrokerInfo& broker);

@@ -10,7 +10,6 @@ constexpr std::int32_t kMinSessionTimeoutMs = 1000;
 constexpr std::int32_t kMaxSessionTimeoutMs = 30 * 60 * 1000;
 constexpr Duration kInitialRebalanceDelay = 500ms;
 constexpr std::size_t kMaxMemberCount = 10'000;
-constexpr std::size_t kMaxMembershipSize = std::size_t{4} << 20U;
 constexpr std::size_t kMaxProtocolCount = 16;
 
 MemberRecord make_member(const JoinQuery& query) {
@@ -29,8 +28,9 @@ std::size_t get_member_size(const MemberRecord& member) {
 
 }  // namespace
 
-ConsumerGroup::ConsumerGroup(GroupRecord record, const io::Clock& clock, ReplyQueue& replies)
-    : record_(std::move(record)), clock_(clock), replies_(replies) {
+ConsumerGroup::ConsumerGroup(GroupRecord record, std::size_t max_part_size, const io::Clock& clock,
+                             ReplyQueue& replies)
+    : record_(std::move(record)), max_part_size_(max_part_size), clock_(clock), replies_(replies) {
   for (auto& [member_id, member] : std::exchange(record_.members, {})) {
     store_member(member_id, std::move(member));
   }
@@ -88,7 +88,7 @@ KafkaError ConsumerGroup::check_join(const JoinQuery& query, const std::string& 
     size -= get_member_size(replaced->second);
     --count;
   }
-  return size > kMaxMembershipSize || count > kMaxMemberCount ? kGroupMaxSizeReached : kNoError;
+  return size > max_part_size_ || count > kMaxMemberCount ? kGroupMaxSizeReached : kNoError;
 }
 
 void ConsumerGroup::join_member(const JoinQuery& query, Requester requester) {
@@ -285,6 +285,10 @@ void ConsumerGroup::sync_member(const SyncGroupRequest& request, Requester reque
   }
   if (error == kNoError && record_.phase == GroupPhase::kPreparingRebalance) {
     error = kRebalanceInProgress;
+  }
+  if (error == kNoError &&
+      format::get_encoded_size(request.assignments, format::kFormat1) > max_part_size_) {
+    error = kGroupMaxSizeReached;
   }
   if (error != kNoError) return replies_.add_response(requester, SyncGroupResponse{.error = error});
   if (record_.phase == GroupPhase::kStable) {

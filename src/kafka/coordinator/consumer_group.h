@@ -10,7 +10,9 @@ namespace vrlog::kafka {
 // replicated one; timeouts and waiting requests exist only here, and start anew on a new primary.
 class ConsumerGroup {
  public:
-  ConsumerGroup(GroupRecord record, const io::Clock& clock, ReplyQueue& replies);
+  // max_part_size limits the encoded size of the members, and that of their assignments.
+  ConsumerGroup(GroupRecord record, std::size_t max_part_size, const io::Clock& clock,
+                ReplyQueue& replies);
 
   void join_member(const JoinQuery& query, Requester requester);
   void sync_member(const protocol::SyncGroupRequest& request, Requester requester);
@@ -64,6 +66,7 @@ class ConsumerGroup {
   protocol::SyncGroupResponse make_sync_response(const std::string& member_id) const;
 
   GroupRecord record_;
+  const std::size_t max_part_size_;
   const io::Clock& clock_;
   ReplyQueue& replies_;
   std::map<std::string, MemberSession> sessions_;

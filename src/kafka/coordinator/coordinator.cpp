@@ -14,8 +14,7 @@ using namespace protocol;
 // Longer than the default retention of records.
 constexpr std::uint32_t kOffsetRetentionHours = 35 * 24;
 constexpr std::size_t kMaxGroupCount = 20'000;
-// An entry is proposed once its changes reach this size.
-constexpr std::size_t kTargetCommandSize = 256 * 1024;
+constexpr std::size_t kMaxPartSize = std::size_t{4} << 20U;
 
 // Requests change the primary's ConsumerGroup objects at once, and their responses wait until the
 // resulting changes are applied. Reads are answered from the applied state at that same point.
@@ -97,12 +96,18 @@ class Coordinator final : public vsr::StateMachine {
     std::uint64_t last_proposal = 0;
   };
 
+  // A change has at most two parts of this size, so it fits in an entry.
+  std::size_t get_max_part_size() const {
+    return std::min<std::size_t>(kMaxPartSize, host_.get_max_command_size() / 3);
+  }
+
   ConsumerGroup& get_group(const std::string& group_id) {
     touched_groups_.insert(group_id);
     if (const auto active = groups_.find(group_id); active != groups_.end()) return active->second;
     const auto stored = state_.groups.find(group_id);
     GroupRecord record = stored == state_.groups.end() ? GroupRecord{} : stored->second.record;
-    return groups_.try_emplace(group_id, std::move(record), clock_, replies_).first->second;
+    return groups_.try_emplace(group_id, std::move(record), get_max_part_size(), clock_, replies_)
+        .first->second;
   }
 
   KafkaError check_creation(const std::string& group_id) const {
@@ -143,7 +148,9 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(CommitQuery& query, Requester& requester) {
-    KafkaError error = check_creation(query.group_id);
+    KafkaError error = format::get_encoded_size(query, requester.version) > get_max_part_size()
+                           ? kInvalidCommitOffsetSize
+                           : check_creation(query.group_id);
     if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
     replies_.add_response(requester, ErrorResponse{error});
     if (error == kNoError && !query.offsets.empty()) {
@@ -195,17 +202,23 @@ class Coordinator final : public vsr::StateMachine {
     log_info("event=consumer_group_changed group_id={:?} phase={} generation={} member_count={}",
              group_id, format::get_enumerator_name(record.phase).substr(1), record.generation,
              record.members.size());
-    changes_.emplace_back(GroupChanged{group_id, record});
+    GroupChanged change{group_id, record};
+    // The host's limit can decrease. The members then have to rejoin after the next failover.
+    if (format::get_encoded_size(change, host_.get_format_version()) >
+        get_max_part_size() * 5 / 2) {
+      change.record = {.generation = record.generation};
+    }
+    changes_.emplace_back(std::move(change));
     group.last_proposal = proposal_count_ + 1;
   }
 
-  // Removes and encodes the first changes, up to about kTargetCommandSize.
+  // Removes and encodes the first changes, as many as fit in an entry.
   Buffer take_command() {
     const FormatVersion version = host_.get_format_version();
     CoordinatorCommand command;
-    for (std::size_t size = 0; !changes_.empty() && size < kTargetCommandSize;
-         changes_.pop_front()) {
+    for (std::size_t size = 0; !changes_.empty(); changes_.pop_front()) {
       size += format::get_encoded_size(changes_.front(), version);
+      if (!command.empty() && size > get_max_part_size()) break;
       command.push_back(std::move(changes_.front()));
     }
     return format::encode_value(command, version);

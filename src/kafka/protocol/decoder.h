@@ -139,7 +139,7 @@ class Decoder {
   }
 
   template <typename Value>
-  [[gnu::cold]] void read_tagged_field(Value& value) {
+  [[gnu::cold, gnu::noinline]] void read_tagged_field(Value& value) {
     const std::int64_t tag = read_varint();
     const Bytes content = consume_bytes(read_varint());
     if (content.empty()) return;
@@ -152,7 +152,7 @@ class Decoder {
     Value::visit_fields(value, read_field);
   }
 
-  [[gnu::cold]] void record_error(const char* cause) {
+  [[gnu::cold, gnu::noinline]] void record_error(const char* cause) {
     if (error_cause_ == nullptr) {
       error_cause_ = cause;
       error_position_ = get_position();

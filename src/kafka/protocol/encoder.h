@@ -106,7 +106,7 @@ class Encoder {
   }
 
   template <typename Value>
-  [[gnu::cold]] void write_tagged_fields(const Value& value) {
+  [[gnu::cold, gnu::noinline]] void write_tagged_fields(const Value& value) {
     auto write_field = [&](std::string_view, const auto& field, FieldVersions versions = {}) {
       if (!has_tagged_value(field, versions)) return;
       BufferBuilder content;

@@ -164,6 +164,17 @@ TEST_F(Group, AllowsResetAndDeletionOnlyWhenEmpty) {
   EXPECT_EQ(outsider.fetch_offset().offset, -1);
 }
 
+TEST_F(Group, RefusesMembersThatExceedOneEntry) {
+  first.request.protocols[0].metadata = Buffer::copy_from(to_bytes(std::string(150'000, 'x')));
+  std::deque<Member> members;
+  while (outsider.call_broker(first.request).error == kMemberIdRequired && members.size() < 100) {
+    members.emplace_back(*this).request = first.request;
+    members.back().start_join();
+    world.run_for(10ms);
+  }
+  EXPECT_EQ(outsider.call_broker(first.request).error, kGroupMaxSizeReached);
+}
+
 TEST_F(Group, GivesRecreatedTopicNoOffsets) {
   outsider.commit_offset(7);
   ++backend.topics[0].id;

@@ -1,0 +1,95 @@
+"""Runs stock Kafka clients with their default settings, through the programs in drivers/.
+
+Each driver has three commands, and prints one JSON event per line:
+
+  produce_records TOPIC CODEC     Sends each input line, keyed by its first character. Prints
+                                  "acknowledged" (partition, offset, value) or "failed".
+  consume_records TOPIC GROUP     Prints "assigned" at each rebalance and "consumed" for each
+                                  record. At the end of input it commits and leaves the group.
+  administer_cluster TOPIC GROUP  Creates, extends and alters TOPIC, prints "described" for it and
+                                  for GROUP, and deletes TOPIC.
+"""
+
+import functools
+import json
+import os
+import shutil
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+from harness.commands import run_command, wait_until
+
+DRIVER_DIRECTORY = Path(__file__).parent / "drivers"
+# An interpreter with other releases of confluent-kafka and kafka-python may be named here.
+CLIENT_PYTHON = os.environ.get("VRLOG_CLIENT_PYTHON", sys.executable)
+ALL_CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
+# kafkajs includes only gzip. sarama 1.22 sends zstd at a Produce version that forbids it.
+CODECS = {"confluent": ALL_CODECS, "confluent-idempotent": ALL_CODECS, "kafka-python": ALL_CODECS,
+          "kafkajs": ALL_CODECS[:2], "sarama": ALL_CODECS[:4]}
+CLIENTS = list(CODECS)
+
+
+@functools.cache
+def build_driver(client, directory):
+    """Returns the command line of a client's driver, which it builds in directory if needed."""
+    if client == "kafkajs":
+        shutil.copytree(DRIVER_DIRECTORY, directory, dirs_exist_ok=True)
+        run_command("npm", "ci", "--ignore-scripts", "--no-audit", "--prefer-offline",
+                    cwd=directory)
+        return ["node", directory / "kafkajs_driver.js"]
+    if client == "sarama":
+        run_command("env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "go", "build",
+                    "-o", directory / "sarama_driver", DRIVER_DIRECTORY / "sarama_driver.go")
+        return [directory / "sarama_driver"]
+    if client == "kafka-python":
+        return [CLIENT_PYTHON, DRIVER_DIRECTORY / "kafka_python_driver.py"]
+    return [CLIENT_PYTHON, DRIVER_DIRECTORY / "confluent_driver.py"]
+
+
+class Driver:
+    """A running driver and the events that it has printed."""
+
+    def __init__(self, command, environment):
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                        text=True, env={**os.environ, **environment})
+        self.events = []
+        self.reader = threading.Thread(target=self.read_events, daemon=True)
+        self.reader.start()
+
+    def read_events(self):
+        for line in self.process.stdout:
+            self.events.append(json.loads(line))
+
+    def write_lines(self, lines):
+        print(*lines, sep="\n", file=self.process.stdin, flush=True)
+
+    def get_events(self, kind):
+        return [event for event in self.events if event["kind"] == kind]
+
+    def get_records(self):
+        """Returns (partition, offset, value) of each acknowledged or consumed record."""
+        return [(event["partition"], event["offset"], event["value"]) for event in self.events
+                if event["kind"] in ("acknowledged", "consumed")]
+
+    def wait_for_events(self, kind, count=1):
+        wait_until(lambda: len(self.get_events(kind)) >= count or not self.reader.is_alive(),
+                   f"{count} events of kind={kind}", timeout=120)
+        assert len(self.get_events(kind)) >= count, "the driver exited"
+
+    def finish_process(self):
+        """Ends the input, and returns the exit status."""
+        self.process.stdin.close()
+        status = self.process.wait(timeout=180)
+        self.reader.join()
+        return status
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
+
+
+def make_values(indexes):
+    """The first character is the key. Its 26 values reach every partition of a small topic."""
+    return [f"{chr(ord('a') + index % 26)}-{index}-{'compressible' * 8}" for index in indexes]

@@ -1,0 +1,148 @@
+"""Protocol features that one client is enough to show."""
+
+import sys
+import time
+
+import kafka
+import pytest
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic
+
+from harness.commands import SOURCE_DIRECTORY, run_command
+from kafka_clients import ALL_CODECS, make_values
+
+
+def run_kcat(cluster, topic, *arguments, **options):
+    return run_command("kcat", "-b", cluster.bootstrap, "-t", topic, *arguments, **options)
+
+
+def get_error_code(action):
+    with pytest.raises(KafkaException) as raised:
+        action()
+    return raised.value.args[0].code()
+
+
+def create_consumer(cluster, group):
+    return Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": group})
+
+
+def test_kcat_produces_each_codec_and_consumes(shared_cluster, topic):
+    values = make_values(range(200))
+    for codec in ALL_CODECS:
+        run_kcat(shared_cluster, topic, "-P", "-p", 0, "-X", f"compression.codec={codec}",
+                 input_text="\n".join(values))
+    expected_values = values * len(ALL_CODECS)
+    assert run_kcat(shared_cluster, topic, "-C", "-e").stdout.split() == expected_values
+    assert run_command("kcat", "-b", shared_cluster.bootstrap, "-o", "beginning", "-e",
+                       "-G", topic, topic).stdout.split() == expected_values
+
+
+def test_preserves_keys_headers_nulls_and_timestamps(shared_cluster, topic):
+    records = [(b"key", None, [("name", b"\x00\xff"), ("name", None)], 3000),
+               (None, b"", None, 1000),
+               (b"", bytes(range(256)), [("empty", b"")], 5000)]
+    producer = Producer({"bootstrap.servers": shared_cluster.bootstrap})
+    for key, value, headers, timestamp in records:
+        producer.produce(topic, value, key, partition=0, timestamp=timestamp, headers=headers)
+    assert producer.flush(60) == 0
+
+    consumer = create_consumer(shared_cluster, topic)
+    consumer.assign([TopicPartition(topic, 0, 0)])
+    assert [(message.key(), message.value(), message.headers(), message.timestamp()[1])
+            for message in consumer.consume(3, 60)] == records
+    for timestamp, expected_offset in [(500, 0), (3001, 2), (5001, -1)]:
+        [result] = consumer.offsets_for_times([TopicPartition(topic, 0, timestamp)], 60)
+        assert result.offset == expected_offset
+    consumer.close()
+
+
+def test_log_append_time_replaces_client_timestamp(shared_cluster):
+    shared_cluster.create_topic("stamped", config={"message.timestamp.type": "LogAppendTime"})
+    start_time_ms = int(time.time() * 1000)
+    producer = kafka.KafkaProducer(bootstrap_servers=shared_cluster.bootstrap)
+    result = producer.send("stamped", b"value", timestamp_ms=1000).get(60)
+    producer.close()
+    assert result.timestamp >= start_time_ms
+    output = run_kcat(shared_cluster, "stamped", "-C", "-e", "-f", "%T").stdout
+    assert int(output) == result.timestamp
+
+
+def test_static_member_restarts_without_rebalance(shared_cluster, topic, start_driver,
+                                                  produce_values):
+    def start_member(instance_id):
+        member = start_driver(shared_cluster, "confluent", "consume_records", topic, topic,
+                              config={"group.instance.id": instance_id})
+        member.wait_for_events("assigned")
+        return member
+
+    first = start_member("first")
+    second = start_member("second")
+    first.kill_process()
+    restarted = start_member("first")
+    produce_values(shared_cluster, "confluent", topic, make_values(range(26)))
+    restarted.wait_for_events("consumed")
+    second.wait_for_events("consumed")
+    assert len(second.get_events("assigned")) == 1
+
+
+def test_committed_offset_survives_crash_of_all_nodes(cluster):
+    cluster.create_topic("trucks")
+    for offset in (11, 22):
+        consumer = create_consumer(cluster, "group")
+        consumer.commit(offsets=[TopicPartition("trucks", 0, offset)], asynchronous=False)
+        cluster.run_dev("kill", *cluster.node_ids)
+        cluster.run_dev("start", *cluster.node_ids)
+        assert consumer.committed([TopicPartition("trucks", 0)], 60)[0].offset == offset
+        consumer.close()
+
+
+def test_recreated_topic_has_no_records_or_offsets(shared_cluster, topic):
+    run_kcat(shared_cluster, topic, "-P", "-p", 0, input_text="old")
+    consumer = create_consumer(shared_cluster, topic)
+    consumer.commit(offsets=[TopicPartition(topic, 0, 1)], asynchronous=False)
+    admin = AdminClient({"bootstrap.servers": shared_cluster.bootstrap})
+    admin.delete_topics([topic])[topic].result()
+    admin.create_topics([NewTopic(topic, 1, 3)])[topic].result()
+
+    run_kcat(shared_cluster, topic, "-P", input_text="new")
+    assert run_kcat(shared_cluster, topic, "-C", "-e", "-f", "%o %s").stdout == "0 new"
+    assert consumer.committed([TopicPartition(topic, 0)], 60)[0].offset < 0
+    consumer.close()
+    admin.delete_consumer_groups([topic])[topic].result()
+    assert (get_error_code(admin.delete_consumer_groups([topic])[topic].result)
+            == KafkaError.GROUP_ID_NOT_FOUND)
+
+
+@pytest.mark.parametrize("new_topic, expected_code", [
+    (NewTopic("compacted", 1, 3, config={"cleanup.policy": "compact"}), KafkaError.INVALID_CONFIG),
+    (NewTopic("misspelled", 1, 3, config={"retension.ms": "1"}), KafkaError.INVALID_CONFIG),
+    (NewTopic("five-replicas", 1, 5), KafkaError.INVALID_REPLICATION_FACTOR),
+    (NewTopic("two-replicas", 1, 2), KafkaError.INVALID_REPLICATION_FACTOR),
+    (NewTopic("../path", 1, 3), KafkaError.TOPIC_EXCEPTION),
+])
+def test_refuses_unsupported_topics(shared_cluster, new_topic, expected_code):
+    admin = AdminClient({"bootstrap.servers": shared_cluster.bootstrap})
+    assert get_error_code(admin.create_topics([new_topic])[new_topic.topic].result) == expected_code
+
+
+def test_refuses_transactions(shared_cluster):
+    producer = Producer({"bootstrap.servers": shared_cluster.bootstrap, "transactional.id": "id"})
+    assert (get_error_code(lambda: producer.init_transactions(60))
+            == KafkaError.TRANSACTIONAL_ID_AUTHORIZATION_FAILED)
+
+
+def test_refuses_old_message_format(shared_cluster, topic):
+    producer = kafka.KafkaProducer(bootstrap_servers=shared_cluster.bootstrap,
+                                   api_version=(0, 10, 1))
+    with pytest.raises(kafka.errors.UnsupportedVersionError):
+        producer.send(topic, b"value").get(60)
+    producer.close()
+
+
+def test_examples(shared_cluster, topic):
+    def run_example(name):
+        return run_command(sys.executable, SOURCE_DIRECTORY / "examples" / name, "--count", 500,
+                           "--bootstrap", shared_cluster.bootstrap, "--topic", topic).stdout
+
+    assert "500 readings acknowledged" in run_example("telemetry_producer.py")
+    assert "500 readings processed" in run_example("telemetry_consumer.py")
