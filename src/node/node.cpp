@@ -8,6 +8,7 @@
 #include "node/directory_check.h"
 #include "node/format_levels.h"
 #include "node/node_status.h"
+#include "node/replica_read.h"
 #include "node/schemas.h"
 #include "node/shard_conditions.h"
 
@@ -88,6 +89,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       collect_node_status(shards_, options_, *agent_, std::move(on_done));
     } else if (operation == "cluster.verify") {
       verifier_->verify_cluster(std::move(on_done));
+    } else if (operation == "partition.read_replica") {
+      read_replica(get_shard(0).get_caller(), *agent_->get_metadata(), arguments,
+                   std::move(on_done));
     } else {
       agent_->call_admin(operation, arguments, std::move(on_done));
     }

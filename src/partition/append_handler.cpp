@@ -46,7 +46,7 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
       std::cmp_not_equal(batch.get_record_count(), request.offset_count)) {
     return responder.send_reply(AppendReply{.status = Status::kInvalidRequest});
   }
-  const bool can_append = !is_refusing_appends();
+  const bool can_append = !context_.config.is_sealed && !is_waiting_for_space();
   Verdict verdict = can_append ? Verdict::kAppend : Verdict::kRefuse;
   if (batch.is_idempotent()) verdict = context_.state.producers.admit_batch(batch, can_append);
   switch (verdict) {
@@ -79,7 +79,7 @@ void AppendHandler::flush_appends() {
       }));
 }
 
-bool AppendHandler::is_refusing_appends() {
+bool AppendHandler::is_waiting_for_space() {
   const bool is_full = context_.is_disk_full();
   if (!is_full && !last_disk_full_time_) return false;
   const MonotonicTime now = context_.loop.get_monotonic_time();
@@ -94,11 +94,15 @@ bool AppendHandler::is_refusing_appends() {
   return false;
 }
 
+Status AppendHandler::get_refusal_status() const {
+  if (context_.config.is_sealed) return Status::kSealed;
+  return last_disk_full_time_ ? Status::kStorageError : Status::kRetry;
+}
+
 void AppendHandler::refuse_batch(BatchView batch, Responder& responder) {
   ++context_.statistics.refused_batches;
   if (!batch.is_idempotent()) last_unsequenced_refusal_time_ = context_.loop.get_monotonic_time();
-  responder.send_reply(
-      AppendReply{.status = last_disk_full_time_ ? Status::kStorageError : Status::kRetry});
+  responder.send_reply(AppendReply{.status = get_refusal_status()});
 }
 
 void AppendHandler::accept_batch(BatchView batch, Responder responder) {
@@ -171,8 +175,7 @@ AppendReply AppendHandler::resolve_batch(BatchView batch) {
   }
   ++context_.statistics.refused_batches;
   const Status status = producers.classify_error(batch);
-  const bool follows_disk_full = status == Status::kRetry && last_disk_full_time_;
-  return {.status = follows_disk_full ? Status::kStorageError : status,
+  return {.status = status == Status::kRetry ? get_refusal_status() : status,
           .start_offset = start_offset};
 }
 

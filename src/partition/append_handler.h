@@ -37,7 +37,8 @@ class AppendHandler {
     Responder responder;
   };
 
-  bool is_refusing_appends();
+  bool is_waiting_for_space();
+  Status get_refusal_status() const;
   void refuse_batch(BatchView batch, Responder& responder);
   void accept_batch(BatchView batch, Responder responder);
   void open_entry(std::size_t batch_size);

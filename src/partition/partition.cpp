@@ -177,6 +177,13 @@ std::unique_ptr<Partition> create_partition(GroupId group, std::string directory
   return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache);
 }
 
+Buffer get_entry_batches(const format::Entry& entry) {
+  if (entry.kind != format::EntryKind::kCommand) return {};
+  const Result<Command> command = format::decode_value<Command>(entry.body, entry.version);
+  const auto* append = command ? std::get_if<AppendCommand>(&*command) : nullptr;
+  return append != nullptr ? append->batches : Buffer();
+}
+
 Result<vsr::OffsetRange> check_snapshot(const Buffer& snapshot, FormatVersion version) {
   const LogState log = TRY(parse_snapshot(snapshot, version)).log;
   return vsr::OffsetRange{log.start_offset, log.end_offset};

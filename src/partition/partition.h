@@ -47,6 +47,9 @@ std::unique_ptr<Partition> create_partition(GroupId group, std::string directory
                                             vsr::StateMachineHost& host,
                                             storage::SegmentCache& cache);
 
+// Returns the batches that entry appends, if any.
+Buffer get_entry_batches(const format::Entry& entry);
+
 // Returns the error that load_snapshot would, such as kUnsupportedVersion for a retained segment
 // layout that this build cannot read. Otherwise returns the offsets that the snapshot retains.
 Result<vsr::OffsetRange> check_snapshot(const Buffer& snapshot, FormatVersion version);

@@ -11,10 +11,6 @@ constexpr std::uint16_t kCompressionMask = 0x07;
 constexpr std::uint16_t kLogAppendTimeBit = 0x08;
 constexpr std::uint8_t kMagic = 2;
 
-Compression get_compression(BatchView batch) {
-  return static_cast<Compression>(batch.get_attributes() & kCompressionMask);
-}
-
 std::uint32_t compute_batch_crc(Bytes batch) {
   return compute_crc32c(batch.subspan(batch_field::Crc::kEnd));
 }
@@ -247,6 +243,10 @@ void stamp_append_time(MutableBytes batch, std::int64_t timestamp) {
   batch_field::Attributes::store(batch.data(),
                                  BatchView(batch).get_attributes() | kLogAppendTimeBit);
   set_max_timestamp(batch, timestamp);
+}
+
+Compression get_compression(BatchView batch) {
+  return static_cast<Compression>(batch.get_attributes() & kCompressionMask);
 }
 
 std::int64_t get_append_time(BatchView batch) {

@@ -41,6 +41,8 @@ tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& 
 // Gives every record of batch the log-append timestamp, and updates the CRC.
 void stamp_append_time(MutableBytes batch, std::int64_t timestamp);
 
+Compression get_compression(BatchView batch);
+
 // Returns the batch's log-append timestamp, or -1 if its records have create times.
 std::int64_t get_append_time(BatchView batch);
 

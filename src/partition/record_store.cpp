@@ -70,8 +70,8 @@ void SegmentRecordStore::discard_records(Offset start) {
   segments_.delete_segments_below(start);
 }
 
-std::optional<vsr::OffsetRange> SegmentRecordStore::find_damaged_range() const {
-  const std::optional<storage::OffsetInterval> interval = segments_.find_damaged_range();
+std::optional<vsr::OffsetRange> SegmentRecordStore::find_damaged_range(Offset start) const {
+  const std::optional<storage::OffsetInterval> interval = segments_.find_damaged_range(start);
   return interval ? std::optional(to_range(*interval)) : std::nullopt;
 }
 

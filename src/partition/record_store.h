@@ -16,7 +16,7 @@ class SegmentRecordStore final : public vsr::RecordStore {
                   Function<void(Result<vsr::RecordChunk>)> on_done) override;
   void import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void discard_records(Offset start) override;
-  std::optional<vsr::OffsetRange> find_damaged_range() const override;
+  std::optional<vsr::OffsetRange> find_damaged_range(Offset start) const override;
   void repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) override;
 

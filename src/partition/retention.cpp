@@ -12,7 +12,7 @@ constexpr std::int64_t kShortProducerLifetimeMs = 15 * kMillisecondsPerMinute;
 // Returns the time by which expiry may be late: a sixteenth of retention_ms, at most max_ms.
 std::int64_t get_time_granularity_ms(const TopicConfig& config, std::int64_t max_ms) {
   if (config.retention_ms < 0) return max_ms;
-  return std::clamp<std::int64_t>(config.retention_ms / 16, 1000, max_ms);
+  return std::min(std::max<std::int64_t>(config.retention_ms / 16, 1000), max_ms);
 }
 
 Offset find_retention_start(const LogState& log, const TopicConfig& config, LogTime now) {
@@ -39,7 +39,7 @@ std::uint64_t get_max_segment_size(const TopicConfig& config) {
 }
 
 std::int64_t get_max_segment_age_ms(const TopicConfig& config) {
-  return get_time_granularity_ms(config, kMillisecondsPerDay);
+  return get_time_granularity_ms(config, config.segment_ms);
 }
 
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,

@@ -15,7 +15,8 @@ enum class Status : std::int16_t {
   kRetry = 6,
   kMessageTooLarge = 10,
   kInvalidRequest = 42,
-  kUnsupportedForMessageFormat = 43,
+  // POLICY_VIOLATION.
+  kSealed = 44,
   kOutOfOrderSequence = 45,
   kInvalidProducerEpoch = 47,
   // Retriable: the disk is full, or the records are damaged and not repaired yet.
@@ -24,7 +25,7 @@ enum class Status : std::int16_t {
   kInvalidRecord = 87,
 };
 BOOST_DESCRIBE_ENUM(Status, kOk, kOffsetOutOfRange, kCorruptMessage, kRetry, kMessageTooLarge,
-                    kInvalidRequest, kUnsupportedForMessageFormat, kOutOfOrderSequence,
-                    kInvalidProducerEpoch, kStorageError, kUnsupportedCompression, kInvalidRecord)
+                    kInvalidRequest, kSealed, kOutOfOrderSequence, kInvalidProducerEpoch,
+                    kStorageError, kUnsupportedCompression, kInvalidRecord)
 
 }  // namespace vrlog::partition

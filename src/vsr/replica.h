@@ -76,6 +76,9 @@ class Replica {
   // Returns the next committed entry, which now counts as applied, or null. The entry may not be
   // in the local WAL yet. The pointer is valid until trim_cache or install_checkpoint.
   const format::Entry* take_committed_entry();
+  // Returns an entry that is in memory, committed or not, or null. Salvage reads the unapplied
+  // ones.
+  const format::Entry* find_entry(Op op) const { return log_.find_entry(op); }
   format::EntryId get_applied_id() const { return log_.get_id(applied_); }
   Offset get_applied_end_offset() const { return log_.get_end_offset(applied_); }
   const AppliedState& get_applied_state() const { return applied_state_; }

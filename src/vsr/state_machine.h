@@ -91,8 +91,8 @@ class RecordStore {
   // has expired. A replica with a full disk needs that space before it can import.
   virtual void discard_records(Offset /*start*/) {}
 
-  // Returns a range that a read, boot or the scrubber found damaged.
-  virtual std::optional<OffsetRange> find_damaged_range() const = 0;
+  // Returns the first range from start that a read, boot or the scrubber found damaged.
+  virtual std::optional<OffsetRange> find_damaged_range(Offset start = {}) const = 0;
   // Replaces the damaged records that a peer's chunk covers.
   virtual void repair_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
   // Verifies about max_size more bytes on disk, and reports the count, or 0 at the end of a pass.

@@ -101,15 +101,41 @@ struct ChecksumRecords {
   }
 };
 
+// Like ReadRecords, but it continues into the unapplied entries, which may not be committed.
+struct SalvageRecords {
+  struct Reply {
+    vsr::OffsetRange stored;
+    format::EpochView log_view;
+    Op head;
+    Buffer batches;
+    // The end of the damaged range that contains start.
+    std::optional<Offset> damage_end;
+
+    static void visit_fields(auto& self, auto& field) {
+      field("stored", self.stored);
+      field("log_view", self.log_view);
+      field("head", self.head);
+      field("batches", self.batches);
+      field("damage_end", self.damage_end);
+    }
+  };
+
+  Offset start;
+
+  static void visit_fields(auto& self, auto& field) { field("start", self.start); }
+};
+
 struct CallFailure {
   std::string message;
 
   static void visit_fields(auto& self, auto& field) { field("message", self.message); }
 };
 
-using CallArguments = std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords>;
-using CallResult = std::variant<CallFailure, ReadRecords::Reply, ReadSnapshot::Reply,
-                                DescribeReplica::Reply, ChecksumRecords::Reply>;
+using CallArguments =
+    std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords, SalvageRecords>;
+using CallResult =
+    std::variant<CallFailure, ReadRecords::Reply, ReadSnapshot::Reply, DescribeReplica::Reply,
+                 ChecksumRecords::Reply, SalvageRecords::Reply>;
 using CallCallback = Function<void(CallResult)>;
 
 struct ReplicaCall {

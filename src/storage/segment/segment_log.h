@@ -35,7 +35,8 @@ class SegmentLog {
   // Starts no more writes or deletions, and reports when those in flight have ended.
   void close_segments(Task on_closed);
 
-  OffsetInterval get_range() const { return {table_.get_start(), table_.get_end()}; }
+  // Only retention raises the start, never a missing file: peers delete their records below it.
+  OffsetInterval get_range() const { return {committed_start_, table_.get_end()}; }
   std::size_t get_segment_count() const { return table_.get_segment_count(); }
   bool is_out_of_space() const { return writer_.is_out_of_space(); }
   // While this is true the caller should append nothing. It is false when the disk is out of space,
@@ -62,7 +63,9 @@ class SegmentLog {
   // Deletes the segments wholly below limit, which is at most the start.
   void delete_segments_below(Offset limit);
 
-  std::optional<OffsetInterval> find_damaged_range() const { return damage_.find_range(); }
+  std::optional<OffsetInterval> find_damaged_range(Offset start) const {
+    return damage_.find_range(start);
+  }
   // Overwrites the damage that batches, which passed check_batch_sequence, cover.
   void repair_batches(Buffer batches, Function<void(Result<>)> on_done);
   // Verifies about max_size more bytes, and reports the count, or 0 at the end of a pass.

@@ -124,6 +124,15 @@ TEST_F(Append, UnsequencedBatchDoesNotOvertakeRefusedPredecessor) {
   EXPECT_EQ(primary.append_batch(make_batch()).base_offset, Offset{0});
 }
 
+TEST_F(Append, SealedPartitionAnswersOnlyDuplicates) {
+  primary.append_batch(make_sequenced_batch(0));
+  primary.set_config({.is_sealed = true});
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0)).base_offset, Offset{0});
+  for (const Buffer& batch : {make_batch(), make_sequenced_batch(1), make_sequenced_batch(2)}) {
+    EXPECT_EQ(primary.append_batch(batch).status, Status::kSealed);
+  }
+}
+
 TEST_F(Append, SnapshotOmitsProposedAndRefusedBatches) {
   for (int id = 0; id < 50; ++id) primary.append_batch(make_sequenced_batch(0, 1, 0, id));
   primary.append_batch(make_sequenced_batch(9, 1, 0, 100));

@@ -78,6 +78,15 @@ TEST_P(MissingSegment, IsFoundByScrubberWithoutIndex) {
   expect_repair(Offset{24 * GetParam()});
 }
 
+TEST_F(Damage, MissingFirstSegmentIsNeverReportedAsExpired) {
+  primary.file_system.remove_tree(primary.list_files(".index").front());
+  primary.file_system.remove_tree(paths.front());
+  primary.checkpoint = {};
+  primary.reopen_partition();
+  EXPECT_EQ(primary.get_store().get_stored_range().start, Offset{0});
+  EXPECT_FALSE(primary.read_chunk(Offset{0}));
+}
+
 TEST_F(Damage, ReplicasRepairEachOther) {
   for (std::size_t index = 0; index < 24; ++index) {
     (index % 2 == 0 ? primary : backup).file_system.flip_bit(paths[1], (index * kBatchSize) + 10);

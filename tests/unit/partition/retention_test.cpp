@@ -21,6 +21,15 @@ TEST_F(Retention, DefaultKeepsThirtyDays) {
   EXPECT_EQ(primary.run_query(ListOffsetRequest{0}).offset, Offset{3});
 }
 
+TEST_F(Retention, SealsSegmentAfterSegmentMs) {
+  primary.set_config({.segment_ms = 25'000});
+  for (int index = 0; index < 6; ++index) {
+    primary.append_batches(1);
+    world.run_for(10s);
+  }
+  EXPECT_EQ(primary.list_files().size(), 2);
+}
+
 TEST_F(Retention, IgnoresRecordTimestampsAndWallClock) {
   primary.append_batch(make_batch(1, {}, 0));
   primary.append_batch(make_batch(1, {}, INT64_MAX - 1));

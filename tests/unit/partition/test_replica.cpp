@@ -1,7 +1,6 @@
 #include "test_replica.h"
 
 #include "base/log.h"
-#include "partition/command.h"
 
 namespace vrlog::partition {
 namespace {
@@ -133,10 +132,8 @@ Buffer TestReplica::read_stored_batches() {
 Buffer TestReplica::get_committed_batches(Offset start) const {
   BufferBuilder batches;
   for (const format::Entry& entry : entries) {
-    if (entry.kind != format::EntryKind::kCommand) continue;
-    const Command command = format::decode_value<Command>(entry.body, entry.version).value();
-    const auto* append = std::get_if<AppendCommand>(&command);
-    Bytes rest = append != nullptr ? Bytes(append->batches) : Bytes();
+    const Buffer appended = get_entry_batches(entry);
+    Bytes rest = appended;
     while (const auto batch = storage::take_batch(rest)) {
       if (batch->get_end_offset() > start) batches.append(batch->get_bytes());
     }
