@@ -13,11 +13,6 @@ struct ShardStatus {
   std::vector<nlohmann::json> replicas;
 };
 
-std::string_view get_role_name(vsr::Role role) {
-  constexpr std::array kNames{"primary", "backup", "view_change", "recovering", "learner"};
-  return kNames.at(static_cast<std::size_t>(role));
-}
-
 nlohmann::json describe_replica(const HostedReplica& replica,
                                 const control::ClusterMetadata& metadata) {
   const vsr::Replica& protocol = replica.get_protocol();
@@ -54,6 +49,11 @@ ShardStatus make_shard_status(Shard& shard) {
 }
 
 }  // namespace
+
+std::string_view get_role_name(vsr::Role role) {
+  constexpr std::array kNames{"primary", "backup", "view_change", "recovering", "learner"};
+  return kNames.at(static_cast<std::size_t>(role));
+}
 
 void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                          const control::Agent& agent,

@@ -6,6 +6,8 @@
 
 namespace vrlog::node {
 
+std::string_view get_role_name(vsr::Role role);
+
 // Reports the response of `node.status`, which needs no other node.
 void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                          const control::Agent& agent,

@@ -7,6 +7,8 @@
 #include "base/log.h"
 #include "node/admin/access.h"
 #include "node/admin/api.h"
+#include "node/admin/metrics.h"
+#include "node/admin/status_page.h"
 
 namespace vrlog::node {
 namespace {
@@ -52,16 +54,13 @@ class HttpAdminServer final : public AdminServer {
   // Uses respond only if it succeeds.
   Result<> route_request(const HttpRequest& request, Responder& respond) {
     TRY(check_admin_access(config_, request));
-    if (request.method == "POST" && request.path.starts_with(kOperationPathPrefix)) {
-      const std::string operation = request.path.substr(kOperationPathPrefix.size());
-      if (!is_read_only_operation(operation)) {
-        log_info("event=admin_request operation={:?} client={:?}", operation,
-                 request.certificate_name);
-      }
-      return call_operation(operation, TRY(decode_admin_arguments(request.body)), respond,
-                            std::identity{});
-    }
+    if (request.path.starts_with(kOperationPathPrefix)) return serve_operation(request, respond);
     const std::string path = request.method == "GET" ? request.path : "";
+    if (path == "/metrics") return serve_metrics(respond);
+    if (auto file = find_page_file(path)) {
+      respond(std::move(*file));
+      return {};
+    }
     if (path == "/health/ready") {
       return call_operation("node.status", Json::object(), respond, extract_readiness);
     }
@@ -71,6 +70,31 @@ class HttpAdminServer final : public AdminServer {
     }
     return make_error(ErrorCode::kNotFound, "there is no resource {} {:?}", request.method,
                       request.path);
+  }
+
+  Result<> serve_operation(const HttpRequest& request, Responder& respond) {
+    const std::string operation = request.path.substr(kOperationPathPrefix.size());
+    if (!is_read_only_operation(operation)) {
+      if (request.method != "POST") {
+        return make_error(ErrorCode::kPermissionDenied, "{:?} needs the method POST", operation);
+      }
+      log_info("event=admin_request operation={:?} client={:?}", operation,
+               request.certificate_name);
+    }
+    return call_operation(operation, TRY(decode_admin_arguments(request.body)), respond,
+                          std::identity{});
+  }
+
+  Result<> serve_metrics(Responder& respond) {
+    return post_to_node(
+        respond, [node_id = config_.options.node_id, text = format_process_metrics(config_)](
+                     Node& node, Responder responder) {
+          collect_metrics(
+              node, node_id,
+              [text, responder = std::move(responder)](const std::string& node_text) mutable {
+                responder({.content_type = "text/plain; version=0.0.4", .body = text + node_text});
+              });
+        });
   }
 
   // Runs task(node, responder) on the node's first event loop.

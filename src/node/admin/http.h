@@ -7,17 +7,13 @@
 #include "base/function.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "io/linux/tls_context.h"
 #include "io/network.h"
 
 // HTTP/1.1 with one request for each connection, optionally over TLS.
 namespace vrlog::node {
 
-// PEM files. A client may leave certificate_file and key_file empty.
-struct TlsFiles {
-  std::string ca_file;
-  std::string certificate_file;
-  std::string key_file;
-};
+using io::TlsFiles;
 
 struct HttpRequest {
   std::string method;

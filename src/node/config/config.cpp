@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <numeric>
 
+#include "io/disk.h"
 #include "node/config/config_file.h"
 #include "node/config/settings.h"
 #include "node/config/values.h"
@@ -63,7 +64,14 @@ class ConfigResolver {
     if (options.node_id == NodeId{}) return refuse_setting("node_id", "is required");
     if (options.data_directory.empty()) return refuse_setting("data_directory", "is required");
     if (options.rack.empty()) options.rack = fmt::format("node-{}", options.node_id);
+    if (options.storage.wal_size % io::kBlockSize != 0) {
+      return refuse_setting("wal_size", "must be a multiple of 4KiB");
+    }
+    if (options.replica.failure_timeout < 3 * options.heartbeat_interval) {
+      return refuse_setting("failure_timeout", "must be at least 3 times heartbeat_interval");
+    }
     TRY(resolve_tls());
+    options.kafka.requires_authentication = config_.has_kafka_sasl();
     TRY(resolve_listener("kafka", options.kafka_listen_address, options.kafka_advertised_address,
                          config_.kafka_security_protocol == SecurityProtocol::kSaslSsl));
     TRY(resolve_listener("peer", options.peer_listen_address, options.peer_advertised_address,

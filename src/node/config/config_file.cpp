@@ -1,12 +1,10 @@
 #include "node/config/config_file.h"
 
-#define TOML_HEADER_ONLY 1
-#define TOML_EXCEPTIONS 0
-#include <toml++/toml.h>
-
 #include <filesystem>
 #include <sstream>
 #include <vector>
+
+#include "node/config/toml.h"
 
 namespace vrlog::node {
 namespace {

@@ -83,6 +83,18 @@ std::vector<Setting> bind_replication_settings(NodeConfig& config) {
   return {
       {"heartbeat_interval", bind_duration(options.heartbeat_interval, 10ms, 10s),
        "The interval between heartbeats to each peer."},
+      {"failure_timeout", bind_duration(options.replica.failure_timeout, 100ms, 1min),
+       "A peer that is silent, or a disk write that is incomplete, for this long has failed."},
+      {"cold_start_quorum",
+       bind_choice(options.replica.cold_start_quorum,
+                   {{"majority", vsr::ColdStartQuorum::kMajority},
+                    {"strict", vsr::ColdStartQuorum::kStrict}}),
+       "The members that restart a group after all of them stopped. strict (3 of 3, 4 of 5) also "
+       "detects a disk that was rolled back."},
+      {"boot_wait", bind_duration(options.replica.boot_wait, 0ms),
+       "How long after a boot a view change waits for every member before a majority suffices."},
+      {"offset_block_size", bind_integer(options.replica.offset_block_size, 1, INT32_MAX),
+       "The number of offsets that one write of the durable record reserves."},
       {"request_hold_timeout", bind_duration(options.request_hold_timeout, 10ms),
        "How long a request waits for its partition to have a primary."},
       {"primary_return_delay", bind_duration(options.primary_return_delay, 0ms),
@@ -91,16 +103,65 @@ std::vector<Setting> bind_replication_settings(NodeConfig& config) {
        "Committed entries that each shard keeps in memory for peers that are catching up."},
       {"transfer_rate", bind_size(options.transfer_rate, 64 * kKiB, kTiB),
        "The node's limit on state transfer, in bytes a second."},
+      {"digest_interval", bind_duration(options.digest_interval, 100ms),
+       "The interval at which the replicas of a group compare their states."},
   };
 }
 
 std::vector<Setting> bind_storage_settings(NodeConfig& config) {
   NodeOptions& options = config.options;
   return {
+      {"wal_size", bind_size(options.storage.wal_size, storage::kMinWalSize, 4 * kGiB),
+       "The size of each shard's WAL, fixed when the data directory is formatted. A batch must fit "
+       "in an eighth of it."},
+      {"min_free_space", bind_size(options.storage.min_available_bytes, 0, 1024 * kTiB),
+       "Appends are refused while the data file system has less space available."},
+      {"write_buffer_size", bind_size(options.segments.write_buffer_size, kMiB, kTiB),
+       "Committed records that each shard may hold in memory before they are in segment files."},
+      {"tail_cache_size", bind_size(options.segments.tail_cache_size, 0, kTiB),
+       "Recent records that each shard keeps in memory for consumers."},
       {"checkpoint_interval", bind_duration(options.checkpoint_interval, 100ms),
        "The longest interval between checkpoints of a replica that has new entries."},
       {"scrub_rate", bind_size(options.scrub_rate, 0, kTiB),
        "The rate at which the node verifies retained data, in bytes a second."},
+      {"scrub_interval", bind_duration(options.scrub_interval, 10ms, 30 * 24h),
+       "The delay before each pass of the scrubber."},
+  };
+}
+
+std::vector<Setting> bind_control_settings(NodeConfig& config) {
+  control::ControlOptions& control = config.options.control;
+  return {
+      {"session_timeout", bind_duration(control.session_timeout, 1s, 5min),
+       "The control group reports a node that is silent for this long as down."},
+      {"rereplication_delay", bind_duration(control.rereplication_delay, 1s, 3650 * 24h),
+       "The replicas of a node that is down for this long are rebuilt on other nodes."},
+      {"max_moves_per_node", bind_integer(control.max_moves_per_node, 1, 1000),
+       "The number of replicas that a rebalance copies to one node at a time."},
+      {"consumer_group_partition_count",
+       bind_integer(control.consumer_group_partition_count, 0, 1000),
+       "The partitions that store consumer groups, fixed at first use. 0 means one for each node, "
+       "from 4 to 64."},
+  };
+}
+
+std::vector<Setting> bind_client_settings(NodeConfig& config) {
+  kafka::ServerOptions& kafka = config.options.kafka;
+  return {
+      {"max_connection_count", bind_integer(kafka.max_connection_count, 1, INT32_MAX),
+       "The limit on the Kafka connections of each shard."},
+      {"max_request_size", bind_size(kafka.max_request_size, 64 * kKiB, kGiB),
+       "A larger Kafka request closes its connection."},
+      {"max_fetch_size", bind_size(kafka.max_fetch_size, 64 * kKiB, 128 * kMiB),
+       "The limit on the records of one Fetch response, except for its first batch."},
+      {"input_buffer_size", bind_size(kafka.input_budget, kMiB, kTiB),
+       "Each shard's limit on incomplete requests and, separately, on uncommitted appends."},
+      {"output_buffer_size", bind_size(kafka.output_budget, kMiB, kTiB),
+       "Each shard's limit on responses that clients have not read."},
+      {"authentication_timeout", bind_duration(kafka.authentication_timeout, 100ms),
+       "The time that a Kafka connection has to authenticate."},
+      {"incomplete_request_timeout", bind_duration(kafka.incomplete_request_timeout, 100ms),
+       "The time that a Kafka connection may stop sending in the middle of a request."},
   };
 }
 
@@ -110,7 +171,8 @@ std::vector<Setting> bind_settings(NodeConfig& config) {
   std::vector<Setting> settings;
   for (const auto bind_section :
        {bind_basic_settings, bind_security_settings, bind_process_settings,
-        bind_replication_settings, bind_storage_settings}) {
+        bind_replication_settings, bind_storage_settings, bind_control_settings,
+        bind_client_settings}) {
     std::ranges::move(bind_section(config), std::back_inserter(settings));
   }
   return settings;
@@ -126,6 +188,17 @@ NodeConfig make_default_config(Profile profile) {
     options.entry_cache_size = 2 * kMiB;
     options.transfer_chunk_size = 256 * kKiB;
     options.scrub_rate = 256 * kKiB;
+    // An eighth of the WAL holds a batch of Kafka's default maximum size.
+    options.storage.wal_size = 12 * kMiB;
+    options.storage.reserve_file_size = kMiB;
+    options.segments.write_buffer_size = 4 * kMiB;
+    options.segments.tail_cache_size = kMiB;
+    options.segments.index_cache_size = 256 * kKiB;
+    options.replica.max_pipeline_size = kMiB;
+    options.kafka.max_request_size = 4 * kMiB;
+    options.kafka.max_fetch_size = kMiB;
+    options.kafka.input_budget = 4 * kMiB;
+    options.kafka.output_budget = 8 * kMiB;
   }
   return config;
 }

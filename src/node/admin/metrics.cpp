@@ -1,0 +1,287 @@
+#include "node/admin/metrics.h"
+
+#include <openssl/pem.h>
+#include <unistd.h>
+#include <nlohmann/json.hpp>
+
+#include <ctime>
+#include <fstream>
+
+#include "io/linux/linux_event_loop.h"
+#include "node/node_status.h"
+
+namespace vrlog::node {
+namespace {
+
+using Json = nlohmann::json;
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// Samples with the same name and labels add up, which sums the shards of a node.
+class MetricSet {
+ public:
+  void add_counter(std::string_view name, std::string_view help, double value) {
+    add_sample(fmt::format("{}_total", name), {"counter", help}, "", value);
+  }
+
+  void add_gauge(const std::string& name, std::string_view help, double value,
+                 const std::string& labels = "") {
+    add_sample(name, {"gauge", help}, labels.empty() ? "" : "{" + labels + "}", value);
+  }
+
+  void add_histogram(const std::string& name, std::string_view help,
+                     const LatencyHistogram& latency) {
+    const Family family{"histogram", help};
+    double count = 0;
+    for (std::size_t index = 0; index < latency.buckets.size(); ++index) {
+      const std::string bound =
+          index + 1 == latency.buckets.size()
+              ? "+Inf"
+              : fmt::to_string(to_seconds(LatencyHistogram::get_upper_bound(index)));
+      count += latency.buckets[index];
+      add_sample(name, family, fmt::format("_bucket{{le=\"{}\"}}", bound), count);
+    }
+    add_sample(name, family, "_sum", to_seconds(latency.sum));
+    add_sample(name, family, "_count", count);
+  }
+
+  std::string format_text() const {
+    std::string text;
+    for (const auto& [name, family] : families_) {
+      text += fmt::format("# HELP vrlog_{0} {1}\n# TYPE vrlog_{0} {2}\n", name, family.help,
+                          family.type);
+      for (const auto& [suffix, value] : family.samples) {
+        text += fmt::format("vrlog_{}{} {}\n", name, suffix, value);
+      }
+    }
+    return text;
+  }
+
+ private:
+  struct Sample {
+    std::string suffix;
+    double value = 0;
+  };
+
+  struct Family {
+    std::string_view type;
+    std::string_view help;
+    std::vector<Sample> samples;
+  };
+
+  void add_sample(const std::string& name, const Family& family, const std::string& suffix,
+                  double value) {
+    std::vector<Sample>& samples = families_.try_emplace(name, family).first->second.samples;
+    const auto sample = std::ranges::find(samples, suffix, &Sample::suffix);
+    if (sample == samples.end()) {
+      samples.push_back({suffix, value});
+    } else {
+      sample->value += value;
+    }
+  }
+
+  std::map<std::string, Family> families_;
+};
+
+void add_client_metrics(MetricSet& set, const kafka::ServerStatistics& kafka,
+                        const RouterStatistics& router) {
+  set.add_histogram("append_latency_seconds", "From a batch's dispatch to its acknowledgement.",
+                    kafka.append_latency);
+  set.add_counter("appended_records", "Records acknowledged.", kafka.appended_record_count);
+  set.add_counter("appended_batches", "Batches acknowledged.", kafka.appended_batch_count);
+  set.add_counter("appended_bytes", "Bytes acknowledged.", kafka.appended_byte_count);
+  set.add_counter("refused_batches", "Batches answered with an error.", kafka.refused_batch_count);
+  set.add_counter("fetched_bytes", "Record bytes sent to consumers.", kafka.fetched_byte_count);
+  set.add_counter("client_requests", "Kafka requests.", kafka.request_count);
+  set.add_gauge("client_connections", "Open Kafka connections.", kafka.connection_count);
+  set.add_gauge("client_buffer_bytes", "Memory held by Kafka requests and responses.",
+                kafka.incomplete_input_size + kafka.pending_append_size + kafka.output_size);
+  set.add_counter("client_refused_connections", "Connections beyond the limit.",
+                  kafka.refused_connection_count);
+  set.add_counter("client_aborted_connections", "Connections that the node closed.",
+                  kafka.aborted_connection_count);
+  set.add_counter("authentication_failures", "Failed SASL exchanges.",
+                  kafka.failed_authentication_count);
+  set.add_counter("access_denials", "Requests that lacked a right.", kafka.denied_access_count);
+  set.add_counter("forwarded_requests", "Requests passed to a primary on another node.",
+                  router.forwarded_request_count);
+  set.add_counter("unroutable_requests", "Requests that reached no primary.",
+                  router.failed_request_count);
+}
+
+void add_peer_metrics(MetricSet& set, const net::PeerStatistics& peers) {
+  set.add_gauge("peer_connections", "Open connections to other nodes.", peers.connection_count);
+  set.add_counter("peer_sent_bytes", "Bytes sent to other nodes.", peers.sent_bytes);
+  set.add_counter("peer_received_bytes", "Bytes received from other nodes.", peers.received_bytes);
+  set.add_counter("peer_disconnections", "Peer connections that ended.", peers.disconnection_count);
+  set.add_counter("peer_refusals", "Refused peer handshakes.", peers.refusal_count);
+  set.add_counter("peer_invalid_frames", "Frames that did not decode.", peers.invalid_frame_count);
+}
+
+void add_replica_metrics(MetricSet& set, const ReplicaTotals& replicas,
+                         const TransferStatistics& transfers) {
+  for (const vsr::Role role : {vsr::Role::kPrimary, vsr::Role::kBackup, vsr::Role::kViewChange,
+                               vsr::Role::kRecovering, vsr::Role::kLearner}) {
+    set.add_gauge("replicas", "Replicas on this node.",
+                  replicas.counts_by_role.contains(role) ? replicas.counts_by_role.at(role) : 0,
+                  fmt::format("role={:?}", get_role_name(role)));
+  }
+  const vsr::ReplicaStatistics& counters = replicas.counters;
+  set.add_gauge("stored_bytes", "Retained record bytes.", replicas.stored_bytes);
+  set.add_gauge("lag_entries", "Log entries that are known and not applied yet.",
+                replicas.unapplied_entry_count);
+  set.add_gauge("damaged_replicas", "Replicas that await repair.", replicas.damaged_replica_count);
+  set.add_counter("committed_entries", "Log entries committed.", counters.committed_entry_count);
+  set.add_counter("fetched_entries", "Entries fetched from peers.", counters.fetched_entry_count);
+  set.add_counter("view_changes", "View changes, handovers included.", counters.view_change_count);
+  set.add_counter("handovers", "Planned handovers of a primary.", counters.handover_count);
+  set.add_counter("reconfigurations", "Membership changes.", counters.reconfiguration_count);
+  set.add_counter("offset_reservations", "Offset blocks reserved.",
+                  counters.offset_reservation_count);
+  set.add_counter("checksum_mismatches", "Entries whose checksum differed from a peer's.",
+                  counters.checksum_mismatch_count);
+  set.add_counter("state_transfers", "Replicas copied from a peer.",
+                  transfers.state_transfer_count);
+  set.add_counter("transferred_bytes", "Bytes of state transfer.", transfers.transferred_bytes);
+  set.add_counter("scrub_passes", "Scrubber passes over a shard.", transfers.scrub_pass_count);
+}
+
+void add_storage_metrics(MetricSet& set, const storage::StorageStatistics& storage,
+                         const storage::SegmentStatistics& segments) {
+  set.add_histogram("wal_write_latency_seconds", "Durable WAL writes.", storage.wal_write_latency);
+  set.add_histogram("durable_record_latency_seconds", "Writes of all copies of durable records.",
+                    storage.record_batch_latency);
+  set.add_counter("wal_written_bytes", "Bytes written to the WAL.", storage.wal_written_bytes);
+  set.add_counter("wal_entries", "Entries written to the WAL.", storage.wal_entry_count);
+  set.add_counter("wal_stalls", "Writes that waited for space in the WAL.", storage.wal_full_count);
+  set.add_gauge("wal_used_bytes", "WAL bytes that are in use.", storage.wal_used_bytes);
+  set.add_counter("durable_record_writes", "Durable records written.", storage.state_write_count);
+  set.add_counter("checkpoints", "Checkpoints written.", storage.checkpoint_count);
+  set.add_counter("segment_written_bytes", "Bytes written to segments.", segments.written_bytes);
+  set.add_counter("segment_read_bytes", "Bytes read from segment files.", segments.file_read_bytes);
+  set.add_counter("deleted_segments", "Segments deleted.", segments.deleted_segment_count);
+  set.add_counter("scrubbed_bytes", "Bytes that the scrubber verified.", segments.scrubbed_bytes);
+  set.add_counter("damaged_ranges", "Damaged segment ranges found.", segments.damaged_range_count);
+  set.add_counter("repaired_bytes", "Segment bytes repaired from peers.", segments.repaired_bytes);
+}
+
+std::string format_node_metrics(const NodeStatistics& statistics) {
+  MetricSet set;
+  for (const ShardStatistics& shard : statistics.shards) {
+    add_client_metrics(set, shard.kafka, shard.router);
+    add_peer_metrics(set, shard.peers);
+    add_replica_metrics(set, shard.replicas, shard.transfers);
+    add_storage_metrics(set, shard.storage, shard.segments);
+  }
+  set.add_gauge("disk_full", "1 if appends are refused for lack of disk space.",
+                std::ranges::any_of(statistics.shards, &ShardStatistics::is_disk_full));
+  set.add_gauge("control_connected", "1 if the node is registered with a control primary.",
+                statistics.control_primary != NodeId{});
+  set.add_gauge("format_version", "The cluster's active format version.",
+                statistics.metadata->formats.level.value);
+  return set.format_text();
+}
+
+// A gauge whose value is a field of a response: a number, a boolean or the size of an array.
+struct StatusGauge {
+  const char* name;
+  const char* key;
+  const char* help;
+};
+
+constexpr auto kStatusGauges = std::to_array<StatusGauge>({
+    {"cluster_nodes", "node_count", "Nodes in the cluster."},
+    {"cluster_live_nodes", "live_node_count", "Nodes that are up."},
+    {"cluster_groups", "group_count", "Replication groups."},
+    {"cluster_unhealthy_groups", "unhealthy_group_count",
+     "Groups that lack a member or a primary."},
+    {"cluster_unavailable_groups", "unavailable_group_count", "Groups that lack a primary."},
+    {"cluster_moving_groups", "moving_group_count", "Groups whose members are changing."},
+    {"cluster_restart_safe", "is_restart_safe", "1 if it is safe to restart the next node."},
+    {"cluster_builds", "builds", "Distinct builds that nodes run."},
+    {"cluster_blocked_builds", "blocked_builds", "Builds that failed and get no permit."},
+    {"cluster_permit_waiters", "waiting_nodes", "Nodes that wait for a restart permit."},
+    {"cluster_roll_paused", "is_paused", "1 if no restart permits are granted."},
+    {"cluster_digest_mismatches", "digest_mismatches", "Groups whose replicas' states differ."},
+});
+
+std::string format_cluster_metrics(const Json& status) {
+  MetricSet set;
+  for (const auto& [name, key, help] : kStatusGauges) {
+    const Json value = status.value(key, Json());
+    if (value.is_number()) set.add_gauge(name, help, value.get<double>());
+    if (value.is_boolean()) set.add_gauge(name, help, value.get<bool>());
+    if (value.is_array()) set.add_gauge(name, help, value.size());
+  }
+  return set.format_text();
+}
+
+// Merges the responses of operations into status. A failed operation adds nothing.
+void merge_responses(Node& node, std::span<const char* const> operations, Json status,
+                     Function<void(const Json&)> on_done) {
+  if (operations.empty()) {
+    on_done(status);
+    return;
+  }
+  node.call_admin(operations[0], Json::object(),
+                  [=, &node, on_done = std::move(on_done)](Result<Json> response) mutable {
+                    if (response) status.update(*response);
+                    merge_responses(node, operations.subspan(1), status, std::move(on_done));
+                  });
+}
+
+std::optional<std::time_t> read_expiry_time(const std::string& certificate_file) {
+  const std::shared_ptr<BIO> file(BIO_new_file(certificate_file.c_str(), "re"), BIO_free);
+  const std::shared_ptr<X509> certificate(
+      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
+  std::tm time{};
+  if (!certificate || !ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time))
+    return std::nullopt;
+  return timegm(&time);
+}
+
+}  // namespace
+
+void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_done) {
+  static constexpr std::array kOperations{"cluster.status", "upgrade.status"};
+  node.collect_statistics(
+      [=, &node, on_done = std::move(on_done)](NodeStatistics statistics) mutable {
+        // Only the control primary exports the cluster's gauges, so that a scrape of the whole
+        // fleet computes them once.
+        const std::size_t count = statistics.control_primary == node_id ? kOperations.size() : 0;
+        merge_responses(
+            node, std::span(kOperations).first(count), Json::object(),
+            [text = format_node_metrics(statistics), on_done = std::move(on_done)](
+                const Json& status) mutable { on_done(text + format_cluster_metrics(status)); });
+      });
+}
+
+std::string format_process_metrics(const NodeConfig& config) {
+  const NodeOptions& options = config.options;
+  MetricSet set;
+  set.add_gauge("build_info", "The running binary.", 1,
+                fmt::format("node_id=\"{}\",version={:?},build_id={:?}", options.node_id,
+                            options.build_version, options.build_id));
+  set.add_gauge("max_format_version", "The highest format version of the running binary.",
+                options.format_versions.max.value);
+  set.add_counter("cpu_seconds", "CPU time of the process.",
+                  static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  if (std::uint64_t virtual_pages = 0, resident_pages = 0;
+      std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages) {
+    set.add_gauge("resident_memory_bytes", "Resident memory.", resident_pages * getpagesize());
+  }
+  if (const auto space = io::get_linux_disk().get_space(options.data_directory)) {
+    set.add_gauge("disk_size_bytes", "The size of the data file system.", space->total_bytes);
+    set.add_gauge("disk_available_bytes", "Its available space.", space->available_bytes);
+  }
+  for (const auto& [kind, path] :
+       {std::pair{"node", config.tls_certificate_file}, std::pair{"ca", config.tls_ca_file}}) {
+    if (const auto time = path.empty() ? std::nullopt : read_expiry_time(path)) {
+      set.add_gauge("certificate_expiry_timestamp_seconds", "When the certificate expires.", *time,
+                    fmt::format("certificate={:?}", kind));
+    }
+  }
+  return set.format_text();
+}
+
+}  // namespace vrlog::node

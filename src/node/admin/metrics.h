@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "node/config/config.h"
+#include "node/node.h"
+
+namespace vrlog::node {
+
+// Passes the node's metrics to on_done, in the Prometheus text format. No label depends on topics,
+// clients or other nodes. Call it on the node's first event loop.
+void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_done);
+
+// Returns the metrics of the process, in the same format. It reads files, so no event loop may
+// call it.
+std::string format_process_metrics(const NodeConfig& config);
+
+}  // namespace vrlog::node
