@@ -24,6 +24,14 @@ std::vector<Option> make_admin_options(const std::string& default_timeout) {
            .environment_variable = "VRLOG_TLS_KEY_FILE"}};
 }
 
+Result<std::string> describe_transient_error(const Error& error) {
+  if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
+      error.code == ErrorCode::kIo) {
+    return error.message;
+  }
+  return tl::unexpected(error);
+}
+
 AdminClient::AdminClient(const Arguments& arguments)
     : addresses_(arguments.get_addresses("--admin")),
       timeout_(arguments.get_duration("--timeout")) {
@@ -65,7 +73,7 @@ Result<Json> AdminClient::call_operation(std::string_view operation, const Json&
     }
   }
   failures.resize(std::min(failures.size(), kMaxListedFailureCount));
-  return make_error(ErrorCode::kUnavailable, "no admin address answered: {}",
+  return make_error(ErrorCode::kIo, "no admin address answered: {}",
                     fmt::to_string(fmt::join(failures, "; ")));
 }
 

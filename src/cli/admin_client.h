@@ -7,7 +7,11 @@
 namespace vrlog::cli {
 
 // --admin, --json, --timeout and the TLS files.
-std::vector<Option> make_admin_options(const std::string& default_timeout = "60s");
+std::vector<Option> make_admin_options(const std::string& default_timeout);
+
+// For wait_until_done: returns the message of an error that a restart or failover can cause, and
+// fails with any other error.
+Result<std::string> describe_transient_error(const Error& error);
 
 // Calls the admin API through any of several nodes.
 class AdminClient {
@@ -17,7 +21,7 @@ class AdminClient {
               Duration timeout)
       : addresses_(std::move(addresses)), tls_(std::move(tls)), timeout_(timeout) {}
 
-  // An operation that changes state is never sent twice.
+  // Returns kIo if no node answers. An operation that changes state is never sent twice.
   Result<Json> call_operation(std::string_view operation, const Json& arguments = Json::object());
 
  private:

@@ -48,13 +48,8 @@ Command make_client_command(const std::string& role, const std::string& descript
 
 Command make_cert_command() {
   const std::vector<Option> node_options{
-      {.name = "ID",
-       .description = "The node_id.",
-       .type = ValueType::kPositive,
-       .is_required = true},
-      {.name = "--host",
-       .description = "A name or IP address that clients connect to. Repeatable.",
-       .is_list = true}};
+      make_positional("ID", "The node.", ValueType::kPositive),
+      make_list("--host", "A name or IP address that clients connect to.")};
   return {.name = "cert",
           .description = "Create a CA and TLS certificates.",
           .subcommands = {

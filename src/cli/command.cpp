@@ -73,6 +73,20 @@ std::string get_placeholder(const Option& option) {
   return kTypeNames.at(static_cast<std::size_t>(option.type));
 }
 
+Option make_positional(std::string name, std::string description, ValueType type) {
+  return {.name = std::move(name),
+          .description = std::move(description),
+          .type = type,
+          .is_required = true};
+}
+
+Option make_list(std::string name, const std::string& description, ValueType type) {
+  return {.name = std::move(name),
+          .description = description + " Repeatable.",
+          .type = type,
+          .is_list = true};
+}
+
 Option make_ca_option() {
   return {.name = "--tls-ca-file",
           .description = "The cluster's CA certificate. It enables TLS.",

@@ -80,6 +80,10 @@ Result<> validate_value(ValueType type, const std::string& text);
 // Returns the name of the option's value in help text, such as "DURATION".
 std::string get_placeholder(const Option& option);
 
+Option make_positional(std::string name, std::string description,
+                       ValueType type = ValueType::kText);
+Option make_list(std::string name, const std::string& description,
+                 ValueType type = ValueType::kText);
 Option make_ca_option();
 Option make_json_option();
 Option make_timeout_option(const std::string& default_value);

@@ -21,6 +21,5 @@ Command make_storage_command();
 Command make_topic_command();
 Command make_upgrade_command();
 Command make_user_command();
-Command make_version_command();
 
 }  // namespace vrlog::cli

@@ -7,10 +7,14 @@
 
 namespace vrlog::cli {
 
+void print_json(const Json& value) {
+  fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
 void print_result(const Arguments& arguments, const Json& result,
                   const std::function<void(const Json&)>& print_text) {
   if (arguments.is_enabled("--json")) {
-    fmt::print("{}\n", result.dump(2, ' ', false, Json::error_handler_t::replace));
+    print_json(result);
   } else {
     print_text(result);
   }
@@ -30,6 +34,11 @@ std::string format_value(const Json& value) {
     elements.push_back((value.is_object() ? format_value(key) + "=" : "") + format_value(element));
   }
   return fmt::to_string(fmt::join(elements, value.is_object() ? " " : ","));
+}
+
+std::string format_field(const std::string& key, const Json& value) {
+  const bool is_size = (key == "bytes" || key.ends_with("_bytes")) && value.is_number();
+  return is_size ? format_bytes(value) : format_value(value);
 }
 
 std::string format_bytes(std::uint64_t size) {
@@ -74,18 +83,29 @@ void print_objects(const Json& objects, const std::vector<std::string>& keys) {
   for (const std::string& key : keys) rows[0].push_back(absl::AsciiStrToUpper(key));
   for (const Json& object : objects) {
     Row& row = rows.emplace_back();
-    for (const std::string& key : keys) {
-      const Json value = object.value(key, Json());
-      const bool is_size = key.ends_with("bytes") && value.is_number();
-      row.push_back(is_size ? format_bytes(value) : format_value(value));
-    }
+    for (const std::string& key : keys) row.push_back(format_field(key, object.value(key, Json())));
   }
   print_table(rows);
 }
 
+void print_first_objects(const Json& objects, const std::vector<std::string>& keys,
+                         std::size_t max_count) {
+  if (objects.empty()) return;
+  fmt::print("\n");
+  print_objects(Json(objects.begin(), objects.begin() + std::min(objects.size(), max_count)), keys);
+  if (objects.size() > max_count) fmt::print("... and {} more\n", objects.size() - max_count);
+}
+
+void print_first_lines(const Json& values, std::size_t max_count) {
+  for (std::size_t index = 0; index < std::min(values.size(), max_count); ++index) {
+    fmt::print("  {}\n", format_value(values[index]));
+  }
+  if (values.size() > max_count) fmt::print("  ... and {} more\n", values.size() - max_count);
+}
+
 void print_fields(const Json& object) {
   std::vector<Row> rows;
-  for (const auto& [key, value] : object.items()) rows.push_back({key, format_value(value)});
+  for (const auto& [key, value] : object.items()) rows.push_back({key, format_field(key, value)});
   print_table(rows);
 }
 

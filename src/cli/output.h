@@ -13,6 +13,8 @@ namespace vrlog::cli {
 using Json = nlohmann::json;
 using Row = std::vector<std::string>;
 
+void print_json(const Json& value);
+
 // Prints result as JSON if --json is given, and otherwise with print_text.
 void print_result(const Arguments& arguments, const Json& result,
                   const std::function<void(const Json&)>& print_text);
@@ -20,6 +22,9 @@ void print_result(const Arguments& arguments, const Json& result,
 // Returns a value without JSON syntax: arrays as "1,2,3", and null or empty values as "-". Text
 // with control characters is quoted and escaped.
 std::string format_value(const Json& value);
+
+// Like format_value, but the value of a key that ends in "_bytes" is shown with a unit.
+std::string format_field(const std::string& key, const Json& value);
 
 // Returns a rounded size, such as "1.5 GiB".
 std::string format_bytes(std::uint64_t size);
@@ -32,6 +37,13 @@ void print_table(const std::vector<Row>& rows);
 
 // Prints the fields `keys` of each object as a table.
 void print_objects(const Json& objects, const std::vector<std::string>& keys);
+
+// Prints a blank line and at most max_count objects, or nothing if there is no object.
+void print_first_objects(const Json& objects, const std::vector<std::string>& keys,
+                         std::size_t max_count);
+
+// Prints at most max_count values as indented lines.
+void print_first_lines(const Json& values, std::size_t max_count);
 
 // Prints one "key  value" line for each field.
 void print_fields(const Json& object);

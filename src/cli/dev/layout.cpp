@@ -29,9 +29,8 @@ struct Layout {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Layout, node_count, rack_count, base_port, is_secure, settings)
 
-Result<Layout> resolve_layout(const Path& layout_path, const Arguments& arguments) {
-  const Layout stored =
-      exists(layout_path) ? Json::parse(TRY(read_file(layout_path))).get<Layout>() : Layout{};
+Result<Layout> resolve_layout(const Path& layout_path, const Layout& stored,
+                              const Arguments& arguments) {
   Layout layout = stored;
   if (arguments.has_value("--nodes")) layout.node_count = arguments.get_integer("--nodes");
   if (arguments.has_value("--racks")) layout.rack_count = arguments.get_integer("--racks");
@@ -127,22 +126,25 @@ std::vector<Option> make_layout_options() {
 Result<std::vector<LocalNode>> create_missing_nodes(const Path& cluster_directory,
                                                     const Arguments& arguments) {
   const Path layout_path = cluster_directory / "layout.json";
-  const Layout layout = TRY(resolve_layout(layout_path, arguments));
+  const bool is_new = !exists(layout_path);
+  const Layout stored = is_new ? Layout{} : Json::parse(TRY(read_file(layout_path))).get<Layout>();
+  const Layout layout = TRY(resolve_layout(layout_path, stored, arguments));
   if (const auto config = node::load_config({.flags = make_node_settings(layout, NodeId(1))});
       !config) {
     return make_error(ErrorCode::kInvalidArgument, "invalid --set: {}", config.error().message);
   }
   create_directories(cluster_directory);
-  TRY(replace_file(layout_path, Json(layout).dump(2) + "\n"));
   const Path tls_directory = cluster_directory / "tls";
   if (layout.is_secure && !exists(tls_directory)) {
     TRY(create_authority(tls_directory, kCertificateValidity));
     TRY(issue_client_certificate(tls_directory, "admin", "", kCertificateValidity));
   }
-  for (NodeId id(1); id.value <= layout.node_count; ++id) {
+  // A node whose directory was deleted stays deleted.
+  for (NodeId id(is_new ? 1 : stored.node_count + 1); id.value <= layout.node_count; ++id) {
     const LocalNode node(cluster_directory, id);
     if (!exists(node.config_path)) TRY(create_node(cluster_directory, layout, node));
   }
+  TRY(replace_file(layout_path, Json(layout).dump(2) + "\n"));
   return find_local_nodes(cluster_directory);
 }
 

@@ -1,10 +1,13 @@
 #include "cli/kafka/connection.h"
 
 #include <openssl/err.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 
 #include "kafka/protocol/sasl.h"
+#include "kafka/security/sasl_client.h"
+#include "kafka/security/scram.h"
 #include "node/config/values.h"
 
 namespace vrlog::cli {
@@ -31,11 +34,6 @@ Result<> check_kafka_error(protocol::KafkaError error, std::string_view subject)
 Result<KafkaConnection> KafkaConnection::open_connection(const io::Address& address,
                                                          const KafkaCredentials& credentials,
                                                          Duration timeout) {
-  if (!credentials.user.empty() && credentials.ca_file.empty() &&
-      !node::is_loopback_host(address.host)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--user needs --tls-ca-file, because {} is not a loopback address", address);
-  }
   KafkaConnection connection;
   connection.address_ = address;
   connection.timeout_ = timeout;
@@ -71,10 +69,19 @@ Result<> KafkaConnection::connect_socket(const std::string& ca_file) {
 
 Result<> KafkaConnection::authenticate_user(const KafkaCredentials& credentials) {
   const std::string subject = fmt::format("{}: user {:?}", address_, credentials.user);
-  TRY(check_kafka_error(TRY(send_request(protocol::SaslHandshakeRequest{"PLAIN"})).error, subject));
-  const std::string token = '\0' + credentials.user + '\0' + credentials.password;
-  const protocol::SaslAuthenticateRequest request{Buffer::copy_from(to_bytes(token))};
-  return check_kafka_error(TRY(send_request(request)).error, subject);
+  const auto handshake = TRY(send_request(protocol::SaslHandshakeRequest{kafka::kScramSha256}));
+  TRY(check_kafka_error(handshake.error, subject));
+  std::array<std::uint8_t, 16> nonce{};
+  CHECK(RAND_bytes(nonce.data(), nonce.size()) == 1);
+  kafka::SaslClient exchange(kafka::kScramSha256, credentials.user, credentials.password,
+                             fmt::format("{:02x}", fmt::join(nonce, "")));
+  for (std::optional token = exchange.make_first_token(); token;) {
+    const auto response =
+        TRY(send_request(protocol::SaslAuthenticateRequest{Buffer::copy_from(to_bytes(*token))}));
+    TRY(check_kafka_error(response.error, subject));
+    token = TRY(exchange.make_next_token(to_string_view(response.token)));
+  }
+  return {};
 }
 
 Result<Buffer> KafkaConnection::exchange_frames(Bytes request) {

@@ -15,7 +15,7 @@ namespace protocol = kafka::protocol;
 struct KafkaCredentials {
   // Enables TLS.
   std::string ca_file;
-  // Enables SASL PLAIN.
+  // Enables SASL SCRAM-SHA-256.
   std::string user;
   std::string password;
 };

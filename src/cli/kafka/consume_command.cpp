@@ -114,7 +114,7 @@ Result<> run_consume(const Arguments& arguments) {
 Command make_consume_command() {
   return {
       "consume", "Print each record of a topic as a line, up to the topic's current end.",
-      join_options({{.name = "TOPIC", .description = "The topic.", .is_required = true},
+      join_options({make_positional("TOPIC", "The topic."),
                     {"--partition", "Read this partition only.", ValueType::kInteger},
                     {.name = "--from",
                      .description = "earliest, latest, an offset, or an age such as 2h.",

@@ -138,7 +138,7 @@ Result<> run_reset(const Arguments& arguments) {
 
 Command make_group_command() {
   const std::vector<Option> options = join_options(make_kafka_options(), {make_json_option()});
-  const Option group{.name = "GROUP", .description = "The group ID.", .is_required = true};
+  const Option group = make_positional("GROUP", "The group ID.");
   const std::vector<Option> reset_options{
       group,
       {.name = "--topic", .description = "The topic whose offsets change.", .is_required = true},

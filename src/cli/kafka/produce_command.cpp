@@ -129,7 +129,7 @@ Result<> run_produce(const Arguments& arguments) {
 
 Command make_produce_command() {
   return {"produce", "Append each line of standard input to a topic.",
-          join_options({{.name = "TOPIC", .description = "The topic.", .is_required = true},
+          join_options({make_positional("TOPIC", "The topic."),
                         {"--partition", "Append to this partition only.", ValueType::kInteger},
                         {"--key-separator",
                          "The text before the first separator is the key, which selects the "

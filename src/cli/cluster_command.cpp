@@ -1,0 +1,76 @@
+#include <future>
+
+#include "cli/admin_command.h"
+#include "cli/cluster_status.h"
+#include "cli/commands.h"
+#include "cli/progress.h"
+
+namespace vrlog::cli {
+namespace {
+
+void print_verification(const Json& result) {
+  constexpr std::size_t kMaxLineCount = 20;
+  make_line_printer(
+      "Compared {record_count} records in {replica_count} replicas of {group_count} groups.")(
+      result);
+  if (result.at("is_consistent")) fmt::print("All replicas are identical.\n");
+  print_first_lines(result.at("differences"), kMaxLineCount);
+}
+
+Result<Json> verify_with_progress(AdminCall& call) {
+  auto response =
+      std::async(std::launch::async, [&] { return call.client.call_operation(call.operation); });
+  for (ProgressLine progress; response.wait_for(1s) == std::future_status::timeout;) {
+    progress.show_progress("comparing replicas");
+  }
+  return response.get();
+}
+
+Result<> check_verification(const Json& result) {
+  if (result.at("is_consistent")) return {};
+  return make_error(ErrorCode::kCorruption, "{} groups differ or could not be compared",
+                    result.at("differences").size());
+}
+
+}  // namespace
+
+Command make_cluster_command() {
+  const Parameter control_nodes{
+      "control_nodes", make_list("--control-nodes", "The 1, 3 or 5 nodes of the control group.",
+                                 ValueType::kPositive)};
+  const Parameter format_version{
+      "format_version",
+      {"--format-version", "Start at an older format version.", ValueType::kPositive}};
+  const Parameter max_groups{
+      "max_groups",
+      {"--max-groups", "The limit on listed groups (default 100).", ValueType::kInteger}};
+  return make_admin_group(
+      "cluster", "Create and inspect the cluster.",
+      {{"cluster.init",
+        "Create the cluster, once, after its first nodes have started.",
+        {control_nodes, format_version},
+        make_line_printer("Created cluster {cluster_id} with control nodes {control_nodes}.")},
+       {"cluster.status",
+        "Show whether a restart is safe, nodes, builds and unhealthy groups.",
+        {max_groups},
+        print_cluster_status},
+       {"cluster.verify",
+        "Compare the stored records of all replicas.",
+        {},
+        print_verification,
+        verify_with_progress,
+        "1d",
+        check_verification},
+       {"cluster.set_control_nodes",
+        "Move the control group.",
+        {control_nodes},
+        make_line_printer("The control group is on nodes {control_nodes}."),
+        call_until_complete,
+        "10m"},
+       {"rack.confirm_loss",
+        "Rebuild the replicas of a rack whose nodes are all permanently lost.",
+        {{"rack", make_positional("RACK", "The rack.")}},
+        make_line_printer("Rebuilding {move_count} replicas.")}});
+}
+
+}  // namespace vrlog::cli

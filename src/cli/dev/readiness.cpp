@@ -1,0 +1,90 @@
+#include "cli/dev/readiness.h"
+
+#include <set>
+
+#include "cli/progress.h"
+#include "node/config/config.h"
+
+namespace vrlog::cli {
+namespace {
+
+constexpr Duration kRequestTimeout = 30s;
+
+// Like wait_until_done, but a transient error is a reason to wait.
+Result<> poll_nodes(NodeLauncher& launcher, Duration timeout, auto get_pending_reason) {
+  return wait_until_done(timeout, [&]() -> Result<std::string> {
+    TRY(launcher.check_exits());
+    return get_pending_reason().or_else(describe_transient_error);
+  });
+}
+
+// The default of cluster.init depends on which nodes have reached a seed so far.
+Result<std::vector<std::uint32_t>> choose_control_nodes(const std::vector<LocalNode>& nodes) {
+  std::vector<std::uint32_t> node_ids;
+  std::set<std::string> racks;
+  for (const LocalNode& node : std::span(nodes).first(std::min<std::size_t>(nodes.size(), 5))) {
+    node_ids.push_back(node.id.value);
+    racks.insert(TRY(node::load_config({node.config_path})).options.rack);
+  }
+  if (racks.size() < 5) node_ids.resize(nodes.size() < 3 ? 1 : 3);
+  return node_ids;
+}
+
+Result<Json> fetch_node_status(const LocalNode& node) {
+  return TRY(create_admin_client(node)).call_operation("node.status");
+}
+
+}  // namespace
+
+Result<AdminClient> create_admin_client(const LocalNode& node) {
+  const node::NodeConfig config = TRY(node::load_config({node.config_path}));
+  std::optional<node::TlsFiles> tls;
+  if (config.has_tls()) {
+    const Path directory = Path(config.tls_ca_file).parent_path();
+    tls = {config.tls_ca_file, directory / "admin.crt", directory / "admin.key"};
+  }
+  return AdminClient({config.options.admin_advertised_address}, tls, kRequestTimeout);
+}
+
+Result<> initialize_if_new(const std::vector<LocalNode>& nodes, NodeLauncher& launcher,
+                           Duration timeout) {
+  return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {
+    for (const LocalNode& node : nodes) {
+      if (TRY(fetch_node_status(node)).at("metadata_version") != 0) return "";
+    }
+    const auto result =
+        TRY(create_admin_client(nodes[0]))
+            .call_operation("cluster.init", {{"control_nodes", TRY(choose_control_nodes(nodes))}});
+    if (result || result.error().code == ErrorCode::kAlreadyExists) return "";
+    return tl::unexpected(result.error());
+  });
+}
+
+Result<> wait_until_nodes_ready(std::vector<LocalNode> nodes, NodeLauncher& launcher,
+                                Duration timeout) {
+  return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {
+    for (; !nodes.empty(); nodes.pop_back()) {
+      const Json status = TRY(fetch_node_status(nodes.back()));
+      if (!status.at("is_ready")) {
+        return fmt::format("node {} is not ready: {}", nodes.back().id,
+                           format_value(status.at("waiting_for")));
+      }
+    }
+    return "";
+  });
+}
+
+Result<> wait_until_cluster_healthy(const LocalNode& node, NodeLauncher& launcher,
+                                    Duration timeout) {
+  AdminClient client = TRY(create_admin_client(node));
+  return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {
+    const Json status = TRY(client.call_operation("cluster.status", {{"max_groups", 0}}));
+    if (status.at("is_healthy")) return "";
+    return fmt::format("{} of {} nodes are up, and {} groups are unhealthy",
+                       format_value(status.at("live_node_count")),
+                       format_value(status.at("node_count")),
+                       format_value(status.at("unhealthy_group_count")));
+  });
+}
+
+}  // namespace vrlog::cli

@@ -1,0 +1,134 @@
+#include "cli/admin_command.h"
+#include "cli/commands.h"
+#include "cli/progress.h"
+#include "cli/upgrade_options.h"
+#include "node/config/settings.h"
+#include "node/process/run_node.h"
+
+namespace vrlog::cli {
+namespace {
+
+Option make_config_option() {
+  return {.name = "--config", .description = "The node's TOML file.", .placeholder = "FILE"};
+}
+
+std::vector<Option> make_setting_options() {
+  std::vector<Option> options{make_config_option()};
+  node::NodeConfig defaults = node::make_default_config(node::Profile::kDefault);
+  for (const auto& [name, field, description] : node::bind_settings(defaults)) {
+    Option& option = options.emplace_back(Option{node::make_flag_name(name), description});
+    if (field.type_name == node::kBooleanType) {
+      option.type = ValueType::kFlag;
+      continue;
+    }
+    option.placeholder = field.type_name;
+    if (const std::string value = field.format_value(); !value.empty()) {
+      option.description += fmt::format(" Default: {}.", value);
+    }
+  }
+  return options;
+}
+
+node::ConfigSource make_config_source(const Arguments& arguments) {
+  node::ConfigSource source{arguments.get_text("--config"), arguments.get_key_values("--set")};
+  node::NodeConfig config;
+  for (const node::Setting& setting : node::bind_settings(config)) {
+    const std::string flag = node::make_flag_name(setting.name);
+    if (arguments.has_value(flag)) source.flags[setting.name] = arguments.get_text(flag);
+  }
+  return source;
+}
+
+Result<> run_start(const Arguments& arguments) {
+  return node::run_node(make_config_source(arguments));
+}
+
+Result<> run_config(const Arguments& arguments) {
+  node::NodeConfig config = TRY(node::load_config(make_config_source(arguments)));
+  Json values;
+  for (const node::Setting& setting : node::bind_settings(config)) {
+    values[setting.name] = setting.field.format_value();
+  }
+  print_result(arguments, values, print_fields);
+  return {};
+}
+
+Result<node::UpgradeOutcome> upgrade_with_progress(const Arguments& arguments) {
+  ProgressLine progress;
+  return node::upgrade_node(make_config_source(arguments), parse_upgrade_options(arguments),
+                            [&](const std::string& text) { progress.show_progress(text); });
+}
+
+Result<> run_upgrade(const Arguments& arguments) {
+  const node::UpgradeOutcome outcome = TRY(upgrade_with_progress(arguments));
+  const Json result{{"version", outcome.build.version},
+                    {"build_id", outcome.build.id},
+                    {"was_running", outcome.was_running}};
+  print_result(
+      arguments, result,
+      make_line_printer(outcome.was_running
+                            ? "The node runs {version}+{build_id:.8} and has caught up."
+                            : "The node is down. Its next start runs {version}+{build_id:.8}."));
+  return {};
+}
+
+std::vector<Command> make_local_commands() {
+  const std::vector<Option> upgrade_options{
+      make_config_option(),
+      make_list("--set", "A setting that the node was given as a flag.", ValueType::kKeyValue),
+      make_json_option()};
+  return {{.name = "start",
+           .description = "Run a node in the foreground. SIGTERM drains it, and then it exits.",
+           .options = make_setting_options(),
+           .run_command = run_start,
+           .can_refuse_boot = true},
+          {.name = "config",
+           .description = "Check a configuration and show the value of every setting.",
+           .options = join_options(make_setting_options(), {make_json_option()}),
+           .run_command = run_config,
+           .can_refuse_boot = true},
+          {"upgrade", "Switch the node on this machine to a newer or older binary.",
+           join_options(upgrade_options, make_upgrade_options("1d")), run_upgrade}};
+}
+
+void print_node_status(Json status) {
+  const Json replicas = status["replicas"];
+  status.erase("replicas");
+  print_fields(status);
+  print_first_objects(replicas,
+                      {"topic", "partition", "role", "view", "commit_op", "end_offset",
+                       "is_damaged", "wait_reason"},
+                      replicas.size());
+}
+
+}  // namespace
+
+Command make_node_command() {
+  const Parameter id{"node_id", make_positional("ID", "The node.", ValueType::kPositive)};
+  const Parameter force{"force", {"--force", "Allow two replicas in one rack.", ValueType::kFlag}};
+  Command command = make_admin_group(
+      "node", "Run, upgrade and retire a node.",
+      {{"node.status", "Show the node at --admin and its replicas.", {}, print_node_status},
+       {"node.drain",
+        "Obtain a restart permit for a node and move its primaries to other nodes.",
+        {id},
+        make_line_printer("Node {node_id} is drained and safe to restart."),
+        call_until_complete,
+        "10m"},
+       {"node.undrain",
+        "Cancel a drain or an unfinished decommission.",
+        {id},
+        make_line_printer("Node {node_id} is active.")},
+       {"node.decommission",
+        "Move all replicas off a node, alive or not, and remove it.",
+        {id, force},
+        make_line_printer("Node {node_id} is removed from the cluster."),
+        call_until_complete,
+        "1d"}});
+  const std::vector<Command> local_commands = make_local_commands();
+  command.subcommands.insert(command.subcommands.begin(), local_commands.begin(),
+                             local_commands.end());
+  return command;
+}
+
+}  // namespace vrlog::cli

@@ -1,0 +1,60 @@
+#include "cli/admin_command.h"
+#include "cli/commands.h"
+#include "cli/progress.h"
+
+namespace vrlog::cli {
+namespace {
+
+constexpr std::size_t kMaxRowCount = 20;
+
+void print_plan(const Json& plan) {
+  make_line_printer(
+      "Replica moves: {move_count} ({move_bytes}). Changes of the preferred primary: "
+      "{primary_change_count}.")(plan);
+  print_first_objects(plan.at("moves"), {"topic", "partition", "from", "to", "bytes"},
+                      kMaxRowCount);
+}
+
+void print_status(const Json& status) {
+  make_line_printer(
+      "Running: {is_running}. Complete: {is_complete}. Pending moves: "
+      "{pending_move_count} ({pending_bytes}).")(status);
+  print_first_objects(status.at("moving_groups"),
+                      {"topic", "partition", "replicas", "target_nodes", "stored_bytes"},
+                      kMaxRowCount);
+}
+
+Result<Json> start_rebalance(AdminCall& call) {
+  call.request.erase("wait");
+  const Json plan = TRY(call_once(call));
+  if (!call.arguments.is_enabled("--wait")) return plan;
+  TRY(wait_until_done(Duration::max(), [&]() -> Result<std::string> {
+    const auto status = call.client.call_operation("rebalance.status");
+    if (!status) return describe_transient_error(status.error());
+    if (status->at("is_complete")) return "";
+    return fmt::format("{} groups are moving, {} moves ({}) are pending{}",
+                       format_value(status->at("moving_group_count")),
+                       format_value(status->at("pending_move_count")),
+                       format_bytes(status->at("pending_bytes")),
+                       status->at("is_running") ? "" : "; the rebalance is paused");
+  }));
+  return plan;
+}
+
+}  // namespace
+
+Command make_rebalance_command() {
+  const std::vector<Parameter> start_parameters{
+      {"bytes_per_second",
+       {"--rate", "Bytes a second that each node receives. 0 means no limit.", ValueType::kSize}},
+      {"wait", {"--wait", "Show progress until all moves are complete.", ValueType::kFlag}}};
+  return make_admin_group(
+      "rebalance", "Balance replicas and primaries across nodes.",
+      {{"rebalance.plan", "Show the moves that a rebalance would make.", {}, print_plan},
+       {"rebalance.start", "Start or resume a rebalance.", start_parameters, print_plan,
+        start_rebalance},
+       {"rebalance.status", "Show the progress of a rebalance.", {}, print_status},
+       {"rebalance.pause", "Start no further moves.", {}, print_status}});
+}
+
+}  // namespace vrlog::cli

@@ -1,0 +1,111 @@
+#include <set>
+
+#include "cli/admin_command.h"
+#include "cli/commands.h"
+#include "format/version.h"
+#include "node/config/toml.h"
+#include "node/process/build_info.h"
+
+namespace vrlog::cli {
+namespace {
+
+constexpr std::size_t kMaxRowCount = 10;
+constexpr std::string_view kReleasesFile =
+#include "embedded/releases.toml.inc"
+    ;
+
+// Returns the releases that this binary knows of, in the form of upgrade.status's builds.
+Json list_known_releases() {
+  Json releases{{{"build_version", node::get_build_info().version},
+                 {"min_format_version", format::kSupportedVersions.min.value},
+                 {"max_format_version", format::kSupportedVersions.max.value}}};
+  const toml::parse_result document = toml::parse(kReleasesFile);
+  for (std::size_t index = 0; const auto release = document["release"][index]; ++index) {
+    releases.push_back({{"build_version", release["version"].value_or("")},
+                        {"min_format_version", release["min_format_version"].value_or(0)},
+                        {"max_format_version", release["max_format_version"].value_or(0)}});
+  }
+  return releases;
+}
+
+Result<Json> fetch_status(AdminCall& call) {
+  Json status = TRY(call_once(call));
+  std::set<std::string> versions;
+  for (const Json& releases : {list_known_releases(), status.at("builds")}) {
+    for (const Json& release : releases) {
+      const auto [lowest, highest] =
+          std::minmax(status.at("format_level"), status.at("format_floor"));
+      if (release.at("min_format_version") <= lowest &&
+          highest <= release.at("max_format_version")) {
+        versions.insert(release.at("build_version"));
+      }
+    }
+  }
+  status["rollback_releases"] = versions;
+  return status;
+}
+
+void print_status(const Json& status) {
+  make_line_printer(
+      "Format version   {format_level} (floor {format_floor}); every node supports "
+      "{max_common_format_version}\n"
+      "Rollback reaches {rollback_releases}\n"
+      "Can finalize     {can_finalize}")(status);
+  print_first_lines(status.at("finalize_blockers"), kMaxRowCount);
+  if (status.at("is_format_change_pending")) fmt::print("A format change is in progress.\n");
+  make_line_printer(status.at("is_paused") ? "Restart permits  paused: {pause_reason}"
+                                           : "Permit holders   {permit_holders}")(status);
+  print_first_objects(
+      status.at("builds"),
+      {"build_version", "build_id", "min_format_version", "max_format_version", "node_count"},
+      kMaxRowCount);
+  print_first_objects(status.at("groups_by_format"), {"format_version", "group_count"},
+                      kMaxRowCount);
+  for (const auto& [key, title] :
+       {std::pair{"waiting_nodes", "Nodes that wait for a permit"},
+        std::pair{"blocked_builds", "Builds that get no permit until `vrlog upgrade resume`"},
+        std::pair{"digest_mismatches", "Groups whose replicas disagree"}}) {
+    if (!status.at(key).empty()) fmt::print("\n{}:\n", title);
+    print_first_lines(status.at(key), kMaxRowCount);
+  }
+}
+
+void print_format_change(const Json& result) {
+  make_line_printer(result.contains("topics")
+                        ? "Format version {format_version} is active for {topics}."
+                        : "Format version {format_version} is active.")(result);
+  if (result.at("down_nodes").empty()) return;
+  make_line_printer("These nodes are down and convert when they return: {down_nodes}")(result);
+}
+
+}  // namespace
+
+Command make_upgrade_command() {
+  const std::vector<Parameter> change{
+      {"topics", make_list("--topic", "Change this topic only.")},
+      {"format_version", {"--format-version", "The version to activate.", ValueType::kPositive}}};
+  return make_admin_group(
+      "upgrade", "Control a roll and the cluster's format version.",
+      {{"upgrade.status",
+        "Show builds, formats, permits and the releases that rollback reaches.",
+        {},
+        print_status,
+        fetch_status},
+       {"upgrade.finalize", "Activate the highest format version that every node supports.", change,
+        print_format_change, call_until_complete, "10m"},
+       {"upgrade.revert", "Return to the previous format version, so that rollback works again.",
+        change, print_format_change, call_until_complete, "10m"},
+       {"upgrade.pause", "Grant no restart permits.", {}, print_status, fetch_status},
+       {"upgrade.resume",
+        "Grant restart permits again, also to builds that failed.",
+        {},
+        print_status,
+        fetch_status},
+       {"upgrade.abort",
+        "Fail every `node upgrade` that waits for a permit.",
+        {},
+        print_status,
+        fetch_status}});
+}
+
+}  // namespace vrlog::cli

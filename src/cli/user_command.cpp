@@ -1,0 +1,84 @@
+#include <absl/strings/escaping.h>
+#include <openssl/rand.h>
+
+#include "base/buffer.h"
+#include "cli/admin_command.h"
+#include "cli/commands.h"
+#include "cli/password.h"
+#include "kafka/security/scram.h"
+
+namespace vrlog::cli {
+namespace {
+
+// Kafka's default. Clients repeat the iterations for every connection.
+constexpr std::uint32_t kIterationCount = 4096;
+
+Json make_verifier(const std::string& mechanism, const std::string& password) {
+  std::array<std::uint8_t, 24> salt{};
+  CHECK(RAND_bytes(salt.data(), salt.size()) == 1);
+  const kafka::ScramKeys keys =
+      kafka::derive_keys(kafka::get_scram_hash(mechanism), password,
+                         std::string(to_string_view(salt)), kIterationCount);
+  return {{"mechanism", mechanism},
+          {"iteration_count", keys.iteration_count},
+          {"salt", absl::Base64Escape(keys.salt)},
+          {"stored_key", absl::Base64Escape(keys.stored_key)},
+          {"server_key", absl::Base64Escape(keys.server_key)}};
+}
+
+// The password never leaves this process.
+Result<Json> set_password(AdminCall& call) {
+  const std::string password = TRY(read_password(call.arguments));
+  if (password.empty()) return make_error(ErrorCode::kInvalidArgument, "the password is empty");
+  call.request["verifiers"] = {make_verifier(kafka::kScramSha256, password),
+                               make_verifier(kafka::kScramSha512, password)};
+  return call_once(call);
+}
+
+void print_users(const Json& users) {
+  std::vector<Row> rows{{"USER", "RIGHT", "RESOURCE", "NAMES"}};
+  for (const Json& user : users) {
+    const std::string name = format_value(user.at("name"));
+    if (user.at("grants").empty()) rows.push_back({name, "none"});
+    for (const Json& grant : user.at("grants")) {
+      rows.push_back({name, grant.at("right"), grant.at("resource"),
+                      format_value(grant.value("prefix", "") + "*")});
+    }
+  }
+  print_table(rows);
+}
+
+void print_user(const Json& user) { print_users(Json::array({user})); }
+
+}  // namespace
+
+Command make_user_command() {
+  const Parameter name{"name", make_positional("NAME", "The user.")};
+  Option rights = make_list("RIGHT", "read, write or administer.");
+  rights.is_required = true;
+  const std::vector<Parameter> grant{
+      name,
+      {"rights", rights},
+      {"resource",
+       {.name = "--resource", .description = "topic or group.", .default_value = "topic"}},
+      {"prefix",
+       {.name = "--prefix",
+        .description = "The rights cover all names that start with this. '' covers every name.",
+        .is_required = true}}};
+  return make_admin_group(
+      "user", "Manage the credentials and rights of Kafka clients.",
+      {{"user.set",
+        "Create a user, who has no rights, or change a password.",
+        {name, {"verifiers", make_password_option()}},
+        print_user,
+        set_password},
+       {"user.list",
+        "List users and their rights.",
+        {},
+        [](const Json& result) { print_users(result.at("users")); }},
+       {"user.grant", "Give a user rights.", grant, print_user},
+       {"user.revoke", "Remove rights that were granted with the same prefix.", grant, print_user},
+       {"user.delete", "Delete a user.", {name}, make_line_printer("Deleted user {name}.")}});
+}
+
+}  // namespace vrlog::cli
