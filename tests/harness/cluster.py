@@ -48,6 +48,9 @@ class Cluster:
     def get_pid(self, node_id: int) -> int:
         return int((self.get_node_directory(node_id) / "pid").read_text())
 
+    def get_running_binary(self, node_id: int) -> Path:
+        return Path(f"/proc/{self.get_pid(node_id)}/exe").resolve()
+
     def read_log(self, node_id: int) -> str:
         path = self.get_node_directory(node_id) / "node.log"
         return path.read_text(errors="replace") if path.exists() else ""
