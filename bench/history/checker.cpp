@@ -34,8 +34,8 @@ class PartitionChecker {
       TRY(decode_ranges(chunk->ranges,
                         [&](const RecordRange& range) { add_range(*chunk, range); }));
     }
-    std::ranges::stable_sort(reads_, {}, &RecordRange::offset);
-    std::ranges::stable_sort(acknowledgements_, {}, &RecordRange::offset);
+    std::ranges::sort(reads_, {}, &RecordRange::offset);
+    std::ranges::sort(acknowledgements_, {}, &RecordRange::offset);
     for (const RecordRange& range : reads_) merge_read(range);
     for (const RecordRange& range : log_) check_stored_range(range);
     log_index_ = 0;
