@@ -7,9 +7,6 @@
 
 namespace vrlog::control {
 
-inline constexpr std::string_view kControlTopicName = "__control";
-inline constexpr std::string_view kConsumerGroupTopicName = "__consumer_offsets";
-
 struct Topic : TopicDefinition {
   // Derived from settings.
   TopicConfig config;

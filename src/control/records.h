@@ -27,6 +27,8 @@ struct NodeRegistration {
   std::string build_version;
   std::string build_id;
   format::VersionRange format_versions = format::kSupportedVersions;
+  // The largest command that the node's WAL can hold.
+  std::uint32_t max_command_size = UINT32_MAX;
 
   bool operator==(const NodeRegistration&) const = default;
 
@@ -41,6 +43,7 @@ struct NodeRegistration {
     field("build_version", self.build_version);
     field("build_id", self.build_id);
     field("format_versions", self.format_versions);
+    field("max_command_size", self.max_command_size);
   }
 };
 
@@ -63,6 +66,8 @@ struct NodeInfo : NodeRegistration {
   // The version that registered process_id. It is also the index of that process's producer ID
   // block. MetadataVersion{} means that the node has only taken part in `cluster init`.
   MetadataVersion registration_version;
+  // The build that the node ran before build_id. A restart onto it is a rollback.
+  std::string previous_build_id;
   NodeState state = NodeState::kActive;
   // Set by `node drain`, until the next process of the node registers.
   bool is_draining = false;
@@ -74,6 +79,7 @@ struct NodeInfo : NodeRegistration {
   static void visit_fields(auto& self, auto& field) {
     NodeRegistration::visit_fields(self, field);
     field("registration_version", self.registration_version);
+    field("previous_build_id", self.previous_build_id);
     field("state", self.state);
     field("is_draining", self.is_draining);
     field("permit", self.permit);
@@ -172,11 +178,13 @@ struct User {
 // An `upgrade finalize` that waits for every node to raise its floor.
 struct PendingFinalize {
   FormatVersion version;
+  FormatVersion previous_floor;
   // Empty for the whole cluster.
   std::set<TopicId> topics;
 
   static void visit_fields(auto& self, auto& field) {
     field("version", self.version);
+    field("previous_floor", self.previous_floor);
     field("topics", self.topics);
   }
 };
@@ -245,6 +253,8 @@ struct MetadataDelta {
   std::vector<TopicId> deleted_topics;
   // No value deletes the user.
   std::map<std::string, std::optional<User>> users;
+
+  bool can_delete_topics() const { return cluster_id || !deleted_topics.empty(); }
 
   static void visit_fields(auto& self, auto& field) {
     field("version", self.version);

@@ -46,6 +46,9 @@ struct NodeReport {
   // topic's format_version.
   MetadataVersion converted_version;
   bool is_disk_full = false;
+  // The recent load, for the status page. Both are 0 when there was no append.
+  std::uint32_t records_per_second = 0;
+  std::uint32_t append_p99_us = 0;
 
   bool operator==(const NodeReport&) const = default;
 
@@ -55,6 +58,24 @@ struct NodeReport {
     field("format_floor", self.format_floor);
     field("converted_version", self.converted_version);
     field("is_disk_full", self.is_disk_full);
+    field("records_per_second", self.records_per_second);
+    field("append_p99_us", self.append_p99_us);
+  }
+};
+
+// Everything that a node reports, or what changed since its previous heartbeat.
+struct ReportSet {
+  NodeReport node;
+  std::vector<GroupReport> groups;
+  std::vector<GroupId> withdrawn_groups;
+  // An empty reason clears the problem.
+  std::map<GroupId, std::string> replica_problems;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("node", self.node);
+    field("groups", self.groups);
+    field("withdrawn_groups", self.withdrawn_groups);
+    field("replica_problems", self.replica_problems);
   }
 };
 

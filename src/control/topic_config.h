@@ -9,6 +9,9 @@
 
 namespace vrlog::control {
 
+inline constexpr std::string_view kControlTopicName = "__control";
+inline constexpr std::string_view kConsumerGroupTopicName = "__consumer_offsets";
+
 // The Kafka configuration keys that were set explicitly, with normalized values.
 using TopicSettings = std::map<std::string, std::string>;
 
@@ -17,7 +20,6 @@ struct TopicConfig {
   std::int64_t retention_ms = -1;
   std::int64_t retention_bytes = -1;
   std::int64_t segment_bytes = 0;
-  std::int64_t segment_ms = 0;
   std::int64_t max_message_bytes = 0;
   bool uses_log_append_time = false;
 

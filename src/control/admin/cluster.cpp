@@ -1,0 +1,216 @@
+#include "control/admin/handlers.h"
+#include "control/policy/formats.h"
+#include "control/policy/health.h"
+#include "control/policy/layout.h"
+#include "control/policy/repair.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr std::array kHealthNames{"healthy", "unknown", "degraded", "unavailable"};
+constexpr std::array kLivenessNames{"unknown", "up", "down"};
+constexpr std::size_t kMaxBlockerCount = 10;
+
+std::string format_address(const io::Address& address) {
+  const bool is_ipv6 = address.host.find(':') != std::string::npos;
+  return is_ipv6 ? fmt::format("[{}]:{}", address.host, address.port)
+                 : fmt::format("{}:{}", address.host, address.port);
+}
+
+Json make_node_json(const ClusterView& view, const NodeInfo& node) {
+  const NodeObservation& observation = view.get_observation(node.id);
+  std::uint64_t stored_size = 0;
+  std::size_t preferred_count = 0;
+  for (const GroupId group : view.list_groups(node.id)) {
+    stored_size += view.get_stored_size(group);
+    if (view.get_metadata().find_assignment(group)->target_nodes.front() == node.id)
+      ++preferred_count;
+  }
+  Json json;
+  json["node_id"] = node.id;
+  json["rack"] = node.rack;
+  json["liveness"] = kLivenessNames.at(static_cast<std::size_t>(observation.liveness));
+  json["state"] = node.state == NodeState::kActive ? "active" : "decommissioning";
+  json["is_draining"] = node.is_draining;
+  json["has_permit"] = node.permit.has_value();
+  json["is_disk_full"] = observation.report.is_disk_full;
+  json["build_version"] = node.build_version;
+  json["build_id"] = node.build_id;
+  json["min_format_version"] = node.format_versions.min;
+  json["max_format_version"] = node.format_versions.max;
+  json["kafka_address"] = format_address(node.kafka_address);
+  json["peer_address"] = format_address(node.peer_address);
+  json["admin_address"] = format_address(node.admin_address);
+  json["replica_count"] = view.list_groups(node.id).size();
+  json["lagging_replica_count"] = count_lagging_replicas(view, node.id);
+  json["primary_count"] = observation.led_groups.size();
+  json["preferred_primary_count"] = preferred_count;
+  json["stored_bytes"] = stored_size;
+  json["records_per_second"] = observation.report.records_per_second;
+  json["append_p99_us"] = observation.report.append_p99_us;
+  return json;
+}
+
+std::vector<std::string> list_warnings(const ClusterView& view) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  std::vector<std::string> warnings;
+  if (const FormatVersion common = get_common_versions(view).max;
+      common > get_active_versions(metadata).min) {
+    warnings.push_back(
+        fmt::format("all nodes support format version {}, which is not finalized; run `vrlog "
+                    "upgrade finalize` before the next release",
+                    common));
+  }
+  if (!metadata.roll.pause_reason.empty())
+    warnings.push_back("the roll is paused: " + metadata.roll.pause_reason);
+  for (const auto& [build_id, reason] : metadata.roll.blocked_builds) {
+    warnings.push_back(fmt::format("build {:?} is blocked: {}", build_id, reason));
+  }
+  for (const std::string& rack : list_down_racks(view)) {
+    warnings.push_back(
+        fmt::format("all nodes of rack {:?} are down; their replicas are rebuilt only after its "
+                    "loss is confirmed",
+                    rack));
+  }
+  for (const auto& node : view.list_nodes()) {
+    if (view.get_observation(node->id).report.is_disk_full)
+      warnings.push_back(fmt::format("the disk of node {} is full", node->id));
+  }
+  const std::vector<NodeId> active_nodes = list_active_nodes(metadata);
+  const std::vector<NodeId>& control_nodes = metadata.find_assignment(kControlGroup)->target_nodes;
+  if (active_nodes.size() >= 3 && control_nodes.size() == 1) {
+    warnings.emplace_back("the control group has one member; give it three");
+  } else if (count_racks(metadata, control_nodes) <
+             std::min(control_nodes.size(), count_racks(metadata, active_nodes))) {
+    warnings.emplace_back("two control nodes share a rack although another rack is available");
+  }
+  return warnings;
+}
+
+// Each adds its fields to status, and its reasons against a restart to blockers.
+void add_node_status(const ClusterView& view, Json& status, std::vector<std::string>& blockers) {
+  Json nodes = Json::array();
+  std::size_t live_count = 0;
+  for (const auto& node : view.list_nodes()) {
+    nodes.push_back(make_node_json(view, *node));
+    if (view.is_up(node->id)) ++live_count;
+    if (view.get_down_nodes().contains(node->id)) {
+      blockers.push_back(fmt::format("node {} is down", node->id));
+    } else if (!view.is_up(node->id)) {
+      blockers.push_back(fmt::format("node {} has not reported", node->id));
+    } else if (node->permit) {
+      blockers.push_back(fmt::format("node {} holds a restart permit", node->id));
+    }
+  }
+  status["node_count"] = nodes.size();
+  status["live_node_count"] = live_count;
+  status["nodes"] = std::move(nodes);
+}
+
+void add_group_status(const ClusterView& view, std::size_t max_groups, Json& status,
+                      std::vector<std::string>& blockers) {
+  std::multimap<Health, GroupId, std::greater<>> unhealthy_groups;
+  std::size_t group_count = 0;
+  std::size_t moving_count = 0;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
+    ++group_count;
+    if (assignment.is_sealed) return;
+    if (assignment.is_moving()) ++moving_count;
+    const Health health = get_group_health(view, group).health;
+    if (health != Health::kHealthy) unhealthy_groups.emplace(health, group);
+  });
+  Json groups = Json::array();
+  for (const auto& [health, group] : unhealthy_groups) {
+    if (groups.size() < max_groups) groups.push_back(make_partition_json(view, group));
+  }
+  if (!unhealthy_groups.empty()) {
+    const GroupId worst = unhealthy_groups.begin()->second;
+    blockers.push_back(fmt::format("{} of {} groups are unhealthy, such as {}: {}",
+                                   unhealthy_groups.size(), group_count, view.format_group(worst),
+                                   get_group_health(view, worst).reason));
+  }
+  status["group_count"] = group_count;
+  status["unhealthy_group_count"] = unhealthy_groups.size();
+  status["unavailable_group_count"] = unhealthy_groups.count(Health::kUnavailable);
+  status["moving_group_count"] = moving_count;
+  status["unhealthy_groups"] = std::move(groups);
+}
+
+}  // namespace
+
+Json make_partition_json(const ClusterView& view, GroupId group) {
+  const Assignment& assignment = *view.get_metadata().find_assignment(group);
+  const GroupObservation* last = view.find_last_report(group);
+  const GroupObservation* serving = view.find_serving_report(group);
+  const GroupHealth health = get_group_health(view, group);
+  Json json;
+  json["topic"] = view.get_metadata().find_topic(group.topic)->name;
+  json["partition"] = group.partition;
+  json["leader"] = serving == nullptr ? Json() : Json(serving->leader);
+  json["leader_epoch"] = last == nullptr ? LeaderEpoch{} : last->leader_epoch;
+  json["replicas"] = assignment.list_member_nodes();
+  json["in_sync_replicas"] = Json::array();
+  for (const format::Member& member : assignment.membership.members) {
+    if (serving != nullptr && is_in_sync(view, *serving, member.node))
+      json["in_sync_replicas"].push_back(member.node);
+  }
+  json["target_nodes"] = assignment.target_nodes;
+  json["membership_epoch"] = assignment.membership.epoch;
+  json["stored_bytes"] = view.get_stored_size(group);
+  json["is_sealed"] = assignment.is_sealed;
+  json["health"] = kHealthNames.at(static_cast<std::size_t>(health.health));
+  json["reason"] = health.reason;
+  return json;
+}
+
+Json make_builds_json(const ClusterView& view) {
+  std::map<std::pair<std::string, std::string>, std::pair<format::VersionRange, std::size_t>>
+      builds;
+  for (const auto& node : view.list_nodes()) {
+    auto& [versions, node_count] = builds[{node->build_version, node->build_id}];
+    versions = node->format_versions;
+    ++node_count;
+  }
+  Json json = Json::array();
+  for (const auto& [build, usage] : builds) {
+    json.push_back({{"build_version", build.first},
+                    {"build_id", build.second},
+                    {"node_count", usage.second},
+                    {"min_format_version", usage.first.min},
+                    {"max_format_version", usage.first.max}});
+  }
+  return json;
+}
+
+Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
+  const std::uint32_t max_groups = TRY(arguments.get_value<std::uint32_t>("max_groups", 100));
+  const ClusterMetadata& metadata = view.get_metadata();
+  const bool has_quorum = view.control_primary != NodeId{};
+  Json status{{"cluster_id", fmt::format("{:016x}", metadata.cluster_id)},
+              {"metadata_version", metadata.version},
+              {"has_control_quorum", has_quorum},
+              {"control_primary", has_quorum ? Json(view.control_primary) : Json()},
+              {"control_nodes", metadata.find_assignment(kControlGroup)->list_member_nodes()},
+              {"format_level", metadata.formats.level},
+              {"format_floor", metadata.formats.floor},
+              {"topic_count",
+               std::distance(metadata.topics.lower_bound(kFirstUserTopic), metadata.topics.end())},
+              {"builds", make_builds_json(view)},
+              {"warnings", list_warnings(view)}};
+  std::vector<std::string> blockers;
+  if (!has_quorum) blockers.emplace_back("the control group has no quorum");
+  add_node_status(view, status, blockers);
+  if (const std::size_t count = blockers.size(); count > kMaxBlockerCount) {
+    blockers.resize(kMaxBlockerCount);
+    blockers.push_back(
+        fmt::format("{} more nodes are down or restarting", count - kMaxBlockerCount));
+  }
+  add_group_status(view, max_groups, status, blockers);
+  status["is_healthy"] = has_quorum && status["live_node_count"] == status["node_count"] &&
+                         status["unhealthy_group_count"] == 0;
+  status["is_restart_safe"] = blockers.empty();
+  status["restart_blockers"] = blockers;
+  return status;
+}
+
+}  // namespace vrlog::control

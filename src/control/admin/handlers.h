@@ -1,0 +1,35 @@
+#pragma once
+
+#include "control/admin/arguments.h"
+#include "control/policy/cluster_view.h"
+
+namespace vrlog::control {
+
+using Handler = Result<Json>(ClusterView& view, const Arguments& arguments);
+
+// cluster.cpp
+Handler get_cluster_status;
+// topics.cpp
+Handler create_topic, alter_topic, delete_topic, list_topics, describe_topic,
+    create_consumer_offsets;
+// moves.cpp
+Handler set_control_nodes, move_partition, seal_partition, get_rebalance_plan, start_rebalance,
+    get_rebalance_status, pause_rebalance;
+// nodes.cpp
+Handler drain_node, undrain_node, decommission_node, confirm_rack_loss;
+// upgrades.cpp
+Handler request_permit, return_permit, pause_upgrade, resume_upgrade, abort_upgrade,
+    get_upgrade_status, finalize_upgrade, revert_upgrade;
+// users.cpp
+Handler set_user, delete_user, grant_rights, revoke_rights, list_users;
+
+// Returns kNotFound for an unknown name or ID.
+Result<std::shared_ptr<const Topic>> get_topic(const ClusterView& view, const std::string& name);
+Result<std::shared_ptr<const NodeInfo>> get_node(const ClusterView& view, NodeId node);
+
+// Returns the response of a polled operation, which is complete if waiting_for is empty.
+Json make_progress_json(const std::string& waiting_for);
+Json make_partition_json(const ClusterView& view, GroupId group);
+Json make_builds_json(const ClusterView& view);
+
+}  // namespace vrlog::control

@@ -1,0 +1,214 @@
+#include "control/admin/handlers.h"
+#include "control/policy/health.h"
+#include "control/policy/layout.h"
+#include "control/policy/placement.h"
+#include "control/policy/rebalance.h"
+#include "control/policy/repair.h"
+#include "control/text.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr std::uint64_t kDefaultRebalanceRate = std::uint64_t{64} << 20U;
+constexpr std::size_t kMaxListedGroupCount = 100;
+
+Result<GroupId> get_group(const ClusterView& view, const Arguments& arguments) {
+  const auto topic = TRY(get_topic(view, TRY(arguments.get_value<std::string>("topic"))));
+  const std::uint32_t partition = TRY(arguments.get_value<std::uint32_t>("partition"));
+  if (partition >= topic->partitions.size()) {
+    return make_error(ErrorCode::kNotFound,
+                      "partition={} does not exist: topic {:?} has {} partitions", partition,
+                      topic->name, topic->partitions.size());
+  }
+  return GroupId{topic->id, partition};
+}
+
+Result<> check_targets(const ClusterView& view, GroupId group, const std::vector<NodeId>& targets,
+                       bool is_forced) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const Assignment& assignment = *metadata.find_assignment(group);
+  if (assignment.is_sealed)
+    return make_error(ErrorCode::kFailedPrecondition, "{} is sealed", view.format_group(group));
+  for (const NodeId target : targets) {
+    const auto node = TRY(get_node(view, target));
+    if (!assignment.has_target(target) &&
+        (node->state != NodeState::kActive || view.get_down_nodes().contains(target))) {
+      return make_error(ErrorCode::kFailedPrecondition, "node {} is down or decommissioned",
+                        target);
+    }
+  }
+  if (!is_forced && count_racks(metadata, targets) <
+                        std::min(targets.size(), count_racks(metadata, assignment.target_nodes))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "nodes {} would put {} in fewer racks; use force to allow it",
+                      join_values(targets, ", "), view.format_group(group));
+  }
+  if (!can_change_targets(view, assignment, targets)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is moving to nodes {}; wait until that move has finished",
+                      view.format_group(group), join_values(assignment.target_nodes, ", "));
+  }
+  return {};
+}
+
+Result<Json> move_group(ClusterView& view, GroupId group, const std::vector<NodeId>& targets,
+                        const Arguments& arguments) {
+  const std::vector<NodeId> old_targets = view.get_metadata().find_assignment(group)->target_nodes;
+  if (targets != old_targets) {
+    TRY(check_targets(view, group, targets, TRY(arguments.get_value("force", false))));
+    view.change_targets({{group, old_targets, targets}});
+  }
+  const Assignment& assignment = *view.get_metadata().find_assignment(group);
+  std::string waiting_for;
+  if (assignment.is_moving()) {
+    waiting_for =
+        fmt::format("{} is moving from nodes {} to nodes {}", view.format_group(group),
+                    join_values(assignment.list_member_nodes(), ", "), join_values(targets, ", "));
+    if (const std::string reason = get_group_health(view, group).reason; !reason.empty())
+      waiting_for += "; " + reason;
+  }
+  Json json = make_progress_json(waiting_for);
+  json["target_nodes"] = targets;
+  return json;
+}
+
+Result<std::vector<NodeId>> get_requested_targets(const Assignment& assignment,
+                                                  const Arguments& arguments) {
+  if (arguments.find_json("nodes") != nullptr) {
+    if (arguments.find_json("from") != nullptr || arguments.find_json("to") != nullptr) {
+      return make_error(ErrorCode::kInvalidArgument, "give either nodes, or from and to");
+    }
+    return arguments.get_value<std::vector<NodeId>>("nodes");
+  }
+  const NodeId source = TRY(arguments.get_value<NodeId>("from"));
+  const NodeId sink = TRY(arguments.get_value<NodeId>("to"));
+  std::vector<NodeId> targets = assignment.target_nodes;
+  // If only sink is a target, this repeats an earlier call.
+  if (assignment.has_target(source) == assignment.has_target(sink)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "from={} must be, and to={} must not be, among the partition's nodes {}",
+                      source, sink, join_values(targets, ", "));
+  }
+  std::ranges::replace(targets, source, sink);
+  return targets;
+}
+
+Json make_plan_json(const ClusterView& view, const std::vector<Move>& plan) {
+  Json moves = Json::array();
+  std::uint64_t total_size = 0;
+  std::size_t primary_change_count = 0;
+  for (const Move& move : plan) {
+    const Topic* topic = view.get_metadata().find_topic(move.group.topic);
+    if (move.old_targets.front() != move.new_targets.front()) ++primary_change_count;
+    const std::vector<NodeId> sinks = list_added_nodes(move);
+    const std::vector<NodeId> sources =
+        list_added_nodes({move.group, move.new_targets, move.old_targets});
+    for (std::size_t index = 0; index < sinks.size(); ++index) {
+      total_size += view.get_stored_size(move.group);
+      moves.push_back({{"topic", topic->name},
+                       {"partition", move.group.partition},
+                       {"from", sources[index]},
+                       {"to", sinks[index]},
+                       {"bytes", view.get_stored_size(move.group)}});
+    }
+  }
+  Json json{{"move_count", moves.size()},
+            {"move_bytes", total_size},
+            {"primary_change_count", primary_change_count}};
+  json["moves"] = std::move(moves);
+  return json;
+}
+
+}  // namespace
+
+Result<Json> set_control_nodes(ClusterView& view, const Arguments& arguments) {
+  const auto nodes = TRY(arguments.get_value<std::vector<NodeId>>("control_nodes"));
+  TRY(validate_replica_count("the number of control_nodes", nodes.size()));
+  Json json = TRY(move_group(view, kControlGroup, nodes, arguments));
+  TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
+  if (std::exchange(topic.replica_count, nodes.size()) != nodes.size())
+    view.change_metadata({.topics = {topic}});
+  return json;
+}
+
+Result<Json> move_partition(ClusterView& view, const Arguments& arguments) {
+  const GroupId group = TRY(get_group(view, arguments));
+  const std::vector<NodeId> targets =
+      TRY(get_requested_targets(*view.get_metadata().find_assignment(group), arguments));
+  const std::uint32_t replica_count = view.get_metadata().find_topic(group.topic)->replica_count;
+  if (targets.size() != replica_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} nodes were given, but the topic has replicas={}", targets.size(),
+                      replica_count);
+  }
+  return move_group(view, group, targets, arguments);
+}
+
+Result<Json> seal_partition(ClusterView& view, const Arguments& arguments) {
+  const GroupId group = TRY(get_group(view, arguments));
+  Assignment assignment = *view.get_metadata().find_assignment(group);
+  if (group.topic < kFirstUserTopic)
+    return make_error(ErrorCode::kInvalidArgument, "the internal group {} cannot be sealed",
+                      view.format_group(group));
+  if (!assignment.is_sealed) {
+    const auto live_count =
+        std::ranges::count_if(assignment.membership.members, [&](const format::Member& member) {
+          const GroupObservation* report = view.find_serving_report(group);
+          return view.get_observation(member.node).liveness == Liveness::kUnknown ||
+                 (report != nullptr && is_in_sync(view, *report, member.node));
+        });
+    if (!TRY(arguments.get_value("force", false)) &&
+        std::cmp_greater_equal(live_count, assignment.membership.get_majority_size())) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "{} still has a majority, and sealing cannot be undone; use force to seal it",
+          view.format_group(group));
+    }
+    assignment.is_sealed = true;
+    view.change_metadata({.assignments = {{group, assignment}}});
+  }
+  return make_partition_json(view, group);
+}
+
+Result<Json> get_rebalance_plan(ClusterView& view, const Arguments& /*arguments*/) {
+  return make_plan_json(view, plan_rebalance(view));
+}
+
+Result<Json> start_rebalance(ClusterView& view, const Arguments& arguments) {
+  const std::uint64_t rate = TRY(arguments.get_value("bytes_per_second", kDefaultRebalanceRate));
+  view.pending_moves = plan_rebalance(view);
+  view.change_metadata({.rebalance = RebalanceState{.is_running = true, .bytes_per_second = rate}});
+  return make_plan_json(view, *view.pending_moves);
+}
+
+Result<Json> get_rebalance_status(ClusterView& view, const Arguments& /*arguments*/) {
+  const RebalanceState& state = view.get_metadata().rebalance;
+  std::size_t pending_count = 0;
+  std::uint64_t pending_size = 0;
+  for (const Move& move : view.pending_moves.value_or(std::vector<Move>())) {
+    const std::size_t copy_count = list_added_nodes(move).size();
+    pending_count += copy_count;
+    pending_size += copy_count * view.get_stored_size(move.group);
+  }
+  Json groups = Json::array();
+  std::size_t moving_count = 0;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
+    if (assignment.is_sealed || !assignment.is_moving()) return;
+    if (++moving_count <= kMaxListedGroupCount) groups.push_back(make_partition_json(view, group));
+  });
+  return Json{{"is_running", state.is_running},
+              {"is_complete", !state.is_running && pending_count == 0 && moving_count == 0},
+              {"bytes_per_second", state.bytes_per_second},
+              {"pending_move_count", pending_count},
+              {"pending_bytes", pending_size},
+              {"moving_group_count", moving_count},
+              {"moving_groups", std::move(groups)}};
+}
+
+Result<Json> pause_rebalance(ClusterView& view, const Arguments& arguments) {
+  RebalanceState state = view.get_metadata().rebalance;
+  if (std::exchange(state.is_running, false)) view.change_metadata({.rebalance = state});
+  return get_rebalance_status(view, arguments);
+}
+
+}  // namespace vrlog::control

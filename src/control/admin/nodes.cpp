@@ -1,0 +1,107 @@
+#include "control/admin/handlers.h"
+#include "control/policy/health.h"
+#include "control/policy/layout.h"
+#include "control/policy/permits.h"
+#include "control/policy/repair.h"
+
+namespace vrlog::control {
+namespace {
+
+Result<> check_decommission(const ClusterView& view, NodeId node, bool is_forced) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  std::vector<NodeId> remaining_nodes = list_active_nodes(metadata);
+  std::erase(remaining_nodes, node);
+  const std::size_t rack_count = count_racks(metadata, remaining_nodes);
+  for (const auto& [id, topic] : metadata.topics) {
+    if (topic->replica_count <= remaining_nodes.size()) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot decommission node {}: topic {:?} has replicas={} and {} nodes would "
+                      "remain; add a node first",
+                      node, topic->name, topic->replica_count, remaining_nodes.size());
+  }
+  for (const GroupId group : view.list_groups(node)) {
+    if (is_forced ||
+        count_racks(metadata, metadata.find_assignment(group)->target_nodes) <= rack_count)
+      continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot decommission node {}: {} would be in only {} racks; add a node to "
+                      "its rack, or use force",
+                      node, view.format_group(group), rack_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Json> drain_node(ClusterView& view, const Arguments& arguments) {
+  const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
+  if (!node->is_draining) {
+    if (const std::string blocker = acquire_permit(view, node->id, ""); !blocker.empty())
+      return make_progress_json(blocker);
+    view.change_node(node->id, [](NodeInfo& info) { info.is_draining = true; });
+  }
+  const NodeObservation& observation = view.get_observation(node->id);
+  if (observation.liveness == Liveness::kUnknown)
+    return make_progress_json(fmt::format("node {} has not reported", node->id));
+  const auto primary_count = std::ranges::count_if(observation.led_groups, [&](GroupId group) {
+    const Assignment& assignment = *view.get_metadata().find_assignment(group);
+    return !assignment.is_sealed && assignment.membership.members.size() > 1;
+  });
+  return make_progress_json(
+      primary_count == 0 ? ""
+                         : fmt::format("node {} still leads {} groups", node->id, primary_count));
+}
+
+Result<Json> undrain_node(ClusterView& view, const Arguments& arguments) {
+  const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
+  if (node->state == NodeState::kDecommissioned)
+    return make_error(ErrorCode::kFailedPrecondition, "node {} is decommissioned", node->id);
+  release_permit(view, node->id);
+  if (node->state != NodeState::kActive)
+    view.change_node(node->id, [](NodeInfo& info) { info.state = NodeState::kActive; });
+  return make_progress_json("");
+}
+
+Result<Json> decommission_node(ClusterView& view, const Arguments& arguments) {
+  const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
+  if (node->state == NodeState::kActive) {
+    TRY(check_decommission(view, node->id, TRY(arguments.get_value("force", false))));
+    view.change_node(node->id, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
+    repair_assignments(view);
+  }
+  finish_decommissions(view);
+  std::size_t remaining_count = 0;
+  std::string problem;
+  for (const GroupId group : view.list_groups(node->id)) {
+    if (view.get_metadata().find_assignment(group)->is_sealed) continue;
+    ++remaining_count;
+    if (view.find_serving_report(group) == nullptr) {
+      problem = fmt::format("; {} cannot move: {}", view.format_group(group),
+                            get_group_health(view, group).reason);
+    }
+  }
+  Json json =
+      make_progress_json(remaining_count == 0 ? ""
+                                              : fmt::format("node {} still holds {} replicas{}",
+                                                            node->id, remaining_count, problem));
+  json["remaining_replica_count"] = remaining_count;
+  return json;
+}
+
+Result<Json> confirm_rack_loss(ClusterView& view, const Arguments& arguments) {
+  const std::string rack = TRY(arguments.get_value<std::string>("rack"));
+  std::set<NodeId> nodes;
+  for (const auto& node : view.list_nodes()) {
+    if (node->rack != rack) continue;
+    if (!view.get_down_nodes().contains(node->id)) {
+      return make_error(ErrorCode::kFailedPrecondition, "node {} of rack {:?} is not down",
+                        node->id, rack);
+    }
+    nodes.insert(node->id);
+  }
+  if (nodes.empty()) return make_error(ErrorCode::kNotFound, "rack {:?} has no node", rack);
+  view.lost_nodes.merge(nodes);
+  return Json{{"move_count", repair_assignments(view)}};
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,91 @@
+#include "control/admin/operations.h"
+
+#include "control/admin/handlers.h"
+
+namespace vrlog::control {
+namespace {
+
+using enum OperationKind;
+
+struct Operation {
+  std::string_view name;
+  Handler* handler;
+  OperationKind kind;
+  std::string_view argument_names;
+};
+
+constexpr auto kOperations = std::to_array<Operation>({
+    {"cluster.status", get_cluster_status, kRead, "max_groups"},
+    {"topic.create", create_topic, kNonIdempotent, "name partitions replicas config dry_run"},
+    {"topic.alter", alter_topic, kIdempotent, "name partitions replicas config dry_run"},
+    {"topic.delete", delete_topic, kNonIdempotent, "name dry_run"},
+    {"topic.list", list_topics, kRead, "include_internal"},
+    {"topic.describe", describe_topic, kRead, "name"},
+    {"topic.create_consumer_offsets", create_consumer_offsets, kIdempotent, ""},
+    {"cluster.set_control_nodes", set_control_nodes, kIdempotent, "control_nodes force"},
+    {"partition.move", move_partition, kIdempotent, "topic partition nodes from to force"},
+    {"partition.seal", seal_partition, kIdempotent, "topic partition force"},
+    {"rebalance.plan", get_rebalance_plan, kIdempotent, ""},
+    {"rebalance.start", start_rebalance, kIdempotent, "bytes_per_second"},
+    {"rebalance.status", get_rebalance_status, kIdempotent, ""},
+    {"rebalance.pause", pause_rebalance, kIdempotent, ""},
+    {"node.drain", drain_node, kIdempotent, "node_id"},
+    {"node.undrain", undrain_node, kIdempotent, "node_id"},
+    {"node.decommission", decommission_node, kIdempotent, "node_id force"},
+    {"rack.confirm_loss", confirm_rack_loss, kIdempotent, "rack"},
+    {"permit.request", request_permit, kIdempotent,
+     "node_id build_id build_version min_format_version max_format_version abort_count"},
+    {"permit.release", return_permit, kIdempotent, "node_id failed_build_id reason"},
+    {"upgrade.pause", pause_upgrade, kIdempotent, ""},
+    {"upgrade.resume", resume_upgrade, kIdempotent, ""},
+    {"upgrade.abort", abort_upgrade, kIdempotent, ""},
+    {"upgrade.status", get_upgrade_status, kRead, ""},
+    {"upgrade.finalize", finalize_upgrade, kIdempotent, "topics format_version"},
+    {"upgrade.revert", revert_upgrade, kIdempotent, "topics format_version"},
+    {"user.set", set_user, kIdempotent, "name verifiers"},
+    {"user.delete", delete_user, kNonIdempotent, "name"},
+    {"user.grant", grant_rights, kIdempotent, "name resource prefix rights"},
+    {"user.revoke", revoke_rights, kIdempotent, "name resource prefix rights"},
+    {"user.list", list_users, kRead, ""},
+});
+
+Result<Operation> get_operation(std::string_view name) {
+  const auto* const operation = std::ranges::find(kOperations, name, &Operation::name);
+  if (operation == kOperations.end())
+    return make_error(ErrorCode::kNotFound, "operation {:?} is unknown", name);
+  return *operation;
+}
+
+}  // namespace
+
+Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments) {
+  const Operation operation = TRY(get_operation(name));
+  TRY(Arguments::parse_object(arguments, operation.argument_names));
+  return operation.kind;
+}
+
+Result<std::string> run_operation(ClusterView& view, std::string_view name,
+                                  const std::string& arguments_json) {
+  const Operation operation = TRY(get_operation(name));
+  const Json json = TRY(parse_json(arguments_json));
+  const Arguments arguments = TRY(Arguments::parse_object(json, operation.argument_names));
+  return operation.handler(view, arguments).map(serialize_json);
+}
+
+Result<std::shared_ptr<const Topic>> get_topic(const ClusterView& view, const std::string& name) {
+  const Topic* topic = view.get_metadata().find_topic(name);
+  if (topic == nullptr) return make_error(ErrorCode::kNotFound, "topic {:?} does not exist", name);
+  return view.get_metadata().topics.at(topic->id);
+}
+
+Result<std::shared_ptr<const NodeInfo>> get_node(const ClusterView& view, NodeId node) {
+  if (!view.get_metadata().nodes.contains(node))
+    return make_error(ErrorCode::kNotFound, "node {} is not registered", node);
+  return view.get_metadata().nodes.at(node);
+}
+
+Json make_progress_json(const std::string& waiting_for) {
+  return {{"is_complete", waiting_for.empty()}, {"waiting_for", waiting_for}};
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "control/policy/cluster_view.h"
+
+// The control operations of docs/admin-api.md, except cluster.init.
+namespace vrlog::control {
+
+enum class OperationKind : std::uint8_t {
+  // Also works on the view of a node that reaches no control primary.
+  kRead,
+  kIdempotent,
+  // Must not be repeated after an unknown outcome.
+  kNonIdempotent,
+};
+
+// Checks the name of the operation and those of its arguments.
+Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments);
+
+// Returns the response as JSON text. An error leaves the metadata of view unchanged.
+Result<std::string> run_operation(ClusterView& view, std::string_view name,
+                                  const std::string& arguments_json);
+
+}  // namespace vrlog::control

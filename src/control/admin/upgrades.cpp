@@ -1,0 +1,178 @@
+#include "control/admin/handlers.h"
+#include "control/policy/formats.h"
+#include "control/policy/permits.h"
+
+namespace vrlog::control {
+namespace {
+
+FormatVersion get_newest_version(const ClusterView& view) {
+  FormatVersion version = format::kFormat1;
+  for (const auto& node : view.list_nodes()) version = std::max(version, node->format_versions.max);
+  return version;
+}
+
+Result<std::set<TopicId>> get_selected_topics(const ClusterView& view, const Arguments& arguments) {
+  const std::vector<std::string> names =
+      TRY(arguments.get_value("topics", std::vector<std::string>()));
+  std::set<TopicId> topics;
+  for (const std::string& name : names) topics.insert(TRY(get_topic(view, name))->id);
+  return topics;
+}
+
+Json make_format_progress_json(const ClusterView& view, FormatVersion version,
+                               const std::string& waiting_for) {
+  Json json = make_progress_json(waiting_for);
+  json["format_version"] = version;
+  json["down_nodes"] = Json::array();
+  for (const auto& node : view.list_nodes()) {
+    if (view.get_down_nodes().contains(node->id)) json["down_nodes"].push_back(node->id);
+  }
+  return json;
+}
+
+void add_roll_status(const ClusterView& view, Json& status) {
+  const RollState& roll = view.get_metadata().roll;
+  const bool has_mismatch = !view.get_mismatched_groups().empty();
+  status["is_paused"] = !roll.pause_reason.empty() || has_mismatch;
+  status["pause_reason"] = roll.pause_reason.empty() && has_mismatch
+                               ? "state digests differ, so only a rollback is permitted"
+                               : roll.pause_reason;
+  status["permit_holders"] = list_permit_holders(view.get_metadata());
+  for (const char* name : {"blocked_builds", "waiting_nodes", "digest_mismatches"})
+    status[name] = Json::array();
+  for (const auto& [build_id, reason] : roll.blocked_builds) {
+    status["blocked_builds"].push_back({{"build_id", build_id}, {"reason", reason}});
+  }
+  for (const auto& [node, request] : view.permit_requests) {
+    if (!request.waiting_reason.empty())
+      status["waiting_nodes"].push_back({{"node_id", node}, {"reason", request.waiting_reason}});
+  }
+  for (const GroupId group : view.get_mismatched_groups())
+    status["digest_mismatches"].push_back(view.format_group(group));
+}
+
+void add_format_status(const ClusterView& view, Json& status) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  bool is_pending = metadata.formats.pending_finalize ||
+                    metadata.formats.floor > get_active_versions(metadata).max;
+  std::map<FormatVersion, std::size_t> group_counts;
+  metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
+    const GroupObservation* report = view.find_last_report(group);
+    if (report == nullptr || assignment.is_sealed) return;
+    ++group_counts[report->format_version];
+    is_pending =
+        is_pending || report->format_version != metadata.find_topic(group.topic)->format_version;
+  });
+  status["is_format_change_pending"] = is_pending;
+  status["groups_by_format"] = Json::array();
+  for (const auto& [version, count] : group_counts)
+    status["groups_by_format"].push_back({{"format_version", version}, {"group_count", count}});
+  status["topics"] = Json::array();
+  for (const auto& [id, topic] : metadata.topics) {
+    if (!topic->is_internal())
+      status["topics"].push_back(
+          {{"name", topic->name}, {"format_version", topic->format_version}});
+  }
+}
+
+}  // namespace
+
+Result<Json> request_permit(ClusterView& view, const Arguments& arguments) {
+  const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
+  const std::string build_id = TRY(arguments.get_value<std::string>("build_id"));
+  format::VersionRange versions = node->format_versions;
+  versions.min = TRY(arguments.get_value("min_format_version", versions.min));
+  versions.max = TRY(arguments.get_value("max_format_version", versions.max));
+  if (const Result<> result = check_build_versions(view.get_metadata(), versions); !result) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}", result.error().message);
+  }
+  const std::uint64_t abort_count = view.get_metadata().roll.abort_count;
+  if (TRY(arguments.get_value("abort_count", abort_count)) < abort_count) {
+    return Json{{"state", "aborted"},
+                {"reason", "`vrlog upgrade abort` was run"},
+                {"abort_count", abort_count}};
+  }
+  const std::string blocker = acquire_permit(view, node->id, build_id);
+  return Json{{"state", blocker.empty() ? "granted" : "waiting"},
+              {"reason", blocker},
+              {"abort_count", abort_count}};
+}
+
+Result<Json> return_permit(ClusterView& view, const Arguments& arguments) {
+  const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
+  const std::string failed_build_id = TRY(arguments.get_value<std::string>("failed_build_id", ""));
+  const std::string reason = TRY(arguments.get_value<std::string>("reason", ""));
+  if (!failed_build_id.empty()) {
+    RollState roll = view.get_metadata().roll;
+    roll.blocked_builds[failed_build_id] =
+        fmt::format("it failed on node {}: {}", node->id, reason);
+    view.change_metadata({.roll = std::move(roll)});
+  }
+  release_permit(view, node->id);
+  return make_progress_json("");
+}
+
+Result<Json> pause_upgrade(ClusterView& view, const Arguments& arguments) {
+  RollState roll = view.get_metadata().roll;
+  roll.pause_reason = "`vrlog upgrade pause` was run";
+  roll.failed_nodes.clear();
+  view.change_metadata({.roll = std::move(roll)});
+  return get_upgrade_status(view, arguments);
+}
+
+Result<Json> resume_upgrade(ClusterView& view, const Arguments& arguments) {
+  view.roll_start_time = view.now;
+  view.change_metadata({.roll = RollState{.abort_count = view.get_metadata().roll.abort_count}});
+  return get_upgrade_status(view, arguments);
+}
+
+Result<Json> abort_upgrade(ClusterView& view, const Arguments& arguments) {
+  const RollState& roll = view.get_metadata().roll;
+  view.change_metadata({.roll = RollState{.blocked_builds = roll.blocked_builds,
+                                          .abort_count = roll.abort_count + 1}});
+  view.permit_requests.clear();
+  view.roll_start_time.reset();
+  return get_upgrade_status(view, arguments);
+}
+
+Result<Json> get_upgrade_status(ClusterView& view, const Arguments& /*arguments*/) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const FormatVersion newest = get_newest_version(view);
+  const bool has_newer_format = newest > get_active_versions(metadata).min;
+  const std::vector<std::string> blockers =
+      has_newer_format ? list_finalize_blockers(view, newest) : std::vector<std::string>();
+  Json status{
+      {"has_control_quorum", view.control_primary != NodeId{}},
+      {"format_level", metadata.formats.level},
+      {"format_floor", metadata.formats.floor},
+      {"max_common_format_version", get_common_versions(view).max},
+      {"can_finalize", has_newer_format && blockers.empty() && view.control_primary != NodeId{}},
+      {"finalize_blockers", blockers},
+      {"builds", make_builds_json(view)}};
+  add_roll_status(view, status);
+  add_format_status(view, status);
+  return status;
+}
+
+Result<Json> finalize_upgrade(ClusterView& view, const Arguments& arguments) {
+  const std::set<TopicId> topics = TRY(get_selected_topics(view, arguments));
+  const FormatVersion version =
+      TRY(arguments.get_value("format_version", get_newest_version(view)));
+  return make_format_progress_json(view, version, TRY(finalize_format(view, version, topics)));
+}
+
+Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const std::set<TopicId> topics = TRY(get_selected_topics(view, arguments));
+  // The floor stays until a revert is complete, so a repeated call continues that revert.
+  const FormatVersion current =
+      topics.empty() ? metadata.formats.floor : get_active_versions(metadata, topics).max;
+  const FormatVersion version = TRY(arguments.get_value("format_version", current - 1));
+  if (version < format::kFormat1) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot revert: no format version precedes {}", format::kFormat1);
+  }
+  return make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));
+}
+
+}  // namespace vrlog::control

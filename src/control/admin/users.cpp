@@ -1,0 +1,164 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include "control/admin/handlers.h"
+#include "control/text.h"
+
+namespace vrlog::control {
+namespace {
+
+// Each list is in the order of its enum.
+constexpr std::array<std::string_view, 2> kMechanismNames{"SCRAM-SHA-256", "SCRAM-SHA-512"};
+constexpr std::array<std::size_t, 2> kKeySizes{32, 64};
+constexpr std::array<std::string_view, 3> kResourceNames{"topic", "group", "cluster"};
+constexpr std::array<std::string_view, 3> kRightNames{"read", "write", "administer"};
+
+constexpr std::size_t kMaxNameLength = 255;
+constexpr std::size_t kMaxUserCount = 10'000;
+constexpr std::size_t kMaxGrantCount = 1'000;
+constexpr std::uint32_t kMinIterationCount = 4096;
+constexpr std::uint32_t kMaxIterationCount = 16'384;
+
+template <typename Enum>
+Result<Enum> parse_enum(std::span<const std::string_view> names, const std::string& text) {
+  const auto found = std::ranges::find(names, text);
+  if (found == names.end())
+    return make_error(ErrorCode::kInvalidArgument, "{:?} is not one of: {}", text,
+                      join_values(names, ", "));
+  return static_cast<Enum>(found - names.begin());
+}
+
+Result<std::string> decode_base64(const Arguments& arguments, std::string_view name,
+                                  std::size_t min_size, std::size_t max_size) {
+  const std::string text = TRY(arguments.get_value<std::string>(name));
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes) || bytes.size() < min_size || bytes.size() > max_size) {
+    return make_error(ErrorCode::kInvalidArgument, "argument {} must be {} to {} bytes in Base64",
+                      name, min_size, max_size);
+  }
+  return bytes;
+}
+
+Result<> add_verifier(User& user, const Json& json) {
+  const Arguments fields =
+      TRY(Arguments::parse_object(json, "mechanism iteration_count salt stored_key server_key"));
+  const auto mechanism = TRY(
+      parse_enum<ScramMechanism>(kMechanismNames, TRY(fields.get_value<std::string>("mechanism"))));
+  const std::size_t key_size = kKeySizes.at(static_cast<std::size_t>(mechanism));
+  ScramVerifier& verifier = user.verifiers[mechanism];
+  verifier.salt = TRY(decode_base64(fields, "salt", 8, 128));
+  verifier.stored_key = TRY(decode_base64(fields, "stored_key", key_size, key_size));
+  verifier.server_key = TRY(decode_base64(fields, "server_key", key_size, key_size));
+  verifier.iteration_count = TRY(fields.get_value<std::uint32_t>("iteration_count"));
+  if (verifier.iteration_count < kMinIterationCount ||
+      verifier.iteration_count > kMaxIterationCount) {
+    return make_error(ErrorCode::kInvalidArgument, "iteration_count={} is outside [{}, {}]",
+                      verifier.iteration_count, kMinIterationCount, kMaxIterationCount);
+  }
+  return {};
+}
+
+Json make_user_json(const std::string& name, const User& user) {
+  Json json{{"name", name}, {"mechanisms", Json::array()}, {"grants", Json::array()}};
+  for (const auto& [mechanism, verifier] : user.verifiers)
+    json["mechanisms"].push_back(kMechanismNames.at(static_cast<std::size_t>(mechanism)));
+  for (const Grant& grant : user.grants) {
+    json["grants"].push_back(
+        {{"resource", kResourceNames.at(static_cast<std::size_t>(grant.resource))},
+         {"prefix", grant.prefix},
+         {"right", kRightNames.at(static_cast<std::size_t>(grant.right))}});
+  }
+  return json;
+}
+
+Result<User> get_user(const ClusterView& view, const std::string& name) {
+  const User* user = view.get_metadata().find_user(name);
+  if (user == nullptr) return make_error(ErrorCode::kNotFound, "user {:?} does not exist", name);
+  return *user;
+}
+
+Json store_user(ClusterView& view, const std::string& name, const User& user) {
+  view.change_metadata({.users = {{name, user}}});
+  return make_user_json(name, user);
+}
+
+Result<Json> change_rights(ClusterView& view, const Arguments& arguments, bool is_granted) {
+  const std::string name = TRY(arguments.get_value<std::string>("name"));
+  User user = TRY(get_user(view, name));
+  Grant grant;
+  grant.resource = TRY(
+      parse_enum<ResourceKind>(kResourceNames, TRY(arguments.get_value<std::string>("resource"))));
+  grant.prefix = TRY(arguments.get_value<std::string>("prefix", ""));
+  const std::size_t max_prefix_length =
+      grant.resource == ResourceKind::kCluster ? 0 : kMaxNameLength;
+  if (grant.prefix.size() > max_prefix_length) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "prefix has {} bytes; the limit for this resource is {}", grant.prefix.size(),
+                      max_prefix_length);
+  }
+  const auto rights = TRY(arguments.get_value<std::vector<std::string>>("rights"));
+  for (const std::string& right : rights) {
+    grant.right = TRY(parse_enum<Right>(kRightNames, right));
+    if (is_granted) {
+      user.grants.insert(grant);
+    } else {
+      user.grants.erase(grant);
+    }
+  }
+  if (user.grants.size() > kMaxGrantCount)
+    return make_error(ErrorCode::kInvalidArgument, "user {:?} would have more than {} grants", name,
+                      kMaxGrantCount);
+  return store_user(view, name, user);
+}
+
+}  // namespace
+
+Result<Json> set_user(ClusterView& view, const Arguments& arguments) {
+  const std::string name = TRY(arguments.get_value<std::string>("name"));
+  if (name.empty() || name.size() > kMaxNameLength ||
+      !std::ranges::all_of(name, absl::ascii_isgraph) || name.find(':') != std::string::npos) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "user name {:?} is invalid: use 1 to {} printable ASCII characters except space and ':'",
+        name, kMaxNameLength);
+  }
+  const auto& users = view.get_metadata().users;
+  if (users.size() >= kMaxUserCount && !users.contains(name)) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster has the maximum of {} users",
+                      kMaxUserCount);
+  }
+  const Json* verifiers = arguments.find_json("verifiers");
+  if (verifiers == nullptr || !verifiers->is_array() || verifiers->empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "argument verifiers must be an array that is not empty");
+  }
+  User user = get_user(view, name).value_or(User{});
+  user.verifiers.clear();
+  for (const Json& verifier : *verifiers) TRY(add_verifier(user, verifier));
+  return store_user(view, name, user);
+}
+
+Result<Json> delete_user(ClusterView& view, const Arguments& arguments) {
+  const std::string name = TRY(arguments.get_value<std::string>("name"));
+  const User user = TRY(get_user(view, name));
+  view.change_metadata({.users = {{name, std::nullopt}}});
+  return make_user_json(name, user);
+}
+
+Result<Json> grant_rights(ClusterView& view, const Arguments& arguments) {
+  return change_rights(view, arguments, true);
+}
+
+Result<Json> revoke_rights(ClusterView& view, const Arguments& arguments) {
+  return change_rights(view, arguments, false);
+}
+
+Result<Json> list_users(ClusterView& view, const Arguments& /*arguments*/) {
+  Json users = Json::array();
+  for (const auto& [name, user] : view.get_metadata().users)
+    users.push_back(make_user_json(name, *user));
+  return Json{{"has_control_quorum", view.control_primary != NodeId{}},
+              {"users", std::move(users)}};
+}
+
+}  // namespace vrlog::control

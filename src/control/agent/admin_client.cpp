@@ -1,0 +1,135 @@
+#include "control/agent/admin_client.h"
+
+#include "control/admin/arguments.h"
+#include "control/text.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+// The number of nodes that an answer without a control primary asks for their reports.
+constexpr std::size_t kMaxSurveyedNodeCount = 64;
+
+}  // namespace
+
+void AdminClient::call_operation(const std::string& name, const nlohmann::json& arguments,
+                                 Agent::AdminCallback on_done) {
+  const Result<OperationKind> kind = validate_operation(name, arguments);
+  if (!kind) {
+    on_done(tl::make_unexpected(kind.error()));
+    return;
+  }
+  const ControlOptions& options = context_.options.control;
+  const std::uint64_t call_id = ++last_call_id_;
+  calls_[call_id] = {
+      .request = {.operation = name, .arguments_json = serialize_json(arguments)},
+      .kind = *kind,
+      .deadline = context_.get_time() +
+                  (*kind == OperationKind::kRead ? options.session_timeout : options.admin_timeout),
+      .on_done = std::move(on_done),
+      .timer = context_.loop.create_timer([this, call_id] { continue_call(call_id); })};
+  continue_call(call_id);
+}
+
+void AdminClient::continue_call(std::uint64_t call_id) {
+  PendingCall& call = calls_.at(call_id);
+  const Duration session_timeout = context_.options.control.session_timeout;
+  const Duration remaining = call.deadline - context_.get_time();
+  const bool is_expired = remaining <= Duration{};
+  const bool is_outage =
+      is_expired || (!context_.is_stopped && session_.get_outage_duration() > session_timeout);
+  if (call.result_json) {
+    finish_call(call_id, *call.result_json);
+  } else if (is_outage && discovery_.make_contacts({}).control_nodes.empty() &&
+             cache_.get_cluster_id() == ClusterId{}) {
+    finish_call(
+        call_id,
+        make_error(ErrorCode::kUnavailable,
+                   "node {} has not joined a cluster; check its seeds, or run `vrlog cluster init`",
+                   context_.get_node_id()));
+  } else if (is_outage && call.kind == OperationKind::kRead &&
+             cache_.get_latest().version > MetadataVersion{1}) {
+    answer_locally(call_id);
+  } else if (is_expired) {
+    std::vector<NodeId> nodes;
+    for (const auto& [node, address] : discovery_.make_contacts({}).control_nodes)
+      nodes.push_back(node);
+    finish_call(
+        call_id,
+        make_error(ErrorCode::kUnavailable,
+                   "the control group has no quorum: node {} reaches no primary among nodes {}",
+                   context_.get_node_id(), join_values(nodes, ", ")));
+  } else if (const NodeId primary =
+                 context_.is_stopped ? discovery_.choose_control_node() : session_.get_primary();
+             primary == NodeId{}) {
+    call.timer->start_timer(kRetryDelay);
+  } else {
+    const Duration timeout = call.kind == OperationKind::kNonIdempotent
+                                 ? remaining
+                                 : std::min(remaining, session_timeout);
+    context_.transport.call_node<AdminReply>(
+        primary, call.request, timeout, [this, call_id, primary](const Result<AdminReply>& reply) {
+          handle_reply(call_id, primary, reply);
+        });
+  }
+}
+
+void AdminClient::handle_reply(std::uint64_t call_id, NodeId primary,
+                               const Result<AdminReply>& reply) {
+  PendingCall& call = calls_.at(call_id);
+  if (reply && (context_.is_stopped || call.kind == OperationKind::kRead)) {
+    if (context_.is_stopped) discovery_.learn_contacts({.primary = primary});
+    finish_call(call_id, reply->result_json);
+  } else if (reply) {
+    call.result_json = reply->result_json;
+    call.timer->start_timer(context_.options.control.session_timeout);
+    cache_.wait_for_version(reply->version, [this, call_id] {
+      if (calls_.contains(call_id)) continue_call(call_id);
+    });
+  } else if (reply.error().code == ErrorCode::kTimeout &&
+             call.kind == OperationKind::kNonIdempotent) {
+    finish_call(
+        call_id,
+        make_error(ErrorCode::kTimeout,
+                   "the outcome of {} is unknown, and the control group may have no quorum: {}",
+                   call.request.operation, reply.error().message));
+  } else if (reply.error().code == ErrorCode::kTimeout ||
+             reply.error().code == ErrorCode::kUnavailable) {
+    call.timer->start_timer(kRetryDelay);
+  } else {
+    finish_call(call_id, tl::make_unexpected(reply.error()));
+  }
+}
+
+void AdminClient::answer_locally(std::uint64_t call_id) {
+  auto view = std::make_shared<ClusterView>(cache_.get_latest(), context_.options.control);
+  auto pending_nodes = std::make_shared<std::set<NodeId>>();
+  pending_nodes->insert(context_.get_node_id());
+  for (const auto& [node, address] : discovery_.make_contacts({}).control_nodes)
+    pending_nodes->insert(node);
+  for (const auto& node : view->list_nodes()) {
+    if (pending_nodes->size() < kMaxSurveyedNodeCount) pending_nodes->insert(node->id);
+  }
+  for (const NodeId node : *pending_nodes) {
+    auto on_reply = [this, call_id, view, pending_nodes, node](const Result<ReportSet>& reports) {
+      if (view->get_metadata().nodes.contains(node))
+        view->set_liveness(node, reports ? Liveness::kUp : Liveness::kDown);
+      if (reports) view->merge_reports(node, *reports);
+      // A control primary that cannot commit may still report that it leads.
+      if (reports)
+        view->merge_reports(node, {.node = reports->node, .withdrawn_groups = {kControlGroup}});
+      pending_nodes->erase(node);
+      if (!pending_nodes->empty()) return;
+      const AdminRequest& request = calls_.at(call_id).request;
+      finish_call(call_id, run_operation(*view, request.operation, request.arguments_json));
+    };
+    context_.transport.call_node<ReportSet>(
+        node, ReportRequest{}, context_.options.control.session_timeout / 2, std::move(on_reply));
+  }
+}
+
+void AdminClient::finish_call(std::uint64_t call_id, const Result<std::string>& result_json) {
+  calls_.extract(call_id).mapped().on_done(result_json.and_then(parse_json));
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,242 @@
+#include "control/agent.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "control/agent/admin_client.h"
+#include "control/agent/founding.h"
+#include "control/agent/producer_ids.h"
+#include "control/primary/primary.h"
+
+namespace vrlog::control {
+namespace {
+
+// Connects the parts of an Agent, and passes each message to the part that handles it.
+class NodeAgent final : public Agent, private ControlStateMachine::Listener {
+ public:
+  NodeAgent(AgentOptions options, io::EventLoop& loop, net::PeerNetwork& network, AgentHost& host)
+      : transport_(options.node.id, loop, network,
+                   [this](Sender sender, Message message) {
+                     dispatch_message(sender, std::move(message));
+                   }),
+        context_{.options = std::move(options),
+                 .loop = loop,
+                 .network = network,
+                 .host = host,
+                 .transport = transport_} {}
+
+  std::unique_ptr<vsr::StateMachine> create_state_machine(vsr::StateMachineHost& host) override {
+    return std::make_unique<ControlStateMachine>(host, static_cast<Listener&>(*this));
+  }
+
+  std::optional<io::Address> find_peer_address(NodeId node) const override {
+    return discovery_.find_address(node);
+  }
+
+  Result<> handle_frame(const net::FrameSource& source, const format::Frame& frame) override {
+    Message message = TRY(decode_message(frame));
+    if (const Register* request = std::get_if<Register>(&message);
+        request != nullptr && request->node.id != source.peer.node_id) {
+      return make_error(ErrorCode::kPermissionDenied, "node {} cannot register node_id={}",
+                        source.peer.node_id, request->node.id);
+    }
+    dispatch_message({.node = source.peer.node_id, .connection = source.connection},
+                     std::move(message));
+    return {};
+  }
+
+  void handle_connected(const net::PeerIdentity& peer) override { discovery_.learn_peer(peer); }
+
+  void handle_disconnected(const net::Disconnection& disconnection) override {
+    if (!disconnection.was_connected) discovery_.handle_unreachable_node(disconnection.node);
+    if (disconnection.lane != net::Lane::kRequest) return;
+    session_.handle_disconnected(disconnection.node);
+    transport_.handle_disconnected(disconnection);
+  }
+
+  void handle_requester_closed(net::ConnectionId connection) override {
+    if (primary_) primary_->handle_connection_closed(connection);
+  }
+
+  std::shared_ptr<const ClusterMetadata> get_metadata() const override {
+    return cache_.get_published();
+  }
+  NodeId get_control_primary() const override { return session_.get_primary(); }
+  AgentStatistics get_statistics() const override { return context_.statistics; }
+
+  void report_group(GroupReport report) override { session_.report_group(std::move(report)); }
+  void withdraw_group(GroupId group) override { session_.withdraw_group(group); }
+  void report_replica_problem(GroupId group, std::string reason) override {
+    session_.report_replica_problem(group, std::move(reason));
+  }
+
+  void refresh_leader(GroupId group) override {
+    // An ordinary control failover ends sooner, and must not make all nodes ask each other.
+    const Duration delay = 2ms * std::ssize(cache_.get_latest().nodes);
+    if (context_.is_stopped || session_.get_outage_duration() > delay)
+      leaders_.look_up_leader(group);
+  }
+
+  void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override {
+    producer_ids_.allocate_id(std::move(on_done));
+  }
+
+  void create_consumer_group_topic() override {
+    if (get_metadata()->topics.contains(kConsumerGroupTopic) ||
+        std::exchange(is_creating_consumer_topic_, true))
+      return;
+    call_admin("topic.create_consumer_offsets", nlohmann::json::object(),
+               [this](const Result<nlohmann::json>&) { is_creating_consumer_topic_ = false; });
+  }
+
+  void call_admin(const std::string& operation, const nlohmann::json& arguments,
+                  AdminCallback on_done) override {
+    auto post_result = [this, on_done = std::move(on_done)](Result<nlohmann::json> result) mutable {
+      context_.loop.post_task(lifetime_.guard_callback(
+          [on_done = std::move(on_done), result = std::move(result)]() mutable {
+            on_done(std::move(result));
+          }));
+    };
+    if (operation == "cluster.init") {
+      founding_.initialize_cluster(arguments, std::move(post_result));
+    } else {
+      admin_.call_operation(operation, arguments, std::move(post_result));
+    }
+  }
+
+  void stop_reporting() override {
+    context_.is_stopped = true;
+    transport_.disable_loopback();
+    discovery_.learn_contacts({.primary = session_.get_primary()});
+  }
+
+ private:
+  using ReplyCallback = Function<void(ReplyBody)>;
+
+  void start_primary(const ControlState& state, vsr::StateMachineHost& host) override {
+    dependencies_.emplace(Primary::Dependencies{context_.get_node_id(), context_.options.control,
+                                                state, host, context_.loop, transport_});
+    create_primary();
+  }
+
+  void stop_primary() override {
+    primary_.reset();
+    dependencies_.reset();
+  }
+
+  void handle_primary_tick() override {
+    if (primary_) {
+      primary_->handle_tick();
+    } else if (dependencies_) {
+      create_primary();
+    }
+  }
+
+  void create_primary() {
+    // The first entry of the log is the founding snapshot, so an empty log needs the local copy.
+    if (dependencies_->state.get_metadata().version == MetadataVersion{} &&
+        cache_.get_latest().version != MetadataVersion{1}) {
+      discovery_.accept_founding_snapshot();
+      return;
+    }
+    primary_ = std::make_unique<Primary>(*dependencies_, cache_.get_latest(), leaders_.get_table());
+    session_.connect_to(context_.get_node_id());
+  }
+
+  bool is_primary() const { return primary_ && primary_->has_quorum(); }
+
+  void dispatch_message(Sender sender, Message message) {
+    std::visit([&](auto& value) { this->handle_message(sender, std::move(value)); }, message);
+  }
+
+  void handle_message(Sender sender, const Register& request) {
+    if (is_primary()) {
+      primary_->handle_register(sender, request);
+    } else {
+      redirect_session(sender, request.session_id);
+    }
+  }
+
+  void handle_message(Sender sender, const Heartbeat& heartbeat) {
+    if (!is_primary() || !primary_->handle_heartbeat(sender, heartbeat))
+      redirect_session(sender, heartbeat.session_id);
+  }
+
+  void redirect_session(Sender sender, std::uint64_t session_id) {
+    transport_.send_reply(sender.connection,
+                          SessionEnd{.session_id = session_id,
+                                     .contacts = discovery_.make_contacts(session_.get_primary())});
+  }
+
+  void handle_message(Sender sender, const Update& update) {
+    session_.handle_update(sender.node, update);
+  }
+  void handle_message(Sender sender, const SessionStart& start) {
+    session_.handle_start(sender.node, start);
+  }
+  void handle_message(Sender sender, const SessionEnd& end) {
+    session_.handle_end(sender.node, end);
+  }
+  void handle_message(Sender sender, CallReply reply) {
+    transport_.handle_reply(sender.node, std::move(reply));
+  }
+
+  void handle_message(Sender sender, const Call& call) {
+    auto on_reply =
+        lifetime_.guard_callback([this, sender, call_id = call.call_id](ReplyBody body) {
+          transport_.send_reply(sender.connection, CallReply{call_id, std::move(body)});
+        });
+    std::visit(
+        [&](const auto& request) { this->handle_call(sender.node, request, std::move(on_reply)); },
+        call.body);
+  }
+
+  void handle_call(NodeId /*caller*/, const DiscoverRequest& request, ReplyCallback on_reply) {
+    on_reply(discovery_.handle_discover(request, session_.get_primary()));
+  }
+
+  void handle_call(NodeId caller, const ReserveRequest& request, ReplyCallback on_reply) {
+    const Result<> result = founding_.handle_reserve(caller, request);
+    on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
+  }
+
+  void handle_call(NodeId /*caller*/, const FoundRequest& request, ReplyCallback on_reply) {
+    founding_.handle_found(request, std::move(on_reply));
+  }
+
+  void handle_call(NodeId /*caller*/, const ReportRequest& /*request*/, ReplyCallback on_reply) {
+    on_reply(session_.make_full_report());
+  }
+
+  void handle_call(NodeId /*caller*/, const AdminRequest& request, ReplyCallback on_reply) {
+    if (is_primary()) {
+      primary_->handle_admin(request, std::move(on_reply));
+    } else {
+      on_reply(Failure{FailureCode::kUnavailable, "the node is not the control primary"});
+    }
+  }
+
+  Lifetime lifetime_;
+  Transport transport_;
+  AgentContext context_;
+  MetadataCache cache_{context_};
+  ProducerIdAllocator producer_ids_{context_, cache_};
+  Discovery discovery_{context_, cache_};
+  Founding founding_{context_, cache_, discovery_};
+  LeaderTracker leaders_{context_, cache_};
+  Session session_{context_, cache_, discovery_, leaders_};
+  AdminClient admin_{context_, cache_, discovery_, session_};
+  bool is_creating_consumer_topic_ = false;
+  // Present while the local replica of the control group leads.
+  std::optional<Primary::Dependencies> dependencies_;
+  std::unique_ptr<Primary> primary_;
+};
+
+}  // namespace
+
+std::unique_ptr<Agent> Agent::create_agent(AgentOptions options, io::EventLoop& loop,
+                                           net::PeerNetwork& network, AgentHost& host) {
+  return std::make_unique<NodeAgent>(std::move(options), loop, network, host);
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,183 @@
+#include "control/agent/discovery.h"
+
+#include "base/log.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr Duration kUnjoinedSearchInterval = 100ms;
+constexpr Duration kJoinedSearchInterval = 2s;
+constexpr Duration kCandidateLifetime = 3s;
+
+}  // namespace
+
+std::optional<io::Address> Discovery::find_address(NodeId node) const {
+  if (node == context_.get_node_id()) return context_.options.node.peer_address;
+  const NodeInfo* known = cache_.get_latest().find_node(node);
+  const auto learned = addresses_.find(node);
+  if (learned != addresses_.end() &&
+      (known == nullptr || known->registration_version <= learned->second.version)) {
+    return learned->second.address;
+  }
+  if (known == nullptr) return std::nullopt;
+  return known->peer_address;
+}
+
+void Discovery::learn_address(NodeId node, const io::Address& address, MetadataVersion version) {
+  if (find_address(node) != address) addresses_[node] = {address, version};
+}
+
+void Discovery::learn_peer(const net::PeerIdentity& peer) {
+  const ClusterMetadata& metadata = cache_.get_latest();
+  if (peer.cluster_id != ClusterId{}) {
+    joined_peer_ = peer.node_id;
+  } else if (metadata.nodes.contains(peer.node_id)) {
+    // It may be a second process with the same node ID.
+    return;
+  }
+  learn_address(peer.node_id, peer.advertised_address, metadata.version);
+}
+
+void Discovery::learn_contacts(const Contacts& contacts) {
+  if (contacts.version > std::max(contacts_.version, cache_.get_latest().version)) {
+    contacts_ = contacts;
+    for (const auto& [node, address] : contacts.control_nodes)
+      learn_address(node, address, contacts.version);
+  }
+  if (contacts.primary != NodeId{}) contacts_.primary = contacts.primary;
+  // Frames for the local node ID never leave the process, so a duplicate of the control primary
+  // cannot ask it for a refusal.
+  const auto own_entry = contacts.control_nodes.find(context_.get_node_id());
+  if (contacts.primary != context_.get_node_id() || own_entry == contacts.control_nodes.end() ||
+      own_entry->second == context_.options.node.peer_address) {
+    return;
+  }
+  context_.network.probe_address(
+      own_entry->second, lifetime_.guard_callback([this](const Result<net::PeerIdentity>& peer) {
+        if (peer && peer->cluster_id != ClusterId{} && peer->node_id == context_.get_node_id() &&
+            peer->disk_id != context_.options.node.disk_id) {
+          context_.refuse_join({ErrorCode::kRefused,
+                                describe_duplicate_node(peer->node_id, peer->advertised_address)});
+        }
+      }));
+}
+
+void Discovery::handle_unreachable_node(NodeId node) {
+  const auto learned = addresses_.find(node);
+  const ClusterMetadata& metadata = cache_.get_latest();
+  if (learned != addresses_.end() && learned->second.version <= metadata.version &&
+      metadata.nodes.contains(node)) {
+    addresses_.erase(learned);
+  }
+}
+
+NodeId Discovery::choose_control_node() {
+  if (has_primary_hint()) return std::exchange(contacts_.primary, {});
+  const std::map<NodeId, io::Address> nodes = make_contacts({}).control_nodes;
+  if (nodes.empty()) return {};
+  const std::size_t index = (context_.get_node_id().value + attempt_count_++) % nodes.size();
+  return std::next(nodes.begin(), static_cast<std::ptrdiff_t>(index))->first;
+}
+
+Contacts Discovery::make_contacts(NodeId primary) const {
+  const ClusterMetadata& metadata = cache_.get_latest();
+  const Assignment* assignment = metadata.find_assignment(kControlGroup);
+  if (assignment == nullptr || contacts_.version > metadata.version)
+    return {contacts_.version, primary, contacts_.control_nodes};
+  Contacts contacts{.version = metadata.version, .primary = primary};
+  for (const std::vector<NodeId>& nodes :
+       {assignment->list_member_nodes(), assignment->target_nodes}) {
+    for (const NodeId node : nodes) {
+      if (const std::optional<io::Address> address = find_address(node))
+        contacts.control_nodes[node] = *address;
+    }
+  }
+  return contacts;
+}
+
+void Discovery::search_cluster() {
+  if (context_.get_time() < next_search_time_) return;
+  const auto& nodes = cache_.get_latest().nodes;
+  next_search_time_ =
+      context_.get_time() + (nodes.empty() ? kUnjoinedSearchInterval : kJoinedSearchInterval);
+  for (const io::Address& seed : context_.options.seeds) query_seed(seed, nullptr);
+  // The seeds may be gone, or be this node itself.
+  if (joined_peer_ != NodeId{}) {
+    query_node(nodes.empty() ? joined_peer_ : std::exchange(joined_peer_, {}), nullptr);
+  } else if (!nodes.empty()) {
+    const auto index = static_cast<std::ptrdiff_t>(context_.loop.generate_random() % nodes.size());
+    query_node(std::next(nodes.begin(), index)->first, nullptr);
+  }
+}
+
+void Discovery::query_seed(const io::Address& address, SeedCallback on_done) {
+  auto on_probed = [this, address,
+                    on_done = std::move(on_done)](Result<net::PeerIdentity> peer) mutable {
+    const NodeRegistration& local = context_.options.node;
+    if (peer && peer->node_id == local.id && peer->disk_id != local.disk_id) {
+      peer = make_error(ErrorCode::kRefused, "{}", describe_duplicate_node(local.id, address));
+    }
+    if (peer) {
+      learn_peer(*peer);
+      query_node(peer->node_id, std::move(on_done));
+      return;
+    }
+    const ErrorCode code = peer.error().code;
+    const Error error{
+        code, fmt::format("seed {}:{}: {}", address.host, address.port, peer.error().message)};
+    // A node that has joined outlasts a seed that is wrong.
+    if (cache_.get_cluster_id() == ClusterId{} &&
+        (code == ErrorCode::kRefused || code == ErrorCode::kUnsupportedVersion)) {
+      context_.refuse_join(error);
+    }
+    if (on_done) on_done(tl::make_unexpected(error));
+  };
+  context_.network.probe_address(address, lifetime_.guard_callback(std::move(on_probed)));
+}
+
+void Discovery::query_node(NodeId node, SeedCallback on_done) {
+  const DiscoverRequest request{.node = context_.options.node,
+                                .includes_candidates = on_done != nullptr};
+  context_.transport.call_node<DiscoverReply>(
+      node, request, context_.options.control.session_timeout,
+      [this, node, on_done = std::move(on_done)](const Result<DiscoverReply>& reply) mutable {
+        if (reply) learn_reply(*reply);
+        if (on_done)
+          on_done(reply.map([&](const DiscoverReply& value) { return std::pair(node, value); }));
+      });
+}
+
+void Discovery::learn_reply(const DiscoverReply& reply) {
+  learn_contacts(reply.contacts);
+  if (!reply.founding_snapshot ||
+      (cache_.get_cluster_id() != ClusterId{} && !accepts_founding_snapshot_))
+    return;
+  // Completes a `cluster init` whose second phase did not reach this node.
+  if (std::ranges::count(reply.founding_snapshot->nodes, context_.options.node.disk_id,
+                         &NodeInfo::disk_id) == 0)
+    return;
+  if (const Result<> result = cache_.apply_deltas({*reply.founding_snapshot}); !result) {
+    log_warning("event=founding_snapshot_refused reason={:?}", result.error().message);
+  }
+}
+
+DiscoverReply Discovery::handle_discover(const DiscoverRequest& request, NodeId primary) {
+  DiscoverReply reply{.cluster_id = cache_.get_cluster_id(), .contacts = make_contacts(primary)};
+  if (reply.cluster_id != ClusterId{}) {
+    candidates_.clear();
+    if (cache_.get_latest().version == MetadataVersion{1})
+      reply.founding_snapshot = cache_.get_latest().make_snapshot();
+    return reply;
+  }
+  const MonotonicTime now = context_.get_time();
+  candidates_[request.node.id] = {request.node, now};
+  candidates_[context_.get_node_id()] = {context_.options.node, now};
+  if (!request.includes_candidates) return reply;
+  for (const auto& [id, candidate] : candidates_) {
+    if (now - candidate.last_heard_time < kCandidateLifetime)
+      reply.candidates.push_back(candidate.node);
+  }
+  return reply;
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "control/agent/metadata_cache.h"
+
+namespace vrlog::control {
+
+// Finds the addresses of nodes and the members of the control group, from the metadata, the seeds
+// and any node that connects.
+class Discovery {
+ public:
+  using SeedCallback = Function<void(Result<std::pair<NodeId, DiscoverReply>>)>;
+
+  Discovery(AgentContext& context, MetadataCache& cache) : context_(context), cache_(cache) {}
+
+  std::optional<io::Address> find_address(NodeId node) const;
+  // address holds until the metadata has a registration of node after version.
+  void learn_address(NodeId node, const io::Address& address, MetadataVersion version);
+  void learn_peer(const net::PeerIdentity& peer);
+  void learn_contacts(const Contacts& contacts);
+  void handle_unreachable_node(NodeId node);
+
+  // Returns the node to try next as control primary, or NodeId{} if none is known.
+  NodeId choose_control_node();
+  bool has_primary_hint() const { return contacts_.primary != NodeId{}; }
+  Contacts make_contacts(NodeId primary) const;
+
+  // Asks the seeds and one other node for contacts, unless it has done so recently.
+  void search_cluster();
+  // Each learns from the answer. If on_done is not null, it receives the answer with its
+  // candidates.
+  void query_seed(const io::Address& address, SeedCallback on_done);
+  void query_node(NodeId node, SeedCallback on_done);
+  // Lets a node that has lost its metadata take version 1 from a peer. Call it only when no later
+  // version can exist.
+  void accept_founding_snapshot() { accepts_founding_snapshot_ = true; }
+  DiscoverReply handle_discover(const DiscoverRequest& request, NodeId primary);
+
+ private:
+  struct LearnedAddress {
+    io::Address address;
+    MetadataVersion version;
+  };
+
+  struct Candidate {
+    NodeRegistration node;
+    MonotonicTime last_heard_time;
+  };
+
+  void learn_reply(const DiscoverReply& reply);
+
+  AgentContext& context_;
+  MetadataCache& cache_;
+  std::map<NodeId, LearnedAddress> addresses_;
+  // The newest contacts from another node. Its primary is cleared once it has been tried.
+  Contacts contacts_;
+  std::uint64_t attempt_count_ = 0;
+  // The last connected peer that belongs to a cluster.
+  NodeId joined_peer_;
+  MonotonicTime next_search_time_;
+  bool accepts_founding_snapshot_ = false;
+  // The nodes that wait for `cluster init`.
+  std::map<NodeId, Candidate> candidates_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::control

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "control/agent/context.h"
+
+namespace vrlog::control {
+
+// A node's copy of the metadata. A change that the node acts on is written before it is published.
+// Any other change, such as the restart of another node, is published at once and written later.
+class MetadataCache {
+ public:
+  explicit MetadataCache(AgentContext& context);
+
+  // Includes changes that are not published yet.
+  const ClusterMetadata& get_latest() const { return latest_; }
+  const std::shared_ptr<const ClusterMetadata>& get_published() const { return published_; }
+  // Not empty once the node has joined, even if it has lost its copy of the metadata.
+  ClusterId get_cluster_id() const;
+
+  // Skips the deltas that the cache has. Fails if the others do not follow them.
+  Result<> apply_deltas(const std::vector<MetadataDelta>& deltas);
+  // Runs task once version is published, possibly inside the call.
+  void wait_for_version(MetadataVersion version, Task task);
+  // Writes or publishes whatever is outstanding.
+  void flush_changes();
+
+ private:
+  bool must_write_first(const MetadataDelta& delta) const;
+  void write_file();
+  void finish_write(std::shared_ptr<const ClusterMetadata> metadata);
+  void publish_metadata(std::shared_ptr<const ClusterMetadata> metadata);
+  void update_message_version();
+
+  AgentContext& context_;
+  ClusterMetadata latest_;
+  std::shared_ptr<const ClusterMetadata> published_;
+  MetadataVersion written_version_;
+  // latest_ has a change that must be durable before it is published.
+  bool is_write_required_ = false;
+  bool is_writing_ = false;
+  bool is_write_scheduled_ = false;
+  std::multimap<MetadataVersion, Task> waiters_;
+  std::unique_ptr<io::Timer> write_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::control

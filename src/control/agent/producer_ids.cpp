@@ -1,0 +1,89 @@
+#include "control/agent/producer_ids.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr std::uint64_t kBlockSize = std::uint64_t{1} << 32U;
+constexpr std::uint64_t kReservationSize = std::uint64_t{1} << 16U;
+constexpr Duration kRegistrationTimeout = 1s;
+
+}  // namespace
+
+ProducerIdAllocator::ProducerIdAllocator(AgentContext& context, MetadataCache& cache)
+    : context_(context),
+      cache_(cache),
+      timer_(context.loop.create_timer([this] { handle_timeout(); })) {
+  const AgentOptions& options = context.options;
+  const auto file =
+      parse_node_file<ProducerIdFile>(options.producer_id_file, options.node.format_versions);
+  if (file && file->disk_id == options.node.disk_id) reservation_ = *file;
+  next_index_ = reservation_.reserved_count;
+  timer_->start_timer(kRegistrationTimeout);
+  watch_metadata();
+}
+
+void ProducerIdAllocator::allocate_id(Callback on_done) {
+  const bool was_idle = waiters_.empty();
+  waiters_.push_back(std::move(on_done));
+  serve_waiters();
+  if (was_idle && !waiters_.empty() && can_use_block_)
+    timer_->start_timer(context_.options.control.session_timeout);
+}
+
+void ProducerIdAllocator::watch_metadata() {
+  const ClusterMetadata& metadata = *cache_.get_published();
+  cache_.wait_for_version(metadata.version + 1, [this] { watch_metadata(); });
+  const NodeInfo* node = metadata.find_node(context_.get_node_id());
+  if (node != nullptr && node->process_id == context_.options.node.process_id &&
+      node->registration_version > reservation_.block) {
+    reservation_ = {.disk_id = node->disk_id, .block = node->registration_version};
+    next_index_ = 0;
+    can_use_block_ = true;
+  }
+  serve_waiters();
+}
+
+void ProducerIdAllocator::serve_waiters() {
+  if (!can_use_block_ || reservation_.block == MetadataVersion{}) return;
+  while (!waiters_.empty() && next_index_ < reservation_.reserved_count) {
+    Callback on_done = std::move(waiters_.front());
+    waiters_.pop_front();
+    on_done(static_cast<std::int64_t>((reservation_.block.value * kBlockSize) + next_index_++));
+  }
+  // After a revert, the file must not stay in the newer format.
+  if (reservation_.reserved_count - next_index_ < kReservationSize / 2 ||
+      file_version_ > cache_.get_published()->formats.level) {
+    reserve_ids();
+  }
+}
+
+void ProducerIdAllocator::reserve_ids() {
+  if (is_writing_ || context_.is_stopped || reservation_.reserved_count >= kBlockSize) return;
+  is_writing_ = true;
+  file_version_ = cache_.get_published()->formats.level;
+  ProducerIdFile file = reservation_;
+  file.reserved_count += kReservationSize;
+  context_.host.write_node_file(kProducerIdFileName, format::encode_frame(file, file_version_),
+                                lifetime_.guard_callback([this, file] {
+                                  is_writing_ = false;
+                                  if (file.block == reservation_.block) reservation_ = file;
+                                  serve_waiters();
+                                }));
+}
+
+void ProducerIdAllocator::handle_timeout() {
+  if (!std::exchange(can_use_block_, true)) {
+    timer_->start_timer(context_.options.control.session_timeout);
+    serve_waiters();
+    return;
+  }
+  if (is_writing_) return;
+  for (Callback& on_done : std::exchange(waiters_, {})) {
+    on_done(
+        make_error(ErrorCode::kUnavailable,
+                   "node {} has no producer ID block: it is not registered with a control primary",
+                   context_.get_node_id()));
+  }
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,199 @@
+#include "control/agent/session.h"
+
+#include "base/log.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr Duration kMinHeartbeatInterval = 10ms;
+constexpr Duration kRetryDelayStep = 20ms;
+constexpr Duration kMaxRetryDelay = 400ms;
+// A node asks its seeds only after the control nodes that it knows have failed this often.
+constexpr std::uint32_t kFailureCountBeforeSearch = 8;
+
+}  // namespace
+
+Session::Session(AgentContext& context, MetadataCache& cache, Discovery& discovery,
+                 LeaderTracker& leaders)
+    : context_(context),
+      cache_(cache),
+      discovery_(discovery),
+      leaders_(leaders),
+      last_update_time_(context.get_time()),
+      timer_(context.loop.create_timer([this] { handle_timer(); })) {
+  timer_->start_timer({});
+}
+
+Duration Session::get_outage_duration() const {
+  return is_established_ ? Duration{} : context_.get_time() - last_update_time_;
+}
+
+ReportSet Session::make_full_report() const {
+  ReportSet reports{.node = context_.host.get_node_report(), .replica_problems = problems_};
+  for (const auto& [group, report] : groups_) reports.groups.push_back(report);
+  return reports;
+}
+
+void Session::report_group(GroupReport report) {
+  const auto [entry, is_new] = groups_.try_emplace(report.group);
+  GroupReport& previous = entry->second;
+  if (!is_new && previous == report) return;
+  changed_groups_.insert(report.group);
+  // A change of size alone waits for the next regular heartbeat.
+  previous.stored_size = report.stored_size;
+  if (!is_new && previous == report) return;
+  previous = std::move(report);
+  leaders_.merge_leader(make_leader_info(context_.get_node_id(), previous));
+  schedule_heartbeat();
+}
+
+void Session::withdraw_group(GroupId group) {
+  if (groups_.erase(group) == 0) return;
+  changed_groups_.insert(group);
+  schedule_heartbeat();
+}
+
+void Session::report_replica_problem(GroupId group, std::string reason) {
+  const auto found = problems_.find(group);
+  const bool had_problem = found != problems_.end();
+  if (had_problem ? found->second == reason : reason.empty()) return;
+  changed_problems_[group] = reason;
+  if (!had_problem || reason.empty()) schedule_heartbeat();
+  if (reason.empty()) {
+    problems_.erase(found);
+  } else {
+    problems_[group] = std::move(reason);
+  }
+}
+
+void Session::connect_to(NodeId primary) {
+  discovery_.learn_contacts({.primary = primary});
+  failure_count_ = 0;
+  end_session();
+}
+
+void Session::handle_start(NodeId sender, const SessionStart& start) {
+  if (sender != target_ || start.session_id != session_id_ || context_.is_stopped) return;
+  log_info("event=control_session_started primary={}", sender);
+  ++context_.statistics.session_count;
+  is_established_ = true;
+  schedule_heartbeat();
+  handle_update(sender, start.update);
+  if (is_established_) failure_count_ = 0;
+}
+
+void Session::handle_update(NodeId sender, const Update& update) {
+  if (sender != get_primary()) return;
+  last_update_time_ = context_.get_time();
+  if (const Result<> result = cache_.apply_deltas(update.deltas); !result) {
+    log_warning("event=metadata_update_refused primary={} reason={:?}", sender,
+                result.error().message);
+    end_session();
+    return;
+  }
+  if (std::ranges::any_of(update.deltas, &MetadataDelta::can_delete_topics))
+    leaders_.remove_deleted_topics();
+  for (const LeaderInfo& leader : update.leaders) leaders_.merge_leader(leader);
+  if (update.down_nodes) publish_down_nodes(*update.down_nodes);
+}
+
+void Session::handle_end(NodeId sender, const SessionEnd& end) {
+  if (sender != target_ || end.session_id != session_id_ || context_.is_stopped) return;
+  if (end.cause == SessionEndCause::kRetry) {
+    discovery_.learn_contacts(end.contacts);
+  } else if (end.cause == SessionEndCause::kDiskRollback) {
+    context_.is_stopped = true;
+    context_.host.handle_disk_rollback(end.reason);
+  } else {
+    context_.refuse_join(
+        {end.cause == SessionEndCause::kRefused ? ErrorCode::kRefused
+                                                : ErrorCode::kUnsupportedVersion,
+         fmt::format("the control primary, node {}, refuses this node: {}", sender, end.reason)});
+  }
+  end_session();
+}
+
+void Session::handle_disconnected(NodeId node) {
+  if (node == target_) end_session();
+}
+
+void Session::handle_timer() {
+  if (context_.is_stopped) return;
+  if (target_ == NodeId{}) {
+    send_register();
+  } else if (is_established_ &&
+             context_.get_time() - last_update_time_ < context_.options.control.session_timeout) {
+    send_heartbeat();
+  } else {
+    end_session();
+  }
+}
+
+void Session::send_register() {
+  cache_.flush_changes();
+  target_ = discovery_.choose_control_node();
+  if (target_ == NodeId{} || failure_count_ >= kFailureCountBeforeSearch)
+    discovery_.search_cluster();
+  if (target_ == NodeId{}) {
+    end_session();
+    return;
+  }
+  session_id_ = context_.loop.generate_random();
+  changed_groups_.clear();
+  changed_problems_.clear();
+  timer_->start_timer(context_.options.control.session_timeout /
+                      (failure_count_ < kFailureCountBeforeSearch ? 4 : 1));
+  context_.transport.send_request(
+      target_, Register{.session_id = session_id_,
+                        .node = context_.options.node,
+                        .boot_wal_positions = context_.options.boot_wal_positions,
+                        .metadata_version = cache_.get_latest().version,
+                        .leader_digests = leaders_.get_table().get_digests(),
+                        .reports = make_full_report()});
+}
+
+void Session::send_heartbeat() {
+  is_heartbeat_scheduled_ = false;
+  last_heartbeat_time_ = context_.get_time();
+  timer_->start_timer(context_.options.control.heartbeat_interval);
+  ReportSet changes{.node = context_.host.get_node_report(),
+                    .replica_problems = std::exchange(changed_problems_, {})};
+  for (const GroupId group : std::exchange(changed_groups_, {})) {
+    if (const auto report = groups_.find(group); report != groups_.end()) {
+      changes.groups.push_back(report->second);
+    } else {
+      changes.withdrawn_groups.push_back(group);
+    }
+  }
+  ++context_.statistics.heartbeat_count;
+  context_.transport.send_request(target_, Heartbeat{session_id_, std::move(changes)});
+}
+
+void Session::schedule_heartbeat() {
+  if (!is_established_ || std::exchange(is_heartbeat_scheduled_, true)) return;
+  timer_->start_timer(
+      std::max(Duration{}, last_heartbeat_time_ + kMinHeartbeatInterval - context_.get_time()));
+}
+
+void Session::end_session() {
+  if (std::exchange(is_established_, false))
+    log_info("event=control_session_ended primary={}", target_);
+  target_ = {};
+  is_heartbeat_scheduled_ = false;
+  publish_down_nodes({});
+  // Hints can be stale and form a cycle, so only the first few are followed at once.
+  ++failure_count_;
+  const bool is_immediate =
+      discovery_.has_primary_hint() && failure_count_ < kFailureCountBeforeSearch;
+  timer_->start_timer(is_immediate ? Duration{}
+                                   : context_.add_jitter(std::min(
+                                         kMaxRetryDelay, kRetryDelayStep * failure_count_)));
+}
+
+void Session::publish_down_nodes(const std::set<NodeId>& down_nodes) {
+  if (down_nodes == down_nodes_) return;
+  down_nodes_ = down_nodes;
+  context_.host.publish_down_nodes(down_nodes);
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "control/agent/discovery.h"
+#include "control/agent/leader_tracker.h"
+
+namespace vrlog::control {
+
+// A node's side of its session with the control primary. It registers, sends what changed in the
+// node's reports, applies Updates, and looks for the next primary when the session ends.
+class Session {
+ public:
+  Session(AgentContext& context, MetadataCache& cache, Discovery& discovery,
+          LeaderTracker& leaders);
+
+  // Returns NodeId{} while there is no session.
+  NodeId get_primary() const { return is_established_ ? target_ : NodeId{}; }
+  // Returns how long there has been no session.
+  Duration get_outage_duration() const;
+  ReportSet make_full_report() const;
+
+  void report_group(GroupReport report);
+  void withdraw_group(GroupId group);
+  void report_replica_problem(GroupId group, std::string reason);
+
+  // Abandons the session, if any, for one with primary.
+  void connect_to(NodeId primary);
+  void handle_start(NodeId sender, const SessionStart& start);
+  void handle_update(NodeId sender, const Update& update);
+  void handle_end(NodeId sender, const SessionEnd& end);
+  void handle_disconnected(NodeId node);
+
+ private:
+  void handle_timer();
+  void send_register();
+  void send_heartbeat();
+  void schedule_heartbeat();
+  void end_session();
+  void publish_down_nodes(const std::set<NodeId>& down_nodes);
+
+  AgentContext& context_;
+  MetadataCache& cache_;
+  Discovery& discovery_;
+  LeaderTracker& leaders_;
+
+  // NodeId{} between two attempts.
+  NodeId target_;
+  std::uint64_t session_id_ = 0;
+  bool is_established_ = false;
+  bool is_heartbeat_scheduled_ = false;
+  std::uint32_t failure_count_ = 0;
+  MonotonicTime last_update_time_;
+  MonotonicTime last_heartbeat_time_;
+  std::set<NodeId> down_nodes_;
+  std::unique_ptr<io::Timer> timer_;
+
+  std::map<GroupId, GroupReport> groups_;
+  std::map<GroupId, std::string> problems_;
+  std::set<GroupId> changed_groups_;
+  std::map<GroupId, std::string> changed_problems_;
+};
+
+}  // namespace vrlog::control

@@ -1,0 +1,138 @@
+#include "control/policy/cluster_view.h"
+
+#include "base/log.h"
+#include "control/text.h"
+
+namespace vrlog::control {
+
+void ClusterView::change_metadata(MetadataDelta delta) {
+  delta.version = metadata_.version + 1;
+  const Result<> result = metadata_.apply_delta(delta);
+  CHECK(result, "{}", result.error().message);
+  if (!delta.assignments.empty() || !delta.deleted_topics.empty()) groups_by_node_.clear();
+  if (!delta.deleted_topics.empty()) {
+    std::erase_if(groups_, [this](const auto& entry) {
+      if (metadata_.topics.contains(entry.first.topic)) return false;
+      nodes_[entry.second.leader].led_groups.erase(entry.first);
+      mismatched_groups_.erase(entry.first);
+      return true;
+    });
+  }
+  changes_.push_back(std::move(delta));
+}
+
+void ClusterView::change_node(NodeId node, Function<void(NodeInfo&)> change) {
+  NodeInfo info = *metadata_.find_node(node);
+  change(info);
+  change_metadata({.nodes = {info}});
+}
+
+void ClusterView::change_targets(const std::vector<Move>& moves) {
+  if (moves.empty()) return;
+  MetadataDelta delta;
+  for (const Move& move : moves) {
+    log_info("event=targets_changed group={} old_targets={} new_targets={}", move.group,
+             join_values(move.old_targets, ","), join_values(move.new_targets, ","));
+    Assignment& assignment = delta.assignments[move.group] = *metadata_.find_assignment(move.group);
+    assignment.target_nodes = move.new_targets;
+  }
+  change_metadata(std::move(delta));
+}
+
+void ClusterView::set_liveness(NodeId node, Liveness liveness) {
+  NodeObservation& observation = nodes_[node];
+  observation = {.liveness = liveness,
+                 .liveness_change_time = now,
+                 .was_ever_up = observation.was_ever_up || liveness == Liveness::kUp};
+  if (liveness == Liveness::kDown) {
+    down_nodes_.insert(node);
+  } else {
+    down_nodes_.erase(node);
+    lost_nodes.erase(node);
+  }
+}
+
+void ClusterView::merge_reports(NodeId node, const ReportSet& reports) {
+  NodeObservation& observation = nodes_[node];
+  observation.report = reports.node;
+  for (const GroupId group : reports.withdrawn_groups) observation.led_groups.erase(group);
+  for (const GroupReport& report : reports.groups) merge_group_report(node, report);
+  for (const auto& [group, reason] : reports.replica_problems) {
+    if (reason.empty()) {
+      observation.replica_problems.erase(group);
+    } else {
+      observation.replica_problems[group] = reason;
+    }
+  }
+}
+
+void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {
+  if (metadata_.find_assignment(report.group) == nullptr) return;
+  const auto [entry, is_new] = groups_.try_emplace(report.group);
+  GroupObservation& observation = entry->second;
+  if (!is_new) {
+    if (report.leader_epoch < observation.leader_epoch) return;
+    nodes_[observation.leader].led_groups.erase(report.group);
+  }
+  observation = {report, node};
+  nodes_[node].led_groups.insert(report.group);
+  if (report.digest_state == DigestState::kMismatched) {
+    mismatched_groups_.insert(report.group);
+  } else if (report.digest_state == DigestState::kMatched) {
+    mismatched_groups_.erase(report.group);
+  }
+}
+
+void ClusterView::clear_observations() {
+  nodes_.clear();
+  down_nodes_.clear();
+  lost_nodes.clear();
+}
+
+const NodeObservation& ClusterView::get_observation(NodeId node) const {
+  static const NodeObservation kUnobserved;
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? kUnobserved : found->second;
+}
+
+const GroupObservation* ClusterView::find_last_report(GroupId group) const {
+  const auto found = groups_.find(group);
+  return found == groups_.end() ? nullptr : &found->second;
+}
+
+const GroupObservation* ClusterView::find_serving_report(GroupId group) const {
+  const GroupObservation* report = find_last_report(group);
+  return report != nullptr && get_observation(report->leader).led_groups.contains(group) ? report
+                                                                                         : nullptr;
+}
+
+std::uint64_t ClusterView::get_stored_size(GroupId group) const {
+  const GroupObservation* report = find_last_report(group);
+  return report == nullptr ? 0 : report->stored_size;
+}
+
+std::vector<std::shared_ptr<const NodeInfo>> ClusterView::list_nodes() const {
+  std::vector<std::shared_ptr<const NodeInfo>> nodes;
+  for (const auto& [id, node] : metadata_.nodes) {
+    if (node->state != NodeState::kDecommissioned) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+const std::vector<GroupId>& ClusterView::list_groups(NodeId node) const {
+  if (groups_by_node_.empty()) {
+    metadata_.for_each_group([this](GroupId group, const Assignment& assignment) {
+      for (const NodeId target : assignment.target_nodes) groups_by_node_[target].push_back(group);
+      for (const format::Member& member : assignment.membership.members) {
+        if (!assignment.has_target(member.node)) groups_by_node_[member.node].push_back(group);
+      }
+    });
+  }
+  return groups_by_node_[node];
+}
+
+std::string ClusterView::format_group(GroupId group) const {
+  return fmt::format("{}/{}", metadata_.find_topic(group.topic)->name, group.partition);
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,101 @@
+#pragma once
+
+#include "control/metadata.h"
+#include "control/options.h"
+#include "control/reports.h"
+
+namespace vrlog::control {
+
+// kUnknown: the observer has not had the time to hear from the node.
+enum class Liveness : std::uint8_t { kUnknown, kUp, kDown };
+
+struct NodeObservation {
+  Liveness liveness = Liveness::kUnknown;
+  MonotonicTime liveness_change_time;
+  bool was_ever_up = false;
+  NodeReport report;
+  std::map<GroupId, std::string> replica_problems;
+  // The groups that the node serves as primary now.
+  std::set<GroupId> led_groups;
+};
+
+// The report of the highest leader epoch. Its sender may have stopped leading.
+struct GroupObservation : GroupReport {
+  NodeId leader;
+};
+
+struct PermitRequest {
+  MonotonicTime last_poll_time;
+  std::string waiting_reason;
+};
+
+struct Move {
+  GroupId group;
+  std::vector<NodeId> old_targets;
+  std::vector<NodeId> new_targets;
+};
+
+// Everything that control decisions depend on: the metadata, with the changes that are not
+// committed yet, and what the nodes have reported. The functions in policy/ and admin/ work on a
+// ClusterView alone, with no I/O.
+class ClusterView {
+ public:
+  ClusterView(ClusterMetadata metadata, const ControlOptions& initial_options)
+      : options(initial_options), metadata_(std::move(metadata)) {}
+
+  const ClusterMetadata& get_metadata() const { return metadata_; }
+  // Gives delta the next version and applies it. This invalidates pointers to the records it holds.
+  void change_metadata(MetadataDelta delta);
+  void change_node(NodeId node, Function<void(NodeInfo&)> change);
+  void change_targets(const std::vector<Move>& moves);
+  bool has_changes() const { return !changes_.empty(); }
+  std::vector<MetadataDelta> take_changes() { return std::exchange(changes_, {}); }
+
+  // Discards the node's earlier reports, except those of groups, which become stale.
+  void set_liveness(NodeId node, Liveness liveness);
+  void merge_reports(NodeId node, const ReportSet& reports);
+  // Makes every node's liveness unknown.
+  void clear_observations();
+
+  const NodeObservation& get_observation(NodeId node) const;
+  bool is_up(NodeId node) const { return get_observation(node).liveness == Liveness::kUp; }
+  const std::set<NodeId>& get_down_nodes() const { return down_nodes_; }
+  const std::set<GroupId>& get_mismatched_groups() const { return mismatched_groups_; }
+  const GroupObservation* find_last_report(GroupId group) const;
+  // Returns null unless the group has a primary now.
+  const GroupObservation* find_serving_report(GroupId group) const;
+  std::uint64_t get_stored_size(GroupId group) const;
+
+  // Returns the nodes that are not decommissioned.
+  std::vector<std::shared_ptr<const NodeInfo>> list_nodes() const;
+  // Returns the groups that have node as a member or target, until the next change of assignments.
+  const std::vector<GroupId>& list_groups(NodeId node) const;
+  // Returns "<topic name>/<partition>".
+  std::string format_group(GroupId group) const;
+
+  ControlOptions options;
+  MonotonicTime now;
+  // NodeId{} in the view that a node builds while it reaches no control primary.
+  NodeId control_primary;
+  std::map<NodeId, PermitRequest> permit_requests;
+  // Set while nodes are being upgraded. Only a later failure pauses the roll.
+  std::optional<MonotonicTime> roll_start_time;
+  // The moves of the running rebalance that have not started. A new primary plans them again.
+  std::optional<std::vector<Move>> pending_moves;
+  // The nodes of racks whose loss an operator has confirmed.
+  std::set<NodeId> lost_nodes;
+
+ private:
+  void merge_group_report(NodeId node, const GroupReport& report);
+
+  ClusterMetadata metadata_;
+  std::vector<MetadataDelta> changes_;
+  std::map<NodeId, NodeObservation> nodes_;
+  std::map<GroupId, GroupObservation> groups_;
+  std::set<NodeId> down_nodes_;
+  std::set<GroupId> mismatched_groups_;
+  // Built on demand; empty after a change of assignments.
+  mutable std::map<NodeId, std::vector<GroupId>> groups_by_node_;
+};
+
+}  // namespace vrlog::control

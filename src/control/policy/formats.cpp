@@ -1,0 +1,246 @@
+#include "control/policy/formats.h"
+
+#include "base/log.h"
+#include "control/text.h"
+
+namespace vrlog::control {
+namespace {
+
+bool is_selected(const std::set<TopicId>& topics, TopicId topic) {
+  return topics.empty() || topics.contains(topic);
+}
+
+void change_formats(ClusterView& view, FormatState formats,
+                    std::vector<TopicDefinition> topics = {}) {
+  log_info("event=formats_changed level={} floor={} topic_count={}", formats.level, formats.floor,
+           topics.size());
+  formats.change_version = view.get_metadata().version + 1;
+  view.change_metadata({.formats = std::move(formats), .topics = std::move(topics)});
+}
+
+// Brings the versions of the selected topics, and the cluster's level if all are, into range.
+void clamp_versions(ClusterView& view, const std::set<TopicId>& selection,
+                    format::VersionRange range) {
+  FormatState formats = view.get_metadata().formats;
+  formats.pending_finalize.reset();
+  if (selection.empty()) formats.level = std::clamp(formats.level, range.min, range.max);
+  std::vector<TopicDefinition> topics;
+  for (const auto& [id, topic] : view.get_metadata().topics) {
+    if (!is_selected(selection, id) || range.contains(topic->format_version)) continue;
+    topics.emplace_back(*topic).format_version =
+        std::clamp(topic->format_version, range.min, range.max);
+  }
+  change_formats(view, std::move(formats), std::move(topics));
+}
+
+// Returns "<group> <problem>" for the first selected group that has no primary or for which
+// describe_problem(report) is not empty.
+std::string find_group_problem(const ClusterView& view, const std::set<TopicId>& topics,
+                               Function<std::string(const GroupReport&)> describe_problem) {
+  std::string result;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
+    if (!result.empty() || assignment.is_sealed || !is_selected(topics, group.topic)) return;
+    const GroupObservation* report = view.find_serving_report(group);
+    const std::string problem = report == nullptr ? "has no primary" : describe_problem(*report);
+    if (!problem.empty()) result = fmt::format("{} {}", view.format_group(group), problem);
+  });
+  return result;
+}
+
+std::string find_unconverted_group(const ClusterView& view, const std::set<TopicId>& topics) {
+  return find_group_problem(view, topics, [&](const GroupReport& report) -> std::string {
+    if (report.format_version == view.get_metadata().find_topic(report.group.topic)->format_version)
+      return {};
+    return fmt::format("is at format version {}", report.format_version);
+  });
+}
+
+// Nodes that are down convert when they return.
+std::string find_unconverted_node(const ClusterView& view) {
+  const FormatState& formats = view.get_metadata().formats;
+  for (const auto& node : view.list_nodes()) {
+    const NodeReport& report = view.get_observation(node->id).report;
+    if (!view.get_down_nodes().contains(node->id) &&
+        (report.converted_version < formats.change_version ||
+         report.format_level != formats.level || report.format_floor != formats.floor)) {
+      return fmt::format("node {} has not made format level {} and floor {} durable", node->id,
+                         formats.level, formats.floor);
+    }
+  }
+  return {};
+}
+
+std::string find_unfinished_step(const ClusterView& view, const std::set<TopicId>& topics) {
+  std::string step = find_unconverted_group(view, topics);
+  if (step.empty()) step = find_unconverted_node(view);
+  if (step.empty() &&
+      view.get_metadata().formats.floor > get_active_versions(view.get_metadata()).max) {
+    step = "the format floor has not been lowered";
+  }
+  return step;
+}
+
+// Returns a condition that delays finalize but ends by itself.
+std::string find_finalize_delay(const ClusterView& view, const std::set<TopicId>& topics) {
+  for (const auto& node : view.list_nodes()) {
+    if (!view.is_up(node->id)) return fmt::format("node {} has not reported", node->id);
+    if (node->permit) return fmt::format("node {} is catching up after its restart", node->id);
+  }
+  return find_group_problem(view, topics, [](const GroupReport& report) {
+    return report.digest_state == DigestState::kPending ? "has not compared state digests" : "";
+  });
+}
+
+Result<> check_revert(const ClusterView& view, FormatVersion version,
+                      const std::set<TopicId>& topics) {
+  for (const auto& node : view.list_nodes()) {
+    if (version < node->format_versions.min) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "cannot revert to format version {}: node {} supports only {}", version,
+                        node->id, node->format_versions);
+    }
+  }
+  Result<> result;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& /*assignment*/) {
+    const GroupObservation* report = view.find_last_report(group);
+    if (result && is_selected(topics, group.topic) && report != nullptr &&
+        report->format_version > version && !report->revert_blocker.empty()) {
+      result = make_error(ErrorCode::kFailedPrecondition,
+                          "cannot revert to format version {}: {} uses {}", version,
+                          view.format_group(group), report->revert_blocker);
+    }
+  });
+  return result;
+}
+
+}  // namespace
+
+Result<> check_build_versions(const ClusterMetadata& metadata, format::VersionRange versions) {
+  if (versions.max < metadata.formats.floor) {
+    return make_error(
+        ErrorCode::kUnsupportedVersion,
+        "the cluster uses format version {} and this build supports only {}; use a newer "
+        "build, or run `vrlog upgrade revert` first",
+        metadata.formats.floor, versions);
+  }
+  const FormatVersion lowest = get_active_versions(metadata).min;
+  if (lowest < versions.min) {
+    return make_error(
+        ErrorCode::kUnsupportedVersion,
+        "the cluster uses format version {} and this build supports only {}; run `vrlog "
+        "upgrade finalize` on a release that supports both first",
+        lowest, versions);
+  }
+  return {};
+}
+
+format::VersionRange get_common_versions(const ClusterView& view) {
+  format::VersionRange range;
+  for (const auto& node : view.list_nodes()) {
+    range = {std::max(range.min, node->format_versions.min),
+             std::min(range.max, node->format_versions.max)};
+  }
+  return range;
+}
+
+format::VersionRange get_active_versions(const ClusterMetadata& metadata,
+                                         const std::set<TopicId>& topics) {
+  const FormatVersion first = topics.empty() ? metadata.formats.level
+                                             : metadata.find_topic(*topics.begin())->format_version;
+  format::VersionRange range{first, first};
+  for (const auto& [id, topic] : metadata.topics) {
+    if (!is_selected(topics, id)) continue;
+    range = {std::min(range.min, topic->format_version),
+             std::max(range.max, topic->format_version)};
+  }
+  return range;
+}
+
+std::vector<std::string> list_finalize_blockers(const ClusterView& view, FormatVersion version) {
+  std::vector<std::string> blockers;
+  for (const auto& node : view.list_nodes()) {
+    if (view.get_down_nodes().contains(node->id)) {
+      blockers.push_back(fmt::format("node {} is down (start or decommission it)", node->id));
+    } else if (!node->format_versions.contains(version)) {
+      blockers.push_back(fmt::format("node {} runs release {:?}, which supports only {}", node->id,
+                                     node->build_version, node->format_versions));
+    } else if (node->permit && node->permit->process_id == node->process_id) {
+      blockers.push_back(fmt::format("node {} holds a restart permit", node->id));
+    }
+  }
+  for (const GroupId group : view.get_mismatched_groups()) {
+    blockers.push_back(fmt::format("the state digests of {} differ", view.format_group(group)));
+  }
+  return blockers;
+}
+
+Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
+                                    const std::set<TopicId>& topics) {
+  FormatState formats = view.get_metadata().formats;
+  if (get_active_versions(view.get_metadata(), topics).min >= version)
+    return find_unfinished_step(view, topics);
+  if (!formats.pending_finalize) {
+    const std::vector<std::string> blockers = list_finalize_blockers(view, version);
+    if (!blockers.empty()) {
+      const std::size_t shown_count = std::min<std::size_t>(blockers.size(), 10);
+      return make_error(ErrorCode::kFailedPrecondition, "cannot finalize format version {}: {}{}",
+                        version, join_values(std::span(blockers).first(shown_count), "; "),
+                        shown_count < blockers.size() ? "; and more" : "");
+    }
+    std::string delay = find_finalize_delay(view, topics);
+    if (!delay.empty()) return delay;
+    formats.pending_finalize = {
+        .version = version, .previous_floor = formats.floor, .topics = topics};
+    formats.floor = std::max(formats.floor, version);
+    change_formats(view, formats);
+  }
+  return fmt::format("the nodes are raising their format floor to {}", formats.floor);
+}
+
+Result<std::string> revert_format(ClusterView& view, FormatVersion version,
+                                  const std::set<TopicId>& topics) {
+  const FormatVersion highest = get_active_versions(view.get_metadata(), topics).max;
+  if (highest > version + 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "revert goes back one version at a time: format_version={} is not {}",
+                      version, highest - 1);
+  }
+  if (highest > version) {
+    TRY(check_revert(view, version, topics));
+    // Only a serving primary can say whether its group uses a newer feature.
+    std::string delay = find_group_problem(view, topics, [](const GroupReport&) { return ""; });
+    if (!delay.empty()) return delay;
+    clamp_versions(view, topics, {.max = version});
+  }
+  cancel_pending_finalize(view);
+  return find_unfinished_step(view, topics);
+}
+
+void cancel_pending_finalize(ClusterView& view) {
+  FormatState formats = view.get_metadata().formats;
+  if (!formats.pending_finalize) return;
+  log_warning("event=finalize_cancelled format_version={}", formats.pending_finalize->version);
+  formats.floor = formats.pending_finalize->previous_floor;
+  formats.pending_finalize.reset();
+  change_formats(view, std::move(formats));
+}
+
+void advance_format_change(ClusterView& view) {
+  FormatState formats = view.get_metadata().formats;
+  if (const std::optional<PendingFinalize>& pending = formats.pending_finalize) {
+    if (!list_finalize_blockers(view, pending->version).empty()) {
+      cancel_pending_finalize(view);
+    } else if (find_unconverted_node(view).empty()) {
+      clamp_versions(view, pending->topics, {.min = pending->version});
+    }
+    return;
+  }
+  const FormatVersion highest = get_active_versions(view.get_metadata()).max;
+  if (formats.floor > highest && find_unconverted_node(view).empty() &&
+      find_unconverted_group(view, {}).empty()) {
+    formats.floor = highest;
+    change_formats(view, std::move(formats));
+  }
+}
+
+}  // namespace vrlog::control

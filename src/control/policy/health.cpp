@@ -1,0 +1,61 @@
+#include "control/policy/health.h"
+
+#include "control/text.h"
+
+namespace vrlog::control {
+namespace {
+
+// Returns an empty string if nothing is known to be wrong with the member on node.
+std::string describe_member_problem(const ClusterView& view, GroupId group, NodeId node) {
+  const NodeObservation& observation = view.get_observation(node);
+  if (observation.liveness == Liveness::kDown) return fmt::format("node {} is down", node);
+  if (observation.liveness == Liveness::kUnknown)
+    return fmt::format("node {} has not reported", node);
+  const auto problem = observation.replica_problems.find(group);
+  if (problem == observation.replica_problems.end()) return {};
+  return fmt::format("node {}: {}", node, problem->second);
+}
+
+}  // namespace
+
+bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node) {
+  const NodeObservation& observation = view.get_observation(node);
+  return std::ranges::count(report.in_sync_nodes, node) > 0 &&
+         observation.liveness == Liveness::kUp &&
+         !observation.replica_problems.contains(report.group);
+}
+
+GroupHealth get_group_health(const ClusterView& view, GroupId group) {
+  const GroupObservation* report = view.find_serving_report(group);
+  std::vector<std::string> reasons;
+  if (report == nullptr) reasons.emplace_back("no primary");
+  if (view.get_mismatched_groups().contains(group))
+    reasons.emplace_back("the state digests differ");
+  std::size_t unknown_count = 0;
+  for (const format::Member& member :
+       view.get_metadata().find_assignment(group)->membership.members) {
+    if (report != nullptr && is_in_sync(view, *report, member.node)) continue;
+    if (view.get_observation(member.node).liveness == Liveness::kUnknown) ++unknown_count;
+    std::string problem = describe_member_problem(view, group, member.node);
+    if (!problem.empty()) {
+      reasons.push_back(std::move(problem));
+    } else if (report != nullptr) {
+      reasons.push_back(fmt::format("node {} is catching up", member.node));
+    }
+  }
+  if (reasons.empty()) return {};
+  Health health = unknown_count == reasons.size() ? Health::kUnknown : Health::kDegraded;
+  if (report == nullptr) health = unknown_count > 0 ? Health::kUnknown : Health::kUnavailable;
+  return {.health = health, .reason = join_values(reasons, "; ")};
+}
+
+std::size_t count_lagging_replicas(const ClusterView& view, NodeId node) {
+  return std::ranges::count_if(view.list_groups(node), [&](GroupId group) {
+    const Assignment& assignment = *view.get_metadata().find_assignment(group);
+    if (assignment.is_sealed || assignment.membership.find_member(node) == nullptr) return false;
+    const GroupObservation* report = view.find_serving_report(group);
+    return report == nullptr || !is_in_sync(view, *report, node);
+  });
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "control/policy/cluster_view.h"
+
+namespace vrlog::control {
+
+// In order of severity.
+enum class Health : std::uint8_t { kHealthy, kUnknown, kDegraded, kUnavailable };
+
+struct GroupHealth {
+  Health health = Health::kHealthy;
+  std::string reason;
+};
+
+// Returns whether the primary lists node as in sync and node itself is up and agrees.
+bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node);
+
+GroupHealth get_group_health(const ClusterView& view, GroupId group);
+
+// Counts the groups in which node is a member that is not in sync. Sealed groups are left out.
+std::size_t count_lagging_replicas(const ClusterView& view, NodeId node);
+
+}  // namespace vrlog::control

@@ -1,0 +1,187 @@
+#include "control/policy/permits.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "control/policy/health.h"
+#include "control/text.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr Duration kRequestLifetime = 5s;
+
+bool has_permit(const ClusterMetadata& metadata, NodeId node) {
+  return metadata.find_node(node)->permit.has_value();
+}
+
+// Returns true only if every group of node is known to work without it.
+bool is_voting_nowhere(const ClusterView& view, NodeId node) {
+  if (view.get_down_nodes().contains(node)) return true;
+  const std::vector<GroupId>& groups = view.list_groups(node);
+  return !groups.empty() && std::ranges::all_of(groups, [&](GroupId group) {
+    const GroupObservation* report = view.find_serving_report(group);
+    return report != nullptr && std::ranges::count(report->in_sync_nodes, node) == 0;
+  });
+}
+
+std::string find_group_blocker(const ClusterView& view, GroupId group, NodeId node) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const Assignment& assignment = *metadata.find_assignment(group);
+  if (assignment.is_sealed || assignment.membership.members.size() == 1) return {};
+  const GroupObservation* report = view.find_serving_report(group);
+  // A diverged group gets its majority back only through the rollback that needs this permit.
+  const bool is_diverged = view.get_mismatched_groups().contains(group);
+  std::size_t remaining_count = 0;
+  NodeId other_holder;
+  for (const format::Member& member : assignment.membership.members) {
+    if (member.node == node) continue;
+    if (has_permit(metadata, member.node)) {
+      other_holder = member.node;
+    } else if (is_diverged || (report != nullptr && is_in_sync(view, *report, member.node))) {
+      ++remaining_count;
+    }
+  }
+  // The targets can become the members at any time.
+  std::size_t absent_target_count = 0;
+  for (const NodeId target : assignment.target_nodes) {
+    if (target != node && has_permit(metadata, target)) other_holder = target;
+    if (target == node || has_permit(metadata, target)) ++absent_target_count;
+  }
+  if (remaining_count >= assignment.membership.get_majority_size() &&
+      absent_target_count <= std::max<std::size_t>(1, assignment.target_nodes.size() / 2)) {
+    return {};
+  }
+  return fmt::format("{} would have no caught-up majority: {}", view.format_group(group),
+                     other_holder != NodeId{}
+                         ? fmt::format("node {} holds a restart permit", other_holder)
+                         : get_group_health(view, group).reason);
+}
+
+// Until one node runs a build, one node at a time tries it.
+std::string find_canary_blocker(const ClusterMetadata& metadata, NodeId node,
+                                const std::string& build_id) {
+  NodeId canary;
+  for (const auto& [id, info] : metadata.nodes) {
+    if (info->build_id == build_id && !info->permit) return {};
+    if (id != node && info->permit && info->permit->target_build_id == build_id) canary = id;
+  }
+  if (canary == NodeId{}) return {};
+  return fmt::format("node {} is the first to try build {:?}", canary, build_id);
+}
+
+std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
+                                const std::string& build_id) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  if (const auto blocked = metadata.roll.blocked_builds.find(build_id);
+      blocked != metadata.roll.blocked_builds.end()) {
+    return fmt::format("build {:?} is blocked until `vrlog upgrade resume`: {}", build_id,
+                       blocked->second);
+  }
+  if (metadata.formats.pending_finalize) return "`vrlog upgrade finalize` is in progress";
+  if (is_voting_nowhere(view, node.id)) return {};
+  if (!build_id.empty() && !metadata.roll.pause_reason.empty()) {
+    return fmt::format("the roll is paused: {}", metadata.roll.pause_reason);
+  }
+  if (!build_id.empty() && build_id != node.previous_build_id &&
+      !view.get_mismatched_groups().empty()) {
+    return fmt::format("the state digests of {} differ, so only a rollback is permitted",
+                       view.format_group(*view.get_mismatched_groups().begin()));
+  }
+  for (const GroupId group : view.list_groups(node.id)) {
+    std::string blocker = find_group_blocker(view, group, node.id);
+    if (!blocker.empty()) return blocker;
+  }
+  return build_id.empty() ? "" : find_canary_blocker(metadata, node.id, build_id);
+}
+
+bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
+  if (!view.is_up(node.id)) return false;
+  if (node.process_id == node.permit->process_id) {
+    const auto request = view.permit_requests.find(node.id);
+    return !node.is_draining && request != view.permit_requests.end() &&
+           view.now - request->second.last_poll_time > view.options.permit_timeout;
+  }
+  // Primaries need a moment to report that the previous process has left.
+  const Duration uptime = view.now - view.get_observation(node.id).liveness_change_time;
+  return uptime >= view.options.heartbeat_interval && count_lagging_replicas(view, node.id) == 0;
+}
+
+void update_automatic_pause(ClusterView& view) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  RollState roll = metadata.roll;
+  if (!roll.pause_reason.empty() && roll.failed_nodes.empty()) return;
+  for (const NodeId node : view.get_down_nodes()) {
+    const NodeObservation& observation = view.get_observation(node);
+    if (view.roll_start_time && observation.was_ever_up &&
+        observation.liveness_change_time > *view.roll_start_time && !has_permit(metadata, node)) {
+      roll.failed_nodes.insert(node);
+    }
+  }
+  std::erase_if(roll.failed_nodes, [&](NodeId node) {
+    return view.is_up(node) || metadata.find_node(node)->state != NodeState::kActive;
+  });
+  if (roll.failed_nodes == metadata.roll.failed_nodes) return;
+  if (roll.failed_nodes.empty()) {
+    roll.pause_reason.clear();
+    log_info("event=roll_resumed");
+  } else {
+    hit_probe<"control.roll_paused_by_failure">();
+    roll.pause_reason = fmt::format("node {} failed; start it, or run `vrlog upgrade resume`",
+                                    join_values(roll.failed_nodes, ", "));
+    log_warning("event=roll_paused failed_nodes={}", join_values(roll.failed_nodes, ","));
+  }
+  view.change_metadata({.roll = std::move(roll)});
+}
+
+}  // namespace
+
+std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id) {
+  const NodeInfo& info = *view.get_metadata().find_node(node);
+  if (!target_build_id.empty() && !view.roll_start_time) view.roll_start_time = view.now;
+  const bool is_held = info.permit && info.permit->process_id == info.process_id &&
+                       info.permit->target_build_id == target_build_id;
+  std::string blocker = is_held ? "" : find_permit_blocker(view, info, target_build_id);
+  view.permit_requests[node] = {.last_poll_time = view.now, .waiting_reason = blocker};
+  if (!is_held && blocker.empty()) {
+    log_info("event=permit_granted node={} target_build_id={:?}", node, target_build_id);
+    view.change_node(node, [&](NodeInfo& changed) {
+      changed.permit = {.process_id = changed.process_id, .target_build_id = target_build_id};
+    });
+  }
+  return blocker;
+}
+
+void release_permit(ClusterView& view, NodeId node) {
+  view.permit_requests.erase(node);
+  if (!has_permit(view.get_metadata(), node)) return;
+  log_info("event=permit_released node={}", node);
+  view.change_node(node, [](NodeInfo& info) {
+    info.permit.reset();
+    info.is_draining = false;
+  });
+}
+
+std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata) {
+  std::vector<NodeId> holders;
+  for (const auto& [id, node] : metadata.nodes) {
+    if (node->permit) holders.push_back(id);
+  }
+  return holders;
+}
+
+void advance_roll(ClusterView& view) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  for (const NodeId node : list_permit_holders(metadata)) {
+    // The timeout of a permit from an earlier control primary starts now.
+    view.permit_requests.try_emplace(node, PermitRequest{.last_poll_time = view.now});
+    if (has_permit_ended(view, *metadata.find_node(node))) release_permit(view, node);
+  }
+  std::erase_if(view.permit_requests, [&](const auto& entry) {
+    return view.now - entry.second.last_poll_time > kRequestLifetime &&
+           !has_permit(metadata, entry.first);
+  });
+  if (view.permit_requests.empty()) view.roll_start_time.reset();
+  update_automatic_pause(view);
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "control/policy/cluster_view.h"
+
+namespace vrlog::control {
+
+// Grants node a restart permit and returns an empty string, or returns why it must wait. Every
+// group of node keeps an in-sync majority without it and the other permit holders; a group with one
+// member is exempt. target_build_id is empty for a drain, which a paused roll does not delay.
+std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id);
+
+void release_permit(ClusterView& view, NodeId node);
+
+std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata);
+
+// Ends permits that are used or expired, pauses a roll when another node fails, and resumes it when
+// that node is back.
+void advance_roll(ClusterView& view);
+
+}  // namespace vrlog::control

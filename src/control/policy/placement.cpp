@@ -1,0 +1,120 @@
+#include "control/policy/placement.h"
+
+#include "control/policy/layout.h"
+
+namespace vrlog::control {
+namespace {
+
+// Deals out the ring's nodes in passes, each of which gives every node one more replica.
+class NodeQueue {
+ public:
+  explicit NodeQueue(const Layout& layout) : layout_(layout) {
+    for (std::size_t index = 0; index < layout.ring.size(); ++index) {
+      insert_node({.replica_count = layout.ring[index].groups.size(), .ring_index = index});
+    }
+  }
+
+  std::vector<NodeId> take_nodes(std::size_t replica_count) {
+    std::vector<NodeId> targets;
+    std::vector<Position> taken;
+    while (targets.size() < replica_count) {
+      const std::size_t rack_limit = layout_.get_rack_limit(targets.size() + 1);
+      const auto next = std::ranges::find_if(queue_, [&](const Position& position) {
+        return layout_.count_in_rack(targets, layout_.ring[position.ring_index].rack_index) <
+               rack_limit;
+      });
+      CHECK(next != queue_.end(), "replica_count={} rack_limit={}", replica_count, rack_limit);
+      targets.push_back(layout_.ring[next->ring_index].id);
+      taken.push_back(*next);
+      queue_.erase(next);
+    }
+    for (Position position : taken) {
+      ++position.pass;
+      ++position.replica_count;
+      insert_node(position);
+    }
+    return targets;
+  }
+
+ private:
+  struct Position {
+    std::size_t pass = 0;
+    std::size_t replica_count = 0;
+    std::size_t order = 0;
+    std::size_t ring_index = 0;
+
+    auto operator<=>(const Position&) const = default;
+  };
+
+  // Passes start at different nodes. Otherwise a node could share all its groups with the same two
+  // peers, which would take over all its load and be the only sources for its rebuild.
+  void insert_node(Position position) {
+    constexpr std::array<std::size_t, 7> kRotations{0, 1, 0, 2, 4, 3, 2};
+    const std::size_t rotation = kRotations[position.replica_count % kRotations.size()];
+    position.order = (position.ring_index + rotation) % layout_.ring.size();
+    queue_.insert(position);
+  }
+
+  const Layout& layout_;
+  std::set<Position> queue_;
+};
+
+}  // namespace
+
+Result<> validate_replica_count(std::string_view name, std::size_t replica_count) {
+  if (replica_count == 1 || replica_count == 3 || replica_count == 5) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} is {}, but must be 3 or 5 (or 1, for development)", name, replica_count);
+}
+
+Result<> check_node_count(const ClusterMetadata& metadata, std::size_t replica_count) {
+  const std::size_t node_count = list_active_nodes(metadata).size();
+  if (node_count >= replica_count) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "replicas={} exceeds the {} active nodes",
+                    replica_count, node_count);
+}
+
+Assignment make_founding_assignment(const ClusterMetadata& metadata, GroupId group,
+                                    const std::vector<NodeId>& nodes, FormatVersion version) {
+  Assignment assignment{.target_nodes = nodes, .founding_format_version = version};
+  for (const NodeId node : nodes) {
+    const DiskId disk = metadata.find_node(node)->disk_id;
+    assignment.membership.members.push_back(
+        {node, format::derive_founding_incarnation(disk, group)});
+  }
+  return assignment;
+}
+
+Result<std::map<GroupId, Assignment>> place_partitions(const ClusterView& view,
+                                                       const TopicDefinition& topic,
+                                                       std::uint32_t partition_count) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  TRY(check_node_count(metadata, topic.replica_count));
+  Layout layout(view, topic.id, topic.replica_count);
+  NodeQueue queue(layout);
+  const std::size_t first_group_index = layout.groups.size();
+  const Topic* existing = metadata.find_topic(topic.id);
+  absl::flat_hash_map<NodeId, std::size_t> primary_counts;
+  for (std::uint32_t index = existing == nullptr ? 0 : existing->partitions.size();
+       index < partition_count; ++index) {
+    std::vector<NodeId> targets = queue.take_nodes(topic.replica_count);
+    std::ranges::rotate(targets, std::ranges::min_element(targets, {}, [&](NodeId node) {
+                          return primary_counts[node];
+                        }));
+    // The second member leads after the first fails, so a node's groups alternate between peers.
+    const std::size_t primary_count = primary_counts[targets.front()]++;
+    if (primary_count % 2 == 1) std::reverse(targets.begin() + 1, targets.end());
+    layout.groups.push_back({.id = {.topic = topic.id, .partition = index}});
+    layout.set_targets(layout.groups.size() - 1, std::move(targets));
+  }
+  layout.balance_primaries(first_group_index);
+
+  std::map<GroupId, Assignment> assignments;
+  for (const Layout::Group& group : std::span(layout.groups).subspan(first_group_index)) {
+    assignments[group.id] =
+        make_founding_assignment(metadata, group.id, group.targets, topic.format_version);
+  }
+  return assignments;
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,125 @@
+#include "control/policy/repair.h"
+
+#include "base/log.h"
+#include "control/policy/layout.h"
+
+namespace vrlog::control {
+namespace {
+
+// Bounds the time for which one call occupies the event loop.
+constexpr std::size_t kMaxRepairCount = 256;
+
+std::set<NodeId> list_evicted_nodes(const ClusterView& view) {
+  std::set<NodeId> nodes = view.lost_nodes;
+  for (const auto& [id, node] : view.get_metadata().nodes) {
+    if (node->state != NodeState::kActive) nodes.insert(id);
+  }
+  std::optional<std::set<std::string>> down_racks;
+  for (const NodeId node : view.get_down_nodes()) {
+    if (view.now - view.get_observation(node).liveness_change_time <
+        view.options.rereplication_delay)
+      continue;
+    if (!down_racks) down_racks = list_down_racks(view);
+    if (!down_racks->contains(view.get_metadata().find_node(node)->rack)) nodes.insert(node);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout,
+                                   std::vector<NodeId> targets, std::size_t replica_count,
+                                   const std::set<NodeId>& evicted_nodes) {
+  const auto get_removal_priority = [&](NodeId node) {
+    const std::optional<std::size_t> index = layout.find_ring_index(node);
+    return std::tuple(evicted_nodes.contains(node), !view.is_up(node), node != targets.front(),
+                      layout.count_in_rack(targets, layout.get_rack_index(node)),
+                      index ? layout.ring[*index].groups.size() : SIZE_MAX);
+  };
+  while (targets.size() > replica_count) {
+    targets.erase(std::ranges::max_element(targets, {}, get_removal_priority));
+  }
+  for (NodeId& target : targets) {
+    if (!evicted_nodes.contains(target)) continue;
+    std::vector<NodeId> remaining = targets;
+    std::erase_if(remaining, [&](NodeId node) { return evicted_nodes.contains(node); });
+    target = layout.choose_additional_node(remaining).value_or(target);
+  }
+  while (targets.size() < replica_count) {
+    const std::optional<NodeId> node = layout.choose_additional_node(targets);
+    if (!node) break;
+    targets.push_back(*node);
+  }
+  // An even number of members tolerates no more failures than one fewer.
+  if (targets.size() % 2 == 0) targets.pop_back();
+  return targets;
+}
+
+}  // namespace
+
+bool can_change_targets(const ClusterView& view, const Assignment& assignment,
+                        const std::vector<NodeId>& new_targets) {
+  const std::vector<NodeId>& old_targets = assignment.target_nodes;
+  const auto is_dropped_learner = [&](NodeId node) {
+    return assignment.membership.find_member(node) == nullptr &&
+           std::ranges::count(new_targets, node) == 0 && !view.get_down_nodes().contains(node);
+  };
+  return 2 * std::ranges::count_if(old_targets, is_dropped_learner) < std::ssize(old_targets);
+}
+
+std::set<std::string> list_down_racks(const ClusterView& view) {
+  std::map<std::string, std::vector<NodeId>> racks;
+  for (const auto& node : view.list_nodes()) racks[node->rack].push_back(node->id);
+  std::set<std::string> down_racks;
+  for (const auto& [rack, nodes] : racks) {
+    if (nodes.size() > 1 && std::ranges::includes(view.get_down_nodes(), nodes))
+      down_racks.insert(rack);
+  }
+  return down_racks;
+}
+
+std::size_t repair_assignments(ClusterView& view) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const std::set<NodeId> evicted_nodes = list_evicted_nodes(view);
+  const auto is_evicted = [&](NodeId node) { return evicted_nodes.contains(node); };
+  std::map<TopicId, Layout> layouts;
+  std::vector<Move> moves;
+  metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
+    const std::vector<NodeId>& old_targets = assignment.target_nodes;
+    const std::size_t replica_count = metadata.find_topic(group.topic)->replica_count;
+    if (old_targets.size() == replica_count && std::ranges::none_of(old_targets, is_evicted))
+      return;
+    // A group with no primary cannot change its members, and its last copies must stay where they
+    // are.
+    if (moves.size() == kMaxRepairCount || assignment.is_sealed ||
+        view.find_serving_report(group) == nullptr)
+      return;
+    Layout& layout = layouts.try_emplace(std::min(group.topic, kFirstUserTopic), view, group.topic)
+                         .first->second;
+    std::vector<NodeId> targets =
+        repair_targets(view, layout, old_targets, replica_count, evicted_nodes);
+    if (targets == old_targets || !can_change_targets(view, assignment, targets)) return;
+    const auto position = std::ranges::lower_bound(layout.groups, group, {}, &Layout::Group::id);
+    layout.set_targets(position - layout.groups.begin(), targets);
+    moves.push_back({group, old_targets, std::move(targets)});
+  });
+  view.change_targets(moves);
+  return moves.size();
+}
+
+void finish_decommissions(ClusterView& view) {
+  const auto is_sealed = [&](GroupId group) {
+    return view.get_metadata().find_assignment(group)->is_sealed;
+  };
+  for (const auto& node : view.list_nodes()) {
+    if (node->state != NodeState::kDecommissioning ||
+        !std::ranges::all_of(view.list_groups(node->id), is_sealed))
+      continue;
+    log_info("event=node_decommissioned node={}", node->id);
+    view.change_node(node->id, [](NodeInfo& info) {
+      info.state = NodeState::kDecommissioned;
+      info.is_draining = false;
+      info.permit.reset();
+    });
+  }
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,86 @@
+#include "control/primary/admission.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "control/policy/formats.h"
+
+namespace vrlog::control {
+
+std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& request,
+                                       const WalWitness* witness) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const NodeRegistration& node = request.node;
+  const NodeInfo* known = metadata.find_node(node.id);
+  if (known != nullptr && known->state == NodeState::kDecommissioned &&
+      known->disk_id == node.disk_id && known->process_id != node.process_id) {
+    return SessionEnd{
+        .cause = SessionEndCause::kRefused,
+        .reason = fmt::format("node_id={} is decommissioned; to add the node again, start it "
+                              "with an empty data directory",
+                              node.id)};
+  }
+  // A rollback wins its race with a finalize that has changed no group yet.
+  if (const auto& pending = metadata.formats.pending_finalize;
+      pending && node.format_versions.max < pending->version &&
+      node.format_versions.max >= pending->previous_floor) {
+    cancel_pending_finalize(view);
+  }
+  if (const Result<> result = check_build_versions(metadata, node.format_versions); !result) {
+    return SessionEnd{.cause = SessionEndCause::kUnsupportedVersion,
+                      .reason = result.error().message};
+  }
+  if (witness == nullptr || witness->disk_id != node.disk_id ||
+      witness->process_id == node.process_id)
+    return std::nullopt;
+  const std::vector<std::uint64_t>& positions = request.boot_wal_positions;
+  for (std::size_t shard = 0; shard < std::min(positions.size(), witness->positions.size());
+       ++shard) {
+    if (positions[shard] >= witness->positions[shard]) continue;
+    hit_probe<"control.disk_rollback_detected">();
+    return SessionEnd{
+        .cause = SessionEndCause::kDiskRollback,
+        .reason = fmt::format(
+            "shard {} booted at WAL position {}, but the control group has heard position {}",
+            shard, positions[shard], witness->positions[shard])};
+  }
+  return std::nullopt;
+}
+
+void register_process(ClusterView& view, const NodeRegistration& node) {
+  const NodeInfo* known = view.get_metadata().find_node(node.id);
+  NodeInfo info = known == nullptr ? NodeInfo{} : *known;
+  NodeRegistration& registration = info;
+  if (registration == node && info.registration_version != MetadataVersion{}) return;
+  const bool has_new_disk = known != nullptr && known->disk_id != node.disk_id;
+  if (has_new_disk) hit_probe<"control.disk_replaced">();
+  log_info(
+      "event=node_registered node={} rack={:?} build_version={:?} build_id={:?} has_new_disk={}",
+      node.id, node.rack, node.build_version, node.build_id, has_new_disk);
+  if (info.build_id != node.build_id) info.previous_build_id = info.build_id;
+  if (info.state == NodeState::kDecommissioned) info.state = NodeState::kActive;
+  registration = node;
+  info.registration_version = view.get_metadata().version + 1;
+  info.is_draining = false;
+  view.change_metadata({.nodes = {info}});
+}
+
+void record_memberships(ClusterView& view, const std::vector<GroupReport>& reports) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const auto is_registered = [&](const format::Member& member) {
+    return metadata.nodes.contains(member.node);
+  };
+  MetadataDelta delta;
+  for (const GroupReport& report : reports) {
+    const Assignment* assignment = metadata.find_assignment(report.group);
+    if (assignment == nullptr || report.membership.epoch <= assignment->membership.epoch ||
+        report.membership.members.empty() ||
+        !std::ranges::all_of(report.membership.members, is_registered)) {
+      continue;
+    }
+    Assignment& changed = delta.assignments[report.group] = *assignment;
+    changed.membership = report.membership;
+  }
+  if (!delta.assignments.empty()) view.change_metadata(std::move(delta));
+}
+
+}  // namespace vrlog::control

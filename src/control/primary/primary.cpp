@@ -1,0 +1,162 @@
+#include "control/primary/primary.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "control/admin/operations.h"
+#include "control/policy/formats.h"
+#include "control/policy/permits.h"
+#include "control/policy/rebalance.h"
+#include "control/policy/repair.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr Duration kRepairInterval = 500ms;
+constexpr Duration kWitnessInterval = 10s;
+
+}  // namespace
+
+Primary::Primary(const Dependencies& dependencies, const ClusterMetadata& local_metadata,
+                 LeaderTable leaders)
+    : state_(dependencies.state),
+      host_(dependencies.host),
+      loop_(dependencies.loop),
+      transport_(dependencies.transport),
+      view_(state_.get_metadata(), dependencies.options),
+      quorum_time_(loop_.get_monotonic_time()),
+      observation_start_time_(quorum_time_),
+      witnesses_(state_.get_witnesses()),
+      leaders_(std::move(leaders)),
+      broadcast_version_(state_.get_metadata().version),
+      broadcast_timer_(loop_.create_timer([this] { broadcast_update(); })) {
+  update_time();
+  view_.control_primary = dependencies.local_node;
+  log_info("event=control_primary_started metadata_version={}", broadcast_version_);
+  if (broadcast_version_ == MetadataVersion{}) {
+    view_.change_metadata(local_metadata.make_snapshot());
+    schedule_proposal();
+  }
+  leaders_.remove_deleted_topics(view_.get_metadata());
+}
+
+Primary::~Primary() {
+  log_info("event=control_primary_stopped");
+  end_all_sessions();
+  for (vsr::ProposalCallback& on_outcome : commit_waiters_) on_outcome(vsr::Outcome::kNotExecuted);
+}
+
+bool Primary::has_quorum() const {
+  return loop_.get_monotonic_time() - quorum_time_ < view_.options.session_timeout;
+}
+
+void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)> on_reply) {
+  update_time();
+  const MetadataVersion old_version = view_.get_metadata().version;
+  const Result<std::string> result =
+      run_operation(view_, request.operation, request.arguments_json);
+  const MetadataVersion version = view_.get_metadata().version;
+  const bool has_changes = version != old_version;
+  if (has_changes)
+    log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
+  ReplyBody reply = result ? ReplyBody(AdminReply{version, *result}) : make_failure(result.error());
+  wait_for_commit([has_changes, reply = std::move(reply),
+                   on_reply = std::move(on_reply)](vsr::Outcome outcome) mutable {
+    if (outcome == vsr::Outcome::kCompleted) {
+      on_reply(std::move(reply));
+      return;
+    }
+    const bool may_commit = has_changes && outcome == vsr::Outcome::kUnknown;
+    on_reply(Failure{may_commit ? FailureCode::kTimeout : FailureCode::kUnavailable,
+                     "the control primary changed"});
+  });
+}
+
+void Primary::handle_tick() {
+  update_time();
+  confirm_quorum();
+  if (has_quorum()) {
+    expire_sessions();
+    supervise_cluster();
+  } else {
+    if (!sessions_.empty()) {
+      hit_probe<"control.primary_lost_quorum">();
+      log_warning("event=control_quorum_lost session_count={}", sessions_.size());
+    }
+    end_all_sessions();
+    view_.clear_observations();
+    observation_start_time_ = view_.now;
+  }
+  schedule_proposal();
+}
+
+void Primary::confirm_quorum() {
+  if (is_confirming_quorum_ || view_.now - quorum_time_ < view_.options.session_timeout / 3) return;
+  is_confirming_quorum_ = true;
+  host_.confirm_leadership(
+      lifetime_.guard_callback([this, request_time = view_.now](vsr::Outcome outcome) {
+        is_confirming_quorum_ = false;
+        if (outcome == vsr::Outcome::kCompleted) quorum_time_ = request_time;
+      }));
+}
+
+void Primary::supervise_cluster() {
+  advance_roll(view_);
+  // Plans need the reports of all nodes that are up.
+  if (observation_start_time_) return;
+  advance_format_change(view_);
+  advance_rebalance(view_);
+  if (view_.now >= next_repair_time_) {
+    next_repair_time_ = view_.now + kRepairInterval;
+    repair_assignments(view_);
+    finish_decommissions(view_);
+  }
+  if (view_.now >= next_witness_time_) {
+    next_witness_time_ = view_.now + kWitnessInterval;
+    for (const auto& [node, witness] : witnesses_) {
+      const auto committed = state_.get_witnesses().find(node);
+      if (committed == state_.get_witnesses().end() || committed->second != witness)
+        witnesses_to_propose_[node] = witness;
+    }
+  }
+}
+
+void Primary::wait_for_commit(vsr::ProposalCallback on_outcome) {
+  commit_waiters_.push_back(std::move(on_outcome));
+  schedule_proposal();
+}
+
+void Primary::schedule_proposal() {
+  if (!view_.has_changes() && witnesses_to_propose_.empty() && commit_waiters_.empty()) return;
+  if (std::exchange(is_proposal_scheduled_, true)) return;
+  loop_.defer_task(lifetime_.guard_callback([this] { propose_changes(); }));
+}
+
+// One entry is in flight at a time, so a burst of requests shares the next one.
+void Primary::propose_changes() {
+  const bool has_command = view_.has_changes() || !witnesses_to_propose_.empty();
+  if (has_command && !host_.can_propose()) {
+    is_proposal_scheduled_ = false;
+    return;
+  }
+  auto continue_proposing = lifetime_.guard_callback([this] {
+    is_proposal_scheduled_ = false;
+    schedule_broadcast();
+    schedule_proposal();
+  });
+  auto on_outcome = [waiters = std::exchange(commit_waiters_, {}), has_command,
+                     continue_proposing](vsr::Outcome outcome) mutable {
+    for (vsr::ProposalCallback& waiter : waiters) waiter(outcome);
+    // Later deltas depend on a command, so none may follow one that failed. The view is ending.
+    if (!has_command || outcome == vsr::Outcome::kCompleted) continue_proposing();
+  };
+  if (!has_command) {
+    host_.confirm_leadership(std::move(on_outcome));
+    return;
+  }
+  const Command command{.deltas = view_.take_changes(),
+                        .witnesses = std::exchange(witnesses_to_propose_, {})};
+  host_.propose_command(format::encode_value(command, host_.get_format_version()), 0,
+                        std::move(on_outcome));
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,106 @@
+#pragma once
+
+#include "control/leader_table.h"
+#include "control/policy/cluster_view.h"
+#include "control/primary/state_machine.h"
+#include "control/transport.h"
+
+namespace vrlog::control {
+
+// The control primary of one view: it holds a session with each node, makes all decisions on a
+// ClusterView, proposes them, and sends committed changes to the nodes.
+class Primary {
+ public:
+  struct Dependencies {
+    NodeId local_node;
+    const ControlOptions& options;
+    const ControlState& state;
+    vsr::StateMachineHost& host;
+    io::EventLoop& loop;
+    Transport& transport;
+  };
+
+  // An empty state is initialized from local_metadata, which must then be version 1. leaders is the
+  // local node's table: only reports that differ from it are sent to the nodes.
+  Primary(const Dependencies& dependencies, const ClusterMetadata& local_metadata,
+          LeaderTable leaders);
+  // Ends all sessions, and fails the requests whose changes were not proposed.
+  ~Primary();
+
+  // While this is false the Primary must be given no request: another one may have replaced it.
+  bool has_quorum() const;
+
+  void handle_register(Sender sender, const Register& request);
+  // Returns false if sender has no such session.
+  bool handle_heartbeat(Sender sender, const Heartbeat& heartbeat);
+  void handle_admin(const AdminRequest& request, Function<void(ReplyBody)> on_reply);
+  void handle_connection_closed(net::ConnectionId connection);
+  void handle_tick();
+
+ private:
+  struct Session {
+    std::uint64_t id = 0;
+    net::ConnectionId connection;
+    MonotonicTime last_heard_time;
+    // The registration is committed and SessionStart is sent.
+    bool is_started = false;
+  };
+
+  // A process that wants the node ID of one that may still run.
+  struct Contender {
+    net::ProcessId process_id;
+    MonotonicTime first_request_time;
+  };
+
+  // Defined in sessions.cpp.
+  std::optional<SessionEnd> find_identity_conflict(const NodeRegistration& node);
+  void start_session(NodeId node, MetadataVersion version,
+                     const std::vector<std::uint64_t>& leader_digests);
+  void merge_reports(NodeId node, const ReportSet& reports);
+  void mark_down(NodeId node);
+  void expire_sessions();
+  void end_all_sessions();
+  void schedule_broadcast();
+  void broadcast_update();
+
+  void update_time() { view_.now = loop_.get_monotonic_time(); }
+  void confirm_quorum();
+  void supervise_cluster();
+  // Reports kCompleted once all changes made so far are committed under this primary.
+  void wait_for_commit(vsr::ProposalCallback on_outcome);
+  void schedule_proposal();
+  void propose_changes();
+
+  const ControlState& state_;
+  vsr::StateMachineHost& host_;
+  io::EventLoop& loop_;
+  Transport& transport_;
+  ClusterView view_;
+
+  std::vector<vsr::ProposalCallback> commit_waiters_;
+  bool is_proposal_scheduled_ = false;
+  MonotonicTime quorum_time_;
+  bool is_confirming_quorum_ = false;
+  // Nodes that have no session are unknown until session_timeout after this, and then down.
+  std::optional<MonotonicTime> observation_start_time_;
+  MonotonicTime next_repair_time_;
+
+  std::map<NodeId, Session> sessions_;
+  std::map<net::ConnectionId, NodeId> nodes_by_connection_;
+  std::map<NodeId, Contender> contenders_;
+
+  std::map<NodeId, WalWitness> witnesses_;
+  std::map<NodeId, WalWitness> witnesses_to_propose_;
+  MonotonicTime next_witness_time_;
+
+  LeaderTable leaders_;
+  std::set<GroupId> changed_leaders_;
+  MetadataVersion broadcast_version_;
+  bool has_liveness_changed_ = false;
+  bool is_broadcast_scheduled_ = false;
+  MonotonicTime next_broadcast_time_;
+  std::unique_ptr<io::Timer> broadcast_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::control

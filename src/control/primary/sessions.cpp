@@ -1,0 +1,199 @@
+#include "base/log.h"
+#include "base/probe.h"
+#include "control/primary/admission.h"
+#include "control/primary/primary.h"
+
+namespace vrlog::control {
+namespace {
+
+// The pause after a broadcast grows with the number of sessions, which bounds the share of the CPU
+// that broadcasts take: 100 ms at 1,000 nodes.
+constexpr Duration kBroadcastDelayPerSession = 100us;
+
+}  // namespace
+
+void Primary::handle_register(Sender sender, const Register& request) {
+  update_time();
+  const NodeId node = sender.node;
+  std::optional<SessionEnd> refusal = find_identity_conflict(request.node);
+  if (!refusal) {
+    const auto witness = witnesses_.find(node);
+    refusal =
+        find_refusal(view_, request, witness == witnesses_.end() ? nullptr : &witness->second);
+  }
+  if (refusal) {
+    if (refusal->cause != SessionEndCause::kRetry)
+      log_warning("event=node_refused node={} reason={:?}", node, refusal->reason);
+    refusal->session_id = request.session_id;
+    // A deposed primary must not stop a node on outdated metadata.
+    wait_for_commit(
+        [&transport = transport_, sender, end = *std::move(refusal)](vsr::Outcome outcome) mutable {
+          if (outcome != vsr::Outcome::kCompleted) end.cause = SessionEndCause::kRetry;
+          transport.send_reply(sender.connection, std::move(end));
+        });
+    return;
+  }
+  register_process(view_, request.node);
+  nodes_by_connection_.erase(sessions_[node].connection);
+  nodes_by_connection_[sender.connection] = node;
+  sessions_[node] = {
+      .id = request.session_id, .connection = sender.connection, .last_heard_time = view_.now};
+  if (view_.get_down_nodes().contains(node)) {
+    log_info("event=node_up node={}", node);
+    has_liveness_changed_ = true;
+  }
+  view_.set_liveness(node, Liveness::kUp);
+  merge_reports(node, request.reports);
+  wait_for_commit(lifetime_.guard_callback(
+      [this, node, session_id = request.session_id, version = request.metadata_version,
+       digests = request.leader_digests](vsr::Outcome outcome) {
+        const auto session = sessions_.find(node);
+        if (outcome == vsr::Outcome::kCompleted && session != sessions_.end() &&
+            session->second.id == session_id) {
+          start_session(node, version, digests);
+        }
+      }));
+}
+
+// A process with another disk or address replaces the registered one only once that one is down. It
+// is refused if the registered one is still sending heartbeats well after its first request.
+std::optional<SessionEnd> Primary::find_identity_conflict(const NodeRegistration& node) {
+  const NodeInfo* known = view_.get_metadata().find_node(node.id);
+  if (known == nullptr || known->process_id == node.process_id ||
+      view_.get_down_nodes().contains(node.id) ||
+      (known->peer_address == node.peer_address &&
+       (known->disk_id == node.disk_id || !view_.is_up(node.id)))) {
+    return std::nullopt;
+  }
+  Contender& contender = contenders_[node.id];
+  if (contender.process_id != node.process_id) contender = {node.process_id, view_.now};
+  const auto session = sessions_.find(node.id);
+  if (session == sessions_.end() ||
+      session->second.last_heard_time <
+          contender.first_request_time + view_.options.session_timeout) {
+    return SessionEnd{.contacts = {.primary = view_.control_primary}};
+  }
+  hit_probe<"control.duplicate_node_refused">();
+  return SessionEnd{.cause = SessionEndCause::kRefused,
+                    .reason = describe_duplicate_node(node.id, known->peer_address)};
+}
+
+void Primary::start_session(NodeId node, MetadataVersion version,
+                            const std::vector<std::uint64_t>& leader_digests) {
+  Session& session = sessions_.at(node);
+  session.is_started = true;
+  session.last_heard_time = loop_.get_monotonic_time();
+  Update update{.deltas = state_.list_deltas(version),
+                .leaders = leaders_.list_differences(leader_digests),
+                .down_nodes = view_.get_down_nodes()};
+  transport_.send_reply(session.connection, SessionStart{session.id, std::move(update)});
+}
+
+bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
+  const auto session = sessions_.find(sender.node);
+  if (session == sessions_.end() || session->second.id != heartbeat.session_id ||
+      session->second.connection != sender.connection) {
+    return false;
+  }
+  update_time();
+  session->second.last_heard_time = view_.now;
+  merge_reports(sender.node, heartbeat.changes);
+  return true;
+}
+
+void Primary::merge_reports(NodeId node, const ReportSet& reports) {
+  const NodeInfo& info = *view_.get_metadata().find_node(node);
+  witnesses_[node] = {info.disk_id, info.process_id, reports.node.wal_positions};
+  view_.merge_reports(node, reports);
+  if (reports.groups.empty()) return;
+  record_memberships(view_, reports.groups);
+  for (const GroupReport& report : reports.groups) {
+    if (view_.find_last_report(report.group) != nullptr &&
+        leaders_.merge_leader(make_leader_info(node, report))) {
+      changed_leaders_.insert(report.group);
+    }
+  }
+  schedule_proposal();
+  schedule_broadcast();
+}
+
+void Primary::handle_connection_closed(net::ConnectionId connection) {
+  const auto found = nodes_by_connection_.find(connection);
+  if (found == nodes_by_connection_.end()) return;
+  update_time();
+  mark_down(found->second);
+}
+
+void Primary::mark_down(NodeId node) {
+  if (const auto session = sessions_.extract(node)) {
+    nodes_by_connection_.erase(session.mapped().connection);
+    witnesses_to_propose_[node] = witnesses_.at(node);
+    schedule_proposal();
+  }
+  if (view_.get_metadata().find_node(node)->state != NodeState::kDecommissioned)
+    log_info("event=node_down node={}", node);
+  view_.set_liveness(node, Liveness::kDown);
+  has_liveness_changed_ = true;
+  schedule_broadcast();
+}
+
+void Primary::expire_sessions() {
+  const Duration timeout = view_.options.session_timeout;
+  std::vector<NodeId> silent_nodes;
+  if (observation_start_time_) {
+    bool is_node_expected = false;
+    for (const auto& [id, node] : view_.get_metadata().nodes) {
+      if (view_.get_observation(id).liveness != Liveness::kUnknown) continue;
+      if (node->state == NodeState::kDecommissioned ||
+          view_.now - *observation_start_time_ > timeout) {
+        silent_nodes.push_back(id);
+      } else {
+        is_node_expected = true;
+      }
+    }
+    if (!is_node_expected) observation_start_time_.reset();
+  }
+  for (const auto& [node, session] : sessions_) {
+    if (view_.now - session.last_heard_time > timeout) silent_nodes.push_back(node);
+  }
+  for (const NodeId node : silent_nodes) mark_down(node);
+  // An Update, even an empty one, tells the nodes that this primary still has a quorum.
+  if (view_.now - next_broadcast_time_ >= view_.options.heartbeat_interval) broadcast_update();
+}
+
+void Primary::end_all_sessions() {
+  for (const auto& [node, session] : std::exchange(sessions_, {})) {
+    transport_.send_reply(session.connection, SessionEnd{.session_id = session.id});
+  }
+  nodes_by_connection_.clear();
+}
+
+void Primary::schedule_broadcast() {
+  if (broadcast_version_ == state_.get_metadata().version && changed_leaders_.empty() &&
+      !has_liveness_changed_)
+    return;
+  if (std::exchange(is_broadcast_scheduled_, true)) return;
+  broadcast_timer_->start_timer(
+      std::max(Duration{}, next_broadcast_time_ - loop_.get_monotonic_time()));
+}
+
+void Primary::broadcast_update() {
+  broadcast_timer_->cancel_timer();
+  is_broadcast_scheduled_ = false;
+  next_broadcast_time_ =
+      loop_.get_monotonic_time() + (kBroadcastDelayPerSession * std::ssize(sessions_));
+  Update update{.deltas = state_.list_deltas(broadcast_version_)};
+  broadcast_version_ = state_.get_metadata().version;
+  if (std::ranges::any_of(update.deltas, &MetadataDelta::can_delete_topics))
+    leaders_.remove_deleted_topics(state_.get_metadata());
+  for (const GroupId group : std::exchange(changed_leaders_, {})) {
+    if (const LeaderInfo* leader = leaders_.find_leader(group)) update.leaders.push_back(*leader);
+  }
+  if (std::exchange(has_liveness_changed_, false)) update.down_nodes = view_.get_down_nodes();
+  const Buffer frame = transport_.encode_frame(std::move(update));
+  for (const auto& [node, session] : sessions_) {
+    if (session.is_started) transport_.send_encoded_reply(session.connection, frame);
+  }
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,68 @@
+#include "control/primary/state_machine.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr std::size_t kMaxHistoryRecordCount = 8192;
+
+std::size_t count_records(const MetadataDelta& delta) {
+  return 1 + delta.nodes.size() + delta.topics.size() + delta.assignments.size() +
+         delta.users.size();
+}
+
+}  // namespace
+
+Result<> ControlState::apply_command(Command command) {
+  for (MetadataDelta& delta : command.deltas) {
+    TRY(metadata_.apply_delta(delta));
+    history_record_count_ += count_records(delta);
+    history_.push_back(std::move(delta));
+  }
+  while (history_.size() > 1 && history_record_count_ > kMaxHistoryRecordCount) {
+    history_record_count_ -= count_records(history_.front());
+    history_.pop_front();
+  }
+  for (auto& [node, witness] : command.witnesses) witnesses_[node] = std::move(witness);
+  return {};
+}
+
+std::vector<MetadataDelta> ControlState::list_deltas(MetadataVersion version) const {
+  if (version >= metadata_.version) return {};
+  const std::uint64_t delta_count = metadata_.version - version;
+  if (version == MetadataVersion{} || delta_count > history_.size())
+    return {metadata_.make_snapshot()};
+  return {history_.end() - static_cast<std::ptrdiff_t>(delta_count), history_.end()};
+}
+
+Result<> ControlStateMachine::apply_entry(const format::Entry& entry) {
+  if (entry.kind != format::EntryKind::kCommand) return {};
+  return state_.apply_command(TRY(format::decode_value<Command>(entry.body, entry.version)));
+}
+
+Buffer ControlStateMachine::save_snapshot(FormatVersion version) const {
+  const Command command{.deltas = {state_.get_metadata().make_snapshot()},
+                        .witnesses = state_.get_witnesses()};
+  return format::encode_value(command, version);
+}
+
+Result<> ControlStateMachine::load_snapshot(const Buffer& snapshot, FormatVersion version) {
+  ControlState state;
+  TRY(state.apply_command(TRY(format::decode_value<Command>(snapshot, version))));
+  state_ = std::move(state);
+  return {};
+}
+
+void ControlStateMachine::start_leading() {
+  is_leading_ = true;
+  listener_.start_primary(state_, host_);
+}
+
+void ControlStateMachine::stop_leading() {
+  if (std::exchange(is_leading_, false)) listener_.stop_primary();
+}
+
+void ControlStateMachine::handle_request(vsr::Request /*request*/, vsr::ReplyCallback on_reply) {
+  on_reply({});
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "base/lifetime.h"
+#include "control/messages.h"
+#include "net/peer_network.h"
+
+namespace vrlog::control {
+
+struct Sender {
+  NodeId node;
+  net::ConnectionId connection;
+};
+
+// Carries control messages to any node, the local one included, and matches calls with replies.
+class Transport {
+ public:
+  using Receiver = Function<void(Sender, Message)>;
+
+  Transport(NodeId local_node, io::EventLoop& loop, net::PeerNetwork& network,
+            Receiver local_receiver);
+
+  void set_format_version(FormatVersion version) { version_ = version; }
+  // From now on the local node ID means the successor process.
+  void disable_loopback() { has_loopback_ = false; }
+
+  Buffer encode_frame(const Message& message) const { return encode_message(message, version_); }
+  void send_request(NodeId node, const Message& message);
+  void send_reply(net::ConnectionId connection, const Message& message);
+  void send_encoded_reply(net::ConnectionId connection, const Buffer& frame);
+
+  // Calls on_reply once, never inside this call. kUnavailable means that request had no effect, and
+  // kTimeout that it may have had one.
+  template <typename Reply>
+  void call_node(NodeId node, RequestBody request, Duration timeout,
+                 Function<void(Result<Reply>)> on_reply) {
+    start_call(node, std::move(request), timeout,
+               [on_reply = std::move(on_reply)](ReplyBody body) mutable {
+                 if (Reply* reply = std::get_if<Reply>(&body)) {
+                   on_reply(std::move(*reply));
+                 } else {
+                   on_reply(tl::make_unexpected(convert_failure(body)));
+                 }
+               });
+  }
+
+  void handle_reply(NodeId node, CallReply reply);
+  void handle_disconnected(const net::Disconnection& disconnection);
+
+ private:
+  struct PendingCall {
+    NodeId node;
+    std::unique_ptr<io::Timer> timer;
+    Function<void(ReplyBody)> on_reply;
+  };
+
+  static Error convert_failure(const ReplyBody& body);
+  void start_call(NodeId node, RequestBody request, Duration timeout,
+                  Function<void(ReplyBody)> on_reply);
+  void deliver_locally(const Buffer& frame);
+
+  NodeId local_node_;
+  io::EventLoop& loop_;
+  net::PeerNetwork& network_;
+  Receiver local_receiver_;
+  FormatVersion version_ = format::kSupportedVersions.min;
+  bool has_loopback_ = true;
+  std::uint64_t last_call_id_ = 0;
+  std::map<std::uint64_t, PendingCall> calls_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::control
