@@ -47,9 +47,9 @@ Result<std::vector<OpenedSlot>> RecordTable::read_slots(io::Disk& disk,
     files[copy] = TRY(read_copy(disk, get_copy_path(copy)));
     size = std::max(size, files[copy].size());
   }
-  std::vector<OpenedSlot> slots;
-  for (std::uint32_t index = 0; index < std::max(size, io::kBlockSize) / kSlotSize; ++index) {
-    slots.push_back(choose_copy(TRY(decode_copies(files, index, versions)), index));
+  std::vector<OpenedSlot> slots(std::max(size, io::kBlockSize) / kSlotSize);
+  for (std::uint32_t index = 0; index < slots.size(); ++index) {
+    slots[index] = choose_copy(TRY(decode_copies(files, index, versions)), index);
   }
   return slots;
 }

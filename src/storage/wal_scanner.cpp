@@ -164,12 +164,13 @@ class WalScanner {
       summary = TRY(decode_stored_frame<WalSummary>(payload, options_.path,
                                                     options_.readable_versions, envelope));
     }
+    if (!summary) is_intact = false;
     if (summary) {
       write.heads = summary->current.heads;
       TRY(read_entries(write, payload, envelope.get_frame_size(), is_intact));
       apply_summary(*std::move(summary), range, is_intact);
     }
-    if (!is_intact || !summary) suspect_writes_.push_back(std::move(write));
+    if (!is_intact) suspect_writes_.push_back(std::move(write));
     return {};
   }
 
