@@ -1,0 +1,49 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <deque>
+
+#include "plan.h"
+#include "simulated_node.h"
+
+namespace vrlog::simulation {
+
+// The nodes of a Plan, with the checkers attached to their disks and to the network.
+class Cluster {
+ public:
+  // Cuts power during the disk mutation with crash_index, if there is one.
+  Cluster(environment::World& world, const Plan& plan, std::optional<std::uint64_t> crash_index);
+
+  std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  SimulatedNode& choose_node() { return world_.get_random().choose_element(nodes_); }
+  std::vector<io::Address> list_kafka_addresses();
+  LogChecker& get_logs() { return logs_; }
+  Checksum get_trace() const { return trace_; }
+  std::uint64_t get_mutation_count() const { return mutation_count_; }
+
+  // Calls a random node. on_done is dropped if that node is down or stops.
+  void post_admin_call(const std::string& operation, const nlohmann::json& arguments,
+                       node::Node::AdminCallback on_done = nullptr);
+  // Runs the world until a call has a result that is_done accepts. Aborts after the timeout.
+  void repeat_admin_call(const std::string& operation, const nlohmann::json& arguments,
+                         absl::FunctionRef<bool(const Result<nlohmann::json>&)> is_done);
+
+ private:
+  void add_to_trace(Bytes bytes);
+  environment::DiskFault observe_disk(SimulatedNode& node,
+                                      const environment::DiskOperation& operation);
+
+  environment::World& world_;
+  std::optional<std::uint64_t> crash_index_;
+  std::uint64_t mutation_count_ = 0;
+  Checksum trace_;
+  LogChecker logs_;
+  MessageChecker messages_{logs_};
+  std::deque<SimulatedNode> nodes_;
+};
+
+// How long the cluster may take for each step once no fault is active.
+inline constexpr Duration kProgressTimeout = 90s;
+
+}  // namespace vrlog::simulation

@@ -1,0 +1,96 @@
+#include "disk_faults.h"
+
+#include "base/log.h"
+#include "plan.h"
+
+namespace vrlog::simulation {
+
+environment::FileSystem& UnreliableDisk::begin_damage(std::string_view kind,
+                                                      std::string_view path) {
+  log_info("event=simulator_damages_disk node={} kind={} path={}", node_.get_id(), kind, path);
+  node_.get_disk_observer().mark_damaged();
+  node_.allow_error(ErrorCode::kRestartRequired);
+  return node_.get_machine().get_file_system();
+}
+
+std::string UnreliableDisk::choose_file() {
+  const environment::FileSystem& files = node_.get_machine().get_file_system();
+  const auto pattern = choose_value<std::string_view>(
+      random_,
+      {"/wal", "/wal", "/wal", "/segments/", "/segments/", "/checkpoint", "/records", "/"});
+  std::vector<std::string> paths = files.list_files();
+  std::erase_if(paths, [&](const std::string& path) {
+    return path.find(pattern) == std::string::npos || files.get_file_size(path) == 0;
+  });
+  return paths.empty() ? "" : random_.choose_element(paths);
+}
+
+std::uint64_t UnreliableDisk::choose_position(const std::string& path) {
+  const std::uint64_t size = node_.get_machine().get_file_system().get_file_size(path);
+  if (!path.ends_with("/wal")) return random_.generate_below(size);
+  // Most of a ring is free space or padding, so aim at the first bytes of a recent write.
+  const std::uint64_t block_count = random_.generate_below(choose_value(random_, {2, 6, 30}));
+  return (node_.get_disk_observer().get_last_wal_position(path) + size -
+          (block_count * io::kBlockSize) + random_.generate_below(700)) %
+         size;
+}
+
+void UnreliableDisk::damage_file() {
+  std::string path = choose_file();
+  if (path.empty()) return;
+  const std::uint64_t position = choose_position(path);
+  if (random_.generate_bool(0.3)) {
+    begin_damage("unreadable", path).mark_unreadable(path, position);
+    return;
+  }
+  environment::FileSystem& files = begin_damage("bit_flip", path);
+  // The copies that follow one of a record get the same damage.
+  do {
+    files.flip_bit(path, position, random_.generate_below(8));
+    ++path.back();
+  } while (files.has_path(path) && position < files.get_file_size(path));
+}
+
+void UnreliableDisk::misplace_write() {
+  begin_damage("misplaced_write", "");
+  const std::uint64_t mutation_count = random_.generate_below(20);
+  node_.get_machine().inject_fault_after(
+      mutation_count, choose_value(random_, {environment::DiskFault::kLostWrite,
+                                             environment::DiskFault::kMisdirectedWrite}));
+}
+
+void UnreliableDisk::capture_image() {
+  log_info("event=simulator_captures_disk node={}", node_.get_id());
+  image_ = node_.get_machine().get_file_system().capture_image();
+}
+
+void UnreliableDisk::remove_file() {
+  node_.get_machine().power_off();
+  std::string path = choose_file();
+  if (path.empty()) return;
+  if (random_.generate_bool()) {
+    begin_damage("truncation", path).truncate_file(path, choose_position(path));
+    return;
+  }
+  const std::string parent = path.substr(0, path.rfind('/'));
+  if (parent != node_.get_options().data_directory && random_.generate_bool(0.3)) path = parent;
+  begin_damage("removal", path).remove_tree(path);
+}
+
+void UnreliableDisk::wipe_directory() {
+  node_.get_machine().power_off();
+  const std::string& path = node_.get_options().data_directory;
+  begin_damage("wipe", path).wipe_directory(path);
+}
+
+void UnreliableDisk::restore_image(environment::RestoreLevel level) {
+  if (!image_) {
+    capture_image();
+    return;
+  }
+  node_.get_machine().power_off();
+  begin_damage(level == environment::RestoreLevel::kFile ? "file_restore" : "block_rollback", "/")
+      .restore_image(std::exchange(image_, nullptr), level);
+}
+
+}  // namespace vrlog::simulation

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "simulated_node.h"
+
+namespace vrlog::simulation {
+
+// Changes or loses durable bytes of one node, the only one of its cluster to which that happens.
+class UnreliableDisk {
+ public:
+  UnreliableDisk(SimulatedNode& node, environment::Random& random) : node_(node), random_(random) {}
+
+  SimulatedNode& get_node() const { return node_; }
+
+  // These leave a running node running.
+  void damage_file();
+  void misplace_write();
+  void capture_image();
+  // These cut the power first.
+  void remove_file();
+  void wipe_directory();
+  // Captures an image instead if there is none.
+  void restore_image(environment::RestoreLevel level);
+
+ private:
+  environment::FileSystem& begin_damage(std::string_view kind, std::string_view path);
+  // Returns a nonempty file, or an empty string.
+  std::string choose_file();
+  std::uint64_t choose_position(const std::string& path);
+
+  SimulatedNode& node_;
+  environment::Random& random_;
+  environment::DiskImage image_;
+};
+
+}  // namespace vrlog::simulation

@@ -1,0 +1,78 @@
+#include "disk_observer.h"
+
+#include "storage/record_table.h"
+#include "storage/wal_format.h"
+
+namespace vrlog::simulation {
+
+using storage::kSectorPayloadSize;
+using storage::kSectorSize;
+
+void DiskObserver::observe_operation(const environment::DiskOperation& operation) {
+  if (operation.kind != environment::DiskOperationKind::kWrite) return;
+  if (operation.path.ends_with("/wal")) observe_wal_sectors(operation);
+  if (operation.path.ends_with("/records-3")) observe_record_slots(operation);
+}
+
+void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operation) {
+  const storage::SectorHeader header = storage::peek_sector(operation.bytes);
+  if (header.count == 0) return;
+  const auto write =
+      partial_writes_.try_emplace({std::string(operation.path), header.write_position}).first;
+  last_wal_positions_[write->first.first] = operation.position;
+  auto& [payload, sector_count] = write->second;
+  if (payload.empty()) payload.extend(header.count * kSectorPayloadSize);
+  for (std::size_t index = 0; index < operation.length / kSectorSize; ++index, ++sector_count) {
+    std::copy_n(&operation.bytes[(index * kSectorSize) + storage::kSectorHeaderSize],
+                kSectorPayloadSize, payload.data() + ((header.index + index) * kSectorPayloadSize));
+  }
+  if (sector_count < header.count) return;
+  for (Bytes rest = payload; !rest.empty() && rest[0] != 0;) {
+    const format::Envelope envelope = format::parse_envelope(rest).value();
+    if (envelope.type == format::Entry::kFrameType) {
+      const Buffer frame = Buffer::copy_from(rest.first(envelope.get_frame_size()));
+      logs_.record_durable_entry(node_, format::parse_entry(frame).value());
+    }
+    rest = rest.subspan(envelope.get_frame_size());
+  }
+  partial_writes_.erase(write);
+}
+
+void DiskObserver::observe_record_slots(const environment::DiskOperation& operation) {
+  const Buffer bytes = Buffer::copy_from(operation.bytes);
+  for (std::size_t start = 0; start < bytes.size(); start += storage::kSlotSize) {
+    const auto slot = format::parse_frame(bytes.slice(start, storage::kSlotSize))
+                          .and_then(format::decode_frame<storage::RecordSlot>);
+    const auto* record = slot ? std::get_if<storage::ReplicaRecord>(&slot->content) : nullptr;
+    if (record != nullptr) observe_state(record->state);
+  }
+}
+
+void DiskObserver::observe_state(const format::DurableState& state) {
+  const format::DurableState* previous = logs_.find_state(node_, state.group);
+  if (previous != nullptr && *previous == state) return;
+  if (is_intact_) {
+    CHECK(!state.damage.is_restored && state.damage.lost_heads.empty(),
+          "node={} reports damage of group={} on an intact disk", node_, state.group);
+    CHECK(previous == nullptr || previous->identity != state.identity ||
+              std::tie(previous->membership.epoch, previous->view) <=
+                  std::tie(state.membership.epoch, state.view),
+          "promise 3: node={} lowered the durable view of group={} to {}.{}", node_, state.group,
+          state.membership.epoch, state.view);
+  }
+  logs_.record_durable_state(node_, state);
+}
+
+void DiskObserver::observe_boot(const storage::DataDirectory& directory) {
+  partial_writes_.clear();
+  for (const storage::RecoveredShard& shard : directory.shards) {
+    for (const storage::RecoveredReplica& replica : shard.replicas) {
+      CHECK(!is_intact_ || !replica.is_checkpoint_lost,
+            "node={} lost the checkpoint of group={} on an intact disk", node_, replica.group);
+      if (replica.state) observe_state(*replica.state);
+      for (const format::Entry& entry : replica.entries) logs_.record_durable_entry(node_, entry);
+    }
+  }
+}
+
+}  // namespace vrlog::simulation

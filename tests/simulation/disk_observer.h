@@ -1,0 +1,41 @@
+#pragma once
+
+#include "environment/machine.h"
+#include "log_checker.h"
+#include "storage/data_directory.h"
+
+namespace vrlog::simulation {
+
+// Decodes one node's WAL and record writes as they complete, and reports them to a LogChecker.
+class DiskObserver {
+ public:
+  DiskObserver(NodeId node, LogChecker& logs) : node_(node), logs_(logs) {}
+
+  void observe_operation(const environment::DiskOperation& operation);
+  // Adds the writes that completed during a crash. An intact disk must have lost nothing.
+  void observe_boot(const storage::DataDirectory& directory);
+  // A fault has changed or lost durable bytes.
+  void mark_damaged() { is_intact_ = false; }
+  bool is_intact() const { return is_intact_; }
+  // Returns the file position of the last write with entries to the WAL at path.
+  std::uint64_t get_last_wal_position(const std::string& path) { return last_wal_positions_[path]; }
+
+ private:
+  struct PartialWrite {
+    BufferBuilder payload;
+    std::size_t sector_count = 0;
+  };
+
+  void observe_wal_sectors(const environment::DiskOperation& operation);
+  void observe_record_slots(const environment::DiskOperation& operation);
+  void observe_state(const format::DurableState& state);
+
+  NodeId node_;
+  LogChecker& logs_;
+  bool is_intact_ = true;
+  std::map<std::string, std::uint64_t> last_wal_positions_;
+  // A write that wraps around the ring arrives in two parts.
+  std::map<std::pair<std::string, storage::WalPosition>, PartialWrite> partial_writes_;
+};
+
+}  // namespace vrlog::simulation

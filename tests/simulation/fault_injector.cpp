@@ -1,0 +1,209 @@
+#include "fault_injector.h"
+
+#include "base/log.h"
+
+namespace vrlog::simulation {
+
+using environment::DiskFault;
+using nlohmann::json;
+
+FaultInjector::FaultInjector(environment::World& world, const Plan& plan, Cluster& cluster)
+    : world_(world),
+      random_(world.get_random()),
+      plan_(plan),
+      cluster_(cluster),
+      unreliable_disk_(cluster.choose_node(), random_),
+      replica_count_(plan.replica_count) {
+  while (choices_.empty()) {
+    add_process_faults();
+    add_network_faults();
+    add_disk_faults();
+    add_damage_faults();
+    add_admin_operations();
+  }
+}
+
+void FaultInjector::add_fault(std::string_view name, int weight,
+                              Function<void(SimulatedNode&)> inject) {
+  if (random_.generate_bool()) return;
+  faults_.push_back({name, std::move(inject)});
+  choices_.insert(choices_.end(), weight, &faults_.back());
+}
+
+void FaultInjector::inject_fault() {
+  Fault& fault = *random_.choose_element(choices_);
+  SimulatedNode& node = cluster_.choose_node();
+  log_info("event=simulator_injects fault={} node={}", fault.name, node.get_id());
+  fault.inject(node);
+}
+
+Duration FaultInjector::choose_duration() {
+  const Duration duration =
+      random_.generate_duration({}, choose_value<Duration>(random_, {10ms, 700ms, 3s}));
+  end_time_ = std::max(end_time_, world_.get_elapsed_time() + duration);
+  return duration;
+}
+
+void FaultInjector::schedule_repair(Task repair) {
+  const Duration duration = choose_duration();
+  log_info("event=simulator_schedules_repair delay_ms={}", duration / 1ms);
+  world_.schedule_event(duration, std::move(repair));
+}
+
+void FaultInjector::crash_node(SimulatedNode& node, bool is_power_loss) {
+  if (is_power_loss) node.get_machine().power_off();
+  node.get_machine().kill_processes();
+  node.set_downtime(choose_duration());
+}
+
+void FaultInjector::add_process_faults() {
+  add_fault("kill", 4, [this](SimulatedNode& node) { crash_node(node, false); });
+  add_fault("power_loss", 4, [this](SimulatedNode& node) { crash_node(node, true); });
+  add_fault("crash_of_all", 2, [this](SimulatedNode&) {
+    const bool is_power_loss = random_.generate_bool(0.7);
+    for (SimulatedNode& node : cluster_.get_nodes()) crash_node(node, is_power_loss);
+  });
+  add_fault("crash_during_write", 4, [this](SimulatedNode& node) {
+    const std::uint64_t mutation_count = random_.generate_below(30);
+    node.get_machine().inject_fault_after(
+        mutation_count,
+        choose_value(random_, {DiskFault::kKill, DiskFault::kPowerLoss, DiskFault::kPowerLoss}));
+  });
+  add_fault("pause", 2, [this](SimulatedNode& node) { node.pause_process(choose_duration()); });
+  add_fault("stop", 2, [this](SimulatedNode& node) { node.stop_gracefully(choose_duration()); });
+  add_fault("upgrade", 2, [this](SimulatedNode& node) {
+    node.get_options().build_id = choose_value(random_, {"1", "2"});
+    node.replace_process();
+  });
+  add_fault("clock_jump", 1, [this](SimulatedNode& node) {
+    node.get_machine().shift_wall_clock(random_.generate_duration({}, 48h) - 24h);
+  });
+}
+
+void FaultInjector::add_network_faults() {
+  environment::Fabric& fabric = world_.get_fabric();
+  add_fault("isolation", 3, [this, &fabric](SimulatedNode& node) {
+    // Clients still reach the node, and so can reach a deposed primary.
+    const auto set_partitioned = [this, &fabric, &node](bool is_partitioned) {
+      for (const SimulatedNode& other : cluster_.get_nodes()) {
+        if (&other != &node)
+          fabric.set_partitioned(node.get_machine(), other.get_machine(), is_partitioned);
+      }
+    };
+    set_partitioned(true);
+    schedule_repair([set_partitioned] { set_partitioned(false); });
+  });
+  add_fault("blocked_links", 3, [this, &fabric](SimulatedNode&) {
+    for (std::uint64_t count = random_.generate_between(1, plan_.node_count); count > 0; --count) {
+      const environment::Machine& source = cluster_.choose_node().get_machine();
+      const environment::Machine& destination = cluster_.choose_node().get_machine();
+      if (&source == &destination) continue;
+      log_info("event=simulator_blocks source={} destination={}", source.get_host(),
+               destination.get_host());
+      fabric.set_link_blocked(source, destination, true);
+      schedule_repair([&] { fabric.set_link_blocked(source, destination, false); });
+    }
+  });
+  add_fault("connection_reset", 2, [this, &fabric](SimulatedNode&) {
+    for (const std::uint64_t connection : fabric.list_open_connections()) {
+      if (random_.generate_bool(0.3)) fabric.reset_connection(connection);
+    }
+  });
+}
+
+void FaultInjector::add_disk_faults() {
+  add_fault("disk_stall", 2,
+            [this](SimulatedNode& node) { node.get_machine().stall_disk(choose_duration()); });
+  add_fault("io_error", 1, [this](SimulatedNode& node) {
+    node.allow_error(ErrorCode::kIo);
+    node.get_machine().inject_fault_after(random_.generate_below(30), DiskFault::kError);
+  });
+  add_fault("full_disk", 1, [this](SimulatedNode& node) {
+    environment::FileSystem& files = node.get_machine().get_file_system();
+    // An empty or truncated directory needs space to boot.
+    if (&node == &unreliable_disk_.get_node() && plan_.profile != Profile::kCrash)
+      node.allow_error(ErrorCode::kNoSpace);
+    files.set_capacity(files.get_used_bytes() + choose_value(random_, {0, 512 << 10}));
+    schedule_repair([&files] { files.set_capacity(std::uint64_t{1} << 40U); });
+  });
+}
+
+void FaultInjector::add_damage_faults() {
+  if (plan_.profile == Profile::kCrash) return;
+  const auto add_damage = [this](int weight, auto inject) {
+    add_fault("disk_damage", weight, [this, inject](SimulatedNode&) {
+      inject(unreliable_disk_);
+      SimulatedNode& node = unreliable_disk_.get_node();
+      if (!node.is_running() || random_.generate_bool()) crash_node(node, true);
+    });
+  };
+  add_damage(8, [](UnreliableDisk& disk) { disk.damage_file(); });
+  if (plan_.profile == Profile::kDamage) {
+    add_damage(3, [](UnreliableDisk& disk) { disk.remove_file(); });
+    add_damage(3, [](UnreliableDisk& disk) { disk.wipe_directory(); });
+    add_damage(6,
+               [](UnreliableDisk& disk) { disk.restore_image(environment::RestoreLevel::kFile); });
+  } else {
+    add_damage(6, [](UnreliableDisk& disk) { disk.misplace_write(); });
+    add_damage(10,
+               [](UnreliableDisk& disk) { disk.restore_image(environment::RestoreLevel::kBlock); });
+  }
+}
+
+std::vector<std::uint32_t> FaultInjector::choose_node_ids(std::size_t count) {
+  std::vector<std::uint32_t> ids;
+  while (ids.size() < count) {
+    const std::uint32_t id = cluster_.choose_node().get_id().value;
+    if (std::ranges::count(ids, id) == 0) ids.push_back(id);
+  }
+  return ids;
+}
+
+void FaultInjector::add_admin_operations() {
+  add_fault("partition_move", 5, [this](SimulatedNode&) {
+    cluster_.post_admin_call("partition.move",
+                             {{"topic", kTopicName},
+                              {"partition", random_.generate_below(plan_.partition_count)},
+                              {"nodes", choose_node_ids(replica_count_)}});
+  });
+  add_fault("other_topic", 1, [this](SimulatedNode&) {
+    cluster_.post_admin_call(choose_value(random_, {"topic.create", "topic.delete"}),
+                             {{"name", "other"}});
+  });
+  if (plan_.node_count == 3) return;
+  add_fault("control_move", 2, [this](SimulatedNode&) {
+    const std::size_t count = plan_.node_count >= 5 && random_.generate_bool() ? 5 : 3;
+    cluster_.post_admin_call("cluster.set_control_nodes",
+                             {{"control_nodes", choose_node_ids(count)}});
+  });
+  add_fault("rebalance", 1, [this](SimulatedNode&) {
+    cluster_.post_admin_call("rebalance.start", json::object());
+  });
+  if (plan_.node_count >= 5) {
+    add_fault("replica_count", 3, [this](SimulatedNode&) {
+      replica_count_ = replica_count_ == 3 ? 5 : 3;
+      cluster_.post_admin_call("topic.alter", {{"name", kTopicName}, {"replicas", replica_count_}});
+    });
+  }
+  if (plan_.node_count == 5) return;
+  add_fault("decommission", 1, [this](SimulatedNode& node) {
+    if (decommissioned_node_ == nullptr) decommissioned_node_ = &node;
+    decommissioned_node_->mark_decommissioning();
+    cluster_.post_admin_call("node.decommission",
+                             {{"node_id", decommissioned_node_->get_id().value}});
+  });
+}
+
+void FaultInjector::end_faults() {
+  world_.run_for(std::max(Duration{}, end_time_ - world_.get_elapsed_time()));
+  world_.get_fabric().get_options().reset_probability = 0;
+  for (SimulatedNode& node : cluster_.get_nodes())
+    node.get_machine().inject_fault_after(0, DiskFault::kNone);
+  log_info("event=simulator_ends_faults");
+  if (decommissioned_node_ == nullptr) return;
+  cluster_.repeat_admin_call(
+      "node.decommission", {{"node_id", decommissioned_node_->get_id().value}},
+      [](const Result<json>& result) { return result && result->at("is_complete") == true; });
+}
+
+}  // namespace vrlog::simulation

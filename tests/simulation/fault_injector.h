@@ -1,0 +1,50 @@
+#pragma once
+
+#include "cluster.h"
+#include "disk_faults.h"
+
+namespace vrlog::simulation {
+
+// Each seed enables a random subset of its profile's kinds of fault, so that rare combinations are
+// dense in some seeds.
+class FaultInjector {
+ public:
+  FaultInjector(environment::World& world, const Plan& plan, Cluster& cluster);
+
+  void inject_fault();
+  // Runs the world until every fault has ended.
+  void end_faults();
+
+ private:
+  void add_fault(std::string_view name, int weight, Function<void(SimulatedNode&)> inject);
+  void add_process_faults();
+  void add_network_faults();
+  void add_disk_faults();
+  void add_damage_faults();
+  void add_admin_operations();
+
+  Duration choose_duration();
+  void schedule_repair(Task repair);
+  void crash_node(SimulatedNode& node, bool is_power_loss);
+  std::vector<std::uint32_t> choose_node_ids(std::size_t count);
+
+  struct Fault {
+    std::string_view name;
+    Function<void(SimulatedNode&)> inject;
+  };
+
+  environment::World& world_;
+  environment::Random& random_;
+  const Plan& plan_;
+  Cluster& cluster_;
+  UnreliableDisk unreliable_disk_;
+  std::deque<Fault> faults_;
+  // A fault appears as often as its weight.
+  std::vector<Fault*> choices_;
+  // When the last temporary fault ends.
+  Duration end_time_{};
+  std::uint32_t replica_count_;
+  SimulatedNode* decommissioned_node_ = nullptr;
+};
+
+}  // namespace vrlog::simulation

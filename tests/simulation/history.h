@@ -1,0 +1,37 @@
+#pragma once
+
+#include "log_checker.h"
+
+namespace vrlog::simulation {
+
+// What the clients of one partition have sent and been told. It checks that each record has one
+// offset, each offset one record, and each producer's records their order.
+class History {
+ public:
+  History(GroupId group, LogChecker& logs) : group_(group), logs_(logs) {}
+
+  GroupId get_group() const { return group_; }
+  // The offset that follows every record that a client has seen.
+  Offset get_end_offset() const;
+
+  // Returns the value of producer's next record. It is valid as long as the History.
+  std::string_view create_record(std::uint32_t producer, std::size_t padding_size);
+  // A Produce or Fetch response has placed the record at offset.
+  void observe_record(std::string_view value, Offset offset);
+
+ private:
+  struct SentRecord {
+    std::string_view name;
+    const SentRecord* predecessor = nullptr;
+    const SentRecord* successor = nullptr;
+    std::optional<Offset> offset;
+  };
+
+  GroupId group_;
+  LogChecker& logs_;
+  std::map<std::string, SentRecord, std::less<>> records_;
+  std::map<std::uint32_t, SentRecord*> last_records_;
+  std::map<Offset, const SentRecord*> offsets_;
+};
+
+}  // namespace vrlog::simulation

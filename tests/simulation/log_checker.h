@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "format/durable_state.h"
+
+namespace vrlog::simulation {
+
+// Knows what every disk has stored, and checks each claim of a commit against it: a committed entry
+// has been on a majority's disks, and all committed entries of a group form one chain. Like all
+// checkers, it aborts on a violation.
+class LogChecker {
+ public:
+  void record_durable_entry(NodeId node, const format::Entry& entry);
+  void record_durable_state(NodeId node, const format::DurableState& state);
+  // source names the evidence, for the message.
+  void record_commit(GroupId group, format::EntryId id, std::string_view source);
+  // A client has learned that the record containing text is at offset.
+  void check_record_committed(GroupId group, Offset offset, std::string_view text);
+
+  // Returns the last state that node stored, or null.
+  const format::DurableState* find_state(NodeId node, GroupId group) const;
+  bool has_stored_entry(NodeId node, GroupId group, format::EntryId id);
+  // Returns the membership of the highest epoch of each group.
+  std::map<GroupId, format::Membership> list_memberships() const;
+
+ private:
+  struct StoredEntry {
+    format::Entry entry;
+    std::set<NodeId> nodes;
+  };
+
+  struct GroupLog {
+    std::map<format::EntryId, StoredEntry> entries;
+    // committed[i] has op i + 1.
+    std::vector<const format::Entry*> committed;
+    std::map<MembershipEpoch, format::Membership> memberships;
+    std::map<NodeId, format::DurableState> states;
+    std::map<NodeId, Offset> offset_limits;
+
+    bool is_on_majority(const StoredEntry& stored) const;
+  };
+
+  std::map<GroupId, GroupLog> logs_;
+};
+
+}  // namespace vrlog::simulation

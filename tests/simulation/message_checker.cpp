@@ -1,0 +1,99 @@
+#include "message_checker.h"
+
+#include "node/replica/messages.h"
+
+namespace vrlog::simulation {
+
+void MessageChecker::observe_transmission(Sender sender,
+                                          const environment::Transmission& transmission) {
+  std::vector<std::uint8_t>& pending =
+      pending_bytes_[{transmission.connection_id, transmission.is_from_initiator}];
+  pending.insert(pending.end(), transmission.bytes.begin(), transmission.bytes.end());
+  Bytes rest = pending;
+  while (rest.size() >= format::kEnvelopeSize) {
+    const format::Envelope envelope = format::parse_envelope(rest).value();
+    if (rest.size() < envelope.get_frame_size()) break;
+    check_frame(sender, {envelope, Buffer::copy_from(rest.first(envelope.get_frame_size()))});
+    rest = rest.subspan(envelope.get_frame_size());
+  }
+  pending.erase(pending.begin(), pending.end() - std::ssize(rest));
+}
+
+void MessageChecker::check_frame(Sender sender, const format::Frame& frame) {
+  if (frame.envelope.type == node::HeartbeatBundle::kFrameType) {
+    const auto bundle = format::decode_frame<node::HeartbeatBundle>(frame).value();
+    for (const vsr::Heartbeat& heartbeat : bundle.heartbeats) check_message(sender, heartbeat);
+  } else if (format::get_frame_family(frame.envelope.type) == format::FrameFamily::kVsr) {
+    CHECK(format::dispatch_frame<vsr::Message>(frame, [&](const auto& message) {
+      if constexpr (requires { this->check_message(sender, message); })
+        check_message(sender, message);
+    }));
+  }
+}
+
+void MessageChecker::check_message(Sender sender, const vsr::Heartbeat& heartbeat) {
+  logs_.record_commit(heartbeat.group, heartbeat.commit, "a heartbeat");
+  if (const auto* start_view_ok = heartbeat.find_message<vsr::StartViewOk>()) {
+    check_message(sender, vsr::PrepareOk{.group = heartbeat.group,
+                                         .incarnation = heartbeat.incarnation,
+                                         .view = heartbeat.view,
+                                         .head = start_view_ok->head});
+    return;
+  }
+  // A recovering replica may have forgotten views. Its vote counts only beside all other members.
+  const auto* vote = heartbeat.find_message<vsr::DoViewChange>();
+  if (!heartbeat.view_message || (vote != nullptr && vote->scope != vsr::VoteScope::kMajority))
+    return;
+  const auto* state = check_action(sender, heartbeat.group, heartbeat.incarnation, heartbeat.view);
+  CHECK(state == nullptr || vote != nullptr || state->log_view >= heartbeat.view,
+        "node={} sent StartView for view={} of group={} before its log_view was durable",
+        sender.node, heartbeat.view, heartbeat.group);
+}
+
+void MessageChecker::check_message(Sender sender, const vsr::Prepare& prepare) {
+  const format::EpochView view = format::parse_entry(prepare.entry).value().prepared_in;
+  const Sender first = primaries_.try_emplace({prepare.group, view}, sender).first->second;
+  CHECK(first == sender,
+        "promise 3: node={} boot={} resumed view={} of group={} from node={} boot={}", sender.node,
+        sender.boot_number, view, prepare.group, first.node, first.boot_number);
+  const format::DurableState* state = logs_.find_state(sender.node, prepare.group);
+  CHECK(state != nullptr, "node={} has no record of group={}", sender.node, prepare.group);
+  check_action(sender, prepare.group, state->identity.incarnation, view);
+}
+
+void MessageChecker::check_message(Sender sender, const vsr::PrepareOk& prepare_ok) {
+  const auto* state =
+      check_action(sender, prepare_ok.group, prepare_ok.incarnation, prepare_ok.view);
+  if (state == nullptr) return;
+  CHECK(state->log_view >= prepare_ok.view,
+        "node={} acknowledged view={} of group={} with the durable log_view={}", sender.node,
+        prepare_ok.view, prepare_ok.group, state->log_view);
+  CHECK(logs_.has_stored_entry(sender.node, prepare_ok.group, prepare_ok.head),
+        "promise 1: node={} acknowledged op={} of group={} before it was durable", sender.node,
+        prepare_ok.head.op, prepare_ok.group);
+}
+
+const format::DurableState* MessageChecker::check_action(Sender sender, GroupId group,
+                                                         Incarnation incarnation,
+                                                         format::EpochView view) {
+  const format::Member member{.node = sender.node, .incarnation = incarnation};
+  const format::DurableState* state = logs_.find_state(sender.node, group);
+  if (state == nullptr || state->identity != member || !state->membership.contains(member)) {
+    return nullptr;
+  }
+  const format::EpochView durable_view{.epoch = state->membership.epoch, .view = state->view};
+  CHECK(view <= durable_view,
+        "promise 3: node={} acted in view={} of group={} above its durable {}", sender.node, view,
+        group, durable_view);
+  ActedViews& acted = acted_views_[{group, member}];
+  if (std::exchange(acted.boot_number, sender.boot_number) != sender.boot_number) {
+    acted.before_boot = acted.highest;
+  }
+  CHECK(view >= acted.before_boot,
+        "promise 3: node={} acted in view={} of group={}, and in view={} before its restart",
+        sender.node, view, group, acted.before_boot);
+  acted.highest = std::max(acted.highest, view);
+  return state;
+}
+
+}  // namespace vrlog::simulation

@@ -1,0 +1,91 @@
+#include "plan.h"
+
+namespace vrlog::simulation {
+namespace {
+
+using environment::Random;
+
+// Small limits make checkpoints, state transfers and back-pressure frequent.
+node::NodeOptions generate_node_options(Profile profile, Random& random) {
+  node::NodeOptions options;
+  options.data_directory = "/data";
+  options.build_version = "simulated";
+  options.build_id = "1";
+  options.checkpoint_interval = choose_value<Duration>(random, {200ms, 2s, 60s});
+  options.request_hold_timeout = choose_value<Duration>(random, {300ms, 5s});
+  options.entry_cache_size = choose_value(random, {1 << 10, 16 << 10, 16 << 20});
+  options.transfer_chunk_size = choose_value(random, {512, 4 << 10, 1 << 20});
+  options.transfer_rate = choose_value(random, {256 << 10, 256 << 20});
+  options.scrub_interval = 3s;
+  options.digest_interval = choose_value<Duration>(random, {500ms, 60s});
+
+  options.replica.offset_block_size = choose_value(random, {16, 256, 1 << 20});
+  options.replica.max_pipeline_size = choose_value(random, {2 << 10, 8 << 20});
+  options.replica.fetch_window_size = choose_value(random, {256, 4 << 10});
+  if (profile == Profile::kRollback)
+    options.replica.cold_start_quorum = vsr::ColdStartQuorum::kStrict;
+
+  options.storage.wal_size = choose_value(random, {256 << 10, 512 << 10});
+  options.storage.max_wal_writes_in_flight = choose_value(random, {1, 2, 4});
+  options.storage.min_overlapping_write_size = 0;
+  options.storage.min_available_bytes = 1 << 20;
+  options.storage.reserve_file_size = 64 << 10;
+
+  options.segments.tail_cache_size = choose_value(random, {1 << 10, 16 << 20});
+  options.segments.write_buffer_size = choose_value(random, {4 << 10, 64 << 20});
+  options.segments.write_size = choose_value(random, {512, 512 << 10});
+  options.segments.sync_size = choose_value(random, {2 << 10, 8 << 20});
+  options.segments.index_interval = choose_value(random, {512, 128 << 10});
+  options.segments.max_open_files = choose_value(random, {1, 128});
+  return options;
+}
+
+}  // namespace
+
+Plan generate_plan(Random& random) {
+  Plan plan;
+  plan.profile = choose_value(random, {Profile::kCrash, Profile::kCrash, Profile::kCrash,
+                                       Profile::kDamage, Profile::kDamage, Profile::kRollback});
+  plan.node_count = choose_value(random, {3, 3, 3, 4, 4, 5, 6});
+  plan.partition_count = choose_value(random, {1, 1, 2, 3});
+  plan.replica_count = plan.node_count >= 5 && random.generate_bool() ? 5 : 3;
+  plan.producer_count = plan.partition_count + random.generate_below(2);
+  plan.segment_size = choose_value(random, {4 << 10, 1 << 20});
+  plan.retention_size = random.generate_bool(0.15) ? 8 << 10 : 0;
+  plan.fault_count = random.generate_between(2, 20);
+  plan.max_fault_interval = choose_value<Duration>(random, {20ms, 300ms, 1500ms});
+  plan.append_interval = plan.max_fault_interval / choose_value(random, {1, 2, 6});
+  plan.network.latency = {.min = 20us,
+                          .max = choose_value<Duration>(random, {100us, 1ms, 10ms}),
+                          .spike_probability = choose_value(random, {0.0, 0.01}),
+                          .spike_max = 150ms};
+  plan.network.fragment_probability = choose_value(random, {0.0, 0.0, 0.1});
+  plan.network.reset_probability = choose_value(random, {0.0, 0.0, 0.002});
+  plan.node = generate_node_options(plan.profile, random);
+  return plan;
+}
+
+environment::MachineOptions generate_machine_options(const Plan& plan, Random& random) {
+  environment::MachineOptions options;
+  options.disk_latency = {.min = 50us,
+                          .max = choose_value<Duration>(random, {200us, 2ms, 10ms}),
+                          .spike_probability = choose_value(random, {0.0, 0.01}),
+                          .spike_max = 80ms};
+  // A tear inside a sector can make a replica recovering, which counts as a second damaged disk.
+  options.power_loss_mode = plan.profile == Profile::kCrash
+                                ? environment::PowerLossMode::kTearBytes
+                                : environment::PowerLossMode::kTearSectors;
+  return options;
+}
+
+std::string describe_plan(const Plan& plan) {
+  constexpr std::array kProfileNames{"crash", "damage", "rollback"};
+  return fmt::format(
+      "profile={} node_count={} partition_count={} replica_count={} retention_size={} "
+      "fault_count={} entry_cache_size={}",
+      kProfileNames.at(static_cast<std::size_t>(plan.profile)), plan.node_count,
+      plan.partition_count, plan.replica_count, plan.retention_size, plan.fault_count,
+      plan.node.entry_cache_size);
+}
+
+}  // namespace vrlog::simulation

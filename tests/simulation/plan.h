@@ -1,0 +1,48 @@
+#pragma once
+
+#include "environment/world.h"
+#include "node/options.h"
+
+namespace vrlog::simulation {
+
+inline constexpr std::string_view kTopicName = "events";
+
+// Each profile includes the faults of kCrash. The others apply to one node's disk at a time, so
+// that every group keeps an intact majority and must recover by itself.
+enum class Profile : std::uint8_t {
+  // Kills, power loss, network faults, pauses, I/O errors, full disks, clock jumps, administration.
+  kCrash,
+  // Damaged and missing files, wiped disks, and directories restored from files.
+  kDamage,
+  // Block-level rollbacks and lost and misdirected writes, with the strict cold-start quorum.
+  kRollback,
+};
+
+// All that a seed chooses before the simulation starts.
+struct Plan {
+  Profile profile = Profile::kCrash;
+  std::uint32_t node_count = 0;
+  std::uint32_t partition_count = 0;
+  std::uint32_t replica_count = 0;
+  std::uint32_t producer_count = 0;
+  std::uint64_t segment_size = 0;
+  // 0 retains everything.
+  std::uint64_t retention_size = 0;
+  Duration append_interval{};
+  std::uint32_t fault_count = 0;
+  Duration max_fault_interval{};
+  environment::NetworkOptions network;
+  // What all nodes have in common.
+  node::NodeOptions node;
+};
+
+Plan generate_plan(environment::Random& random);
+environment::MachineOptions generate_machine_options(const Plan& plan, environment::Random& random);
+std::string describe_plan(const Plan& plan);
+
+template <typename Value>
+Value choose_value(environment::Random& random, std::initializer_list<Value> values) {
+  return random.choose_element(values);
+}
+
+}  // namespace vrlog::simulation

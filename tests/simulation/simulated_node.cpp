@@ -1,0 +1,130 @@
+#include "simulated_node.h"
+
+#include "base/log.h"
+#include "node/schemas.h"
+
+namespace vrlog::simulation {
+
+SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions options,
+                             std::size_t shard_count, LogChecker& logs)
+    : machine_(machine),
+      scheduler_(machine.get_scheduler()),
+      options_(std::move(options)),
+      shard_count_(shard_count),
+      disk_observer_(options_.node_id, logs) {
+  machine_.get_file_system().create_directories(options_.data_directory);
+}
+
+void SimulatedNode::post_call(Function<void(node::Node&)> call) {
+  if (!is_running()) return;
+  process_->get_loop().post_task([node = node_, call = std::move(call)]() mutable { call(*node); });
+}
+
+void SimulatedNode::supervise_process() {
+  if (is_running() || is_retired_ || scheduler_.get_elapsed_time() < restart_time_) return;
+  machine_.kill_processes();
+  boot_process();
+  accept_clients();
+}
+
+void SimulatedNode::set_downtime(Duration downtime) {
+  restart_time_ = scheduler_.get_elapsed_time() + downtime;
+  scheduler_.schedule_event(downtime, [this] { supervise_process(); });
+}
+
+void SimulatedNode::boot_process() {
+  log_info("event=simulator_boots node={}", get_id());
+  process_ = &machine_.start_process(shard_count_);
+  node_ = nullptr;
+  is_stopping_ = false;
+  ++boot_number_;
+  const Result<storage::DataDirectory> directory =
+      storage::inspect_directory(process_->get_loop().get_disk(),
+                                 {.path = options_.data_directory,
+                                  .support = node::make_format_support(options_.format_versions),
+                                  .should_lock = false});
+  if (directory) {
+    disk_observer_.observe_boot(*directory);
+  } else {
+    // The operator follows the advice of the refusal.
+    CHECK(!disk_observer_.is_intact() && directory.error().code == ErrorCode::kRefused,
+          "node={} cannot boot: {}", get_id(), directory.error().message);
+    machine_.get_file_system().wipe_directory(options_.data_directory);
+  }
+  auto node = node::Node::boot_node(options_, process_->get_loops(), *this);
+  if (!process_->is_alive()) return;
+  if (node) {
+    node_ = &process_->own_object(*std::move(node));
+  } else {
+    stop_node(node.error());
+  }
+}
+
+void SimulatedNode::accept_clients() {
+  post_call([this](node::Node& node) {
+    const Result<> result = node.start_accepting_clients();
+    CHECK(result, "node={}: {}", get_id(), result.error().message);
+  });
+}
+
+void SimulatedNode::stop_node(const Error& error) {
+  if (!process_->is_alive()) return;
+  log_info("event=simulator_sees_exit node={} reason={:?}", get_id(), error.message);
+  is_retired_ = is_decommissioning_ && error.code == ErrorCode::kRefused;
+  CHECK(is_retired_ || allowed_errors_.contains(error.code), "node={} stopped: {}", get_id(),
+        error.message);
+  process_->interrupt_process();
+}
+
+void SimulatedNode::pause_process(Duration duration) {
+  if (!is_running()) return;
+  process_->set_paused(true);
+  scheduler_.schedule_event(duration, [process = process_] { process->set_paused(false); });
+}
+
+void SimulatedNode::release_storage(bool has_successor, Function<void(node::Node&)> on_released) {
+  if (std::exchange(is_stopping_, true)) return;
+  post_call([has_successor, on_released = std::move(on_released)](node::Node& node) mutable {
+    node.drain_primaries(
+        1s, [&node, has_successor, on_released = std::move(on_released)](const Result<>&) mutable {
+          if (!has_successor) node.redirect_clients();
+          node.release_storage(
+              [&node, on_released = std::move(on_released)]() mutable { on_released(node); });
+        });
+  });
+}
+
+void SimulatedNode::stop_gracefully(Duration downtime) {
+  release_storage(false, [this, downtime](node::Node& node) {
+    node.export_connections([](node::ExportedConnection) {},
+                            [this, downtime, process = process_] {
+                              process->kill_process();
+                              set_downtime(downtime);
+                            });
+  });
+}
+
+void SimulatedNode::replace_process() {
+  environment::Process* predecessor = process_;
+  auto pass_connection = [this](node::ExportedConnection connection) {
+    if (!is_running()) return;
+    process_->adopt_socket(*connection.socket);
+    post_call([connection = std::move(connection)](node::Node& successor) mutable {
+      successor.import_connection(std::move(connection));
+    });
+  };
+  release_storage(true, [this, predecessor, pass_connection](node::Node& node) {
+    scheduler_.schedule_event(1ms, [this, predecessor, pass_connection, &node] {
+      if (!predecessor->is_alive()) return;
+      boot_process();
+      predecessor->get_loop().post_task([this, predecessor, pass_connection, &node] {
+        node.export_connections(pass_connection, [this, predecessor] {
+          predecessor->kill_process();
+          accept_clients();
+        });
+      });
+    });
+  });
+}
+
+}  // namespace vrlog::simulation

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "disk_observer.h"
+#include "message_checker.h"
+#include "node/node.h"
+
+namespace vrlog::simulation {
+
+// A machine, and the supervisor that restarts its node whenever the process has ended.
+class SimulatedNode final : private node::NodeEnvironment {
+ public:
+  SimulatedNode(environment::Machine& machine, node::NodeOptions options, std::size_t shard_count,
+                LogChecker& logs);
+  ~SimulatedNode() override { machine_.kill_processes(); }
+
+  NodeId get_id() const { return options_.node_id; }
+  Sender get_sender() const { return {get_id(), boot_number_}; }
+  environment::Machine& get_machine() const { return machine_; }
+  DiskObserver& get_disk_observer() { return disk_observer_; }
+  // Changes apply from the next boot.
+  node::NodeOptions& get_options() { return options_; }
+  bool is_running() const { return node_ != nullptr && process_->is_alive(); }
+
+  // Runs call on the node's first event loop, unless the process ends first.
+  void post_call(Function<void(node::Node&)> call);
+  // Boots the node if it is down and its downtime is over.
+  void supervise_process();
+  void set_downtime(Duration downtime);
+  void pause_process(Duration duration);
+  // SIGTERM.
+  void stop_gracefully(Duration downtime);
+  // As `vrlog node upgrade` does: a new process takes over the disk and the client connections.
+  void replace_process();
+
+  // From now on the node may stop or fail to boot with this error. Any other stop is a failure.
+  void allow_error(ErrorCode code) { allowed_errors_.insert(code); }
+  // From now on a refusal keeps the node down.
+  void mark_decommissioning() { is_decommissioning_ = true; }
+
+ private:
+  void boot_process();
+  void accept_clients();
+  void release_storage(bool has_successor, Function<void(node::Node&)> on_released);
+  void stop_node(const Error& error) override;
+
+  environment::Machine& machine_;
+  environment::Scheduler& scheduler_;
+  node::NodeOptions options_;
+  std::size_t shard_count_;
+  DiskObserver disk_observer_;
+  environment::Process* process_ = nullptr;
+  node::Node* node_ = nullptr;
+  std::uint32_t boot_number_ = 0;
+  Duration restart_time_{};
+  std::set<ErrorCode> allowed_errors_;
+  bool is_stopping_ = false;
+  bool is_decommissioning_ = false;
+  bool is_retired_ = false;
+};
+
+}  // namespace vrlog::simulation

@@ -1,0 +1,147 @@
+#include "simulation.h"
+
+#include "base/log.h"
+#include "fault_injector.h"
+#include "workload.h"
+
+namespace vrlog::simulation {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kSupervisionInterval = 50ms;
+
+bool is_created(const Result<json>& result) {
+  return result || result.error().code == ErrorCode::kAlreadyExists;
+}
+
+class Simulation {
+ public:
+  explicit Simulation(const SimulationInput& input)
+      : world_(input.seed),
+        plan_(generate_plan(random_)),
+        cluster_(world_, plan_, input.crash_index),
+        client_loop_(world_.add_machine("clients").start_process().get_loop()) {
+    world_.get_fabric().get_options() = plan_.network;
+    set_thread_log_sink([this](LogLevel, std::string_view line) {
+      fmt::print("{:10.6f} {:7} {}\n",
+                 std::chrono::duration<double>(world_.get_elapsed_time()).count(),
+                 world_.get_running_host(), line);
+      std::fflush(stdout);
+    });
+    log_info("event=simulator_starts seed={} {}", input.seed, describe_plan(plan_));
+  }
+
+  ~Simulation() { set_thread_log_sink(nullptr); }
+
+  SimulationResult run_phases() {
+    supervise_nodes();
+    create_cluster();
+    start_clients();
+    inject_faults();
+    SimulationResult result{.mutation_count = cluster_.get_mutation_count()};
+    check_recovery();
+    if (random_.generate_bool(0.25)) {
+      log_info("event=simulator_cuts_all_power");
+      for (SimulatedNode& node : cluster_.get_nodes()) node.get_machine().power_off();
+      check_recovery();
+    }
+    result.trace = cluster_.get_trace();
+    result.simulated_time = world_.get_elapsed_time();
+    for (const History& history : histories_) result.record_count += history.get_end_offset().value;
+    return result;
+  }
+
+ private:
+  void supervise_nodes() {
+    for (SimulatedNode& node : cluster_.get_nodes()) node.supervise_process();
+    world_.schedule_event(kSupervisionInterval, [this] { supervise_nodes(); });
+  }
+
+  void create_cluster() {
+    cluster_.repeat_admin_call("cluster.init", {{"control_nodes", {1, 2, 3}}}, is_created);
+    cluster_.repeat_admin_call("cluster.status", json::object(), [&](const Result<json>& status) {
+      return status && status->at("live_node_count") == plan_.node_count;
+    });
+    const json config{{"segment.bytes", std::to_string(plan_.segment_size)},
+                      {"retention.ms", "-1"},
+                      {"retention.bytes",
+                       plan_.retention_size == 0 ? "-1" : std::to_string(plan_.retention_size)}};
+    cluster_.repeat_admin_call("topic.create",
+                               {{"name", kTopicName},
+                                {"partitions", plan_.partition_count},
+                                {"replicas", plan_.replica_count},
+                                {"config", config}},
+                               is_created);
+  }
+
+  ClientContext make_client_context(History& history) {
+    return {client_loop_, random_, cluster_.list_kafka_addresses(), history};
+  }
+
+  void start_clients() {
+    for (std::uint32_t partition = 0; partition < plan_.partition_count; ++partition) {
+      History& history =
+          histories_.emplace_back(GroupId{kFirstUserTopic, partition}, cluster_.get_logs());
+      consumers_.emplace_back(make_client_context(history), plan_.retention_size > 0, 0.2);
+    }
+    for (std::uint32_t index = 0; index < plan_.producer_count; ++index) {
+      producers_.emplace_back(make_client_context(histories_[index % histories_.size()]), index,
+                              plan_.append_interval);
+    }
+  }
+
+  void inject_faults() {
+    world_.run_for(random_.generate_duration({}, 200ms));
+    for (std::uint32_t index = 0; index < plan_.fault_count; ++index) {
+      world_.run_for(random_.generate_duration(
+          {}, random_.generate_bool(0.3) ? 5ms : plan_.max_fault_interval));
+      // Most faults should find appends in flight.
+      for (Producer& producer : producers_) producer.append_batch();
+      world_.run_for(random_.generate_duration({}, 1ms + (3 * plan_.network.latency.max)));
+      injector_.inject_fault();
+    }
+    injector_.end_faults();
+  }
+
+  void check_recovery() {
+    for (Producer& producer : producers_) producer.finish_appending();
+    for (const Producer& producer : producers_) {
+      CHECK(world_.run_until([&] { return producer.is_finished(); }, kProgressTimeout),
+            "no progress: an append is not acknowledged; {}", producer.get_last_failure());
+    }
+    consumers_.clear();
+    for (History& history : histories_) {
+      const Consumer consumer(make_client_context(history), plan_.retention_size > 0, 0);
+      const Offset end = history.get_end_offset();
+      CHECK(world_.run_until([&] { return consumer.get_next_offset() == end; }, kProgressTimeout),
+            "no progress: group={} is readable up to offset={}, expected {}; {}",
+            history.get_group(), consumer.get_next_offset(), end, consumer.get_last_failure());
+    }
+    cluster_.repeat_admin_call("cluster.status", json::object(), [](const Result<json>& status) {
+      return status && status->at("is_healthy") == true && status->at("moving_group_count") == 0;
+    });
+    // A replica with damaged records differs until it has repaired them.
+    cluster_.repeat_admin_call("cluster.verify", json::object(), [](const Result<json>& result) {
+      return result && result->at("is_consistent") == true;
+    });
+  }
+
+  environment::World world_;
+  environment::Random& random_ = world_.get_random();
+  Plan plan_;
+  Cluster cluster_;
+  FaultInjector injector_{world_, plan_, cluster_};
+  io::EventLoop& client_loop_;
+  std::deque<History> histories_;
+  std::deque<Producer> producers_;
+  std::deque<Consumer> consumers_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(const SimulationInput& input) {
+  return Simulation(input).run_phases();
+}
+
+}  // namespace vrlog::simulation
