@@ -35,8 +35,11 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
 
 void Replica::receive_view_message(Peer& peer) {
   if (const auto* start_view = peer.heartbeat.find_message<StartView>()) {
-    failed_view_count_ = 0;
-    restart_view_deadline();
+    // A primary that does not hear this replica must not keep it from requesting a view change.
+    if (peer.is_connected()) {
+      failed_view_count_ = 0;
+      restart_view_deadline();
+    }
     current_.primary_head = std::max(current_.primary_head, start_view->head.op);
     current_.primary_commit = std::max(current_.primary_commit, peer.heartbeat.commit.op);
   } else if (const auto* start_view_ok = peer.heartbeat.find_message<StartViewOk>()) {

@@ -80,8 +80,10 @@ void Replica::commit_through(Op op) {
   staged_.discard_through(op);
   const format::Entry& entry = *log_.find_entry(op);
   if (op > recorded_commit_) set_format_version(get_next_format_version(entry));
-  // The entry that ends the current epoch is always the head.
+
   if (entry.kind == format::EntryKind::kReconfigure && entry.prepared_in.epoch == view_.epoch) {
+    // No correct primary prepares an entry after this one.
+    truncate_after(op);
     enter_epoch(get_next_membership(entry));
     // All members start view 0 with the same log, so it needs no view change.
     if (is_confirmed_ && !is_restored_) enter_normal_status();

@@ -102,8 +102,8 @@ void Replica::select_target() {
     votes.push_back({.node = identity_.node, .message = *own_vote});
     for (const Peer& peer : peers_) {
       const auto* vote = peer.heartbeat.find_message<DoViewChange>();
-      if (vote != nullptr && peer.heartbeat.view == view_ && peer.is_member() && peer.is_fresh() &&
-          !peer.has_failed) {
+      // A connected peer's vote is fresh, and its log can be fetched.
+      if (vote != nullptr && peer.heartbeat.view == view_ && peer.is_connected_member()) {
         votes.push_back({.node = peer.node, .message = *vote});
       }
     }

@@ -245,7 +245,19 @@ void FaultInjector::stop_faults() {
   group_.blocked_frame_types.clear();
   GroupOptions& options = group_.options;
   options.loss_percent = options.reorder_percent = options.duplicate_percent = 0;
-  for (SimulatedNode& node : group_.nodes) node.start_process();
+  const int percent = group_.draw_element({25, 50, 100});
+  for (SimulatedNode& node : group_.nodes) {
+    node.start_process();
+    for (const NodeId id : faulty_nodes_) {
+      if (group_.draw_percent(percent)) group_.blocked_links.insert({id, node.get_id()});
+      if (group_.draw_percent(percent)) group_.blocked_links.insert({node.get_id(), id});
+    }
+  }
+}
+
+bool FaultInjector::has_intact_majority() const {
+  return group_.options.replica.cold_start_quorum == ColdStartQuorum::kMajority &&
+         (profile_ == DiskFaultProfile::kNone || profile_ == DiskFaultProfile::kMinority);
 }
 
 }  // namespace vrlog::vsr

@@ -27,8 +27,11 @@ class FaultInjector {
   explicit FaultInjector(SimulatedGroup& group) : group_(group) {}
 
   DiskFaultProfile draw_recoverable_profile();
-  // Requires a converged group. Afterwards the faults have stopped and the load continues.
+  // Requires a converged group. Afterwards the load continues, and a majority is running and fully
+  // connected while the other nodes keep random, one-way link failures.
   void run_round(DiskFaultProfile profile);
+  // Returns whether that majority is enough to commit entries.
+  bool has_intact_majority() const;
   void stop_load() { ++load_generation_; }
 
  private:

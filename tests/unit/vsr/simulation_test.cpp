@@ -22,6 +22,10 @@ void check_recovery(SimulatedGroup& group, FaultInjector& injector) {
   const auto require_progress = [&](bool has_progress, std::string_view description) {
     if (!has_progress) throw std::logic_error(std::string(description));
   };
+  if (injector.has_intact_majority()) {
+    require_progress(group.commit_command(kRecoveryTimeout), "an intact majority commits nothing");
+  }
+  group.blocked_links.clear();
   require_progress(group.commit_command(kRecoveryTimeout), "no entry commits after the faults");
   group.allows_new_incarnations = true;
   const auto has_caught_up = [&, commit = group.checker.get_commit()](NodeId id) {
@@ -63,6 +67,13 @@ TEST(Simulation, StaysSafeAndRecoversUnderRandomFaults) {
   for (std::uint64_t seed = first_seed; seed < first_seed + count; ++seed) {
     ASSERT_TRUE(run_seed(seed));
   }
+}
+
+TEST(Simulation, ReplaysSeedsThatOnceFailed) {
+  // A primary that heard no backup kept them from requesting a view change.
+  EXPECT_TRUE(run_seed(29163));
+  // Each new primary selected the log of a member that could not hear its GetEntries.
+  EXPECT_TRUE(run_seed(68990));
 }
 
 // The seeds and the scenarios together must reach every rare branch of the protocol.

@@ -1,0 +1,183 @@
+// One replica and scripted peers, for interleavings that random schedules rarely produce. Most
+// replay the decisive step of a counterexample from spec/.
+#include "group_fixture.h"
+#include "vsr/log_selection.h"
+
+namespace vrlog::vsr {
+namespace {
+
+constexpr DoViewChange kEmptyVote{.scope = VoteScope::kMajority};
+
+format::Membership make_membership(std::uint32_t epoch) {
+  return {.epoch = MembershipEpoch{epoch}, .members = {{kNode1}, {kNode2}, {kNode3}}};
+}
+
+// The replica is on node 2, so it leads views 1 and 4. Its writes complete at once.
+class StaleMessages : public testing::Test, private Effects {
+ protected:
+  void start_replica() {
+    replica.emplace(options, static_cast<Effects&>(*this), boot);
+    replica->start_protocol({});
+    complete_writes();
+  }
+
+  // Puts op 1 of view 0 into the WAL.
+  format::EntryId store_first_entry(format::EntryKind kind, Buffer body = {}) {
+    boot.entries.push_back(
+        format::make_entry({.op = Op{1}, .kind = kind, .body = std::move(body)}, format::kFormat1));
+    return boot.entries.back().get_id();
+  }
+
+  // Returns a heartbeat that echoes the last nonce that sender received.
+  Heartbeat make_heartbeat(NodeId sender, std::uint32_t view,
+                           decltype(Heartbeat::view_message) view_message = {}) {
+    return {.sequence = ++sequence_,
+            .echoed_nonce = sent_heartbeats.at(sender).nonce,
+            .hears_receiver = true,
+            .view = {.view = View{view}},
+            .view_message = view_message};
+  }
+
+  void deliver_message(NodeId sender, const auto& message) {
+    const Buffer frame = format::encode_frame(message, format::kFormat1);
+    ASSERT_TRUE(replica->handle_frame(sender, format::parse_frame(frame).value(), {}));
+    complete_writes();
+  }
+
+  void report_views(std::uint32_t view) {
+    for (const NodeId id : {kNode1, kNode3}) deliver_message(id, make_heartbeat(id, view));
+  }
+
+  ReplicaOptions options{.boot_wait = 0s};
+  BootState boot{.durable = make_founder_state({}, {kNode2}, make_membership(0), format::kFormat1),
+                 .boot_id = 100};
+  std::optional<Replica> replica;
+  std::map<NodeId, Heartbeat> sent_heartbeats;
+
+ private:
+  void send_frame(NodeId /*node*/, const Buffer& /*frame*/) override {}
+  void write_entry(const format::Entry& /*entry*/) override { ++pending_entry_count_; }
+  void write_state(const format::DurableState& /*state*/) override { is_state_pending_ = true; }
+  void request_state_transfer(NodeId /*donor*/) override {}
+
+  void complete_writes() {
+    while (pending_entry_count_ > 0 || is_state_pending_) {
+      replica->handle_entries_durable(std::exchange(pending_entry_count_, 0), {});
+      if (std::exchange(is_state_pending_, false)) replica->handle_state_durable({});
+    }
+    replica->collect_heartbeats(
+        {}, [&](NodeId node, const Heartbeat& heartbeat) { sent_heartbeats[node] = heartbeat; });
+  }
+
+  std::size_t pending_entry_count_ = 0;
+  bool is_state_pending_ = false;
+  std::uint64_t sequence_ = 0;
+};
+
+TEST_F(StaleMessages, StartViewFromBeforeTheBootDoesNotEndRecovery) {
+  boot.durable.damage.is_head_unknown = true;
+  start_replica();
+  Heartbeat stale_heartbeat = make_heartbeat(kNode1, 0, StartView{});
+  stale_heartbeat.echoed_nonce = 7;
+  deliver_message(kNode1, stale_heartbeat);
+  EXPECT_EQ(replica->get_role(), Role::kRecovering);
+  deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
+  EXPECT_EQ(replica->get_role(), Role::kBackup);
+}
+
+TEST_F(StaleMessages, StartViewTruncatesNoLaterEntryOfItsOwnView) {
+  const format::EntryId id = store_first_entry(format::EntryKind::kViewStart);
+  start_replica();
+  deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
+  EXPECT_EQ(replica->get_role(), Role::kBackup);
+  EXPECT_EQ(replica->get_durable_state().log_head, id);
+}
+
+TEST_F(StaleMessages, VoteOfAnEarlierBootDoesNotCount) {
+  start_replica();
+  report_views(0);
+  const Heartbeat delayed_vote = make_heartbeat(kNode1, 1, kEmptyVote);
+  Heartbeat heartbeat = make_heartbeat(kNode1, 0);
+  heartbeat.boot_id = 1;
+  deliver_message(kNode1, heartbeat);
+  deliver_message(kNode1, delayed_vote);
+  EXPECT_EQ(replica->get_role(), Role::kViewChange);
+  deliver_message(kNode3, make_heartbeat(kNode3, 1, kEmptyVote));
+  EXPECT_EQ(replica->get_role(), Role::kPrimary);
+}
+
+TEST_F(StaleMessages, AcknowledgementFromAnEarlierViewCommitsNothing) {
+  const format::EntryId id = store_first_entry(format::EntryKind::kViewStart);
+  start_replica();
+  report_views(0);
+  deliver_message(kNode3, make_heartbeat(kNode3, 4, kEmptyVote));
+  deliver_message(kNode1, PrepareOk{.view = {.view = View{1}}, .head = id});
+  EXPECT_EQ(replica->get_status().commit, Op{});
+  deliver_message(kNode1, PrepareOk{.view = {.view = View{4}}, .head = id});
+  EXPECT_EQ(replica->get_status().commit, id.op);
+}
+
+TEST_F(StaleMessages, BootedReplicaLeadsNoViewThatBeganBeforeItsBoot) {
+  start_replica();
+  for (const NodeId id : {kNode1, kNode3}) deliver_message(id, make_heartbeat(id, 1, kEmptyVote));
+  EXPECT_EQ(replica->get_role(), Role::kViewChange);
+  EXPECT_TRUE(sent_heartbeats.at(kNode1).requests_view_change);
+}
+
+TEST_F(StaleMessages, RestoredReplicaVotesOnlyAboveEveryReportedView) {
+  boot.durable.damage.is_restored = true;
+  start_replica();
+  deliver_message(kNode3, make_heartbeat(kNode3, 0));
+  deliver_message(kNode3, make_heartbeat(kNode3, 2));
+  EXPECT_FALSE(sent_heartbeats.at(kNode3).view_message);
+  deliver_message(kNode1, make_heartbeat(kNode1, 2));
+  EXPECT_FALSE(sent_heartbeats.at(kNode3).view_message);
+  deliver_message(kNode1, make_heartbeat(kNode1, 3));
+  EXPECT_THAT(sent_heartbeats.at(kNode1).find_message<DoViewChange>(),
+              testing::Pointee(DoViewChange{.is_recovering = true}));
+}
+
+TEST_F(StaleMessages, RestoredReplicaStaysRecoveringAcrossTheEndOfAnEpoch) {
+  boot.durable.damage.is_restored = true;
+  const format::EntryId id = store_first_entry(
+      format::EntryKind::kReconfigure, format::encode_value(make_membership(1), format::kFormat1));
+  start_replica();
+  report_views(0);
+  deliver_message(kNode3, make_heartbeat(kNode3, 2, StartView{.head = id}));
+  EXPECT_EQ(replica->get_role(), Role::kBackup);
+  Heartbeat heartbeat = make_heartbeat(kNode3, 2);
+  heartbeat.commit = id;
+  deliver_message(kNode3, heartbeat);
+  EXPECT_EQ(replica->get_membership(), make_membership(1));
+  EXPECT_EQ(replica->get_role(), Role::kRecovering);
+}
+
+TEST_F(StaleMessages, StrictReplicaHearsEveryMemberBeforeItJoins) {
+  options.cold_start_quorum = ColdStartQuorum::kStrict;
+  start_replica();
+  deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
+  EXPECT_EQ(replica->get_role(), Role::kViewChange);
+  deliver_message(kNode3, make_heartbeat(kNode3, 0));
+  EXPECT_EQ(replica->get_role(), Role::kBackup);
+}
+
+TEST(LogSelection, OffersOnlyTheHighestIntactLog) {
+  const std::vector<Vote> votes{
+      {.node = kNode1}, {.node = kNode2, .message = {.head = {.op = Op{5}}}}, {.node = kNode3}};
+  EXPECT_THAT(select_logs(votes, make_membership(0)),
+              testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
+}
+
+TEST(LogSelection, RecoveringVoteCannotOutvoteALogWithHoles) {
+  std::vector<Vote> votes{{.node = kNode1, .message = {.head = {.op = Op{9}}, .has_holes = true}},
+                          {.node = kNode2, .message = {.head = {.op = Op{5}}}},
+                          {.node = kNode3, .message = {.is_recovering = true}}};
+  EXPECT_THAT(select_logs(votes, make_membership(0)),
+              testing::ElementsAre(testing::Field(&Vote::node, kNode1)));
+  votes.back().message.is_recovering = false;
+  EXPECT_THAT(select_logs(votes, make_membership(0)),
+              testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
+}
+
+}  // namespace
+}  // namespace vrlog::vsr
