@@ -1,0 +1,58 @@
+# View change: head IDs, level-triggered messages, and a write that stalls nobody
+
+## Problem
+
+A handover must stall clients for well under 10 ms, and one write of the durable record is four
+sequential disk writes. View change, catch-up and repair all move entries, and each must replace a
+log suffix without ever truncating before the replacement is durable.
+
+## Moving entries
+
+| Option | Outcome |
+|---|---|
+| Logs in DoViewChange and StartView, state transfer as in the 2012 paper | Modelled as `BUG_STATE_TRANSFER_OF_2012_PAPER`: a committed entry is lost, found after 3,041 states. |
+| Headers in the durable record, bodies repaired later, truncation by nack quorum (TigerBeetle) | Not built. The pipeline would be bounded by the headers that fit in a 512-byte record. |
+| Messages carry one head ID; the receiver fetches the chain, then switches | Chosen. |
+
+The chosen option makes the three jobs one function, `StagedEntries::trace_chain`. Its cost is a
+round trip when the new primary lacks entries. Staging every Prepare that cannot be appended removes
+that from a handover: the old primary's last Prepares precede its vote on the connection.
+
+Staging the whole gap of a replica that is far behind would need unbounded memory. Committed entries
+are therefore adopted one at a time, in any view, without changing `log_view`. That looks like the
+paper's bug and is not: a suffix that conflicts with a committed entry can never commit, and the
+rank of the log does not rise to the new view. The model includes this step.
+
+## Messages
+
+StartViewChange, DoViewChange and StartView are fields of the heartbeat, which is sent on every
+change and repeated every 100 ms. No message has a timer or an arrival order to get right, and one
+idempotent function takes every step that the state allows. Heartbeats go between all members, not
+only from the primary, so at a crash each already knows which candidates are alive and willing.
+
+Measured with 1,002 replicas in one thread, without encoding or I/O, on a loaded 32-vCPU EPYC guest:
+a tick takes 91 ns and a heartbeat 110 ns, so 1,000 idle replicas use 0.4% of a core. A heartbeat
+is 99 bytes. One entry with a 170-byte body costs 1.2 us on three replicas together, with encoding
+and checksums.
+
+## Sequential writes
+
+The invariants need three: the view before the vote, `log_view` before StartView, and `log_view`
+before PrepareOk. The promise of a view begins with the vote, not with the write, so a replica keeps
+working in the old view until the write completes. The backup's write of the first entry overlaps
+its write of the record. With simulated writes of 0.8 ms a handover stalls for less than 2.4 ms and
+a reconfiguration for less than 1.6 ms; the scenario tests assert both.
+
+## What failed
+
+- **A founding group changed its view at once.** The primary requested a view change while it had no
+  majority, and the backups saw that request in the middle of the first exchange of nonces. It now
+  waits one timeout after each new peer.
+- **A deaf primary blocked a healthy majority** (seed 29163). Its StartView kept resetting the
+  backups' timeout, while they ignored its request because it was not fresh. The simulator found
+  this only after its liveness check kept a minority partitioned; 40,000 seeds that healed
+  everything had passed. Only a primary that hears the backup now resets the timeout.
+- **A deaf voter blocked it too** (seed 68990). Its log ranked highest, and it never heard the
+  request for the entries. Only votes of members that are connected in both directions now count.
+- **Trying every valid log in turn lost an entry** under an undetected rollback: the lower log was
+  valid only by the rolled-back vote. Lower logs are now tried only if the higher ones have holes.
