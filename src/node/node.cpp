@@ -7,6 +7,7 @@
 #include "node/condition_waiter.h"
 #include "node/directory_check.h"
 #include "node/format_levels.h"
+#include "node/load_meter.h"
 #include "node/node_status.h"
 #include "node/replica_read.h"
 #include "node/schemas.h"
@@ -225,7 +226,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   control::NodeReport get_node_report() override {
     if (!levels_) return {};
     levels_->poll_shards(agent_->get_metadata());
-    return levels_->get_report();
+    if (load_.is_sample_due(loop_.get_monotonic_time())) {
+      shards_.query_all([](Shard& shard) { return shard.get_server().get_statistics(); },
+                        [this](const std::vector<kafka::ServerStatistics>& shards) {
+                          load_.add_sample(loop_.get_monotonic_time(), shards);
+                        });
+    }
+    return load_.add_load(levels_->get_report());
   }
 
   void publish_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) override {
@@ -260,6 +267,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   net::PeerIdentity identity_;
   ShardSet shards_;
   ConditionWaiter waiter_{shards_};
+  LoadMeter load_;
   // Both are absent once the storage is released.
   std::optional<storage::NodeStore> store_;
   std::optional<FormatLevels> levels_;

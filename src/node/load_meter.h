@@ -1,0 +1,64 @@
+#pragma once
+
+#include <numeric>
+#include <span>
+
+#include "control/reports.h"
+#include "kafka/server.h"
+
+namespace vrlog::node {
+
+// Derives a node's recent append rate and latency from its cumulative statistics.
+class LoadMeter {
+ public:
+  bool is_sample_due(MonotonicTime now) const { return now - sample_time_ >= kSampleInterval; }
+
+  void add_sample(MonotonicTime now, std::span<const kafka::ServerStatistics> shards) {
+    if (!is_sample_due(now)) return;
+    std::uint64_t record_count = 0;
+    LatencyHistogram latency;
+    for (const kafka::ServerStatistics& shard : shards) {
+      record_count += shard.appended_record_count;
+      latency += shard.append_latency;
+    }
+    records_per_second_ = (record_count - record_count_) * 1000 / ((now - sample_time_) / 1ms);
+    append_p99_ = estimate_recent_p99(latency);
+    sample_time_ = now;
+    record_count_ = record_count;
+    latency_ = latency;
+  }
+
+  control::NodeReport add_load(control::NodeReport report) const {
+    report.records_per_second = records_per_second_;
+    report.append_p99_us = append_p99_ / 1us;
+    return report;
+  }
+
+ private:
+  static constexpr Duration kSampleInterval = 2s;
+
+  // Interpolates within a bucket, as Prometheus does. Returns zero if there was no append.
+  Duration estimate_recent_p99(LatencyHistogram latency) const {
+    auto& counts = latency.buckets;
+    std::ranges::transform(counts, latency_.buckets, counts.begin(), std::minus{});
+    double rank = 0.99 * std::reduce(counts.begin(), counts.end());
+    Duration lower_bound{};
+    for (std::size_t index = 0; rank > 0; rank -= counts[index++]) {
+      const Duration upper_bound = LatencyHistogram::get_upper_bound(index);
+      if (rank <= counts[index]) {
+        return lower_bound +
+               duration_cast<Duration>((upper_bound - lower_bound) * rank / counts[index]);
+      }
+      lower_bound = upper_bound;
+    }
+    return {};
+  }
+
+  MonotonicTime sample_time_;
+  std::uint64_t record_count_ = 0;
+  LatencyHistogram latency_;
+  std::uint64_t records_per_second_ = 0;
+  Duration append_p99_{};
+};
+
+}  // namespace vrlog::node
