@@ -1,0 +1,84 @@
+# Prometheus alert rules. Scrape /metrics on every node's admin port, with one job for each cluster.
+# operations.md has a runbook entry for each alert. Only the control primary exports vrlog_cluster_*.
+groups:
+  - name: vrlog
+    rules:
+      - alert: VrlogPartitionUnavailable
+        expr: max by (job) (vrlog_cluster_unavailable_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: Partitions have no primary.}
+      - alert: VrlogControlUnavailable
+        expr: max by (job) (vrlog_control_connected) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: The control group has no quorum.}
+      - alert: VrlogReplicasDiverged
+        expr: >
+          max by (job) (vrlog_cluster_digest_mismatches) > 0
+          or sum by (job) (increase(vrlog_checksum_mismatches_total[1h])) > 0
+        labels: {severity: critical}
+        annotations: {summary: Replicas of a group disagree.}
+      - alert: VrlogDiskFull
+        expr: vrlog_disk_full == 1
+        labels: {severity: critical}
+        annotations: {summary: The node refuses appends for lack of disk space.}
+      - alert: VrlogNodeDown
+        expr: max by (job) (vrlog_cluster_nodes - vrlog_cluster_live_nodes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: Nodes are down.}
+      - alert: VrlogPartitionDegraded
+        expr: max by (job) (vrlog_cluster_unhealthy_groups) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: Partitions have a replica that is not in sync.}
+      - alert: VrlogDiskSpaceLow
+        expr: vrlog_disk_available_bytes / vrlog_disk_size_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: Less than 15% of the data file system is available.}
+      - alert: VrlogDataDamaged
+        expr: vrlog_damaged_replicas > 0 or increase(vrlog_damaged_ranges_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: The node found damaged data on its disk.}
+      - alert: VrlogDiskLatencyHigh
+        expr: histogram_quantile(0.99, rate(vrlog_wal_write_latency_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: The p99 of WAL writes exceeds 20 ms.}
+      - alert: VrlogAppendLatencyHigh
+        expr: histogram_quantile(0.99, rate(vrlog_append_latency_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: The p99 of appends exceeds 50 ms.}
+      - alert: VrlogViewChangesFrequent
+        expr: increase(vrlog_view_changes_total[10m]) > 10 * sum without (role) (vrlog_replicas)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: The node's replicas change views more than once a minute.}
+      - alert: VrlogPeerRefused
+        expr: increase(vrlog_peer_refusals_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: A peer handshake was refused.}
+      - alert: VrlogRollBlocked
+        expr: >
+          max by (job) (vrlog_cluster_blocked_builds) > 0
+          or max by (job) (vrlog_cluster_roll_paused * vrlog_cluster_permit_waiters) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: A roll is paused or its build failed.}
+      - alert: VrlogBuildsMixed
+        expr: count by (job) (count by (job, build_id) (vrlog_build_info)) > 1
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: Nodes have run different builds for a day.}
+      - alert: VrlogUpgradeNotFinalized
+        expr: min by (job) (vrlog_max_format_version) > max by (job) (vrlog_format_version)
+        for: 7d
+        labels: {severity: warning}
+        annotations: {summary: Every node has supported a newer format version for a week.}
+      - alert: VrlogCertificateExpiring
+        expr: min by (job, instance) (vrlog_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: The node's or the CA's certificate expires within 30 days.}
