@@ -4,24 +4,40 @@ PYTHON ?= /usr/bin/python3
 JOBS ?= $(shell scripts/count_jobs.sh 1 1536)
 # A process-level test runs several nodes and a load generator.
 TEST_JOBS ?= $(shell scripts/count_jobs.sh 4 3072)
+FUZZ_SECONDS ?= 15
 
 # Configures the CMake preset $(1) and builds the targets $(2).
 build_targets = cmake --preset $(1) --log-level=WARNING && \
 	cmake --build build/$(1) --parallel $(JOBS) --target $(2)
 
-.PHONY: bench build run test test-asan test-tsan lint package releases clean build-packages test-packages
+.PHONY: bench build run test lint package releases docs clean
+.PHONY: build-sanitizers test-sanitizers check-models build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
 	$(call build_targets,release,vrlog vrlog-bench)
 
 run: build
-	$(PYTHON) scripts/run_demo.py build/release
+	@PYTHONPATH=tests $(PYTHON) scripts/run_demo.py
 
-test: test-packages
+test: test-packages build/tools/promtool
 	$(call build_targets,release,all)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+
+build-sanitizers: test-packages
+	$(call build_targets,asan,all)
+	$(call build_targets,tsan,vrlog)
+
+# Unit tests, simulation and fuzzing under ASan and UBSan, and real clusters under ASan and TSan.
+test-sanitizers: build build-sanitizers
+	ctest --test-dir build/asan --parallel $(JOBS) --output-on-failure
+	scripts/run_fuzzers.sh $(JOBS) $(FUZZ_SECONDS)
+	VRLOG_PRESET=asan $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
+	VRLOG_PRESET=tsan $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
+
+check-models: test-packages
+	$(PYTHON) spec/check_models.py
 
 lint: test-packages
 	cmake --preset release --log-level=WARNING
@@ -31,6 +47,21 @@ lint: test-packages
 bench: build
 	@scripts/install_packages.sh scripts/packages-bench.txt
 	PYTHONPATH=bench $(PYTHON) -m suite $(BENCH_ARGS)
+
+package: build-packages
+	$(call build_targets,release,vrlog vrlog-bench vrlog_man vrlog_completion)
+	packaging/build_package.sh build/release build/package
+
+releases: build-packages
+	$(PYTHON) scripts/build_releases.py $(JOBS)
+
+# Regenerates the table at the end of docs/configuration.md.
+docs: build
+	sed -i '/^| Setting |/,$$d' docs/configuration.md
+	build/release/vrlog generate settings >>docs/configuration.md
+
+build/tools/promtool:
+	scripts/fetch_promtool.sh $@
 
 clean:
 	rm -rf build

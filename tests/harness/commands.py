@@ -10,8 +10,9 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
-BUILD_DIRECTORY = SOURCE_DIRECTORY / os.environ.get("VRLOG_BUILD_DIRECTORY", "build/release")
-VRLOG = BUILD_DIRECTORY / "vrlog"
+BUILD_DIRECTORY = SOURCE_DIRECTORY / "build/release"
+# VRLOG_PRESET selects a sanitizer build of the node.
+VRLOG = SOURCE_DIRECTORY / "build" / os.environ.get("VRLOG_PRESET", "release") / "vrlog"
 VRLOG_BENCH = BUILD_DIRECTORY / "vrlog-bench"
 NT_GNU_BUILD_ID = 3
 
