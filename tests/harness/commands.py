@@ -25,7 +25,7 @@ def run_command(*arguments: object, expected_status: int | None = 0, input_text:
     """Runs a command and asserts its exit status, unless expected_status is None."""
     command = [str(argument) for argument in arguments]
     result = subprocess.run(command, input=input_text, capture_output=True, text=True,
-                            timeout=timeout, **options)
+                            errors="replace", timeout=timeout, **options)
     assert expected_status in (None, result.returncode), (
         f"{' '.join(command)} exited with status {result.returncode}, expected {expected_status}\n"
         f"{result.stdout[-4000:]}{result.stderr[-4000:]}")
