@@ -1,0 +1,52 @@
+# Unit tests of the alert rules, for `promtool test rules`.
+rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 5m
+
+tests:
+  - name: An upgrade is reported a week after the last node, until it is finalized.
+    interval: 5m
+    input_series:
+      - {series: 'vrlog_max_format_version{job="a",instance="1"}', values: 2x3000}
+      - {series: 'vrlog_max_format_version{job="a",instance="2"}', values: 1x287 2x2712}
+      - {series: 'vrlog_format_version{job="a",instance="1"}', values: 1x2700 2x299}
+    alert_rule_test:
+      - {eval_time: 7d12h, alertname: VrlogUpgradeNotFinalized, exp_alerts: []}
+      - eval_time: 9d
+        alertname: VrlogUpgradeNotFinalized
+        exp_alerts:
+          - exp_labels: {job: a, severity: warning}
+            exp_annotations: {summary: Every node has supported a newer format version for a week.}
+      - {eval_time: 10d, alertname: VrlogUpgradeNotFinalized, exp_alerts: []}
+
+  - name: No alert fires in the first, healthy hour. Every alert fires on the faults that follow.
+    interval: 1m
+    input_series:
+      - {series: vrlog_cluster_unavailable_groups, values: 0x60 1x11000}
+      - {series: vrlog_cluster_unhealthy_groups, values: 0x60 1x11000}
+      - {series: vrlog_cluster_digest_mismatches, values: 0x60 1x11000}
+      - {series: vrlog_cluster_nodes, values: 3x11061}
+      - {series: vrlog_cluster_live_nodes, values: 3x60 2x11000}
+      - {series: vrlog_cluster_roll_paused, values: 1x11061}
+      - {series: vrlog_cluster_permit_waiters, values: 0x60 2x11000}
+      - {series: vrlog_control_connected, values: 1x60 0x11000}
+      - {series: vrlog_disk_full, values: 0x60 1x11000}
+      - {series: vrlog_disk_size_bytes, values: 100x11061}
+      - {series: vrlog_disk_available_bytes, values: 16x60 14x11000}
+      - {series: vrlog_damaged_replicas, values: 0x60 1x11000}
+      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="0.01"}', values: 0+9x60 540x11000}
+      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="1"}', values: 0+9x11061}
+      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="+Inf"}', values: 0+9x11061}
+      - {series: 'vrlog_append_latency_seconds_bucket{le="0.01"}', values: 0+9x60 540x11000}
+      - {series: 'vrlog_append_latency_seconds_bucket{le="1"}', values: 0+9x11061}
+      - {series: 'vrlog_append_latency_seconds_bucket{le="+Inf"}', values: 0+9x11061}
+      - {series: 'vrlog_replicas{role="backup"}', values: 5x11061}
+      - {series: vrlog_view_changes_total, values: 0+1x60 60+10x11000}
+      - {series: vrlog_peer_refusals_total, values: 0x60 1+1x11000}
+      - {series: 'vrlog_build_info{build_id="a"}', values: 1x11061}
+      - {series: 'vrlog_build_info{build_id="b"}', values: _x61 1x11000}
+      - {series: vrlog_format_version, values: 1x11061}
+      - {series: vrlog_max_format_version, values: 1x60 2x11000}
+      - {series: vrlog_certificate_expiry_timestamp_seconds, values: 2600000x11061}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1h, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 7d6h, exp_samples: [{value: 16}]}

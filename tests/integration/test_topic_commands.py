@@ -1,0 +1,99 @@
+"""The topic, produce, consume, group and upgrade commands."""
+
+import json
+
+import pytest
+
+from harness.commands import VRLOG, run_command, wait_until
+
+
+def test_topic_lifecycle(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_topic("orders", 2, config={"retention.ms": "2d", "segment.bytes": "16MiB"})
+    topic = cluster.query_admin("topic", "describe", "orders")
+    assert topic["config"] == {"retention.ms": "172800000", "segment.bytes": "16777216"}
+    assert [sorted(partition["replicas"]) for partition in topic["partitions"]] == [[1, 2, 3]] * 2
+    assert "exists" in cluster.run_admin("topic", "create", "orders", expected_status=1).stderr
+
+    topic = cluster.query_admin("topic", "alter", "orders", "--partitions", 3,
+                                "--config", "segment.bytes=", "--config", "retention.ms=-1")
+    assert (topic["partition_count"], topic["config"]) == (3, {"retention.ms": "-1"})
+    assert "IN_SYNC_REPLICAS" in cluster.run_admin("topic", "describe", "orders").stdout
+    assert "orders" in cluster.run_admin("topic", "list").stdout
+
+    cluster.produce_lines("orders", ["old"])
+    cluster.run_admin("topic", "delete", "orders")
+    cluster.run_admin("topic", "describe", "orders", expected_status=1)
+    cluster.create_topic("orders", 3)
+    assert cluster.consume_lines("orders") == []
+
+
+@pytest.mark.parametrize("arguments", [
+    ["../path"], ["a\nb"], ["x", "--replicas=5"], ["x", "--config=cleanup.policy=compact"],
+    ["x", "--config=retention.ms=soon"], ["x", "--partitions=2000000000"],
+])
+def test_invalid_topic_is_refused(shared_cluster, arguments):
+    shared_cluster.run_admin("topic", "create", *arguments, expected_status=1)
+    topics = shared_cluster.query_admin("topic", "list")["topics"]
+    assert arguments[0] not in [topic["name"] for topic in topics]
+
+
+def test_lines_are_returned_unchanged(shared_cluster):
+    shared_cluster.create_topic("lines")
+    lines = ["", " a\tb ", "é\0", "x" * 1_000_000, *[""] * 100_000, "no final newline"]
+    shared_cluster.run_client("produce", "lines", input_text="\n".join(lines))
+    assert shared_cluster.consume_lines("lines") == lines
+    assert shared_cluster.consume_lines("lines", "--from=1", "--count=2") == lines[1:3]
+    assert shared_cluster.consume_lines("lines", "--from=1h", "--count=2") == lines[:2]
+    assert shared_cluster.consume_lines("lines", "--from=latest") == []
+
+
+def test_produce_reports_how_many_lines_precede_a_failure(shared_cluster):
+    shared_cluster.create_topic("limit")
+    result = shared_cluster.run_client("produce", "limit", input_text="a\n" + "x" * 1_000_001,
+                                       expected_status=1)
+    assert "line 2 exceeds" in result.stderr and "the first 1 lines" in result.stderr
+    assert shared_cluster.consume_lines("limit") == ["a"]
+
+
+@pytest.mark.parametrize("command", ["produce", "consume"])
+def test_missing_topic_is_an_error(shared_cluster, command):
+    assert "does not exist" in shared_cluster.run_client(command, "none", expected_status=1).stderr
+
+
+def test_keys_select_the_same_partitions_as_librdkafka_murmur2(shared_cluster):
+    shared_cluster.create_topic("keyed", 7)
+    lines = [f"{'é' * (index % 5)}{index}:value" for index in range(200)]
+    shared_cluster.produce_lines("keyed", lines, "--key-separator=:")
+    run_command("kcat", "-P", "-b", shared_cluster.bootstrap, "-t", "keyed", "-K:",
+                "-Xpartitioner=murmur2", input_text="\n".join(lines) + "\n")
+    records = list(map(json.loads, shared_cluster.consume_lines("keyed", "--json")))
+    assert len(records) == 400
+    assert len({(record["key"], record["partition"]) for record in records}) == 200
+
+
+def test_group_reset_moves_offsets_and_describe_shows_lag(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_topic("jobs")
+    cluster.produce_lines("jobs", list("abcde"))
+    cluster.run_client("group", "describe", "workers", expected_status=1)
+    cluster.run_client("group", "reset", "workers", "--topic=jobs", "--to=6", expected_status=1)
+    cluster.run_client("group", "reset", "workers", "--topic=jobs", "--to=3")
+
+    group = json.loads(cluster.run_client("group", "describe", "workers", "--json").stdout)
+    assert group["offsets"] == [
+        {"topic": "jobs", "partition": 0, "offset": 3, "end_offset": 5, "lag": 2}]
+    wait_until(lambda: "workers" in cluster.run_client("group", "list").stdout, "the group")
+    kcat = run_command("kcat", "-b", cluster.bootstrap, "-c2", "-G", "workers", "jobs")
+    assert kcat.stdout == "d\ne\n"
+
+
+def test_upgrade_commands_control_permits_and_name_rollback_targets(shared_cluster):
+    version = json.loads(run_command(VRLOG, "version", "--json").stdout)
+    assert "paused" in shared_cluster.run_admin("upgrade", "pause").stdout
+    status = shared_cluster.query_admin("upgrade", "status")
+    assert status["is_paused"] and version["version"] in status["rollback_releases"]
+    shared_cluster.run_admin("upgrade", "abort")
+    assert not shared_cluster.query_admin("upgrade", "resume")["is_paused"]
+    output = shared_cluster.run_admin("upgrade", "finalize").stdout
+    assert output == f"Format version {version['max_format_version']} is active.\n"
