@@ -51,6 +51,9 @@ void print_status(const Json& status) {
       "{max_common_format_version}\n"
       "Rollback reaches {rollback_releases}\n"
       "Can finalize     {can_finalize}")(status);
+  if (!status.at("can_finalize") && status.at("finalize_blockers").empty()) {
+    fmt::print("  no newer format version is supported by every node\n");
+  }
   print_first_lines(status.at("finalize_blockers"), kMaxRowCount);
   if (status.at("is_format_change_pending")) fmt::print("A format change is in progress.\n");
   make_line_printer(status.at("is_paused") ? "Restart permits  paused: {pause_reason}"

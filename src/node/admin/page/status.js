@@ -70,7 +70,7 @@ function showSummary(cluster) {
   showVerdict(
     cluster.is_healthy ? GOOD : isAvailable ? WARNING : BAD,
     `${health}. It is ${cluster.is_restart_safe ? "safe" : "not safe"} to restart the next node.`,
-    [...cluster.restart_blockers, ...cluster.warnings]);
+    [...cluster.warnings, ...cluster.restart_blockers]);
 }
 
 function showGroups(cluster, upgrade) {
