@@ -121,8 +121,11 @@ HostedReplica* Shard::find_replica(GroupId group) const {
 
 std::vector<NodeId> Shard::list_candidates(GroupId group) {
   std::vector<NodeId> candidates;
+  std::vector<NodeId> unlikely_candidates;
   const auto add_candidate = [&](NodeId node) {
-    if (node != NodeId{} && std::ranges::count(candidates, node) == 0) candidates.push_back(node);
+    const bool is_down = node == options_.node_id ? !storage_ : view_.down_nodes.contains(node);
+    std::vector<NodeId>& list = is_down ? unlikely_candidates : candidates;
+    if (node != NodeId{} && std::ranges::count(list, node) == 0) list.push_back(node);
   };
   const control::Assignment* assignment = view_.metadata->find_assignment(group);
   if (assignment == nullptr) return candidates;
@@ -131,9 +134,7 @@ std::vector<NodeId> Shard::list_candidates(GroupId group) {
   if (const control::LeaderInfo* leader = view_.find_leader(group)) add_candidate(leader->leader);
   for (const format::Member& member : assignment->membership.members) add_candidate(member.node);
   for (const NodeId node : assignment->target_nodes) add_candidate(node);
-  std::ranges::stable_partition(candidates, [&](NodeId node) {
-    return node == options_.node_id ? storage_ != nullptr : !view_.down_nodes.contains(node);
-  });
+  std::ranges::copy(unlikely_candidates, std::back_inserter(candidates));
   return candidates;
 }
 

@@ -25,8 +25,12 @@ std::string check_no_replica(Shard& shard, auto has_problem, std::string_view pr
 }  // namespace
 
 std::string check_drained(Shard& shard) {
-  const auto still_leads = [](const HostedReplica& replica) {
-    return replica.get_protocol().get_membership().members.size() > 1 && replica.was_last_to_lead();
+  const auto still_leads = [&](const HostedReplica& replica) {
+    return replica.was_last_to_lead() &&
+           std::ranges::any_of(
+               replica.get_protocol().get_membership().members, [&](const format::Member& member) {
+                 return shard.get_network().is_connected(member.node, net::Lane::kReplication);
+               });
   };
   return check_no_replica(shard, still_leads, "no other member has taken over as primary");
 }

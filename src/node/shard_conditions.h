@@ -8,7 +8,7 @@ namespace vrlog::node {
 
 class Shard;
 
-// Every group that has other members has started a view with another primary.
+// Every group that has a connected peer has started a view with another primary.
 std::string check_drained(Shard& shard);
 
 // No checkpoint is in progress.
