@@ -23,6 +23,8 @@ Result<rd_kafka_t*> create_handle(rd_kafka_type_t type, const ClientOptions& opt
                                   Properties properties) {
   properties.emplace_back("bootstrap.servers",
                           fmt::format("{}", fmt::join(options.bootstrap, ",")));
+  properties.emplace_back("socket.nagle.disable", "true");
+  properties.emplace_back("statistics.interval.ms", "500");
   properties.emplace_back("security.protocol",
                           fmt::format("{}{}", options.sasl_username.empty() ? "" : "sasl_",
                                       options.tls_ca_file.empty() ? "plaintext" : "ssl"));
@@ -153,10 +155,8 @@ class RdkafkaProducer final : public Producer, private Client {
       : Client(recorder, RD_KAFKA_PRODUCER, options.client,
                {{"enable.idempotence", "true"},
                 {"linger.ms", "0"},
-                {"socket.nagle.disable", "true"},
-                {"max.in.flight", std::to_string(options.producers.max_in_flight)},
-                {"queue.buffering.max.messages", "10000000"},
-                {"statistics.interval.ms", "500"}}),
+{"max.in.flight", std::to_string(options.producers.max_in_flight)},
+                {"queue.buffering.max.messages", "10000000"}}),
         options_(options.producers),
         context_(std::move(context)) {}
 
@@ -221,8 +221,7 @@ class RdkafkaConsumer final : public Consumer, private Client {
       : Client(recorder, RD_KAFKA_CONSUMER, options,
                {{"auto.offset.reset", "earliest"},
                 {"enable.auto.commit", "false"},
-                {"check.crcs", "true"},
-                {"socket.nagle.disable", "true"}}),
+                {"check.crcs", "true"}}),
         tracker_(tracker) {
     if (!handle_) return;
     for (const auto& [partition, cursor] : tracker.get_cursors()) {
@@ -239,13 +238,20 @@ class RdkafkaConsumer final : public Consumer, private Client {
       rd_kafka_consume_stop(topic_.get(), entry.first);
   }
 
-  // A broker's first Fetch may lack partitions, which then wait for fetch.wait.max.ms.
-  bool poll_readiness() override {
-    if (!ready_time_ && !query_offsets().empty()) ready_time_ = recorder_.get_time() + 600ms;
-    return ready_time_ && recorder_.get_time() >= *ready_time_;
-  }
+  bool poll_readiness() override { return is_fetching_; }
 
  private:
+  // A partition's high watermark is known once a Fetch has returned it.
+  void handle_statistics(const nlohmann::json& statistics) override {
+    for (const nlohmann::json& topic : statistics["topics"]) {
+      std::size_t fetched_count = 0;
+      for (const nlohmann::json& partition : topic["partitions"]) {
+        if (partition["hi_offset"] >= 0) ++fetched_count;
+      }
+      is_fetching_ = fetched_count == tracker_.get_cursors().size();
+    }
+  }
+
   void handle_message(const rd_kafka_message_t& message) override {
     tracker_.record_read(tracker_.get_cursors().at(message.partition), message.offset,
                          view_bytes(message.key, message.key_len),
@@ -253,7 +259,7 @@ class RdkafkaConsumer final : public Consumer, private Client {
   }
 
   ReadTracker& tracker_;
-  std::optional<Timestamp> ready_time_;
+  bool is_fetching_ = false;
 };
 
 class RdkafkaDriver final : public Driver {
