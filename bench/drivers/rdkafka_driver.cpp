@@ -155,7 +155,7 @@ class RdkafkaProducer final : public Producer, private Client {
       : Client(recorder, RD_KAFKA_PRODUCER, options.client,
                {{"enable.idempotence", "true"},
                 {"linger.ms", "0"},
-{"max.in.flight", std::to_string(options.producers.max_in_flight)},
+                {"max.in.flight", std::to_string(options.producers.max_in_flight)},
                 {"queue.buffering.max.messages", "10000000"}}),
         options_(options.producers),
         context_(std::move(context)) {}

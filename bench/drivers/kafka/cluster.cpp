@@ -5,7 +5,8 @@
 namespace vrlog::bench {
 namespace {
 
-constexpr Duration kMetadataMaxAge = 30s;
+// A broker may forward requests for a partition that it no longer leads, without an error.
+constexpr Duration kMetadataMaxAge = 2s;
 constexpr std::size_t kMaxDiscoveredSourceCount = 8;
 
 }  // namespace
