@@ -45,7 +45,7 @@ void FileContent::write_page(std::size_t page_index, std::size_t page_offset, By
     page = bytes.size() == kPageSize ? std::make_shared_for_overwrite<Page>()
                                      : std::make_shared<Page>(page ? *page : kZeroPage);
   }
-  std::ranges::copy(bytes, page->data() + page_offset);
+  std::copy_n(bytes.data(), bytes.size(), page->data() + page_offset);
 }
 
 void FileContent::share_range(const FileContent& source, std::uint64_t position,

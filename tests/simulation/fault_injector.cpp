@@ -1,5 +1,7 @@
 #include "fault_injector.h"
 
+#include <absl/strings/match.h>
+
 #include "base/log.h"
 
 namespace vrlog::simulation {
@@ -194,12 +196,30 @@ void FaultInjector::add_admin_operations() {
   });
 }
 
+// The strict quorum waits forever for a member that is lost. The operator then lowers it.
+void FaultInjector::schedule_quorum_review() {
+  world_.schedule_event(4s, [this] {
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      const auto review_status = [&node](const Result<json>& status) {
+        if (!absl::StrContains(status.value().dump(), "after a boot; the members on nodes")) return;
+        node.get_options().replica.cold_start_quorum = vsr::ColdStartQuorum::kMajority;
+        node.get_machine().kill_processes();
+      };
+      node.post_call([review_status](node::Node& running) {
+        running.call_admin("node.status", json::object(), review_status);
+      });
+    }
+    schedule_quorum_review();
+  });
+}
+
 void FaultInjector::end_faults() {
   world_.run_for(std::max(Duration{}, end_time_ - world_.get_elapsed_time()));
   world_.get_fabric().get_options().reset_probability = 0;
   for (SimulatedNode& node : cluster_.get_nodes())
     node.get_machine().inject_fault_after(0, DiskFault::kNone);
   log_info("event=simulator_ends_faults");
+  if (plan_.profile == Profile::kRollback) schedule_quorum_review();
   if (decommissioned_node_ == nullptr) return;
   cluster_.repeat_admin_call(
       "node.decommission", {{"node_id", decommissioned_node_->get_id().value}},

@@ -25,6 +25,7 @@ class FaultInjector {
 
   Duration choose_duration();
   void schedule_repair(Task repair);
+  void schedule_quorum_review();
   void crash_node(SimulatedNode& node, bool is_power_loss);
   std::vector<std::uint32_t> choose_node_ids(std::size_t count);
 

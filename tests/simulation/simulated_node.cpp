@@ -36,7 +36,7 @@ void SimulatedNode::boot_process() {
   log_info("event=simulator_boots node={}", get_id());
   process_ = &machine_.start_process(shard_count_);
   node_ = nullptr;
-  is_stopping_ = false;
+  is_stopping_ = is_accepting_ = false;
   ++boot_number_;
   const Result<storage::DataDirectory> directory =
       storage::inspect_directory(process_->get_loop().get_disk(),
@@ -61,6 +61,7 @@ void SimulatedNode::boot_process() {
 }
 
 void SimulatedNode::accept_clients() {
+  if (std::exchange(is_accepting_, true)) return;
   post_call([this](node::Node& node) {
     const Result<> result = node.start_accepting_clients();
     CHECK(result, "node={}: {}", get_id(), result.error().message);
@@ -83,7 +84,7 @@ void SimulatedNode::pause_process(Duration duration) {
 }
 
 void SimulatedNode::release_storage(bool has_successor, Function<void(node::Node&)> on_released) {
-  if (std::exchange(is_stopping_, true)) return;
+  if (!is_accepting_ || std::exchange(is_stopping_, true)) return;
   post_call([has_successor, on_released = std::move(on_released)](node::Node& node) mutable {
     node.drain_primaries(
         1s, [&node, has_successor, on_released = std::move(on_released)](const Result<>&) mutable {

@@ -53,6 +53,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   std::uint32_t boot_number_ = 0;
   Duration restart_time_{};
   std::set<ErrorCode> allowed_errors_;
+  bool is_accepting_ = false;
   bool is_stopping_ = false;
   bool is_decommissioning_ = false;
   bool is_retired_ = false;

@@ -55,7 +55,19 @@ class Simulation {
  private:
   void supervise_nodes() {
     for (SimulatedNode& node : cluster_.get_nodes()) node.supervise_process();
+    if (world_.get_elapsed_time() % kProgressTimeout == kProgressTimeout - 1s) log_statuses();
     world_.schedule_event(kSupervisionInterval, [this] { supervise_nodes(); });
+  }
+
+  // Explains a lack of progress in the log of a replay.
+  void log_statuses() {
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      node.post_call([](node::Node& running) {
+        running.call_admin("node.status", json::object(), [](const Result<json>& status) {
+          log_info("event=simulator_status {}", status.value().dump());
+        });
+      });
+    }
   }
 
   void create_cluster() {
