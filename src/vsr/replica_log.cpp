@@ -16,7 +16,8 @@ Op Replica::get_durable_op() const {
 // While this is true, a backup leaves new entries with its peers.
 bool Replica::is_backlogged() const {
   return log_.get_size_after(get_durable_op()) > 2 * options_.max_pipeline_size ||
-         log_.get_position(commit_) - log_.get_position(applied_) > options_.max_pipeline_size;
+         log_.get_position(commit_) - log_.get_position(applied_) > options_.max_pipeline_size ||
+         effects_.should_defer_entries();
 }
 
 bool Replica::reserve_offsets(std::uint64_t offset_count, MonotonicTime now) {
@@ -65,7 +66,7 @@ void Replica::truncate_after(Op op) {
 // Replaces the entries from the first op of chain. Returns false if that has to wait for a write.
 bool Replica::splice_chain(std::vector<format::Entry> chain) {
   if (chain.empty()) return true;
-  if (is_started_ && !admit_entry(chain.back())) return false;
+  if (is_started_ && (effects_.should_defer_entries() || !admit_entry(chain.back()))) return false;
   truncate_after(chain.front().op - 1);
   for (format::Entry& entry : chain) append_entry(std::move(entry));
   return true;

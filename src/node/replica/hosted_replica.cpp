@@ -75,6 +75,14 @@ void HostedReplica::write_entry(const format::Entry& entry) {
   context_.owner.watch_wal_sequence(group_, wal_sequences_.back());
 }
 
+bool HostedReplica::is_applying_paused() const {
+  return transfer_ || is_suspended_ || machine_->is_backlogged();
+}
+
+bool HostedReplica::should_defer_entries() {
+  return is_applying_paused() && context_.store.is_backlogged(group_);
+}
+
 void HostedReplica::handle_wal_progress(storage::WalSequence durable_sequence) {
   std::size_t entry_count = 0;
   for (; !wal_sequences_.empty() && wal_sequences_.front() <= durable_sequence; ++entry_count) {
@@ -195,7 +203,7 @@ void HostedReplica::apply_entries() {
     if (is_leading() && (is_isolated_ || leading_view_ != replica_.get_leading_view())) {
       stop_leading();
     }
-    if (transfer_ || is_suspended_ || machine_->is_backlogged()) break;
+    if (is_applying_paused()) break;
     const format::Entry* entry = replica_.take_committed_entry();
     if (entry == nullptr) break;
     if (entry->kind == format::EntryKind::kViewStart) ++leader_epoch_;

@@ -78,6 +78,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void write_entry(const format::Entry& entry) override;
   void write_state(const format::DurableState& state) override;
   void request_state_transfer(NodeId donor) override;
+  bool should_defer_entries() override;
+  bool is_applying_paused() const;
 
   // vsr::StateMachineHost
   void propose_command(Buffer body, std::uint32_t offset_count,

@@ -80,6 +80,9 @@ void ReplicaSet::handle_tick(MonotonicTime now) {
       reconcile_replica(group);
     } else if (slot.replica->get_protocol().needs_new_incarnation()) {
       reincarnate_replica(*slot.replica);
+    } else {
+      // A view change with every member can make a started reincarnation unnecessary.
+      slot.replica->set_suspended(false);
     }
   }
   if (should_reconcile) update_cache_share();
