@@ -105,7 +105,7 @@ OpenedSlot RecordTable::choose_copy(const SlotCopies& copies, std::uint32_t inde
     hit_probe<"storage.record_has_no_pair">();
     return {.unconfirmed_content = newest->slot.content, .version = newest->envelope.version};
   }
-  std::ranges::copy(chosen->bytes, get_slot_bytes(index).begin());
+  std::copy_n(chosen->bytes.data(), kSlotSize, get_slot_bytes(index).data());
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     if (!copies[copy]) {
       damaged_blocks_[copy].insert(index / kSlotsPerBlock);
@@ -178,7 +178,7 @@ RecordBatch RecordTable::encode_batch(std::map<std::uint32_t, StagedSlot> slots)
     const Buffer frame = format::encode_frame(
         RecordSlot{table_id_, index, sequence_, parent, std::move(staged.content)}, staged.version);
     CHECK(frame.size() <= kSlotSize, "slot index={} size={}", index, frame.size());
-    std::fill(std::ranges::copy(frame, bytes.begin()).out, bytes.end(), 0);
+    std::fill(std::copy_n(frame.data(), frame.size(), bytes.begin()), bytes.end(), 0);
     blocks.insert(index / kSlotsPerBlock);
   }
   return {.files = files_, .ranges = copy_ranges(blocks)};

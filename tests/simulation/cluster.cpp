@@ -105,4 +105,11 @@ void Cluster::repeat_admin_call(const std::string& operation, const nlohmann::js
         last_result ? last_result->dump() : last_result.error().message);
 }
 
+void Cluster::poll_admin_call(const std::string& operation, const nlohmann::json& arguments) {
+  repeat_admin_call(operation, arguments, [](const Result<nlohmann::json>& result) {
+    return result && result->at("is_complete") == true &&
+           result->value("down_nodes", nlohmann::json()).empty();
+  });
+}
+
 }  // namespace vrlog::simulation

@@ -28,6 +28,8 @@ class Cluster {
   // Runs the world until a call has a result that is_done accepts. Aborts after the timeout.
   void repeat_admin_call(const std::string& operation, const nlohmann::json& arguments,
                          absl::FunctionRef<bool(const Result<nlohmann::json>&)> is_done);
+  // Repeats an operation until it is complete on every node.
+  void poll_admin_call(const std::string& operation, const nlohmann::json& arguments);
 
  private:
   void add_to_trace(Bytes bytes);

@@ -74,7 +74,8 @@ void FaultInjector::add_process_faults() {
   add_fault("pause", 2, [this](SimulatedNode& node) { node.pause_process(choose_duration()); });
   add_fault("stop", 2, [this](SimulatedNode& node) { node.stop_gracefully(choose_duration()); });
   add_fault("upgrade", 2, [this](SimulatedNode& node) {
-    node.get_options().build_id = choose_value(random_, {"1", "2"});
+    node.install_build(choose_value(random_, {Build::kOld, Build::kNew}));
+    node.allow_rollback_refusal(true);
     node.replace_process();
   });
   add_fault("clock_jump", 1, [this](SimulatedNode& node) {
@@ -172,6 +173,12 @@ void FaultInjector::add_admin_operations() {
     cluster_.post_admin_call(choose_value(random_, {"topic.create", "topic.delete"}),
                              {{"name", "other"}});
   });
+  if (kHasFormatChange) {
+    add_fault("format_change", 8, [this](SimulatedNode&) {
+      cluster_.post_admin_call(choose_value(random_, {"upgrade.finalize", "upgrade.revert"}),
+                               json::object());
+    });
+  }
   if (plan_.node_count == 3) return;
   add_fault("control_move", 2, [this](SimulatedNode&) {
     const std::size_t count = plan_.node_count >= 5 && random_.generate_bool() ? 5 : 3;
@@ -220,10 +227,12 @@ void FaultInjector::end_faults() {
     node.get_machine().inject_fault_after(0, DiskFault::kNone);
   log_info("event=simulator_ends_faults");
   if (plan_.profile == Profile::kRollback) schedule_quorum_review();
+}
+
+void FaultInjector::finish_decommission() {
   if (decommissioned_node_ == nullptr) return;
-  cluster_.repeat_admin_call(
-      "node.decommission", {{"node_id", decommissioned_node_->get_id().value}},
-      [](const Result<json>& result) { return result && result->at("is_complete") == true; });
+  const NodeId node = std::exchange(decommissioned_node_, nullptr)->get_id();
+  cluster_.poll_admin_call("node.decommission", {{"node_id", node.value}});
 }
 
 }  // namespace vrlog::simulation

@@ -14,6 +14,8 @@ class FaultInjector {
   void inject_fault();
   // Runs the world until every fault has ended.
   void end_faults();
+  // Runs the world until a decommission that was requested is complete.
+  void finish_decommission();
 
  private:
   void add_fault(std::string_view name, int weight, Function<void(SimulatedNode&)> inject);

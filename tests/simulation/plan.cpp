@@ -10,7 +10,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   node::NodeOptions options;
   options.data_directory = "/data";
   options.build_version = "simulated";
-  options.build_id = "1";
+  options.build_id = "new";
   options.checkpoint_interval = choose_value<Duration>(random, {200ms, 2s, 60s});
   options.request_hold_timeout = choose_value<Duration>(random, {300ms, 5s});
   options.entry_cache_size = choose_value(random, {1 << 10, 16 << 10, 16 << 20});
@@ -55,6 +55,7 @@ Plan generate_plan(Random& random) {
   plan.fault_count = random.generate_between(2, 20);
   plan.max_fault_interval = choose_value<Duration>(random, {20ms, 300ms, 1500ms});
   plan.append_interval = plan.max_fault_interval / choose_value(random, {1, 2, 6});
+  plan.fast_batch_count = random.generate_bool(0.1) ? 500 : 25;
   plan.network.latency = {.min = 20us,
                           .max = choose_value<Duration>(random, {100us, 1ms, 10ms}),
                           .spike_probability = choose_value(random, {0.0, 0.01}),

@@ -29,6 +29,8 @@ struct Plan {
   // 0 retains everything.
   std::uint64_t retention_size = 0;
   Duration append_interval{};
+  // Each producer slows down after this many batches, which bounds the cost of a seed.
+  std::uint32_t fast_batch_count = 0;
   std::uint32_t fault_count = 0;
   Duration max_fault_interval{};
   environment::NetworkOptions network;

@@ -15,6 +15,12 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
   machine_.get_file_system().create_directories(options_.data_directory);
 }
 
+void SimulatedNode::install_build(Build build) {
+  options_.build_id = build == Build::kOld ? "old" : "new";
+  options_.format_versions.max =
+      format::kSupportedVersions.max - (kHasFormatChange && build == Build::kOld ? 1 : 0);
+}
+
 void SimulatedNode::post_call(Function<void(node::Node&)> call) {
   if (!is_running()) return;
   process_->get_loop().post_task([node = node_, call = std::move(call)]() mutable { call(*node); });
@@ -38,6 +44,7 @@ void SimulatedNode::boot_process() {
   node_ = nullptr;
   is_stopping_ = is_accepting_ = false;
   ++boot_number_;
+  booted_versions_ = options_.format_versions;
   const Result<storage::DataDirectory> directory =
       storage::inspect_directory(process_->get_loop().get_disk(),
                                  {.path = options_.data_directory,
@@ -45,7 +52,7 @@ void SimulatedNode::boot_process() {
                                   .should_lock = false});
   if (directory) {
     disk_observer_.observe_boot(*directory);
-  } else {
+  } else if (directory.error().code != ErrorCode::kUnsupportedVersion) {
     // The operator follows the advice of the refusal.
     CHECK(!disk_observer_.is_intact() && directory.error().code == ErrorCode::kRefused,
           "node={} cannot boot: {}", get_id(), directory.error().message);
@@ -72,8 +79,12 @@ void SimulatedNode::stop_node(const Error& error) {
   if (!process_->is_alive()) return;
   log_info("event=simulator_sees_exit node={} reason={:?}", get_id(), error.message);
   is_retired_ = is_decommissioning_ && error.code == ErrorCode::kRefused;
-  CHECK(is_retired_ || allowed_errors_.contains(error.code), "node={} stopped: {}", get_id(),
-        error.message);
+  const bool is_rollback_refused = is_rollback_refusal_allowed_ &&
+                                   error.code == ErrorCode::kUnsupportedVersion &&
+                                   booted_versions_ != format::kSupportedVersions;
+  if (is_rollback_refused) install_build(Build::kNew);
+  CHECK(is_retired_ || is_rollback_refused || allowed_errors_.contains(error.code),
+        "node={} stopped: {}", get_id(), error.message);
   process_->interrupt_process();
 }
 

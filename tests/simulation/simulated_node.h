@@ -6,6 +6,12 @@
 
 namespace vrlog::simulation {
 
+// The old build lacks the highest format version, if there are several.
+enum class Build : std::uint8_t { kOld, kNew };
+
+inline constexpr bool kHasFormatChange =
+    format::kSupportedVersions.max > format::kSupportedVersions.min;
+
 // A machine, and the supervisor that restarts its node whenever the process has ended.
 class SimulatedNode final : private node::NodeEnvironment {
  public:
@@ -32,6 +38,10 @@ class SimulatedNode final : private node::NodeEnvironment {
   // As `vrlog node upgrade` does: a new process takes over the disk and the client connections.
   void replace_process();
 
+  // It applies from the next boot.
+  void install_build(Build build);
+  // While allowed, an old build that is refused is replaced by the new one.
+  void allow_rollback_refusal(bool is_allowed) { is_rollback_refusal_allowed_ = is_allowed; }
   // From now on the node may stop or fail to boot with this error. Any other stop is a failure.
   void allow_error(ErrorCode code) { allowed_errors_.insert(code); }
   // From now on a refusal keeps the node down.
@@ -51,11 +61,13 @@ class SimulatedNode final : private node::NodeEnvironment {
   environment::Process* process_ = nullptr;
   node::Node* node_ = nullptr;
   std::uint32_t boot_number_ = 0;
+  format::VersionRange booted_versions_;
   Duration restart_time_{};
   std::set<ErrorCode> allowed_errors_;
   bool is_accepting_ = false;
   bool is_stopping_ = false;
   bool is_decommissioning_ = false;
+  bool is_rollback_refusal_allowed_ = false;
   bool is_retired_ = false;
 };
 

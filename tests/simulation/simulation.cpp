@@ -46,6 +46,7 @@ class Simulation {
       for (SimulatedNode& node : cluster_.get_nodes()) node.get_machine().power_off();
       check_recovery();
     }
+    if (kHasFormatChange && random_.generate_bool(0.25)) check_revert();
     result.trace = cluster_.get_trace();
     result.simulated_time = world_.get_elapsed_time();
     for (const History& history : histories_) result.record_count += history.get_end_offset().value;
@@ -99,7 +100,7 @@ class Simulation {
     }
     for (std::uint32_t index = 0; index < plan_.producer_count; ++index) {
       producers_.emplace_back(make_client_context(histories_[index % histories_.size()]), index,
-                              plan_.append_interval);
+                              plan_);
     }
   }
 
@@ -123,6 +124,7 @@ class Simulation {
             "no progress: an append is not acknowledged; {}", producer.get_last_failure());
     }
     consumers_.clear();
+    injector_.finish_decommission();
     for (History& history : histories_) {
       const Consumer consumer(make_client_context(history), plan_.retention_size > 0, 0);
       const Offset end = history.get_end_offset();
@@ -137,6 +139,25 @@ class Simulation {
     cluster_.repeat_admin_call("cluster.verify", json::object(), [](const Result<json>& result) {
       return result && result->at("is_consistent") == true;
     });
+  }
+
+  void restart_nodes(Build build) {
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      node.allow_rollback_refusal(false);
+      node.install_build(build);
+      node.get_machine().power_off();
+    }
+    check_recovery();
+  }
+
+  // Once a revert is complete, the old build must boot on every disk and serve every record.
+  void check_revert() {
+    restart_nodes(Build::kNew);
+    const FormatVersion version = format::kSupportedVersions.max;
+    cluster_.poll_admin_call("upgrade.finalize", {{"format_version", version.value}});
+    check_recovery();
+    cluster_.poll_admin_call("upgrade.revert", {{"format_version", version.value - 1}});
+    restart_nodes(Build::kOld);
   }
 
   environment::World world_;

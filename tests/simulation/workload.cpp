@@ -2,15 +2,16 @@
 
 #include "kafka/protocol/produce.h"
 #include "partition/record_batch.h"
-#include "plan.h"
 
 namespace vrlog::simulation {
 
-Producer::Producer(ClientContext context, std::uint32_t index, Duration append_interval)
+Producer::Producer(ClientContext context, std::uint32_t index, const Plan& plan)
     : KafkaClient(std::move(context)),
       index_(index),
       window_size_(choose_value(context_.random, {1, 5, 5})),
-      append_timer_(context_.loop.create_timer([this, append_interval] {
+      append_timer_(context_.loop.create_timer([this, &plan] {
+        const Duration append_interval =
+            ++timer_expiry_count_ < plan.fast_batch_count ? plan.append_interval : 500ms;
         append_batch();
         const Duration max_delay = context_.random.generate_bool(0.4) ? 1ms : 2 * append_interval;
         append_timer_->start_timer(context_.random.generate_duration({}, max_delay));

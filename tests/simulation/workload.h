@@ -2,13 +2,14 @@
 
 #include "kafka/protocol/fetch.h"
 #include "kafka_client.h"
+#include "plan.h"
 
 namespace vrlog::simulation {
 
 // An idempotent producer with up to five requests in flight. It retries each batch forever.
 class Producer final : public KafkaClient {
  public:
-  Producer(ClientContext context, std::uint32_t index, Duration append_interval);
+  Producer(ClientContext context, std::uint32_t index, const Plan& plan);
 
   // Queues a batch, unless the window is full.
   void append_batch();
@@ -33,6 +34,7 @@ class Producer final : public KafkaClient {
   // Unacknowledged. The first sent_count_ are in flight.
   std::deque<Batch> batches_;
   std::size_t sent_count_ = 0;
+  std::uint32_t timer_expiry_count_ = 0;
   bool is_finishing_ = false;
   bool has_last_batch_pending_ = false;
   std::unique_ptr<io::Timer> append_timer_;
