@@ -2,9 +2,7 @@
 #include <unistd.h>
 
 #include "cli/commands.h"
-#include "cli/kafka/client.h"
-#include "kafka/protocol/produce.h"
-#include "partition/record_batch.h"
+#include "cli/kafka/producer.h"
 
 namespace vrlog::cli {
 namespace {
@@ -28,7 +26,6 @@ std::uint32_t hash_key(std::string_view key) {
   return (hash ^ (hash >> 15U)) & INT32_MAX;
 }
 
-// An idempotent producer, so that a retry stores no line twice.
 class LineProducer {
  public:
   LineProducer(KafkaClient client, const Arguments& arguments)
@@ -39,10 +36,7 @@ class LineProducer {
     if (arguments_.has_value("--partition")) {
       fixed_partition_ = TRY(client_.resolve_position(topic_, arguments_, "0")).begin()->first;
     }
-    return client_.run_with_retries([&]() -> Result<> {
-      producer_ = TRY(client_.call_any_broker(protocol::InitProducerIdRequest{}));
-      return check_kafka_error(producer_.error, "producer ID");
-    });
+    return producer_.acquire_producer_id();
   }
 
   Result<> copy_standard_input() {
@@ -70,7 +64,7 @@ class LineProducer {
  private:
   Result<> append_lines(std::string_view text) {
     const std::int64_t timestamp = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-    const std::uint64_t keyless_hash = producer_.producer_id + batch_count_++;
+    const std::uint64_t keyless_hash = producer_.get_producer_id() + batch_count_++;
     std::map<std::int32_t, std::vector<partition::Record>> batches;
     std::uint64_t line_count = 0;
     for (const auto piece : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
@@ -85,23 +79,10 @@ class LineProducer {
       batches[fixed_partition_.value_or(hash % partition_count_)].push_back(record);
       ++line_count;
     }
-    for (const auto& [partition, records] : batches) TRY(append_records(partition, records));
+    for (const auto& [partition, records] : batches)
+      TRY(producer_.append_records(partition, records));
     acknowledged_count_ += line_count;
     return {};
-  }
-
-  Result<> append_records(std::int32_t partition, std::span<const partition::Record> records) {
-    const Buffer batch =
-        partition::build_batch(records, {.producer_id = producer_.producer_id,
-                                         .producer_epoch = producer_.producer_epoch,
-                                         .base_sequence = sequences_[partition]});
-    sequences_[partition] = (sequences_[partition] + records.size()) & INT32_MAX;
-    const protocol::ProduceRequest request{.topics = {{topic_, {{partition, batch}}}}};
-    return client_.run_with_retries([&]() -> Result<> {
-      const io::Address leader = TRY(client_.find_leader(topic_, partition));
-      TRY(take_only_partition(TRY(client_.call_broker(leader, request))));
-      return {};
-    });
   }
 
   KafkaClient client_;
@@ -110,8 +91,7 @@ class LineProducer {
   std::string key_separator_ = arguments_.get_text("--key-separator");
   std::optional<std::int32_t> fixed_partition_;
   std::int32_t partition_count_ = 0;
-  protocol::InitProducerIdResponse producer_;
-  std::map<std::int32_t, std::int32_t> sequences_;
+  Producer producer_{client_, topic_};
   std::uint64_t batch_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
 };

@@ -1,0 +1,200 @@
+#include <deque>
+
+#include "cli/admin_command.h"
+#include "cli/commands.h"
+#include "cli/kafka/producer.h"
+#include "cli/progress.h"
+#include "cli/survivor_reader.h"
+#include "kafka/protocol/topic_admin.h"
+
+namespace vrlog::cli {
+namespace {
+
+// Packs copies of records into large batches, because the producer has one request in flight.
+class RecordPacker {
+ public:
+  RecordPacker(Producer& producer, std::int32_t partition, std::size_t max_size)
+      : producer_(producer), partition_(partition), max_size_(max_size) {}
+
+  Result<> add_batch(partition::BatchView batch) {
+    if (partition::get_compression(batch) != compression_) TRY(flush_records());
+    compression_ = partition::get_compression(batch);
+    Result<> result;
+    TRY(partition::for_each_record(batch.get_bytes(), [&](const partition::Record& record) {
+      if (result) result = add_record(record);
+    }));
+    return result;
+  }
+
+  Result<> flush_records() {
+    if (!records_.empty()) TRY(producer_.append_records(partition_, records_, compression_));
+    records_.clear();
+    texts_.clear();
+    size_ = 0;
+    return {};
+  }
+
+ private:
+  // Upper bounds of the encoded integers.
+  static constexpr std::size_t kRecordOverhead = 28;
+  static constexpr std::size_t kTextOverhead = 6;
+
+  static void for_each_text(partition::Record& record, auto visitor) {
+    if (record.key) visitor(*record.key);
+    if (record.value) visitor(*record.value);
+    for (partition::RecordHeader& header : record.headers) {
+      visitor(header.key);
+      if (header.value) visitor(*header.value);
+    }
+  }
+
+  Result<> add_record(partition::Record record) {
+    std::size_t size = kRecordOverhead;
+    for_each_text(record, [&](std::string_view text) { size += kTextOverhead + text.size(); });
+    if (size_ + size > max_size_) TRY(flush_records());
+    for_each_text(record, [this](std::string_view& text) { text = texts_.emplace_back(text); });
+    records_.push_back(std::move(record));
+    size_ += size;
+    return {};
+  }
+
+  Producer& producer_;
+  std::int32_t partition_;
+  std::size_t max_size_;
+  partition::Compression compression_{};
+  std::vector<partition::Record> records_;
+  // Owns the bytes of records_.
+  std::deque<std::string> texts_;
+  std::size_t size_ = 0;
+};
+
+// The new topic has the settings of source, except that it keeps the records' timestamps.
+Result<> prepare_target(KafkaClient& client, const Arguments& arguments, const Json& source) {
+  const std::string name = arguments.get_text("--to");
+  const auto partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
+  protocol::NewTopic topic{name, partition + 1, -1};
+  for (const auto& [key, value] : source.at("config").items()) {
+    if (key != "message.timestamp.type") topic.configs.push_back({key, value.get<std::string>()});
+  }
+  TRY(client.run_with_retries([&]() -> Result<> {
+    const protocol::CreateTopicsRequest request{.topics = {topic}};
+    const protocol::KafkaError error = TRY(client.call_any_broker(request)).results.at(0).error;
+    if (error != protocol::kTopicAlreadyExists) {
+      TRY(check_kafka_error(error, fmt::format("creating topic {:?}", name)));
+    }
+    // Another broker may not know the topic yet.
+    const Result<io::Address> leader = client.find_leader(name, partition);
+    return leader ? Result<>() : make_error(ErrorCode::kUnavailable, "{}", leader.error().message);
+  }));
+  const std::int64_t end_offset = TRY(client.find_offset(name, partition, -1));
+  if (end_offset == 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "partition {} of topic {:?} has end_offset={}; salvage needs an unused one",
+                    partition, name, end_offset);
+}
+
+// Returns false if the partition stays unsealed because the control group has no quorum.
+Result<bool> seal_source(AdminClient& client, const Arguments& arguments, const Json& source,
+                         const Json& partition) {
+  if (partition.at("is_sealed")) return true;
+  if (!source.value("has_control_quorum", true)) return false;
+  TRY(client.call_operation("partition.seal", {{"topic", partition.at("topic")},
+                                               {"partition", partition.at("partition")},
+                                               {"force", arguments.is_enabled("--force")}}));
+  return true;
+}
+
+Result<> copy_records(SurvivorReader& reader, RecordPacker packer) {
+  ProgressLine progress;
+  while (true) {
+    const Buffer batches = TRY(reader.read_batches());
+    if (batches.empty()) return packer.flush_records();
+    Bytes rest = batches;
+    while (const auto batch = storage::take_batch(rest)) TRY(packer.add_batch(*batch));
+    const Json report = reader.make_report();
+    progress.show_progress(fmt::format("at offset {} of about {}",
+                                       format_value(report.at("end_offset")),
+                                       format_value(report.at("committed_end_offset"))));
+  }
+}
+
+void print_report(const Json& report) {
+  const auto print_line = [&](const char* pattern) { make_line_printer(pattern)(report); };
+  print_line(
+      "Copied {record_count} records of {topic} partition {partition}, offsets [{start_offset}, "
+      "{end_offset}), to {to_topic} partition {to_partition}, from offset 0.");
+  print_line("Replicas read: {surviving_nodes}. Unreachable: {unreachable_nodes}.");
+  for (const Json& range : report.at("missing_ranges")) {
+    make_line_printer("Missing: no survivor can read offsets [{start_offset}, {end_offset}).")(
+        range);
+  }
+  if (report.at("committed_end_offset") < report.at("end_offset")) {
+    print_line(
+        "Offsets [{committed_end_offset}, {end_offset}) were copied, but may never have been "
+        "acknowledged.");
+  }
+  print_line("Acknowledged records from offset {end_offset} on, if there were any, are missing.");
+  print_line(report.at("is_sealed")
+                 ? "The old partition is sealed."
+                 : "The old partition is not sealed, because the control group has no quorum. If "
+                   "the quorum returns, run `vrlog partition seal`.");
+}
+
+Result<> run_salvage(const Arguments& arguments) {
+  constexpr std::size_t kMaxBatchSize = 256 << 10;
+  AdminClient admin(arguments);
+  const std::string name = arguments.get_text("TOPIC");
+  const auto index = static_cast<std::size_t>(arguments.get_integer("PARTITION"));
+  const Json source = TRY(admin.call_operation("topic.describe", {{"name", name}}));
+  if (index >= source.at("partitions").size()) {
+    return make_error(ErrorCode::kNotFound, "topic {:?} has no partition {}", name, index);
+  }
+  const Json& partition = source.at("partitions").at(index);
+  SurvivorReader reader(admin, partition);
+  TRY(reader.find_survivors());
+  KafkaClient client = TRY(KafkaClient::create_client(arguments));
+  TRY(prepare_target(client, arguments, source));
+  Producer producer(client, arguments.get_text("--to"));
+  TRY(producer.acquire_producer_id());
+  // Sealing is permanent, so it follows every check that can fail.
+  const bool is_sealed = TRY(seal_source(admin, arguments, source, partition));
+
+  const auto to_partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
+  const std::size_t max_message_size =
+      std::stoull(format_value(source.at("effective_config").at("max.message.bytes")));
+  TRY(copy_records(reader,
+                   {producer, to_partition, std::min(kMaxBatchSize, max_message_size / 2)}));
+  Json report = reader.make_report();
+  report.update({{"topic", name},
+                 {"partition", index},
+                 {"to_topic", arguments.get_text("--to")},
+                 {"to_partition", to_partition},
+                 {"is_sealed", is_sealed}});
+  print_result(arguments, report, print_report);
+  return {};
+}
+
+}  // namespace
+
+Command make_salvage_command() {
+  std::vector<Option> options = join_options(
+      {make_positional("TOPIC", "The topic."),
+       make_positional("PARTITION", "The partition's index.", ValueType::kInteger),
+       {.name = "--to",
+        .description = "The topic to copy to, in the cluster of --bootstrap. Created if missing.",
+        .placeholder = "TOPIC",
+        .is_required = true},
+       {.name = "--to-partition",
+        .description = "Its partition, which must be unused.",
+        .type = ValueType::kInteger,
+        .default_value = "0"},
+       {"--force", "Seal the partition although it has a primary.", ValueType::kFlag}},
+      make_admin_options("60s"));
+  for (const Option& option : make_kafka_options()) {
+    if (std::ranges::count(options, option.name, &Option::name) == 0) options.push_back(option);
+  }
+  return {"salvage", "Seal a partition that has lost its majority, and copy its surviving records.",
+          options, run_salvage};
+}
+
+}  // namespace vrlog::cli

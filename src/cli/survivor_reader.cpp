@@ -1,0 +1,105 @@
+#include "cli/survivor_reader.h"
+
+#include <absl/strings/escaping.h>
+
+#include <set>
+
+namespace vrlog::cli {
+
+Result<> SurvivorReader::find_survivors() {
+  std::set<std::int64_t> node_ids = partition_.at("replicas");
+  node_ids.merge(partition_.at("target_nodes").get<std::set<std::int64_t>>());
+  std::vector<std::string> failures;
+  for (const std::int64_t node_id : node_ids) {
+    const Result<ReplicaRead> read = read_replica(node_id, Offset{INT64_MAX});
+    (read ? survivors_ : unreachable_nodes_).push_back(node_id);
+    if (read) {
+      start_ = std::max(start_, read->start);
+      committed_end_ = std::max(committed_end_, read->committed_end);
+    } else {
+      failures.push_back(read.error().message);
+    }
+  }
+  position_ = start_;
+  if (!survivors_.empty()) return {};
+  return make_error(ErrorCode::kUnavailable, "no replica answers: {}", fmt::join(failures, "; "));
+}
+
+Result<Buffer> SurvivorReader::read_batches() {
+  while (true) {
+    std::optional<Offset> damage_end;
+    ReplicaRead most_recent;
+    for (const std::int64_t node_id : survivors_) {
+      ReplicaRead read = TRY(read_replica(node_id, position_));
+      committed_end_ = std::max(committed_end_, read.committed_end);
+      if (read.damage_end) {
+        damage_end = std::min(damage_end.value_or(*read.damage_end), *read.damage_end);
+      } else if (read.committed_end > position_ && !read.batches.empty()) {
+        return accept_batches(read.batches);
+      } else if (read.log_position > most_recent.log_position) {
+        most_recent = std::move(read);
+      }
+    }
+    if (!damage_end) return accept_batches(most_recent.batches);
+    skip_to_offset(*damage_end);
+  }
+}
+
+Json SurvivorReader::make_report() const {
+  Json missing_ranges = Json::array();
+  std::int64_t record_count = position_ - start_;
+  for (const auto& [start, end] : missing_ranges_) {
+    missing_ranges.push_back({{"start_offset", start.value}, {"end_offset", end.value}});
+    record_count -= end - start;
+  }
+  return {{"surviving_nodes", survivors_},   {"unreachable_nodes", unreachable_nodes_},
+          {"start_offset", start_.value},    {"committed_end_offset", committed_end_.value},
+          {"end_offset", position_.value},   {"record_count", record_count},
+          {"missing_ranges", missing_ranges}};
+}
+
+Result<SurvivorReader::ReplicaRead> SurvivorReader::read_replica(std::int64_t node_id,
+                                                                 Offset offset) {
+  const Json request{{"topic", partition_.at("topic")},
+                     {"partition", partition_.at("partition")},
+                     {"node_id", node_id},
+                     {"offset", offset.value}};
+  const Json response = TRY(client_.call_operation("partition.read_replica", request));
+  std::string batches;
+  if (!absl::Base64Unescape(response.at("batches").get_ref<const std::string&>(), &batches)) {
+    return make_error(ErrorCode::kCorruption, "the batches of node {} are not Base64", node_id);
+  }
+  const auto get_offset = [&](const char* key) {
+    return Offset{response.at(key).get<std::int64_t>()};
+  };
+  ReplicaRead read{.start = get_offset("start_offset"),
+                   .committed_end = get_offset("committed_end_offset"),
+                   .log_position = response.at("log_position"),
+                   .batches = Buffer::copy_from(to_bytes(batches))};
+  if (!response.at("damage_end_offset").is_null())
+    read.damage_end = get_offset("damage_end_offset");
+  return read;
+}
+
+Buffer SurvivorReader::accept_batches(const Buffer& batches) {
+  BufferBuilder accepted(batches.size());
+  Bytes rest = batches;
+  while (const std::optional<storage::BatchView> batch = storage::take_batch(rest)) {
+    if (batch->get_base_offset() < position_) continue;
+    skip_to_offset(batch->get_base_offset());
+    accepted.append(batch->get_bytes());
+    position_ = batch->get_end_offset();
+  }
+  return accepted.finish();
+}
+
+void SurvivorReader::skip_to_offset(Offset offset) {
+  if (offset == position_) return;
+  if (missing_ranges_.empty() || missing_ranges_.back().second != position_) {
+    missing_ranges_.emplace_back(position_, offset);
+  }
+  missing_ranges_.back().second = offset;
+  position_ = offset;
+}
+
+}  // namespace vrlog::cli

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cli/admin_client.h"
+#include "storage/segment/batch_view.h"
+
+namespace vrlog::cli {
+
+// Reads a partition in offset order from the replicas that still answer. Each offset comes from any
+// replica that stores it as committed, and past those from the most recent log.
+class SurvivorReader {
+ public:
+  // partition is a partition object of the admin API.
+  SurvivorReader(AdminClient& client, Json partition)
+      : client_(client), partition_(std::move(partition)) {}
+
+  // Fails if no replica answers.
+  Result<> find_survivors();
+  // Returns the next batches, or no bytes at the end. It fails if a survivor stops answering.
+  Result<Buffer> read_batches();
+
+  // Describes what was read so far, and what was not.
+  Json make_report() const;
+
+ private:
+  // A response of `partition.read_replica`.
+  struct ReplicaRead {
+    Offset start;
+    Offset committed_end;
+    std::vector<std::uint64_t> log_position;
+    Buffer batches;
+    std::optional<Offset> damage_end;
+  };
+
+  Result<ReplicaRead> read_replica(std::int64_t node_id, Offset offset);
+  // Returns those of batches that follow position_, and advances it past them.
+  Buffer accept_batches(const Buffer& batches);
+  void skip_to_offset(Offset offset);
+
+  AdminClient& client_;
+  Json partition_;
+  std::vector<std::int64_t> survivors_;
+  std::vector<std::int64_t> unreachable_nodes_;
+  Offset start_;
+  Offset committed_end_;
+  Offset position_;
+  std::vector<std::pair<Offset, Offset>> missing_ranges_;
+};
+
+}  // namespace vrlog::cli
