@@ -236,6 +236,7 @@ void run_benchmark(const Options& options) {
   Benchmark benchmark(options);
   benchmark.measure_appends();
   benchmark.measure_boot();
+  benchmark.measure_seeks("time, first after boot", true);
   benchmark.measure_seeks("time", true);
   benchmark.measure_seeks("offset", false);
   benchmark.measure_replay(false);
