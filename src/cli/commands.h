@@ -17,6 +17,7 @@ Command make_node_command();
 Command make_partition_command();
 Command make_produce_command();
 Command make_rebalance_command();
+Command make_salvage_command();
 Command make_storage_command();
 Command make_topic_command();
 Command make_upgrade_command();

@@ -100,7 +100,7 @@ Command make_partition_command() {
        {"force", {"--force", "Allow two replicas in one rack.", ValueType::kFlag}}});
   const auto seal_parameters = make_partition_parameters(
       {{"force", {"--force", "Seal it although it has a primary.", ValueType::kFlag}}});
-  return make_admin_group(
+  Command group = make_admin_group(
       "partition", "Manage one partition.",
       {{"partition.move", "Move a partition's replicas, and wait until they have moved.",
         move_parameters,
@@ -108,6 +108,8 @@ Command make_partition_command() {
         call_until_complete, "1d"},
        {"partition.seal", "Make a partition that has lost its majority permanently read-only.",
         seal_parameters, make_line_printer("Sealed partition {partition} of {topic}.")}});
+  group.subcommands.push_back(make_salvage_command());
+  return group;
 }
 
 }  // namespace vrlog::cli

@@ -49,6 +49,7 @@ constexpr auto kRules = std::to_array<SettingRule>({
     {"retention.bytes", "-1", kSizeUnits, -1},
     {"retention.ms", "2592000000", kTimeUnits, -1},
     {"segment.bytes", "268435456", kSizeUnits, 1024, 1 << 30},
+    {"segment.ms", "604800000", kTimeUnits, 1},
 });
 
 Result<std::int64_t> parse_integer(const SettingRule& rule, std::string_view text) {
@@ -115,6 +116,7 @@ TopicConfig make_topic_config(const TopicSettings& settings) {
   return {.retention_ms = get_integer("retention.ms"),
           .retention_bytes = get_integer("retention.bytes"),
           .segment_bytes = get_integer("segment.bytes"),
+          .segment_ms = get_integer("segment.ms"),
           .max_message_bytes = get_integer("max.message.bytes"),
           .uses_log_append_time =
               get_value(settings, *find_rule("message.timestamp.type")) == "LogAppendTime"};

@@ -20,6 +20,7 @@ struct TopicConfig {
   std::int64_t retention_ms = -1;
   std::int64_t retention_bytes = -1;
   std::int64_t segment_bytes = 0;
+  std::int64_t segment_ms = 0;
   std::int64_t max_message_bytes = 0;
   bool uses_log_append_time = false;
 

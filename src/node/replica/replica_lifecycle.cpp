@@ -140,6 +140,7 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
   slot.partition->set_config({.retention_ms = config.retention_ms,
                               .retention_bytes = config.retention_bytes,
                               .segment_bytes = config.segment_bytes,
+                              .segment_ms = config.segment_ms,
                               .timestamp_type = config.uses_log_append_time
                                                     ? partition::TimestampType::kLogAppendTime
                                                     : partition::TimestampType::kCreateTime,
