@@ -55,3 +55,27 @@ direct 1 MiB reads in three runs, and 58% (1,400 of 2,410 MB/s) in a run with 11
 the shared disk was faster. Warm replay is only 2.0-3.8 GB/s, so one thread's copy and checksum bound
 a stream. With 256 KiB segments it reached 46-63%, because read-ahead stops at each file. Direct reads
 with prefetch were not built: partitions are read on separate threads.
+
+## Measurements
+
+`build/release/partition_benchmark DIRECTORY` runs one partition with no replication or WAL, on
+170-byte batches. These figures are from a 32-vCPU AMD EPYC guest with one ext4 virtio disk (8 MiB
+read-ahead), while other work kept all cores busy.
+
+| `--batches 10000000`, three runs | |
+|---|---|
+| Event-loop CPU for a batch, 16 batches an entry, 1,000 producers | primary 276-291 ns, backup 90-93 ns |
+| Disk-worker CPU for a batch | 152-166 ns |
+| File bytes / batch bytes | 1.0002 |
+| Cold replay by one consumer | 1,570-1,690 MB/s: 93-101% of direct 1 MiB reads in the same run |
+
+| `--segment-bytes 262144 --producers 1`, one run | 120 segments | 1,200 | 12,000 (3 TB at 256 MiB) |
+|---|---|---|---|
+| Opening the partition | 0.5 ms | 4.4 ms | 44 ms |
+| Its heap | 9 KiB | 43 KiB | 267 KiB |
+| Snapshot | 4 KiB | 10 KiB | 10 KiB |
+| Seek by offset, p99 | 0.14 ms | 0.13 ms | 0.63 ms |
+| First 1,000 seeks by time after boot, p99 | 0.26 ms | 0.43 ms | 6.4 ms |
+
+A second run at 12,000 segments opened in 91 ms. Its warm seeks took 0.06 ms by offset and 0.10 ms by
+time at p50, and 3.7 and 4.8 ms at p99.

@@ -22,7 +22,8 @@ Result<> SurvivorReader::find_survivors() {
   }
   position_ = start_;
   if (!survivors_.empty()) return {};
-  return make_error(ErrorCode::kUnavailable, "no replica answers: {}", fmt::join(failures, "; "));
+  return make_error(ErrorCode::kUnavailable, "no replica answers: {}",
+                    fmt::to_string(fmt::join(failures, "; ")));
 }
 
 Result<Buffer> SurvivorReader::read_batches() {
