@@ -188,7 +188,7 @@ Command make_salvage_command() {
         .description = "Its partition, which must be unused.",
         .type = ValueType::kInteger,
         .default_value = "0"},
-       {"--force", "Seal the partition although it has a primary.", ValueType::kFlag}},
+       {"--force", "Seal the partition although it has a majority.", ValueType::kFlag}},
       make_admin_options("60s"));
   for (const Option& option : make_kafka_options()) {
     if (std::ranges::count(options, option.name, &Option::name) == 0) options.push_back(option);

@@ -27,7 +27,7 @@ def test_copies_records_and_seals_partition(start_cluster):
                 "-H", "origin=truck", input_text="key:value\ntombstone:\n")
     expected_records = dump_records(cluster, "events")
     arguments = make_salvage_arguments(cluster)
-    assert "primary" in cluster.run_admin(*arguments, expected_status=1).stderr
+    assert "majority" in cluster.run_admin(*arguments, expected_status=1).stderr
 
     partition = describe_partition(cluster)
     assert not partition["is_sealed"]

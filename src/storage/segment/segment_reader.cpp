@@ -130,16 +130,23 @@ void SegmentReader::get_index(Offset offset, Function<void(Result<const SegmentI
 void SegmentReader::start_read(Location location, Offset offset, std::size_t max_size,
                                ReadCallback on_done) {
   const Offset limit = get_file_limit(offset);
+  auto on_read = [=, this, on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
+    const bool is_damaged = result && result->is_damaged && check_retained(offset);
+    auto finish = [=, this, result = std::move(result), on_done = std::move(on_done)](
+                      const Result<const SegmentIndex*>& /*index*/) mutable {
+      on_done(finish_read(location, offset, limit, std::move(result)));
+    };
+    // Without the index, the damaged range would extend to the end of the segment.
+    if (is_damaged) return get_index(offset, std::move(finish));
+    finish(nullptr);
+  };
   queue_->submit_job(ReadJob{.name = table_.get_name(location.segment_base),
                              .start = location.cursor,
                              .offset = offset,
                              .limit = limit,
                              .max_size = max_size,
                              .index_interval = cache_.get_options().index_interval},
-                     [this, location, offset, limit,
-                      on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
-                       on_done(finish_read(location, offset, limit, std::move(result)));
-                     });
+                     std::move(on_read));
 }
 
 Result<SegmentReader::FileBatches> SegmentReader::finish_read(Location location, Offset offset,

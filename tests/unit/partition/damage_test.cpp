@@ -45,6 +45,13 @@ TEST_F(Damage, DetectsFlipOfEachByteOfBatch) {
   }
 }
 
+TEST_F(Damage, RangeEndsAtNextIndexPoint) {
+  primary.file_system.flip_bit(paths[1], 5 * kBatchSize);
+  primary.restart_replica();
+  primary.run_scrub_pass();
+  EXPECT_EQ(primary.get_store().find_damaged_range(), (vsr::OffsetRange{Offset{29}, Offset{32}}));
+}
+
 TEST_F(Damage, DetectsIntactBatchAtWrongOffset) {
   primary.file_system.overwrite_bytes(paths[1], 0, primary.file_system.read_file(paths[2]));
   expect_repair(Offset{24});
