@@ -44,9 +44,10 @@ lint: test-packages
 	scripts/lint.sh $(JOBS)
 
 # For example: make bench BENCH_ARGS="--cases latency idle --repeats 1"
-bench: build
+bench: build-packages
+	$(call build_targets,release,vrlog vrlog-bench vrlog-bench-rdkafka)
 	@scripts/install_packages.sh scripts/packages-bench.txt
-	PYTHONPATH=bench $(PYTHON) -m suite $(BENCH_ARGS)
+	PYTHONPATH=bench:tests $(PYTHON) -m suite $(BENCH_ARGS)
 
 package: build-packages
 	$(call build_targets,release,vrlog vrlog-bench vrlog_man vrlog_completion)

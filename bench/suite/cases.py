@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from suite.cluster import NODE_IDS, TOPIC, Cluster, VrlogCluster
+from suite.disruption_cases import measure_pause, measure_roll, measure_sigkill, measure_sigterm
 from suite.experiment import PARTITION_COUNT, Experiment
 from suite.processes import measure_seconds
 from suite.results import Target
@@ -260,4 +261,8 @@ CASES = {
     "space": Case(measure_disk_space),
     "sizes": Case(measure_record_sizes),
     "partitions": Case(measure_partition_counts),
+    "roll": Case(measure_roll),
+    "sigterm": Case(measure_sigterm),
+    "sigkill": Case(measure_sigkill),
+    "pause": Case(measure_pause),
 }

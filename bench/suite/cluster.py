@@ -77,7 +77,7 @@ class Cluster(ABC):
 
     @abstractmethod
     def list_pids(self) -> list[int]:
-        """Requires that the nodes are running."""
+        """Returns the process IDs of the running nodes, in order."""
 
     @abstractmethod
     def create_topic(self, name: str, partition_count: int) -> None:
@@ -104,8 +104,7 @@ class VrlogCluster(Cluster):
             self.run_dev(self.cpus, "down")
 
     def list_pids(self) -> list[int]:
-        return [int(self.get_data_directory(node_id).with_name("pid").read_text())
-                for node_id in NODE_IDS]
+        return [int(path.read_text()) for path in sorted(self.directory.glob("node-*/pid"))]
 
     def create_topic(self, name: str, partition_count: int) -> None:
         capture_output(self.system.binary, "topic", "create", name, "--partitions", partition_count,

@@ -79,26 +79,28 @@ class Experiment:
                  "warmup": f"{self.warmup_s}s", "duration": "0s", "startup_timeout": "2m",
                  "threads": max(1, cpu_count * 2 // 3), "consumer_threads": 1 + cpu_count // 16,
                  **flags}
+        suffix = "-rdkafka" if flags["driver"] == "rdkafka" else ""
         command = pin_command(
-            cluster.generator_cpus, self.bench_binary, "run", "--json", "--quiet",
+            cluster.generator_cpus, f"{self.bench_binary}{suffix}", "run", "--json", "--quiet",
             *(f"--{name.replace('_', '-')}={value}" for name, value in flags.items()))
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-                              text=True) as process:
+        log_path = self.output_directory / f"{self.case_name}-generator.log"
+        with (log_path.open("w") as log,
+              subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as process):
             try:
-                assert process.stderr
-                if (line := process.stderr.readline()) != "load started\n":
-                    raise BenchmarkError(f"{' '.join(command)}: {line.strip()}")
+                while process.poll() is None and "load started" not in log_path.read_text():
+                    time.sleep(0.01)
                 time.sleep(self.warmup_s)
                 initial_cpu_seconds = cluster.read_cpu_seconds()
                 # vrlog-bench rounds the duration up to a multiple of 100 ms.
                 seconds = measure_seconds(action or (lambda: time.sleep(self.duration_s - 0.07)))
                 cpu_seconds = cluster.read_cpu_seconds() - initial_cpu_seconds
                 process.terminate()
-                output, errors = process.communicate()
+                output, _ = process.communicate()
             finally:
                 process.kill()
         report = json.loads(output or "{}")
         if not report.get("ok"):
-            raise BenchmarkError(f"{' '.join(command)}: {report.get('error') or errors} "
+            cause = report.get("error", log_path.read_text()[-1000:])
+            raise BenchmarkError(f"{' '.join(command)}: {cause} "
                                  f"{report.get('check', {}).get('examples', '')}")
         return Measurement(report, cpu_seconds / seconds)
