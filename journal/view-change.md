@@ -32,7 +32,7 @@ only from the primary, so at a crash each already knows which candidates are ali
 
 Measured with 1,002 replicas in one thread, without encoding or I/O, on a loaded 32-vCPU EPYC guest:
 a tick takes 91 ns and a heartbeat 110 ns, so 1,000 idle replicas use 0.4% of a core. A heartbeat
-is 99 bytes. One entry with a 170-byte body costs 1.2 us on three replicas together, with encoding
+is 100 bytes. One entry with a 170-byte body costs 1.2 us on three replicas together, with encoding
 and checksums.
 
 ## Sequential writes
@@ -54,5 +54,9 @@ a reconfiguration for less than 1.6 ms; the scenario tests assert both.
   everything had passed. Only a primary that hears the backup now resets the timeout.
 - **A deaf voter blocked it too** (seed 68990). Its log ranked highest, and it never heard the
   request for the entries. Only votes of members that are connected in both directions now count.
+- **"The highest choice wins" let the worst-connected member pick every primary** (seeds 113160 and
+  137424). It saw one candidate, whose majority included a recovering replica. Heartbeats now say in
+  which quorums the sender's vote counts, and a candidate must reach one. A group that has to wait
+  also stops changing views.
 - **Trying every valid log in turn lost an entry** under an undetected rollback: the lower log was
   valid only by the rolled-back vote. Lower logs are now tried only if the higher ones have holes.

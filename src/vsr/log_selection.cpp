@@ -13,7 +13,7 @@ bool has_quorum(const Vote& candidate, const std::vector<Vote>& votes,
                 const format::Membership& membership) {
   const auto count_votes = [&](VoteScope min_scope) -> std::size_t {
     return std::ranges::count_if(votes, [&](const Vote& vote) {
-      return !vote.message.is_recovering && vote.message.scope >= min_scope &&
+      return !vote.message.is_recovering && vote.scope >= min_scope &&
              get_rank(vote) <= get_rank(candidate);
     });
   };

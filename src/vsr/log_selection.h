@@ -9,6 +9,7 @@ namespace vrlog::vsr {
 
 struct Vote {
   NodeId node;
+  VoteScope scope = VoteScope::kAllMembers;
   DoViewChange message;
 };
 

@@ -22,7 +22,7 @@ BOOST_DESCRIBE_ENUM(VoteScope, kAllMembers, kStrictQuorum, kMajority)
 
 // How suitable a replica is as the next primary. A view change skips to the best candidate.
 enum class Candidacy : std::uint8_t {
-  // It is a learner, it reaches no majority, or its disk is stalled.
+  // It is a learner, it reaches no quorum of voters, or its disk is stalled.
   kIneligible,
   // It is unwilling, damaged or far behind, or too few of its peers can acknowledge.
   kFallback,
@@ -37,7 +37,6 @@ struct DoViewChange {
   // The sender cannot read some entries up to head.
   bool has_holes = false;
   bool is_recovering = false;
-  VoteScope scope = VoteScope::kAllMembers;
 
   bool operator==(const DoViewChange&) const = default;
 
@@ -46,7 +45,6 @@ struct DoViewChange {
     field("head", self.head);
     field("has_holes", self.has_holes);
     field("is_recovering", self.is_recovering);
-    field("scope", self.scope);
   }
 };
 
@@ -105,6 +103,7 @@ struct Heartbeat {
   bool requests_view_change = false;
   // False while the sender's disk is stalled, or while it refuses to join the view.
   bool can_acknowledge = false;
+  VoteScope vote_scope = VoteScope::kAllMembers;
   Candidacy candidacy = Candidacy::kIneligible;
   format::EntryId commit;
   std::optional<std::variant<DoViewChange, StartView, StartViewOk>> view_message;
@@ -127,6 +126,7 @@ struct Heartbeat {
     field("next_view", self.next_view);
     field("requests_view_change", self.requests_view_change);
     field("can_acknowledge", self.can_acknowledge);
+    field("vote_scope", self.vote_scope);
     field("candidacy", self.candidacy);
     field("commit", self.commit);
     field("view_message", self.view_message);

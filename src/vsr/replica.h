@@ -155,6 +155,7 @@ class Replica {
     View next_view;
     bool requests_view_change = false;
     bool can_acknowledge = false;
+    VoteScope vote_scope = VoteScope::kAllMembers;
     Candidacy candidacy = Candidacy::kIneligible;
     std::optional<DoViewChange> vote;
     bool is_operating = false;
@@ -220,6 +221,7 @@ class Replica {
   // replica_election.cpp
   Candidacy get_candidacy() const;
   bool reaches_majority() const;
+  bool reaches_voting_quorum() const;
   bool is_disk_stalled() const;
   bool can_acknowledge() const;
   const Peer* find_primary_peer() const;
@@ -237,6 +239,7 @@ class Replica {
   void restart_view_deadline();
   void enter_epoch(const format::Membership& membership);
   void leave_normal_status(std::string_view reason);
+  VoteScope get_vote_scope() const;
   std::optional<DoViewChange> make_vote() const;
   bool may_lead_view() const;
   void select_target();

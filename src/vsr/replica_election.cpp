@@ -1,6 +1,7 @@
 // When to leave a view, and which view to go to. Safety depends on nothing in this file.
 #include "base/log.h"
 #include "base/probe.h"
+#include "vsr/log_selection.h"
 #include "vsr/replica.h"
 
 namespace vrlog::vsr {
@@ -16,6 +17,18 @@ bool Replica::reaches_majority() const {
   return 1 + peers_.count_peers(&Peer::is_connected_member) >= membership_.get_majority_size();
 }
 
+// Any member's choice of a candidate can prevail, so each candidate must be able to start a view.
+bool Replica::reaches_voting_quorum() const {
+  const auto count_voters = [this](VoteScope min_scope) {
+    return (get_vote_scope() >= min_scope ? 1 : 0) + peers_.count_peers([=](const Peer& peer) {
+      return peer.is_connected_member() && peer.heartbeat.vote_scope >= min_scope;
+    });
+  };
+  return count_voters(VoteScope::kMajority) >= membership_.get_majority_size() ||
+         count_voters(VoteScope::kStrictQuorum) >= get_strict_quorum_size(membership_) ||
+         count_voters(VoteScope::kAllMembers) == membership_.members.size();
+}
+
 bool Replica::is_disk_stalled() const {
   return writes_.is_stalled_since(now_ - options_.failure_timeout);
 }
@@ -25,7 +38,7 @@ bool Replica::can_acknowledge() const {
 }
 
 Candidacy Replica::get_candidacy() const {
-  if (!is_member() || is_diverged_ || is_disk_stalled() || !reaches_majority()) {
+  if (!is_member() || is_diverged_ || is_disk_stalled() || !reaches_voting_quorum()) {
     return Candidacy::kIneligible;
   }
   const std::size_t backup_count = peers_.count_peers([](const Peer& peer) {

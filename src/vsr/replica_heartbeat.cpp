@@ -76,6 +76,7 @@ Replica::Announcement Replica::make_announcement() const {
           .next_view = durable_view.epoch == view_.epoch ? next_view_ : durable_view.view,
           .requests_view_change = requests_view_change(),
           .can_acknowledge = can_acknowledge(),
+          .vote_scope = get_vote_scope(),
           .candidacy = get_candidacy(),
           .vote = make_vote(),
           .is_operating = is_operating(),
@@ -99,6 +100,7 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .next_view = announced_.next_view,
                       .requests_view_change = announced_.requests_view_change,
                       .can_acknowledge = announced_.can_acknowledge,
+                      .vote_scope = announced_.vote_scope,
                       .candidacy = announced_.candidacy,
                       .commit = log_.get_id(commit_),
                       .digest = digest_};

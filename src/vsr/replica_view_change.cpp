@@ -68,6 +68,14 @@ void Replica::leave_normal_status(std::string_view reason) {
   needs_advance_ = true;
 }
 
+VoteScope Replica::get_vote_scope() const {
+  if (is_recovering() || is_diverged_) return VoteScope::kAllMembers;
+  if (is_confirmed_) return VoteScope::kMajority;
+  if (now_.time_since_epoch() < options_.boot_wait) return VoteScope::kAllMembers;
+  return options_.cold_start_quorum == ColdStartQuorum::kStrict ? VoteScope::kStrictQuorum
+                                                                : VoteScope::kMajority;
+}
+
 std::optional<DoViewChange> Replica::make_vote() const {
   if (log_view_ == view_ || !is_view_durable() || !is_member() || is_diverged_ ||
       (is_restored_ && !is_above_view_floor())) {
@@ -76,14 +84,8 @@ std::optional<DoViewChange> Replica::make_vote() const {
   DoViewChange vote{.log_view = log_view_,
                     .head = log_.get_head(),
                     .has_holes = has_holes(),
-                    .is_recovering = is_recovering(),
-                    .scope = VoteScope::kMajority};
+                    .is_recovering = is_recovering()};
   if (has_holes()) vote.head = (lost_head_ ? lost_head_ : recorded_head_)->head;
-  if (is_recovering() || (!is_confirmed_ && now_.time_since_epoch() < options_.boot_wait)) {
-    vote.scope = VoteScope::kAllMembers;
-  } else if (!is_confirmed_ && options_.cold_start_quorum == ColdStartQuorum::kStrict) {
-    vote.scope = VoteScope::kStrictQuorum;
-  }
   return vote;
 }
 
@@ -99,12 +101,12 @@ void Replica::select_target() {
   const std::optional<DoViewChange> own_vote = may_lead_view() ? make_vote() : std::nullopt;
   std::vector<Vote> votes;
   if (own_vote) {
-    votes.push_back({.node = identity_.node, .message = *own_vote});
+    votes.push_back({.node = identity_.node, .scope = get_vote_scope(), .message = *own_vote});
     for (const Peer& peer : peers_) {
       const auto* vote = peer.heartbeat.find_message<DoViewChange>();
       // A connected peer's vote is fresh, and its log can be fetched.
       if (vote != nullptr && peer.heartbeat.view == view_ && peer.is_connected_member()) {
-        votes.push_back({.node = peer.node, .message = *vote});
+        votes.push_back({.node = peer.node, .scope = peer.heartbeat.vote_scope, .message = *vote});
       }
     }
   }

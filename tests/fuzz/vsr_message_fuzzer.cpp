@@ -80,14 +80,14 @@ class FuzzedHost final : private Effects {
                         .view = read_view(),
                         .requests_view_change = read_integer(2) == 1,
                         .can_acknowledge = true,
+                        .vote_scope = static_cast<VoteScope>(read_integer(3)),
                         .candidacy = static_cast<Candidacy>(read_integer(3)),
                         .commit = read_id()};
     const std::uint32_t choice = read_integer(4);
     if (choice == 1) heartbeat.view_message = StartView{.head = read_id()};
     if (choice == 2) heartbeat.view_message = StartViewOk{.head = read_id()};
     if (choice == 3) {
-      heartbeat.view_message =
-          DoViewChange{.log_view = read_view(), .head = read_id(), .scope = VoteScope::kMajority};
+      heartbeat.view_message = DoViewChange{.log_view = read_view(), .head = read_id()};
     }
     return heartbeat;
   }

@@ -42,7 +42,8 @@ void MessageChecker::check_message(Sender sender, const vsr::Heartbeat& heartbea
   }
   // A recovering replica may have forgotten views. Its vote counts only beside all other members.
   const auto* vote = heartbeat.find_message<vsr::DoViewChange>();
-  if (!heartbeat.view_message || (vote != nullptr && vote->scope != vsr::VoteScope::kMajority))
+  if (!heartbeat.view_message ||
+      (vote != nullptr && heartbeat.vote_scope != vsr::VoteScope::kMajority))
     return;
   const auto* state = check_action(sender, heartbeat.group, heartbeat.incarnation, heartbeat.view);
   CHECK(state == nullptr || vote != nullptr || state->log_view >= heartbeat.view,

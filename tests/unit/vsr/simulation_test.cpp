@@ -74,6 +74,9 @@ TEST(Simulation, ReplaysSeedsThatOnceFailed) {
   EXPECT_TRUE(run_seed(29163));
   // Each new primary selected the log of a member that could not hear its GetEntries.
   EXPECT_TRUE(run_seed(68990));
+  // One member always chose a candidate whose majority included a recovering replica.
+  EXPECT_TRUE(run_seed(113160));
+  EXPECT_TRUE(run_seed(137424));
 }
 
 // The seeds and the scenarios together must reach every rare branch of the protocol.

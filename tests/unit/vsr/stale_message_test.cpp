@@ -6,8 +6,6 @@
 namespace vrlog::vsr {
 namespace {
 
-constexpr DoViewChange kEmptyVote{.scope = VoteScope::kMajority};
-
 format::Membership make_membership(std::uint32_t epoch) {
   return {.epoch = MembershipEpoch{epoch}, .members = {{kNode1}, {kNode2}, {kNode3}}};
 }
@@ -35,6 +33,7 @@ class StaleMessages : public testing::Test, private Effects {
             .echoed_nonce = sent_heartbeats.at(sender).nonce,
             .hears_receiver = true,
             .view = {.view = View{view}},
+            .vote_scope = VoteScope::kMajority,
             .view_message = view_message};
   }
 
@@ -96,13 +95,13 @@ TEST_F(StaleMessages, StartViewTruncatesNoLaterEntryOfItsOwnView) {
 TEST_F(StaleMessages, VoteOfAnEarlierBootDoesNotCount) {
   start_replica();
   report_views(0);
-  const Heartbeat delayed_vote = make_heartbeat(kNode1, 1, kEmptyVote);
+  const Heartbeat delayed_vote = make_heartbeat(kNode1, 1, DoViewChange{});
   Heartbeat heartbeat = make_heartbeat(kNode1, 0);
   heartbeat.boot_id = 1;
   deliver_message(kNode1, heartbeat);
   deliver_message(kNode1, delayed_vote);
   EXPECT_EQ(replica->get_role(), Role::kViewChange);
-  deliver_message(kNode3, make_heartbeat(kNode3, 1, kEmptyVote));
+  deliver_message(kNode3, make_heartbeat(kNode3, 1, DoViewChange{}));
   EXPECT_EQ(replica->get_role(), Role::kPrimary);
 }
 
@@ -110,7 +109,7 @@ TEST_F(StaleMessages, AcknowledgementFromAnEarlierViewCommitsNothing) {
   const format::EntryId id = store_first_entry(format::EntryKind::kViewStart);
   start_replica();
   report_views(0);
-  deliver_message(kNode3, make_heartbeat(kNode3, 4, kEmptyVote));
+  deliver_message(kNode3, make_heartbeat(kNode3, 4, DoViewChange{}));
   deliver_message(kNode1, PrepareOk{.view = {.view = View{1}}, .head = id});
   EXPECT_EQ(replica->get_status().commit, Op{});
   deliver_message(kNode1, PrepareOk{.view = {.view = View{4}}, .head = id});
@@ -119,7 +118,8 @@ TEST_F(StaleMessages, AcknowledgementFromAnEarlierViewCommitsNothing) {
 
 TEST_F(StaleMessages, BootedReplicaLeadsNoViewThatBeganBeforeItsBoot) {
   start_replica();
-  for (const NodeId id : {kNode1, kNode3}) deliver_message(id, make_heartbeat(id, 1, kEmptyVote));
+  for (const NodeId id : {kNode1, kNode3})
+    deliver_message(id, make_heartbeat(id, 1, DoViewChange{}));
   EXPECT_EQ(replica->get_role(), Role::kViewChange);
   EXPECT_TRUE(sent_heartbeats.at(kNode1).requests_view_change);
 }
