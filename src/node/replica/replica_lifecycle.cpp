@@ -104,6 +104,9 @@ void ReplicaSet::reconcile_replica(GroupId group) {
     apply_assignment(slot, *assignment);
   } else if (assignment != nullptr && !assignment->includes_node(node_id)) {
     remove_replica(group);
+  } else if (assignment != nullptr && assignment->membership.find_member(node_id) == nullptr) {
+    // An unusable replica waits for a primary's heartbeat, which only members receive.
+    create_learner(group);
   }
 }
 
