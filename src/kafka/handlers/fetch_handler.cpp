@@ -33,9 +33,6 @@ class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
         max_wait_ms_(std::clamp(request.max_wait_ms, 0, kMaxWaitMs)),
         min_size_(request.min_bytes),
         max_size_(std::clamp<std::int64_t>(request.max_bytes, 1, context_.options.max_fetch_size)) {
-    if (context_.statistics.output_size > context_.options.output_budget / 2) {
-      max_size_ = std::min(max_size_, kReducedFetchSize);
-    }
     // Cursors point to the elements, so the vectors must not grow.
     response_.topics.reserve(request.topics.size());
     for (const FetchTopic& topic : request.topics) add_topic(topic);
@@ -160,6 +157,10 @@ class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
 
   // Starts reads in request order, which clients rotate for fairness.
   void start_reads() {
+    if (record_size_ + reserved_size_ == 0 &&
+        context_.statistics.output_size > context_.options.output_budget / 2) {
+      max_size_ = std::min(max_size_, kReducedFetchSize);
+    }
     std::ranges::sort(readable_cursors_, std::greater{});
     call_->set_output_reservation(record_size_ + reserved_size_);
     while (!readable_cursors_.empty() &&

@@ -1,5 +1,7 @@
 #include <absl/strings/ascii.h>
 
+#include <set>
+
 #include "kafka/handlers/handlers.h"
 
 namespace vrlog::kafka {
@@ -216,7 +218,10 @@ void handle_request(const CallPointer& call, const IncrementalAlterConfigsReques
 
 void handle_request(const CallPointer& call, const DescribeConfigsRequest& request) {
   DescribeConfigsResponse response;
+  // Repeating a name must not multiply the size of the response.
+  std::set<std::pair<std::int8_t, std::string_view>> described_resources;
   for (const ResourceQuery& query : request.resources) {
+    if (!described_resources.emplace(query.resource_type, query.name).second) continue;
     response.results.push_back(describe_resource(*call, query));
   }
   call->send_response<DescribeConfigsRequest>(response);

@@ -8,8 +8,8 @@
 
 namespace vrlog::kafka::protocol {
 
-// Limits the array elements of one message, and so the memory that its decoding takes.
-inline constexpr std::size_t kMaxElementCount = 200'000;
+// Limits the array elements of one request, and so the memory that its handling takes.
+inline constexpr std::size_t kMaxElementCount = 50'000;
 
 // Decodes Kafka values at one API version. The first error ends the input, so that later reads
 // return zeros. Decoded Buffer fields are slices of input, which must outlive the Decoder. A null
@@ -63,6 +63,7 @@ class Decoder {
     return value;
   }
 
+  void limit_element_count() { element_budget_ = kMaxElementCount; }
   std::size_t get_position() const { return next_ - input_.data(); }
 
   // Fails if any read failed. Trailing bytes are no error: Kafka ignores them, and clients send
@@ -116,7 +117,7 @@ class Decoder {
 
   void read_elements(auto& elements, std::size_t count) {
     if (count > std::min<std::size_t>(end_ - next_, element_budget_)) {
-      record_error("an array exceeds the message or the limit of 200000 elements");
+      record_error("an array exceeds the message or the limit of 50000 elements");
       count = 0;
     }
     element_budget_ -= count;
@@ -165,7 +166,7 @@ class Decoder {
   const std::uint8_t* end_;
   ApiVersion version_;
   bool is_flexible_;
-  std::size_t element_budget_ = kMaxElementCount;
+  std::size_t element_budget_ = SIZE_MAX;
   const char* error_cause_ = nullptr;
   std::size_t error_position_ = 0;
 };

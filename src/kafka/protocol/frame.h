@@ -92,6 +92,7 @@ Result<> decode_request(const RequestFrame& frame, Request& request) {
   Decoder decoder(frame.bytes, frame.header_size, frame.version,
                   is_flexible<Request>(frame.version));
   decoder.read_as<EmptyStructure>();
+  decoder.limit_element_count();
   decoder.read_value(request);
   return decoder.get_result();
 }

@@ -105,7 +105,7 @@ TEST(KafkaCodec, RefusesTooManyElements) {
   request.group_ids.resize(kMaxElementCount + 1);
   const auto result = parse_request<DeleteGroupsRequest>(encode_request(request, 2, 1, ""));
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, HasSubstr("200000 elements"));
+  EXPECT_THAT(result.error().message, HasSubstr("50000 elements"));
 }
 
 }  // namespace
