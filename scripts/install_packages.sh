@@ -9,8 +9,8 @@ if ! command -v dpkg-query >/dev/null; then
 fi
 
 mapfile -t missing_packages < <(comm -23 <(sort -u "$@" | grep .) \
-  <(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n' |
-    sed -n 's/^installed //p' | sort -u))
+  <(dpkg-query --show --showformat '${db:Status-Status} ${Package},${Provides}\n' |
+    sed -n 's/^installed //p' | tr ', ' '\n' | sort -u))
 ((${#missing_packages[@]} > 0)) || exit 0
 
 apt_command=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet -o DPkg::Lock::Timeout=300)

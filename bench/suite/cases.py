@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from suite.cluster import NODE_IDS, TOPIC, Cluster, VrlogCluster
+from suite.connections import measure_connections, measure_stalled_consumers
 from suite.disruption_cases import measure_pause, measure_roll, measure_sigkill, measure_sigterm
 from suite.experiment import PARTITION_COUNT, Experiment
 from suite.processes import measure_seconds
@@ -258,6 +259,8 @@ CASES = {
     "overload": Case(measure_overload),
     "memory": Case(measure_memory),
     "idle": Case(measure_idle_cpu),
+    "connections": Case(measure_connections),
+    "stalled": Case(measure_stalled_consumers),
     "space": Case(measure_disk_space),
     "sizes": Case(measure_record_sizes),
     "partitions": Case(measure_partition_counts),

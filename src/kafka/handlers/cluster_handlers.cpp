@@ -1,5 +1,6 @@
 #include <set>
 
+#include "kafka/handlers/authorized_operations.h"
 #include "kafka/handlers/handlers.h"
 
 namespace vrlog::kafka {
@@ -63,11 +64,18 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
   }
   if (request.topics && (call.frame.version > 0 || !request.topics->empty())) {
     response.topics = describe_named_topics(call, *request.topics);
-    return response;
+  } else {
+    for (const TopicInfo* topic : backend.list_topics()) {
+      if (!call.has_right(Right::kDescribe, ResourceKind::kTopic, topic->name)) continue;
+      response.topics.push_back(describe_topic(call.context, *topic));
+    }
   }
-  for (const TopicInfo* topic : backend.list_topics()) {
-    if (!call.has_right(Right::kDescribe, ResourceKind::kTopic, topic->name)) continue;
-    response.topics.push_back(describe_topic(call.context, *topic));
+  if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;
+  if (request.includes_topic_operations) {
+    for (MetadataTopic& topic : response.topics) {
+      topic.authorized_operations =
+          get_authorized_operations(call, ResourceKind::kTopic, topic.name);
+    }
   }
   return response;
 }
@@ -98,6 +106,7 @@ void handle_request(const CallPointer& call, const DescribeClusterRequest& reque
   const Backend& backend = call->context.backend;
   DescribeClusterResponse response{.cluster_id = format_cluster_id(backend)};
   response.controller_id = call->context.options.node_id.value;
+  if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;
   if (request.endpoint_type != response.endpoint_type) {
     response.error = kInvalidRequest;
     response.error_message = "vrlog has broker endpoints only";

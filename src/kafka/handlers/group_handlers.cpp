@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "kafka/connection/connection.h"
 #include "kafka/coordinator/queries.h"
+#include "kafka/handlers/authorized_operations.h"
 #include "kafka/handlers/handlers.h"
 
 // Every node serves every consumer group, by forwarding. Several clients rejoin their group after
@@ -63,7 +64,8 @@ void relay_member_request(const CallPointer& call, const auto& query) {
 }
 
 template <typename Query, typename Request>
-void query_named_groups(const CallPointer& call, Right right, const Request& request) {
+void query_named_groups(const CallPointer& call, Right right, const Request& request,
+                        bool includes_operations = false) {
   const auto response = std::make_shared<PartialResponse<Request>>(call);
   // Repeating a name must not multiply the size of the response.
   std::set<std::string_view> queried_ids;
@@ -71,12 +73,17 @@ void query_named_groups(const CallPointer& call, Right right, const Request& req
     if (!queried_ids.insert(group_id).second) continue;
     response->message.groups.emplace_back();
     response->start_part();
-    query_group(*call, right, Query{group_id},
-                [response, group_id, index = queried_ids.size() - 1](auto result) {
-                  result.group_id = group_id;
-                  response->message.groups[index] = std::move(result);
-                  response->finish_part();
-                });
+    query_group(*call, right, Query{group_id}, [=, index = queried_ids.size() - 1](auto result) {
+      if constexpr (std::same_as<Query, DescribeQuery>) {
+        if (includes_operations) {
+          result.authorized_operations =
+              get_authorized_operations(*call, ResourceKind::kGroup, group_id);
+        }
+      }
+      result.group_id = group_id;
+      response->message.groups[index] = std::move(result);
+      response->finish_part();
+    });
   }
   response->finish_part();
 }
@@ -209,7 +216,7 @@ void handle_request(const CallPointer& call, const OffsetFetchRequest& request) 
 }
 
 void handle_request(const CallPointer& call, const DescribeGroupsRequest& request) {
-  query_named_groups<DescribeQuery>(call, Right::kDescribe, request);
+  query_named_groups<DescribeQuery>(call, Right::kDescribe, request, request.includes_operations);
 }
 
 void handle_request(const CallPointer& call, const DeleteGroupsRequest& request) {

@@ -69,9 +69,9 @@ ChangePlan plan_change(const Call& call, const NewTopic& topic) {
     return refuse_change(kInvalidPartitions,
                          fmt::format("partition count={} is not positive", topic.partition_count));
   }
-  if (topic.replica_count < 1 && topic.replica_count != -1) {
+  if (!std::set{-1, 1, 3, 5}.contains(topic.replica_count)) {
     return refuse_change(kInvalidReplicationFactor,
-                         fmt::format("replica count={} is not positive", topic.replica_count));
+                         fmt::format("replica count={} is not 1, 3 or 5", topic.replica_count));
   }
   TopicChange change{.kind = TopicChange::Kind::kCreate, .name = topic.name};
   if (topic.partition_count > 0) change.partition_count = topic.partition_count;

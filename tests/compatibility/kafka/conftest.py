@@ -6,6 +6,10 @@ import pytest
 
 from kafka_clients import Driver, build_driver
 
+# The client "confluent-idempotent" also covers cooperative rebalancing.
+VARIANT_CONFIGS = {"produce_records": {"enable.idempotence": True},
+                   "consume_records": {"partition.assignment.strategy": "cooperative-sticky"}}
+
 
 @pytest.fixture(scope="session")
 def driver_build_directory(tmp_path_factory):
@@ -17,8 +21,7 @@ def start_driver(driver_build_directory):
     """Starts drivers that end with the test. config holds settings of librdkafka."""
     def start(cluster, client, *arguments, security=None, config=None):
         if client == "confluent-idempotent":
-            config = ({"enable.idempotence": True} if arguments[0] == "produce_records"
-                      else {"partition.assignment.strategy": "cooperative-sticky"})
+            config = VARIANT_CONFIGS.get(arguments[0])
         driver = Driver([*build_driver(client, driver_build_directory), *arguments],
                         {"KAFKA_BOOTSTRAP": cluster.bootstrap,
                          "KAFKA_SECURITY": json.dumps(security),

@@ -1,13 +1,15 @@
 """Runs stock Kafka clients with their default settings, through the programs in drivers/.
 
-Each driver has three commands, and prints one JSON event per line:
+Each driver has these commands, and prints one JSON event per line:
 
   produce_records TOPIC CODEC     Sends each input line, keyed by its first character. Prints
                                   "acknowledged" (partition, offset, value) or "failed".
   consume_records TOPIC GROUP     Prints "assigned" at each rebalance and "consumed" for each
                                   record. At the end of input it commits and leaves the group.
-  administer_cluster TOPIC GROUP  Creates, extends and alters TOPIC, prints "described" for it and
-                                  for GROUP, and deletes TOPIC.
+  create_topic TOPIC              Creates it with 2 partitions.
+  alter_topic TOPIC               Adds a partition, and sets the retention to one day.
+  describe_cluster TOPIC GROUP    Prints "described".
+  delete_topic TOPIC
 """
 
 import functools
@@ -88,6 +90,16 @@ class Driver:
     def kill_process(self):
         self.process.kill()
         self.process.wait()
+
+
+def wait_for_topic(cluster, topic, partition_count):
+    """Waits until every node reports partition_count. Metadata spreads asynchronously."""
+    def get_partition_count(node_id):
+        result = run_command("kcat", "-LJ", "-b", cluster.get_kafka_address(node_id), "-t", topic)
+        return len(json.loads(result.stdout)["topics"][0]["partitions"])
+
+    wait_until(lambda: set(map(get_partition_count, cluster.node_ids)) == {partition_count},
+               f"partition_count={partition_count} of topic={topic}")
 
 
 def make_values(indexes):

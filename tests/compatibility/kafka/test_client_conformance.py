@@ -7,7 +7,7 @@ import threading
 import pytest
 
 from harness.commands import wait_until
-from kafka_clients import CLIENTS, CODECS, make_values
+from kafka_clients import CLIENTS, CODECS, make_values, wait_for_topic
 
 pytestmark = pytest.mark.parametrize("client", CLIENTS)
 
@@ -44,16 +44,27 @@ def test_members_share_partitions(shared_cluster, topic, client, start_driver, p
 
 
 def test_administers_topics_and_groups(shared_cluster, topic, client, start_driver):
+    def run_admin(command, *arguments):
+        admin = start_driver(shared_cluster, client, command, f"new-{topic}", *arguments)
+        assert admin.finish_process() == 0
+        return admin.events
+
+    def describe_altered_topic():
+        [description] = run_admin("describe_cluster", topic)
+        return description["retention"] == "86400000" and description
+
     consumer = start_driver(shared_cluster, client, "consume_records", topic, topic)
     consumer.wait_for_events("assigned")
-    admin = start_driver(shared_cluster, client, "administer_cluster", f"new-{topic}", topic)
-    assert admin.finish_process() == 0
-    [description] = admin.get_events("described")
+    run_admin("create_topic")
+    wait_for_topic(shared_cluster, f"new-{topic}", 2)
+    run_admin("alter_topic")
+    wait_for_topic(shared_cluster, f"new-{topic}", 3)
+    description = wait_until(describe_altered_topic, "the new retention")
     assert description["partition_count"] == 3
-    assert description["retention"] == "86400000"
     assert description["groups"].count(topic) == 1
     assert description["member_count"] == 1
-    assert f"new-{topic}" not in shared_cluster.run_admin("topic", "list").stdout
+    run_admin("delete_topic")
+    wait_for_topic(shared_cluster, f"new-{topic}", 0)
 
 
 @contextlib.contextmanager

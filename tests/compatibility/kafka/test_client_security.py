@@ -30,7 +30,7 @@ def make_security(cluster, mechanism=MECHANISMS[-1], password=PASSWORD):
 ])
 def test_authenticates(secure_cluster, client, mechanism, produce_values, expect_records):
     topic = f"fleet-{client}-{mechanism}"
-    secure_cluster.create_topic(topic)
+    secure_cluster.create_topic(topic, 3)
     security = make_security(secure_cluster, mechanism)
     records = produce_values(secure_cluster, client, topic, make_values(range(20)),
                              security=security)
@@ -49,7 +49,7 @@ def test_refuses_wrong_password(secure_cluster, mechanism, start_driver):
 
 def test_denies_other_topics_and_groups(secure_cluster, start_driver):
     for topic in ("private", "fleet-shared"):
-        secure_cluster.create_topic(topic)
+        secure_cluster.create_topic(topic, 3)
     security = make_security(secure_cluster)
     producer = start_driver(secure_cluster, "confluent", "produce_records", "private", "none",
                             security=security)

@@ -9,7 +9,7 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, Topi
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from harness.commands import SOURCE_DIRECTORY, run_command
-from kafka_clients import ALL_CODECS, make_values
+from kafka_clients import ALL_CODECS, make_values, wait_for_topic
 
 
 def run_kcat(cluster, topic, *arguments, **options):
@@ -57,7 +57,7 @@ def test_preserves_keys_headers_nulls_and_timestamps(shared_cluster, topic):
 
 
 def test_log_append_time_replaces_client_timestamp(shared_cluster):
-    shared_cluster.create_topic("stamped", config={"message.timestamp.type": "LogAppendTime"})
+    shared_cluster.create_topic("stamped", 3, config={"message.timestamp.type": "LogAppendTime"})
     start_time_ms = int(time.time() * 1000)
     producer = kafka.KafkaProducer(bootstrap_servers=shared_cluster.bootstrap)
     result = producer.send("stamped", b"value", timestamp_ms=1000).get(60)
@@ -86,7 +86,7 @@ def test_static_member_restarts_without_rebalance(shared_cluster, topic, start_d
 
 
 def test_committed_offset_survives_crash_of_all_nodes(cluster):
-    cluster.create_topic("trucks")
+    cluster.create_topic("trucks", 3)
     for offset in (11, 22):
         consumer = create_consumer(cluster, "group")
         consumer.commit(offsets=[TopicPartition("trucks", 0, offset)], asynchronous=False)
@@ -103,14 +103,23 @@ def test_recreated_topic_has_no_records_or_offsets(shared_cluster, topic):
     admin = AdminClient({"bootstrap.servers": shared_cluster.bootstrap})
     admin.delete_topics([topic])[topic].result()
     admin.create_topics([NewTopic(topic, 1, 3)])[topic].result()
+    wait_for_topic(shared_cluster, topic, 1)
 
     run_kcat(shared_cluster, topic, "-P", input_text="new")
     assert run_kcat(shared_cluster, topic, "-C", "-e", "-f", "%o %s").stdout == "0 new"
     assert consumer.committed([TopicPartition(topic, 0)], 60)[0].offset < 0
     consumer.close()
-    admin.delete_consumer_groups([topic])[topic].result()
-    assert (get_error_code(admin.delete_consumer_groups([topic])[topic].result)
-            == KafkaError.GROUP_ID_NOT_FOUND)
+
+
+def test_deletes_group_with_its_offsets(shared_cluster, topic):
+    consumer = create_consumer(shared_cluster, topic)
+    consumer.commit(offsets=[TopicPartition(topic, 0, 1)], asynchronous=False)
+    consumer.close()
+    admin = kafka.KafkaAdminClient(bootstrap_servers=shared_cluster.bootstrap)
+    assert len(admin.list_consumer_group_offsets(topic)) == 1
+    assert admin.delete_consumer_groups([topic]) == [(topic, kafka.errors.NoError)]
+    assert admin.list_consumer_group_offsets(topic) == {}
+    admin.close()
 
 
 @pytest.mark.parametrize("new_topic, expected_code", [

@@ -51,7 +51,10 @@ TEST_P(Security, GrantsOnlyListedRights) {
   ASSERT_EQ(authenticate_user(client, kUser, "password"), kNoError);
   run_takeover();
   EXPECT_EQ(append_record(), kNoError);
-  EXPECT_EQ(client.call_broker(MetadataRequest{}).topics.size(), 1);
+  const auto topics = client.call_broker(MetadataRequest{.includes_topic_operations = true}).topics;
+  ASSERT_EQ(topics.size(), 1);
+  // WRITE, DESCRIBE and DESCRIBE_CONFIGS.
+  EXPECT_EQ(topics[0].authorized_operations, 0b101'0001'0000);
   const FetchRequest fetch{.topics = {{kTopic, {7, kFirstUserTopic.value}, {{0}}}}};
   EXPECT_EQ(get_first_partition(client.call_broker(fetch)).error, kTopicAuthorizationFailed);
   EXPECT_EQ(client.call_broker(DeleteTopicsRequest{{kTopic}}).results.at(0).error,

@@ -41,19 +41,35 @@ def consume_records(topic, group):
     consumer.close()
 
 
-def administer_cluster(topic, group):
+def create_topic(topic):
     admin = AdminClient(CONFIG)
     admin.create_topics([NewTopic(topic, 2, 3)])[topic].result()
+
+
+def alter_topic(topic):
+    admin = AdminClient(CONFIG)
     admin.create_partitions([NewPartitions(topic, 3)])[topic].result()
     resource = ConfigResource("topic", topic, set_config={"retention.ms": "86400000"})
     admin.alter_configs([resource])[resource].result()
+
+
+def describe_cluster(topic, group):
+    admin = AdminClient(CONFIG)
+    resource = ConfigResource("topic", topic)
+    admin.list_topics()
+    groups = admin.list_groups(timeout=60)
     print_event(
         "described",
         partition_count=len(admin.list_topics(topic).topics[topic].partitions),
         retention=admin.describe_configs([resource])[resource].result()["retention.ms"].value,
-        groups=[entry.group_id for entry in admin.list_consumer_groups().result().valid],
-        member_count=len(admin.describe_consumer_groups([group])[group].result().members))
+        groups=[entry.id for entry in groups],
+        member_count=sum(len(entry.members) for entry in groups if entry.id == group))
+
+
+def delete_topic(topic):
+    admin = AdminClient(CONFIG)
     admin.delete_topics([topic])[topic].result()
 
 
-run_command(produce_records, consume_records, administer_cluster)
+run_command(produce_records, consume_records, create_topic, alter_topic, describe_cluster,
+            delete_topic)

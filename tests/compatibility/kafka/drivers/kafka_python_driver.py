@@ -43,19 +43,32 @@ def consume_records(topic, group):
     consumer.close()
 
 
-def administer_cluster(topic, group):
+def create_topic(topic):
     admin = KafkaAdminClient(**CONFIG)
     admin.create_topics([NewTopic(topic, 2, 3)])
+
+
+def alter_topic(topic):
+    admin = KafkaAdminClient(**CONFIG)
     admin.create_partitions({topic: NewPartitions(3)})
     resource = ConfigResource("topic", topic, {"retention.ms": "86400000"})
     admin.alter_configs([resource])
+
+
+def describe_cluster(topic, group):
+    admin = KafkaAdminClient(**CONFIG)
+    resource = ConfigResource("topic", topic, {"retention.ms": None})
     *_, configs = admin.describe_configs([resource])[0].resources[0]
     print_event("described",
                 partition_count=len(admin.describe_topics([topic])[0]["partitions"]),
                 retention=configs[0][1],
                 groups=[entry[0] for entry in admin.list_consumer_groups()],
                 member_count=len(admin.describe_consumer_groups([group])[0].members))
-    admin.delete_topics([topic])
 
 
-run_command(produce_records, consume_records, administer_cluster)
+def delete_topic(topic):
+    KafkaAdminClient(**CONFIG).delete_topics([topic])
+
+
+run_command(produce_records, consume_records, create_topic, alter_topic, describe_cluster,
+            delete_topic)

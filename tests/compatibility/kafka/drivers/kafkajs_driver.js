@@ -49,33 +49,46 @@ async function consumeRecords(topic, groupId) {
   await consumer.disconnect();
 }
 
-async function administerCluster(topic, groupId) {
-  const admin = kafka.admin();
-  await admin.connect();
+async function createTopic(admin, topic) {
   await admin.createTopics({ topics: [{ topic, numPartitions: 2, replicationFactor: 3 }] });
-  await admin.createPartitions({ topicPartitions: [{ topic, count: 3 }] });
-  const resources = [{
-    type: ConfigResourceTypes.TOPIC,
-    name: topic,
-    configNames: ["retention.ms"],
-    configEntries: [{ name: "retention.ms", value: "86400000" }],
-  }];
-  await admin.alterConfigs({ resources });
-  const metadata = await admin.fetchTopicMetadata({ topics: [topic] });
+}
+
+async function alterTopic(admin, name) {
+  await admin.createPartitions({ topicPartitions: [{ topic: name, count: 3 }] });
+  const configEntries = [{ name: "retention.ms", value: "86400000" }];
+  await admin.alterConfigs({
+    resources: [{ type: ConfigResourceTypes.TOPIC, name, configEntries }],
+  });
+}
+
+async function describeCluster(admin, name, groupId) {
+  const metadata = await admin.fetchTopicMetadata({ topics: [name] });
+  const configs = await admin.describeConfigs({
+    resources: [{ type: ConfigResourceTypes.TOPIC, name, configNames: ["retention.ms"] }],
+  });
   printEvent("described", {
     partition_count: metadata.topics[0].partitions.length,
-    retention: (await admin.describeConfigs({ resources })).resources[0].configEntries[0]
-      .configValue,
+    retention: configs.resources[0].configEntries[0].configValue,
     groups: (await admin.listGroups()).groups.map((group) => group.groupId),
     member_count: (await admin.describeGroups([groupId])).groups[0].members.length,
   });
-  await admin.deleteTopics({ topics: [topic] });
-  await admin.disconnect();
+}
+
+function bindAdmin(command) {
+  return async (...commandArguments) => {
+    const admin = kafka.admin();
+    await admin.connect();
+    await command(admin, ...commandArguments);
+    await admin.disconnect();
+  };
 }
 
 const commands = {
   produce_records: produceRecords,
   consume_records: consumeRecords,
-  administer_cluster: administerCluster,
+  create_topic: bindAdmin(createTopic),
+  alter_topic: bindAdmin(alterTopic),
+  describe_cluster: bindAdmin(describeCluster),
+  delete_topic: bindAdmin((admin, topic) => admin.deleteTopics({ topics: [topic] })),
 };
 commands[process.argv[2]](...process.argv.slice(3));

@@ -114,14 +114,26 @@ func consumeRecords(topic, groupID string) {
 	checkError(group.Close())
 }
 
-func administerCluster(topic, groupID string) {
-	admin := requireValue(sarama.NewClusterAdmin(brokers, makeConfig()))
+func connectAdmin() sarama.ClusterAdmin {
+	return requireValue(sarama.NewClusterAdmin(brokers, makeConfig()))
+}
+
+func createTopic(topic, _ string) {
+	admin := connectAdmin()
 	detail := &sarama.TopicDetail{NumPartitions: 2, ReplicationFactor: 3}
 	checkError(admin.CreateTopic(topic, detail, false))
+}
+
+func alterTopic(topic, _ string) {
+	admin := connectAdmin()
 	checkError(admin.CreatePartitions(topic, 3, nil, false))
 	retention := "86400000"
 	settings := map[string]*string{"retention.ms": &retention}
 	checkError(admin.AlterConfig(sarama.TopicResource, topic, settings, false))
+}
+
+func describeCluster(topic, groupID string) {
+	admin := connectAdmin()
 	resource := sarama.ConfigResource{
 		Type: sarama.TopicResource, Name: topic, ConfigNames: []string{"retention.ms"},
 	}
@@ -135,14 +147,21 @@ func administerCluster(topic, groupID string) {
 		"groups":          groups,
 		"member_count":    len(requireValue(admin.DescribeConsumerGroups([]string{groupID}))[0].Members),
 	})
+}
+
+func deleteTopic(topic, _ string) {
+	admin := connectAdmin()
 	checkError(admin.DeleteTopic(topic))
 }
 
 func main() {
 	sarama.Logger = log.Default()
 	map[string]func(string, string){
-		"produce_records":    produceRecords,
-		"consume_records":    consumeRecords,
-		"administer_cluster": administerCluster,
-	}[os.Args[1]](os.Args[2], os.Args[3])
+		"produce_records":  produceRecords,
+		"consume_records":  consumeRecords,
+		"create_topic":     createTopic,
+		"alter_topic":      alterTopic,
+		"describe_cluster": describeCluster,
+		"delete_topic":     deleteTopic,
+	}[os.Args[1]](os.Args[2], os.Args[len(os.Args)-1])
 }
