@@ -122,8 +122,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void release_storage(Task on_released) override {
     shards_.post_to_all([](Shard& shard) {
-      shard.get_replicas()->for_each_replica(
-          [](HostedReplica& replica) { replica.get_checkpointer().request_checkpoint(); });
+      shard.get_replicas()->for_each_replica([](HostedReplica& replica) {
+        replica.stop_admitting();
+        replica.get_checkpointer().request_checkpoint();
+      });
     });
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();

@@ -36,8 +36,10 @@ std::string check_drained(Shard& shard) {
 }
 
 std::string check_checkpointed(Shard& shard) {
-  const auto is_busy = [](HostedReplica& replica) { return replica.get_checkpointer().is_busy(); };
-  return check_no_replica(shard, is_busy, "a checkpoint is in progress");
+  const auto is_busy = [](HostedReplica& replica) {
+    return replica.get_checkpointer().is_busy() || replica.has_pending_proposals();
+  };
+  return check_no_replica(shard, is_busy, "a checkpoint or a proposal is in progress");
 }
 
 std::string check_caught_up(Shard& shard) {

@@ -11,7 +11,7 @@ class Shard;
 // Every group that has a connected peer has started a view with another primary.
 std::string check_drained(Shard& shard);
 
-// No checkpoint is in progress.
+// No checkpoint is in progress, and every proposal has its outcome.
 std::string check_checkpointed(Shard& shard);
 
 // The node has joined a cluster, and each of its members holds the log of a started view.

@@ -110,6 +110,7 @@ class Replica {
   // Returns the primary of the current view, which may not have started yet, or NodeId{} if it is
   // believed to have failed.
   NodeId get_primary() const;
+  bool reaches_majority() const;
   format::EpochView get_view() const { return view_; }
   Role get_role() const;
   // The membership and format version as of the last committed entry.
@@ -220,7 +221,6 @@ class Replica {
 
   // replica_election.cpp
   Candidacy get_candidacy() const;
-  bool reaches_majority() const;
   bool reaches_voting_quorum() const;
   bool is_disk_stalled() const;
   bool can_acknowledge() const;

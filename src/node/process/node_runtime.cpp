@@ -21,6 +21,8 @@ constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kRedirectPeriod = 200ms;
 // The longest wait for a call that has no timeout of its own.
 constexpr Duration kCallTimeout = 30s;
+// Short, because the rollback of a crashing release has no control quorum to wait for.
+constexpr Duration kAdminTimeout = 3s;
 constexpr int kMaxAutomaticShardCount = 2;
 
 Result<std::uint32_t> choose_shard_count(const NodeConfig& config) {
@@ -100,11 +102,11 @@ Result<Value> NodeRuntime::wait_for_call(Duration timeout, auto start) {
     start(node, [promise](Result<Value> result = {}) { promise->set_value(std::move(result)); });
   });
   if (future.wait_for(timeout) == std::future_status::ready) return future.get();
-  return make_error(ErrorCode::kTimeout, "the node did not answer within {} s", timeout / 1s);
+  return make_error(ErrorCode::kTimeout, "no answer within {} s", timeout / 1s);
 }
 
 Result<nlohmann::json> NodeRuntime::call_admin(std::string operation, nlohmann::json arguments) {
-  return wait_for_call<nlohmann::json>(kCallTimeout, [=](Node& node, auto on_done) {
+  return wait_for_call<nlohmann::json>(kAdminTimeout, [=](Node& node, auto on_done) {
     node.call_admin(operation, arguments, on_done);
   });
 }

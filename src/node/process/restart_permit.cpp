@@ -33,7 +33,7 @@ Result<std::optional<std::string>> RestartPermit::request_permit(const ChannelHe
   if (!reply) {
     if (!is_transient(reply.error())) return tl::make_unexpected(reply.error());
     if (!is_voting(runtime_)) return std::nullopt;
-    return reply.error().message;
+    return "the control group is unavailable: " + reply.error().message;
   }
   abort_count_ = abort_count_.value_or(reply->at("abort_count").get<std::uint64_t>());
   if (reply->at("state") == "granted") return std::nullopt;

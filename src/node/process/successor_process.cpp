@@ -76,7 +76,8 @@ SuccessorProcess::~SuccessorProcess() { wait_for_exit({}); }
 
 Result<> SuccessorProcess::run_preflight(const PreflightRequest& request) {
   hello_ = TRY(channel_.negotiate_version());
-  TRY(channel_.send_message(request));
+  // A process that has already exited has sent its reason.
+  static_cast<void>(channel_.send_message(request));
   return wait_for_step(TakeoverStep::kPreflightPassed, get_current_time() + kPreflightTimeout);
 }
 

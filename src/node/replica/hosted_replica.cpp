@@ -188,7 +188,7 @@ void HostedReplica::advance_replica() {
   } else if (!is_leading() && replica_.get_primary() != get_primary()) {
     publish_location();
   }
-  if (is_leading()) admit_requests();
+  if (is_leading() && !is_admission_stopped_) admit_requests();
   if (!proposals_.has_waiting_barriers()) return;
   if (!is_leading()) {
     proposals_.drop_waiting_barriers();

@@ -50,8 +50,13 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
 
   GroupId get_group() const { return group_; }
   bool is_leading() const { return leading_view_.has_value(); }
+  // Precedes close_replica, which leaves the outcome of any pending proposal unknown.
+  void stop_admitting() { is_admission_stopped_ = true; }
+  bool has_pending_proposals() const { return proposals_.has_proposals(); }
+  // A replica keeps its role when its group loses the majority, but then votes on nothing.
   bool is_voting() const {
-    return replica_.get_role() == vsr::Role::kPrimary || replica_.get_role() == vsr::Role::kBackup;
+    if (replica_.get_role() == vsr::Role::kPrimary) return replica_.reaches_majority();
+    return replica_.get_role() == vsr::Role::kBackup && replica_.get_primary() != NodeId{};
   }
   // Whether this process has led the last view whose first entry it applied.
   bool was_last_to_lead() const { return led_epoch_ == leader_epoch_; }
@@ -132,6 +137,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_admitting_ = false;
   bool is_advance_scheduled_ = false;
   bool is_closed_ = false;
+  bool is_admission_stopped_ = false;
   Lifetime lifetime_;
 };
 

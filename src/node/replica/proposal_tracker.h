@@ -23,6 +23,7 @@ class ProposalTracker {
 
   // Reports the outcomes that follow from the applied entry, which was prepared in view.
   void resolve_proposals(format::EpochView view, format::EntryId applied);
+  bool has_proposals() const { return !proposals_.empty(); }
   // Reports kUnknown for all.
   void abandon_proposals();
 

@@ -1,0 +1,83 @@
+"""Either process of a takeover fails at each of its messages, under load."""
+
+import itertools
+
+import pytest
+
+from harness.commands import VRLOG, copy_as_new_build, wait_until
+from harness.load import Load
+from harness.upgrade import (get_linked_binary, get_running_binary, upgrade_node,
+                             wait_until_healthy)
+
+# The successor's main thread sends a hello, and then one message for each step.
+ACCEPTING_CLIENTS = 3
+CAUGHT_UP = 4
+
+
+def make_faulty_binary(cluster, binary, system_call, call_index, fault="signal=KILL"):
+    """Returns a script that becomes binary, with a fault at one call of its main thread."""
+    script = cluster.directory / f"faulty-{system_call}-{call_index}"
+    script.write_text(f"#!/bin/sh\nexec strace -D -o /dev/null -e trace={system_call} "
+                      f'-e inject={system_call}:{fault}:when={call_index} {binary} "$@"\n')
+    script.chmod(0o755)
+    return script
+
+
+@pytest.mark.parametrize("system_call, call_index, fault, has_clients", [
+    ("flock", 1, "error=EIO", False),
+    ("flock", 1, "signal=STOP", False),
+    ("sendmsg", ACCEPTING_CLIENTS, "signal=KILL", False),
+    ("recvmsg", 10, "signal=KILL", True),
+    ("sendmsg", CAUGHT_UP, "signal=KILL", True),
+])
+def test_failed_successor_returns_node_and_blocks_build(cluster, second_binary, system_call,
+                                                        call_index, fault, has_clients):
+    cluster.create_topic("events", partition_count=6)
+    binary = make_faulty_binary(cluster, second_binary, system_call, call_index, fault)
+    arguments = ["--catch-up-timeout=3s"] if fault == "signal=STOP" else []
+    with Load(cluster, "events") as load:
+        result = upgrade_node(cluster, 1, binary, *arguments, expected_status=1)
+        assert "returned to its previous binary" in result.stderr
+        assert get_running_binary(cluster, 1) == get_linked_binary(cluster, 1) == VRLOG
+        wait_until_healthy(cluster)
+        total = load.finish_and_check()["total"]
+    assert has_clients or total["error_count"] == 0, total["errors"]
+
+    assert len(cluster.query_admin("upgrade", "status")["blocked_builds"]) == 1
+    result = upgrade_node(cluster, 2, second_binary, "--timeout=1s", expected_status=1)
+    assert "no restart permit" in result.stderr
+    cluster.run_admin("upgrade", "resume")
+    upgrade_node(cluster, 2, second_binary)
+    cluster.run_admin("cluster", "verify")
+
+
+def test_node_returns_to_deleted_binary(cluster, second_binary):
+    deleted_binary = copy_as_new_build(VRLOG, cluster.directory / "deleted")
+    upgrade_node(cluster, 1, deleted_binary)
+    deleted_binary.unlink()
+    upgrade_node(cluster, 1, make_faulty_binary(cluster, second_binary, "flock", 1),
+                 expected_status=1)
+    assert str(get_running_binary(cluster, 1)) == f"{deleted_binary} (deleted)"
+    wait_until_healthy(cluster)
+
+
+def test_predecessor_dies_at_each_message(cluster, second_binary):
+    def restart_and_check_health():
+        cluster.run_dev("start", 1)
+        return cluster.query_admin("cluster", "status", expected_status=None)["is_healthy"]
+
+    cluster.create_topic("events", partition_count=3)
+    serving_binaries = set()
+    with Load(cluster, "events", producers=2) as load:
+        for call_index in itertools.count(2):
+            cluster.run_dev("kill", 1)
+            binary = make_faulty_binary(cluster, VRLOG, "sendmsg", call_index)
+            cluster.run_dev("start", "--binary", binary, 1)
+            if upgrade_node(cluster, 1, second_binary, expected_status=None).returncode == 0:
+                break
+            wait_until(restart_and_check_health, "node 1 to serve again")
+            serving_binaries.add(get_linked_binary(cluster, 1))
+            assert call_index < 50, "the upgrade fails without a fault"
+        load.finish_and_check()
+    assert serving_binaries == {VRLOG, second_binary}
+    cluster.run_admin("cluster", "verify")
