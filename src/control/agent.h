@@ -23,6 +23,8 @@ class AgentHost {
   virtual void write_node_file(std::string_view name, Buffer content, Task on_durable) = 0;
   // Stores cluster_id in the node record and passes it to every PeerNetwork.
   virtual void join_cluster(ClusterId cluster_id, Task on_durable) = 0;
+  // Called for each registration, in which it replaces AgentOptions::node.max_command_size.
+  virtual std::uint32_t get_max_command_size() = 0;
   // Called for each heartbeat.
   virtual NodeReport get_node_report() = 0;
 

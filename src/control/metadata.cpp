@@ -93,6 +93,14 @@ const User* ClusterMetadata::find_user(std::string_view name) const {
   return find_record(users, name);
 }
 
+std::size_t ClusterMetadata::get_max_command_size() const {
+  std::uint32_t size = UINT32_MAX;
+  for (const auto& [id, node] : nodes) {
+    if (node->state != NodeState::kDecommissioned) size = std::min(size, node->max_command_size);
+  }
+  return size;
+}
+
 Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta) {
   if (delta.cluster_id) {
     TRY(validate_delta(ClusterMetadata{}, delta));

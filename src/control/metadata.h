@@ -37,6 +37,9 @@ struct ClusterMetadata {
   const Assignment* find_assignment(GroupId group) const;
   const User* find_user(std::string_view name) const;
 
+  // Returns the largest command that the WAL of every node can hold.
+  std::size_t get_max_command_size() const;
+
   bool is_topic_deleted(TopicId topic) const {
     return topic >= kFirstUserTopic && topic < next_topic_id && !topics.contains(topic);
   }

@@ -225,6 +225,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     });
   }
 
+  std::uint32_t get_max_command_size() override { return get_shard(0).get_max_command_size(); }
+
   control::NodeReport get_node_report() override {
     if (!levels_) return {};
     levels_->poll_shards(agent_->get_metadata());

@@ -40,6 +40,7 @@ Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
                                               .router = router_,
                                               .node = node_,
                                               .disk_id = identity_.disk_id,
+                                              .process_id = identity_.process_id,
                                               .shard_index = position_.index,
                                               .shard_count = position_.count};
   storage_ = std::make_unique<Storage>(dependencies, peers_, recovered);
@@ -80,8 +81,13 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
   }
   view_.metadata = std::move(metadata);
   ++view_.generation;
-  backend_.index_topics(max_command_size_);
-  if (storage_) storage_->replicas.apply_metadata(view_.metadata);
+  // Any node may have to store an entry that is prepared here.
+  const std::size_t max_command_size =
+      std::min(max_command_size_, view_.metadata->get_max_command_size());
+  backend_.index_topics(max_command_size);
+  if (!storage_) return;
+  storage_->replicas.set_max_command_size(max_command_size);
+  storage_->replicas.apply_metadata(view_.metadata);
 }
 
 void Shard::apply_leaders(const std::vector<control::LeaderInfo>& changes) {

@@ -42,6 +42,8 @@ class Shard final : net::PeerHost, RequestHandler {
   KafkaBackend& get_backend() { return backend_; }
   kafka::Server& get_server() { return *server_; }
   ShardStatistics get_statistics() const;
+  // The limit of this shard's own WAL.
+  std::size_t get_max_command_size() const { return max_command_size_; }
 
  private:
   // The parts that need the data directory.

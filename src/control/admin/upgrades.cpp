@@ -5,6 +5,10 @@
 namespace vrlog::control {
 namespace {
 
+// These keep RollState within one entry.
+constexpr std::size_t kMaxBlockedBuildCount = 16;
+constexpr std::size_t kMaxTextSize = 300;
+
 FormatVersion get_newest_version(const ClusterView& view) {
   FormatVersion version = format::kFormat1;
   for (const auto& node : view.list_nodes()) version = std::max(version, node->format_versions.max);
@@ -104,8 +108,10 @@ Result<Json> return_permit(ClusterView& view, const Arguments& arguments) {
   const std::string reason = TRY(arguments.get_value<std::string>("reason", ""));
   if (!failed_build_id.empty()) {
     RollState roll = view.get_metadata().roll;
-    roll.blocked_builds[failed_build_id] =
-        fmt::format("it failed on node {}: {}", node->id, reason);
+    if (roll.blocked_builds.size() >= kMaxBlockedBuildCount)
+      roll.blocked_builds.erase(roll.blocked_builds.begin());
+    roll.blocked_builds[failed_build_id.substr(0, kMaxTextSize)] =
+        fmt::format("it failed on node {}: {}", node->id, reason.substr(0, kMaxTextSize));
     view.change_metadata({.roll = std::move(roll)});
   }
   release_permit(view, node->id);

@@ -3,6 +3,7 @@
 
 #include "control/admin/handlers.h"
 #include "control/text.h"
+#include "format/encoder.h"
 
 namespace vrlog::control {
 namespace {
@@ -15,7 +16,7 @@ constexpr std::array<std::string_view, 3> kRightNames{"read", "write", "administ
 
 constexpr std::size_t kMaxNameLength = 255;
 constexpr std::size_t kMaxUserCount = 10'000;
-constexpr std::size_t kMaxGrantCount = 1'000;
+constexpr std::size_t kMaxGrantsSize = 8192;
 constexpr std::uint32_t kMinIterationCount = 4096;
 constexpr std::uint32_t kMaxIterationCount = 16'384;
 
@@ -105,9 +106,10 @@ Result<Json> change_rights(ClusterView& view, const Arguments& arguments, bool i
       user.grants.erase(grant);
     }
   }
-  if (user.grants.size() > kMaxGrantCount)
-    return make_error(ErrorCode::kInvalidArgument, "user {:?} would have more than {} grants", name,
-                      kMaxGrantCount);
+  if (format::get_encoded_size(user.grants, format::kFormat1) > kMaxGrantsSize)
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the grants of user {:?} would exceed {} bytes; use shorter prefixes", name,
+                      kMaxGrantsSize);
   return store_user(view, name, user);
 }
 

@@ -138,6 +138,7 @@ void Session::send_register() {
     end_session();
     return;
   }
+  context_.options.node.max_command_size = context_.host.get_max_command_size();
   session_id_ = context_.loop.generate_random();
   changed_groups_.clear();
   changed_problems_.clear();

@@ -2,10 +2,33 @@
 
 #include "base/log.h"
 #include "control/text.h"
+#include "format/encoder.h"
 
 namespace vrlog::control {
 
 void ClusterView::change_metadata(MetadataDelta delta) {
+  // With this limit a delta fits the largest entry of a small WAL.
+  constexpr std::size_t kMaxAssignmentCount = 64;
+  std::map<GroupId, Assignment> assignments = std::exchange(delta.assignments, {});
+  do {
+    while (!assignments.empty() && delta.assignments.size() < kMaxAssignmentCount) {
+      delta.assignments.insert(assignments.extract(assignments.begin()));
+    }
+    append_delta(std::exchange(delta, {}));
+  } while (!assignments.empty());
+}
+
+std::vector<MetadataDelta> ClusterView::take_changes(std::size_t max_size) {
+  std::vector<MetadataDelta> deltas;
+  for (std::size_t size = 0; !changes_.empty(); changes_.pop_front()) {
+    size += format::get_encoded_size(changes_.front(), format::kSupportedVersions.max);
+    if (size > max_size && !deltas.empty()) break;
+    deltas.push_back(std::move(changes_.front()));
+  }
+  return deltas;
+}
+
+void ClusterView::append_delta(MetadataDelta delta) {
   delta.version = metadata_.version + 1;
   const Result<> result = metadata_.apply_delta(delta);
   CHECK(result, "{}", result.error().message);

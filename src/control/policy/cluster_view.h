@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "control/metadata.h"
 #include "control/options.h"
 #include "control/reports.h"
@@ -44,12 +46,13 @@ class ClusterView {
       : options(initial_options), metadata_(std::move(metadata)) {}
 
   const ClusterMetadata& get_metadata() const { return metadata_; }
-  // Gives delta the next version and applies it. This invalidates pointers to the records it holds.
+  // Applies delta as one or more versions. This invalidates pointers to the records it holds.
   void change_metadata(MetadataDelta delta);
   void change_node(NodeId node, Function<void(NodeInfo&)> change);
   void change_targets(const std::vector<Move>& moves);
   bool has_changes() const { return !changes_.empty(); }
-  std::vector<MetadataDelta> take_changes() { return std::exchange(changes_, {}); }
+  // Returns the oldest changes: at least one delta, and then up to max_size encoded bytes.
+  std::vector<MetadataDelta> take_changes(std::size_t max_size);
 
   // Discards the node's earlier reports, except those of groups, which become stale.
   void set_liveness(NodeId node, Liveness liveness);
@@ -86,10 +89,11 @@ class ClusterView {
   std::set<NodeId> lost_nodes;
 
  private:
+  void append_delta(MetadataDelta delta);
   void merge_group_report(NodeId node, const GroupReport& report);
 
   ClusterMetadata metadata_;
-  std::vector<MetadataDelta> changes_;
+  std::deque<MetadataDelta> changes_;
   std::map<NodeId, NodeObservation> nodes_;
   std::map<GroupId, GroupObservation> groups_;
   std::set<NodeId> down_nodes_;

@@ -184,8 +184,8 @@ std::vector<NodeId> list_added_nodes(const Move& move) {
 
 void advance_rebalance(ClusterView& view) {
   const ClusterMetadata& metadata = view.get_metadata();
-  if (!metadata.rebalance.is_running) return;
-  if (!view.pending_moves) view.pending_moves = plan_rebalance(view);
+  const bool is_running = metadata.rebalance.is_running;
+  if (!is_running && metadata.rebalance.bytes_per_second == 0) return;
   std::map<NodeId, std::uint32_t> learner_counts;
   metadata.for_each_group([&](GroupId /*group*/, const Assignment& assignment) {
     for (const NodeId node : assignment.target_nodes) {
@@ -193,6 +193,12 @@ void advance_rebalance(ClusterView& view) {
         ++learner_counts[node];
     }
   });
+  if (!is_running) {
+    // After a pause, the limit stays until the moves that had started are finished.
+    if (learner_counts.empty()) view.change_metadata({.rebalance = RebalanceState{}});
+    return;
+  }
+  if (!view.pending_moves) view.pending_moves = plan_rebalance(view);
   if (view.pending_moves->empty() && learner_counts.empty()) {
     log_info("event=rebalance_finished");
     view.pending_moves.reset();

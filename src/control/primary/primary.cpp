@@ -55,17 +55,18 @@ void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)
   const Result<std::string> result =
       run_operation(view_, request.operation, request.arguments_json);
   const MetadataVersion version = view_.get_metadata().version;
-  const bool has_changes = version != old_version;
-  if (has_changes)
+  if (version != old_version)
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
   ReplyBody reply = result ? ReplyBody(AdminReply{version, *result}) : make_failure(result.error());
-  wait_for_commit([has_changes, reply = std::move(reply),
+  wait_for_commit([delta_count = version - old_version, reply = std::move(reply),
                    on_reply = std::move(on_reply)](vsr::Outcome outcome) mutable {
     if (outcome == vsr::Outcome::kCompleted) {
       on_reply(std::move(reply));
       return;
     }
-    const bool may_commit = has_changes && outcome == vsr::Outcome::kUnknown;
+    // Several deltas can be in several entries, and outcome is that of the last.
+    const bool may_commit =
+        delta_count > 1 || (delta_count == 1 && outcome == vsr::Outcome::kUnknown);
     on_reply(Failure{may_commit ? FailureCode::kTimeout : FailureCode::kUnavailable,
                      "the control primary changed"});
   });
@@ -138,25 +139,38 @@ void Primary::propose_changes() {
     is_proposal_scheduled_ = false;
     return;
   }
+  const Command command = take_command();
+  // The waiters go with the entry that holds the last of their changes.
+  std::vector<vsr::ProposalCallback> waiters;
+  if (!view_.has_changes()) waiters.swap(commit_waiters_);
   auto continue_proposing = lifetime_.guard_callback([this] {
     is_proposal_scheduled_ = false;
     schedule_broadcast();
     schedule_proposal();
   });
-  auto on_outcome = [waiters = std::exchange(commit_waiters_, {}), has_command,
+  auto on_outcome = [waiters = std::move(waiters), has_command,
                      continue_proposing](vsr::Outcome outcome) mutable {
     for (vsr::ProposalCallback& waiter : waiters) waiter(outcome);
     // Later deltas depend on a command, so none may follow one that failed. The view is ending.
     if (!has_command || outcome == vsr::Outcome::kCompleted) continue_proposing();
   };
-  if (!has_command) {
+  if (has_command) {
+    host_.propose_command(format::encode_value(command, host_.get_format_version()), 0,
+                          std::move(on_outcome));
+  } else {
     host_.confirm_leadership(std::move(on_outcome));
-    return;
   }
-  const Command command{.deltas = view_.take_changes(),
-                        .witnesses = std::exchange(witnesses_to_propose_, {})};
-  host_.propose_command(format::encode_value(command, host_.get_format_version()), 0,
-                        std::move(on_outcome));
+}
+
+Command Primary::take_command() {
+  const std::size_t size_limit = host_.get_max_command_size();
+  Command command{.deltas = view_.take_changes(size_limit / 2)};
+  for (std::size_t size = 0; size < size_limit / 4 && !witnesses_to_propose_.empty();) {
+    const auto first = witnesses_to_propose_.begin();
+    size += format::get_encoded_size(*first, host_.get_format_version());
+    command.witnesses.insert(witnesses_to_propose_.extract(first));
+  }
+  return command;
 }
 
 }  // namespace vrlog::control

@@ -56,7 +56,7 @@ void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> 
   const auto previous = std::exchange(metadata_, std::move(metadata));
   update_willingness();
   const control::RebalanceState& rebalance = metadata_->rebalance;
-  const bool has_limit = rebalance.is_running && rebalance.bytes_per_second > 0;
+  const bool has_limit = rebalance.bytes_per_second > 0;
   limiter_.set_rate((has_limit ? rebalance.bytes_per_second : context_.options.transfer_rate) /
                     dependencies_.shard_count);
 

@@ -114,8 +114,10 @@ void ReplicaSet::set_draining(bool is_draining) {
 void ReplicaSet::update_willingness() {
   const control::NodeInfo* node =
       metadata_ ? metadata_->find_node(context_.options.node_id) : nullptr;
-  const bool is_willing =
-      !is_draining_ && !store_.is_disk_full() && (node == nullptr || node->can_lead());
+  // `node drain` applies to the process that was registered then, and not to its successor.
+  const bool is_excluded =
+      node != nullptr && node->process_id == dependencies_.process_id && !node->can_lead();
+  const bool is_willing = !is_draining_ && !store_.is_disk_full() && !is_excluded;
   if (std::exchange(is_willing_to_lead_, is_willing) == is_willing) return;
   broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.set_willing_to_lead(is_willing, now);

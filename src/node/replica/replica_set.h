@@ -26,6 +26,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     Router& router;
     NodeServices& node;
     DiskId disk_id;
+    net::ProcessId process_id;
     std::size_t shard_index = 0;
     std::size_t shard_count = 1;
   };
@@ -59,6 +60,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void handle_tick(MonotonicTime now);
   void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
   void set_draining(bool is_draining);
+  void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
 
   // Returns why each replica that is not voting in a started view, or is missing, is in that state.
   std::map<GroupId, std::string> list_problems() const;

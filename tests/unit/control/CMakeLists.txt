@@ -1,0 +1,1 @@
+vrlog_add_unit_test(control vrlog_control vrlog_node vrlog_environment)

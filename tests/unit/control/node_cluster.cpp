@@ -1,0 +1,109 @@
+#include "node_cluster.h"
+
+#include "base/log.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr std::uint16_t kPeerPort = 9093;
+
+}  // namespace
+
+void TestNode::start_process() {
+  kill_process();
+  exit_error.reset();
+  process = &machine.start_process();
+  auto booted = node::Node::boot_node(options, process->get_loops(), *this);
+  if (booted) {
+    node = &process->own_object(*std::move(booted));
+  } else {
+    stop_node(booted.error());
+  }
+}
+
+void TestNode::stop_node(const Error& error) {
+  if (!exit_error) exit_error = error;
+  process->interrupt_process();
+}
+
+// --gtest_random_seed selects another schedule, and VRLOG_TEST_LOG prints the nodes' logs.
+NodeCluster::NodeCluster(std::uint32_t node_count, std::uint32_t rack_count,
+                         node::NodeOptions options)
+    : world(GTEST_FLAG_GET(random_seed)), rack_count_(rack_count), options_(std::move(options)) {
+  set_log_level(std::getenv("VRLOG_TEST_LOG") == nullptr ? LogLevel::kOff : LogLevel::kInfo);
+  options_.data_directory = "/data";
+  options_.build_id = "old";
+  options_.storage.wal_size = 256 << 10;
+  options_.storage.reserve_file_size = 4096;
+  options_.storage.min_available_bytes = 0;
+  for (std::uint32_t node = 1; node <= 3; ++node)
+    options_.seeds.push_back({fmt::format("host-{}", node), kPeerPort});
+  for (std::uint32_t node = 1; node <= node_count; ++node) add_machine(node).start_process();
+}
+
+TestNode& NodeCluster::add_machine(std::uint32_t node_id) {
+  const std::string host = fmt::format("host-{}", nodes_.size() + 1);
+  TestNode& node = nodes_.emplace_back(world.add_machine(host));
+  node.machine.get_file_system().create_directories(options_.data_directory);
+  node.options = options_;
+  node.options.node_id = NodeId{node_id};
+  node.options.rack = fmt::format("rack-{}", (node_id - 1) % rack_count_);
+  node.options.peer_listen_address = node.options.peer_advertised_address = {host, kPeerPort};
+  return node;
+}
+
+Result<Json> NodeCluster::try_admin(std::uint32_t index, const std::string& operation,
+                                    const Json& arguments) {
+  TestNode& node = get_node(index);
+  if (!node.process->is_alive()) {
+    throw std::runtime_error(
+        fmt::format("node {} is down: {}", index, node.exit_error.value_or(Error{}).message));
+  }
+  const auto result = std::make_shared<std::optional<Result<Json>>>();
+  node.node->call_admin(operation, arguments,
+                        [result](Result<Json> response) { result->emplace(std::move(response)); });
+  if (!world.run_until([&] { return result->has_value(); }, 30s))
+    throw std::runtime_error(operation + " did not return");
+  return **result;
+}
+
+Json NodeCluster::poll_admin(std::uint32_t index, const std::string& operation,
+                             const Json& arguments, const Json& expected) {
+  const Duration deadline = world.get_elapsed_time() + 60s;
+  while (true) {
+    const Result<Json> response = try_admin(index, operation, arguments);
+    bool is_matching = response.has_value();
+    for (const auto& member : expected.items())
+      is_matching = is_matching && response->at(member.key()) == member.value();
+    if (is_matching) return *response;
+    if (world.get_elapsed_time() > deadline) {
+      Json last = require_value(response);
+      last.erase("nodes");
+      throw std::runtime_error(
+          fmt::format("{} did not reach {}: {:.2000}", operation, expected.dump(), last.dump()));
+    }
+    world.run_for(100ms);
+  }
+}
+
+Json NodeCluster::wait_until_healthy(std::uint32_t index) {
+  return poll_admin(index, "cluster.status", {{"max_groups", 3}},
+                    {{"is_healthy", true}, {"moving_group_count", 0}});
+}
+
+node::NodeStatistics NodeCluster::get_statistics(std::uint32_t index) {
+  std::optional<node::NodeStatistics> statistics;
+  get_node(index).node->collect_statistics(
+      [&](node::NodeStatistics result) { statistics = std::move(result); });
+  CHECK(world.run_until([&] { return statistics.has_value(); }), "index={}", index);
+  return *statistics;
+}
+
+void NodeCluster::initialize_cluster(std::uint32_t partition_count) {
+  call_admin(1, "cluster.init", {{"control_nodes", {1, 2, 3}}, {"format_version", 1}});
+  poll_admin(1, "cluster.status", {}, {{"live_node_count", nodes_.size()}});
+  call_admin(1, "topic.create", {{"name", "events"}, {"partitions", partition_count}});
+  wait_until_healthy();
+}
+
+}  // namespace vrlog::control

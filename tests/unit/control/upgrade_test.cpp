@@ -1,0 +1,219 @@
+#include "control/policy/formats.h"
+#include "control/policy/permits.h"
+#include "control/primary/admission.h"
+#include "model_cluster.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr GroupId kFirstGroup{kFirstUserTopic, 0};
+
+Json request_permit(ModelCluster& cluster, std::uint32_t node,
+                    const std::string& build_id = "new") {
+  return cluster.call_operation("permit.request", {{"node_id", node}, {"build_id", build_id}});
+}
+
+TEST(Permits, RollAFleetInFewRoundsWithAMajorityInEveryGroup) {
+  ModelCluster cluster(600, 24);
+  cluster.create_topic("three", 600, 3);
+  cluster.create_topic("five", 600, 5);
+  const ClusterMetadata& metadata = cluster.get_metadata();
+  std::vector<std::size_t> round_sizes;
+  for (std::size_t rolled_count = 0; rolled_count < 600; rolled_count += round_sizes.back()) {
+    ASSERT_LT(round_sizes.size(), 10);
+    for (const auto& node : cluster.view.list_nodes()) {
+      if (node->build_id == "old") request_permit(cluster, node->id.value);
+    }
+    const std::vector<NodeId> holders = list_permit_holders(metadata);
+    metadata.for_each_group([&](GroupId, const Assignment& assignment) {
+      EXPECT_LE(
+          std::ranges::count_if(holders, [&](NodeId node) { return assignment.has_target(node); }),
+          assignment.target_nodes.size() / 2);
+    });
+    for (const NodeId node : holders) cluster.start_node(node.value, "new");
+    cluster.report_groups();
+    cluster.view.now += 1s;
+    advance_roll(cluster.view);
+    round_sizes.push_back(holders.size());
+  }
+  RecordProperty("round_sizes", testing::PrintToString(round_sizes));
+  EXPECT_EQ(round_sizes.front(), 1);
+}
+
+TEST(Permits, EndOnlyWhenTheNextProcessIsInSync) {
+  ModelCluster cluster(3, 3);
+  ASSERT_EQ(request_permit(cluster, 3)["state"], "granted");
+  EXPECT_THAT(request_permit(cluster, 2), ContainsText("node 3 holds a restart permit"));
+  cluster.stop_node(3);
+  cluster.start_node(3, "new");
+  cluster.view.now += 1s;
+  advance_roll(cluster.view);
+  EXPECT_EQ(request_permit(cluster, 2)["state"], "waiting");
+  cluster.report_groups();
+  advance_roll(cluster.view);
+  EXPECT_EQ(request_permit(cluster, 2)["state"], "granted");
+}
+
+TEST(Permits, ExpireIfTheNodeNeverRestartsUnlessItIsDrained) {
+  ModelCluster cluster(3, 3);
+  ASSERT_EQ(request_permit(cluster, 3)["state"], "granted");
+  cluster.view.now += 6min;
+  advance_roll(cluster.view);
+  EXPECT_EQ(cluster.call_operation("node.drain", {{"node_id", 2}})["is_complete"], true);
+  cluster.view.now += 6min;
+  advance_roll(cluster.view);
+  EXPECT_EQ(list_permit_holders(cluster.get_metadata()), std::vector{NodeId{2}});
+}
+
+TEST(Permits, PauseWhileAnotherNodeIsDownExceptForThatNode) {
+  ModelCluster cluster(6, 3);
+  ASSERT_EQ(request_permit(cluster, 1, "old")["state"], "granted");
+  cluster.stop_node(6);
+  advance_roll(cluster.view);
+  EXPECT_THAT(request_permit(cluster, 5, "old"), ContainsText("node 6 failed"));
+  EXPECT_EQ(request_permit(cluster, 6, "old")["state"], "granted");
+  cluster.start_node(6);
+  advance_roll(cluster.view);
+  EXPECT_EQ(request_permit(cluster, 5, "old")["state"], "granted");
+}
+
+TEST(Permits, FollowPauseResumeAndAbort) {
+  ModelCluster cluster(3, 3);
+  cluster.call_operation("upgrade.pause");
+  EXPECT_THAT(request_permit(cluster, 1), ContainsText("paused"));
+  cluster.call_operation("upgrade.abort");
+  EXPECT_EQ(
+      cluster.call_operation("permit.request",
+                             {{"node_id", 1}, {"build_id", "new"}, {"abort_count", 0}})["state"],
+      "aborted");
+  ASSERT_EQ(request_permit(cluster, 1)["state"], "granted");
+  cluster.call_operation("permit.release",
+                         {{"node_id", 1}, {"failed_build_id", "new"}, {"reason", "exit status 1"}});
+  EXPECT_THAT(request_permit(cluster, 2), ContainsText("exit status 1"));
+  cluster.call_operation("upgrade.resume");
+  EXPECT_EQ(request_permit(cluster, 2)["state"], "granted");
+}
+
+TEST(Permits, AllowOnlyARollbackAfterADigestMismatch) {
+  ModelCluster cluster(3, 3);
+  cluster.create_topic("events", 1, 3);
+  for (const int node : {1, 2}) cluster.start_node(node, "new", 2);
+  cluster.report_groups();
+  cluster.change_report(kFirstGroup, [](GroupReport& report) {
+    report.digest_state = DigestState::kMismatched;
+    std::erase(report.in_sync_nodes, NodeId{3});
+  });
+  EXPECT_THAT(request_permit(cluster, 3), ContainsText("digests of events/0 differ"));
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.finalize"), ErrorCode::kFailedPrecondition,
+                        "digests"));
+  EXPECT_EQ(request_permit(cluster, 1, "old")["state"], "granted");
+  EXPECT_EQ(request_permit(cluster, 2, "old")["state"], "waiting");
+}
+
+class Formats : public testing::Test {
+ protected:
+  Formats() {
+    for (std::uint32_t node = 1; node <= 4; ++node) cluster.start_node(node, "new", 2);
+    cluster.create_topic("canary", 1, 3);
+    cluster.create_topic("events", 4, 3);
+  }
+
+  int get_topic_version(std::string_view name) const {
+    return cluster.get_metadata().find_topic(name)->format_version.value;
+  }
+
+  void poll_until_complete(std::string_view operation, Json arguments = Json::object()) {
+    for (int step = 0; step < 10; ++step) {
+      const Json progress = cluster.call_operation(operation, arguments);
+      if (progress["is_complete"] == true) return;
+      arguments["format_version"] = progress["format_version"];
+      cluster.report_groups();
+      cluster.report_format_levels();
+      advance_format_change(cluster.view);
+    }
+    FAIL() << operation << " did not complete";
+  }
+
+  ModelCluster cluster{4, 4};
+  const FormatState& formats = cluster.get_metadata().formats;
+};
+
+TEST_F(Formats, FinalizeRaisesAllFloorsBeforeAnyTopicAndExcludesPermits) {
+  cluster.call_operation("upgrade.finalize");
+  advance_format_change(cluster.view);
+  EXPECT_EQ(formats.floor.value, 2);
+  EXPECT_EQ(get_topic_version("events"), 1);
+  EXPECT_THAT(request_permit(cluster, 1), ContainsText("finalize"));
+  poll_until_complete("upgrade.finalize");
+  EXPECT_EQ(formats.level.value, 2);
+  EXPECT_EQ(get_topic_version(kControlTopicName), 2);
+  EXPECT_TRUE(has_error(
+      cluster.try_operation("permit.request",
+                            {{"node_id", 1}, {"build_id", "old"}, {"max_format_version", 1}}),
+      ErrorCode::kFailedPrecondition, "upgrade revert"));
+}
+
+TEST_F(Formats, FinalizeNamesTheNodeThatBlocksIt) {
+  request_permit(cluster, 1);
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.finalize"), ErrorCode::kFailedPrecondition,
+                        "node 1 holds"));
+  cluster.call_operation("permit.release", {{"node_id", 1}});
+  cluster.start_node(4, "old", 1);
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.finalize"), ErrorCode::kFailedPrecondition,
+                        "node 4 runs"));
+  cluster.stop_node(4);
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.finalize"), ErrorCode::kFailedPrecondition,
+                        "node 4 is down"));
+  cluster.call_operation("node.decommission", {{"node_id", 4}});
+  cluster.finish_moves();
+  EXPECT_EQ(cluster.call_operation("node.decommission", {{"node_id", 4}})["is_complete"], true);
+  poll_until_complete("upgrade.finalize");
+}
+
+TEST_F(Formats, FinalizeWaitsForPendingDigests) {
+  cluster.change_report(kFirstGroup,
+                        [](GroupReport& report) { report.digest_state = DigestState::kPending; });
+  EXPECT_THAT(cluster.call_operation("upgrade.finalize"),
+              ContainsText("canary/0 has not compared"));
+  EXPECT_EQ(formats.floor.value, 1);
+}
+
+TEST_F(Formats, ARollbackCancelsOnlyAFinalizeThatHasChangedNoTopic) {
+  const Register old_build{
+      .node = {.id = NodeId{4}, .format_versions = {format::kFormat1, format::kFormat1}}};
+  cluster.call_operation("upgrade.finalize");
+  EXPECT_FALSE(find_refusal(cluster.view, old_build, nullptr));
+  EXPECT_EQ(formats.floor.value, 1);
+  poll_until_complete("upgrade.finalize");
+  EXPECT_EQ(find_refusal(cluster.view, old_build, nullptr).value().cause,
+            SessionEndCause::kUnsupportedVersion);
+}
+
+TEST_F(Formats, ChosenTopicsChangeAlone) {
+  poll_until_complete("upgrade.finalize", {{"topics", {"canary"}}});
+  EXPECT_EQ(get_topic_version("canary"), 2);
+  EXPECT_EQ(get_topic_version("events"), 1);
+  EXPECT_EQ(formats.level.value, 1);
+  poll_until_complete("upgrade.revert", {{"topics", {"canary"}}});
+  EXPECT_EQ(formats.floor.value, 1);
+}
+
+TEST_F(Formats, RevertNamesAFeatureInUseAndLowersTheFloorLast) {
+  poll_until_complete("upgrade.finalize");
+  cluster.change_report(kFirstGroup,
+                        [](GroupReport& report) { report.revert_blocker = "a feature"; });
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert"), ErrorCode::kFailedPrecondition,
+                        "canary/0 uses a feature"));
+  cluster.stop_node(4);
+  EXPECT_EQ(cluster.call_operation("upgrade.revert")["down_nodes"], Json::array({4}));
+  cluster.report_format_levels();
+  advance_format_change(cluster.view);
+  EXPECT_EQ(get_topic_version("events"), 1);
+  EXPECT_EQ(formats.floor.value, 2);
+  poll_until_complete("upgrade.revert");
+  EXPECT_EQ(formats.floor.value, 1);
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert"), ErrorCode::kFailedPrecondition));
+}
+
+}  // namespace
+}  // namespace vrlog::control
