@@ -136,6 +136,7 @@ Result<> Founding::prepare_snapshot() {
                         "node {} has not contacted a seed; start it with the same seeds", id);
     }
     snapshot.nodes.push_back({candidate->second});
+    discovery_.learn_address(id, candidate->second.peer_address, {});
     const format::VersionRange versions = candidate->second.format_versions;
     common = {std::max(common.min, versions.min), std::min(common.max, versions.max)};
   }

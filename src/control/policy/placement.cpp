@@ -8,7 +8,7 @@ namespace {
 // Deals out the ring's nodes in passes, each of which gives every node one more replica.
 class NodeQueue {
  public:
-  explicit NodeQueue(const Layout& layout) : layout_(layout) {
+  NodeQueue(const Layout& layout, std::size_t origin) : layout_(layout), origin_(origin) {
     for (std::size_t index = 0; index < layout.ring.size(); ++index) {
       insert_node({.replica_count = layout.ring[index].groups.size(), .ring_index = index});
     }
@@ -51,13 +51,49 @@ class NodeQueue {
   void insert_node(Position position) {
     constexpr std::array<std::size_t, 7> kRotations{0, 1, 0, 2, 4, 3, 2};
     const std::size_t rotation = kRotations[position.replica_count % kRotations.size()];
-    position.order = (position.ring_index + rotation) % layout_.ring.size();
+    position.order = (position.ring_index + origin_ + rotation) % layout_.ring.size();
     queue_.insert(position);
   }
 
   const Layout& layout_;
+  std::size_t origin_;
   std::set<Position> queue_;
 };
+
+// Appends the groups from first_group up to partition_count to layout.
+void add_groups(Layout& layout, GroupId first_group, std::uint32_t partition_count,
+                std::size_t replica_count, std::size_t origin) {
+  NodeQueue queue(layout, origin);
+  const std::size_t first_group_index = layout.groups.size();
+  absl::flat_hash_map<NodeId, std::size_t> primary_counts;
+  const auto get_primary_count = [&](NodeId node) { return primary_counts[node]; };
+  for (GroupId group = first_group; group.partition < partition_count; ++group.partition) {
+    std::vector<NodeId> targets = queue.take_nodes(replica_count);
+    std::ranges::rotate(targets, std::ranges::min_element(targets, {}, get_primary_count));
+    // The second member leads after the first fails, so a node's groups alternate between peers.
+    if (primary_counts[targets.front()]++ % 2 == 1)
+      std::reverse(targets.begin() + 1, targets.end());
+    layout.groups.push_back({.id = group});
+    layout.set_targets(layout.groups.size() - 1, std::move(targets));
+  }
+  layout.balance_primaries(first_group_index);
+}
+
+// Returns 0 if replicas and primaries are both within one of even.
+std::size_t compute_imbalance(const Layout& layout) {
+  std::set<std::size_t> replica_counts;
+  std::set<std::size_t> primary_counts;
+  for (const Layout::Node& node : layout.ring) {
+    replica_counts.insert(node.groups.size());
+    primary_counts.insert(std::ranges::count(node.groups, node.id, [&](std::size_t group) {
+      return layout.groups[group].targets.front();
+    }));
+  }
+  const auto get_excess = [](const std::set<std::size_t>& counts) {
+    return std::max<std::size_t>(*counts.rbegin() - *counts.begin(), 1) - 1;
+  };
+  return get_excess(replica_counts) + get_excess(primary_counts);
+}
 
 }  // namespace
 
@@ -90,24 +126,23 @@ Result<std::map<GroupId, Assignment>> place_partitions(const ClusterView& view,
                                                        std::uint32_t partition_count) {
   const ClusterMetadata& metadata = view.get_metadata();
   TRY(check_node_count(metadata, topic.replica_count));
-  Layout layout(view, topic.id, topic.replica_count);
-  NodeQueue queue(layout);
-  const std::size_t first_group_index = layout.groups.size();
+  const Layout base(view, topic.id, topic.replica_count);
+  const std::size_t first_group_index = base.groups.size();
   const Topic* existing = metadata.find_topic(topic.id);
-  absl::flat_hash_map<NodeId, std::size_t> primary_counts;
-  for (std::uint32_t index = existing == nullptr ? 0 : existing->partitions.size();
-       index < partition_count; ++index) {
-    std::vector<NodeId> targets = queue.take_nodes(topic.replica_count);
-    std::ranges::rotate(targets, std::ranges::min_element(targets, {}, [&](NodeId node) {
-                          return primary_counts[node];
-                        }));
-    // The second member leads after the first fails, so a node's groups alternate between peers.
-    const std::size_t primary_count = primary_counts[targets.front()]++;
-    if (primary_count % 2 == 1) std::reverse(targets.begin() + 1, targets.end());
-    layout.groups.push_back({.id = {.topic = topic.id, .partition = index}});
-    layout.set_targets(layout.groups.size() - 1, std::move(targets));
+  const GroupId first_group{
+      topic.id, existing == nullptr ? 0 : static_cast<std::uint32_t>(existing->partitions.size())};
+  // The rack rule can leave the last pass uneven. Another starting node usually avoids that.
+  const std::size_t attempt_count =
+      std::clamp<std::size_t>(20'000 / (first_group_index + partition_count), 1, 16);
+  Layout layout = base;
+  std::size_t imbalance = SIZE_MAX;
+  for (std::size_t origin = 0; origin < attempt_count && imbalance > 0; ++origin) {
+    Layout candidate = base;
+    add_groups(candidate, first_group, partition_count, topic.replica_count, origin);
+    if (compute_imbalance(candidate) >= imbalance) continue;
+    layout = std::move(candidate);
+    imbalance = compute_imbalance(layout);
   }
-  layout.balance_primaries(first_group_index);
 
   std::map<GroupId, Assignment> assignments;
   for (const Layout::Group& group : std::span(layout.groups).subspan(first_group_index)) {

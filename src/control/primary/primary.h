@@ -70,6 +70,7 @@ class Primary {
   void wait_for_commit(vsr::ProposalCallback on_outcome);
   void schedule_proposal();
   void propose_changes();
+  Command take_command();
 
   const ControlState& state_;
   vsr::StateMachineHost& host_;

@@ -104,7 +104,7 @@ TEST(Users, KeepTheirGrantsAndNeverShowVerifiers) {
   EXPECT_EQ(user.grants, (std::set<Grant>{{ResourceKind::kTopic, "a.", Right::kRead}}));
   EXPECT_EQ(user.verifiers.at(ScramMechanism::kSha256).stored_key, std::string(32, 'k'));
   EXPECT_THAT(cluster.call_operation("user.list"),
-              AllOf(ContainsText("alice"), Not(ContainsText(key))));
+              testing::AllOf(ContainsText("alice"), testing::Not(ContainsText(key))));
   verifier["mechanism"] = "SCRAM-SHA-512";
   EXPECT_TRUE(has_error(set_user(), ErrorCode::kInvalidArgument, "stored_key"));
   cluster.call_operation("user.delete", {{"name", "alice"}});
