@@ -22,8 +22,7 @@ void Transport::send_request(NodeId node, const Message& message) {
   }
 }
 
-void Transport::send_reply(net::ConnectionId connection, const Message& message) {
-  send_encoded_reply(connection, encode_frame(message));
+void Transport::send_reply(Sender sender, const Message& message) { send_encoded_reply(sender.connection, encode_message(message, std::min(version_, sender.max_version)));
 }
 
 void Transport::send_encoded_reply(net::ConnectionId connection, const Buffer& frame) {

@@ -203,6 +203,9 @@ void Shard::handle_requester_closed(net::ConnectionId connection) {
 }
 
 Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame& frame) {
+  // An emptied node whose seeds are gone finds its cluster through the peers of its old replicas.
+  if (position_.index == 0 && view_.metadata->nodes.empty())
+    node_.get_agent().handle_connected(source.peer);
   const format::FrameFamily family = format::get_frame_family(frame.envelope.type);
   if (family == format::FrameFamily::kControl && position_.index == 0) {
     return node_.get_agent().handle_frame(source, frame);

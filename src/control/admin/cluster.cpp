@@ -3,13 +3,14 @@
 #include "control/policy/health.h"
 #include "control/policy/layout.h"
 #include "control/policy/repair.h"
+#include "control/text.h"
 
 namespace vrlog::control {
 namespace {
 
 constexpr std::array kHealthNames{"healthy", "unknown", "degraded", "unavailable"};
 constexpr std::array kLivenessNames{"unknown", "up", "down"};
-constexpr std::size_t kMaxBlockerCount = 10;
+constexpr std::size_t kMaxListedNodeCount = 10;
 
 std::string format_address(const io::Address& address) {
   const bool is_ipv6 = address.host.find(':') != std::string::npos;
@@ -87,23 +88,34 @@ std::vector<std::string> list_warnings(const ClusterView& view) {
   return warnings;
 }
 
+void add_node_blocker(std::span<const NodeId> nodes, std::string_view singular, std::string_view plural, std::vector<std::string>& blockers) {
+if (nodes.size() == 1) blockers.push_back(fmt::format("node {} {}", nodes.front(), singular));
+if (nodes.size() <= 1) return;
+const auto listed = nodes.first(std::min(nodes.size(), kMaxListedNodeCount));
+blockers.push_back(fmt::format("{} nodes {}: {}{}", nodes.size(), plural, join_values(listed, ", "), listed.size() < nodes.size() ? ", ..." : ""));
+}
+
 // Each adds its fields to status, and its reasons against a restart to blockers.
 void add_node_status(const ClusterView& view, Json& status, std::vector<std::string>& blockers) {
   Json nodes = Json::array();
-  std::size_t live_count = 0;
+  std::vector<NodeId> down_nodes;
+  std::vector<NodeId> unknown_nodes;
+  std::vector<NodeId> permit_holders;
   for (const auto& node : view.list_nodes()) {
     nodes.push_back(make_node_json(view, *node));
-    if (view.is_up(node->id)) ++live_count;
     if (view.get_down_nodes().contains(node->id)) {
-      blockers.push_back(fmt::format("node {} is down", node->id));
+      down_nodes.push_back(node->id);
     } else if (!view.is_up(node->id)) {
-      blockers.push_back(fmt::format("node {} has not reported", node->id));
+      unknown_nodes.push_back(node->id);
     } else if (node->permit) {
-      blockers.push_back(fmt::format("node {} holds a restart permit", node->id));
+      permit_holders.push_back(node->id);
     }
   }
+  add_node_blocker(down_nodes, "is down", "are down", blockers);
+  add_node_blocker(unknown_nodes, "has not reported", "have not reported", blockers);
+  add_node_blocker(permit_holders, "holds a restart permit", "hold restart permits", blockers);
   status["node_count"] = nodes.size();
-  status["live_node_count"] = live_count;
+  status["live_node_count"] = nodes.size() - down_nodes.size() - unknown_nodes.size();
   status["nodes"] = std::move(nodes);
 }
 
@@ -200,11 +212,6 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
   std::vector<std::string> blockers;
   if (!has_quorum) blockers.emplace_back("the control group has no quorum");
   add_node_status(view, status, blockers);
-  if (const std::size_t count = blockers.size(); count > kMaxBlockerCount) {
-    blockers.resize(kMaxBlockerCount);
-    blockers.push_back(
-        fmt::format("{} more nodes are down or restarting", count - kMaxBlockerCount));
-  }
   add_group_status(view, max_groups, status, blockers);
   status["is_healthy"] = has_quorum && status["live_node_count"] == status["node_count"] &&
                          status["unhealthy_group_count"] == 0;

@@ -40,7 +40,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       return make_error(ErrorCode::kPermissionDenied, "node {} cannot register node_id={}",
                         source.peer.node_id, request->node.id);
     }
-    dispatch_message({.node = source.peer.node_id, .connection = source.connection},
+    dispatch_message({source.peer.node_id, source.connection, source.peer.format_support.versions.max},
                      std::move(message));
     return {};
   }
@@ -163,7 +163,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   }
 
   void redirect_session(Sender sender, std::uint64_t session_id) {
-    transport_.send_reply(sender.connection,
+    transport_.send_reply(sender,
                           SessionEnd{.session_id = session_id,
                                      .contacts = discovery_.make_contacts(session_.get_primary())});
   }
@@ -184,10 +184,13 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   void handle_message(Sender sender, const Call& call) {
     auto on_reply =
         lifetime_.guard_callback([this, sender, call_id = call.call_id](ReplyBody body) {
-          transport_.send_reply(sender.connection, CallReply{call_id, std::move(body)});
+          transport_.send_reply(sender, CallReply{call_id, std::move(body)});
         });
-    std::visit(
-        [&](const auto& request) { this->handle_call(sender.node, request, std::move(on_reply)); },
+    if (transport_.is_too_old(sender) && !std::holds_alternative<DiscoverRequest>(call.body)) {
+on_reply(Failure{FailureCode::kUnavailable, "the caller cannot read the cluster's format version"});
+return;
+}
+std::visit([&](const auto& request) { this->handle_call(sender.node, request, std::move(on_reply)); },
         call.body);
   }
 

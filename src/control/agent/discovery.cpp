@@ -29,8 +29,10 @@ void Discovery::learn_address(NodeId node, const io::Address& address, MetadataV
 
 void Discovery::learn_peer(const net::PeerIdentity& peer) {
   const ClusterMetadata& metadata = cache_.get_latest();
-  if (peer.cluster_id != ClusterId{}) {
-    joined_peer_ = peer.node_id;
+  if (metadata.version == MetadataVersion{}) {
+context_.transport.set_format_version(std::max(context_.options.node.format_versions.min, peer.format_support.versions.min));
+}
+if (peer.cluster_id != ClusterId{}) { joined_peer_ = peer.node_id;
   } else if (metadata.nodes.contains(peer.node_id)) {
     // It may be a second process with the same node ID.
     return;
@@ -165,8 +167,10 @@ DiscoverReply Discovery::handle_discover(const DiscoverRequest& request, NodeId 
   DiscoverReply reply{.cluster_id = cache_.get_cluster_id(), .contacts = make_contacts(primary)};
   if (reply.cluster_id != ClusterId{}) {
     candidates_.clear();
-    if (cache_.get_latest().version == MetadataVersion{1})
-      reply.founding_snapshot = cache_.get_latest().make_snapshot();
+    const ClusterMetadata& metadata = cache_.get_latest();
+if (metadata.version == MetadataVersion{1} && request.node.format_versions.contains(metadata.formats.level)) {
+reply.founding_snapshot = metadata.make_snapshot();
+}
     return reply;
   }
   const MonotonicTime now = context_.get_time();

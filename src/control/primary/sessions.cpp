@@ -29,7 +29,7 @@ void Primary::handle_register(Sender sender, const Register& request) {
     wait_for_commit(
         [&transport = transport_, sender, end = *std::move(refusal)](vsr::Outcome outcome) mutable {
           if (outcome != vsr::Outcome::kCompleted) end.cause = SessionEndCause::kRetry;
-          transport.send_reply(sender.connection, std::move(end));
+          transport.send_reply(sender, std::move(end));
         });
     return;
   }
@@ -86,7 +86,7 @@ void Primary::start_session(NodeId node, MetadataVersion version,
   Update update{.deltas = state_.list_deltas(version),
                 .leaders = leaders_.list_differences(leader_digests),
                 .down_nodes = view_.get_down_nodes()};
-  transport_.send_reply(session.connection, SessionStart{session.id, std::move(update)});
+  transport_.send_reply({node, session.connection}, SessionStart{session.id, std::move(update)});
 }
 
 bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
@@ -163,7 +163,7 @@ void Primary::expire_sessions() {
 
 void Primary::end_all_sessions() {
   for (const auto& [node, session] : std::exchange(sessions_, {})) {
-    transport_.send_reply(session.connection, SessionEnd{.session_id = session.id});
+    transport_.send_reply({node, session.connection}, SessionEnd{.session_id = session.id});
   }
   nodes_by_connection_.clear();
 }

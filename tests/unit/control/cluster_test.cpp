@@ -85,6 +85,7 @@ TEST(Cluster, FinalizesRevertsWithANodeDownAndRollsBack) {
   const format::VersionRange old_versions{format::kFormat1, format::kFormat1};
   node::NodeOptions options;
   options.format_versions = {format::kFormat1, FormatVersion{2}};
+  options.replica.readable_versions = options.format_versions;
   NodeCluster cluster(3, 3, options);
   cluster.initialize_cluster();
   cluster.poll_admin(1, "upgrade.finalize", {});
