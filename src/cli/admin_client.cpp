@@ -54,6 +54,7 @@ Result<Json> AdminClient::call_operation(std::string_view operation, const Json&
   constexpr std::size_t kMaxListedFailureCount = 5;
   const node::HttpRequest request = node::encode_admin_request(operation, arguments);
   std::vector<std::string> failures;
+  std::optional<Result<Json>> answer;
   for (; failures.size() < addresses_.size();
        std::ranges::rotate(addresses_, addresses_.begin() + 1)) {
     const bool is_last = failures.size() + 1 == addresses_.size();
@@ -62,7 +63,13 @@ Result<Json> AdminClient::call_operation(std::string_view operation, const Json&
       continue;
     }
     const auto response = node::send_http_request(addresses_[0], tls_, request, timeout_);
-    if (response) return node::decode_admin_result(*response);
+    if (response) {
+      answer = node::decode_admin_result(*response);
+      // kUnavailable changed nothing, and another node may have a control primary.
+      if (*answer || answer->error().code != ErrorCode::kUnavailable) break;
+      failures.push_back(answer->error().message);
+      continue;
+    }
     const Error& error = response.error();
     if (error.code == ErrorCode::kRefused) return tl::unexpected(error);
     const bool may_need_tls = error.code == ErrorCode::kIo && !tls_;
@@ -72,6 +79,7 @@ Result<Json> AdminClient::call_operation(std::string_view operation, const Json&
       return make_error(error.code, "{}; the outcome of {} is unknown", failures.back(), operation);
     }
   }
+  if (answer) return *answer;
   failures.resize(std::min(failures.size(), kMaxListedFailureCount));
   return make_error(ErrorCode::kIo, "no admin address answered: {}",
                     fmt::to_string(fmt::join(failures, "; ")));

@@ -53,9 +53,9 @@ Result<Owned<Object>> read_pem_file(const Path& path,
 Result<> write_pem_file(const Path& path, mode_t mode, auto write_pem) {
   const Owned<BIO> output(BIO_new(BIO_s_mem()));
   if (write_pem(output.get()) != 1) return make_openssl_error("encode", path);
-  char* text = nullptr;
-  const std::size_t size = BIO_get_mem_data(output.get(), static_cast<void*>(&text));
-  return replace_file(path, {text, size}, mode);
+  std::string text(BIO_ctrl_pending(output.get()), '\0');
+  BIO_read(output.get(), text.data(), text.size());
+  return replace_file(path, text, mode);
 }
 
 Result<Owned<EVP_PKEY>> load_or_create_key(const Path& path) {
@@ -95,7 +95,7 @@ bool fill_certificate(X509* certificate, const Subject& subject, EVP_PKEY* key, 
 
 // A null issuer makes the certificate self-signed.
 Result<Path> write_certificate(const Path& directory, const Subject& subject, X509* issuer) {
-  const Path path = directory / (subject.file_stem + ".crt");
+  Path path = directory / (subject.file_stem + ".crt");
   const auto key = TRY(load_or_create_key(directory / (subject.file_stem + ".key")));
   const auto issuer_key = TRY(read_pem_file(directory / "ca.key", PEM_read_bio_PrivateKey));
   const Owned<X509> certificate(X509_new());

@@ -1,5 +1,9 @@
+#include <csignal>
+
 #include "cli/commands.h"
 
 int main(int argument_count, char** arguments) {
+  // An inherited SIG_IGN would discard the exit status of child processes.
+  std::signal(SIGCHLD, SIG_DFL);
   return run_command_line(vrlog::cli::make_root_command(), argument_count, arguments);
 }

@@ -26,7 +26,7 @@ void print_status(const Json& status) {
 
 Result<Json> start_rebalance(AdminCall& call) {
   call.request.erase("wait");
-  const Json plan = TRY(call_once(call));
+  Json plan = TRY(call_once(call));
   if (!call.arguments.is_enabled("--wait")) return plan;
   TRY(wait_until_done(Duration::max(), [&]() -> Result<std::string> {
     const auto status = call.client.call_operation("rebalance.status");

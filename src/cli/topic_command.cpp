@@ -20,7 +20,7 @@ void normalize_config(Json& config) {
 
 Result<Json> change_topic(AdminCall& call) {
   if (call.request.contains("config")) normalize_config(call.request["config"]);
-  const Json topic = TRY(call_once(call));
+  Json topic = TRY(call_once(call));
   if (call.operation != "topic.create" && !call.request.contains("partitions")) return topic;
   TRY(wait_until_done(call.arguments.get_duration("--timeout"), [&]() -> Result<std::string> {
     const auto state = call.client.call_operation("topic.describe", {{"name", topic.at("name")}});

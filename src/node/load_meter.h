@@ -43,12 +43,13 @@ class LoadMeter {
     std::ranges::transform(counts, latency_.buckets, counts.begin(), std::minus{});
     double rank = 0.99 * std::reduce(counts.begin(), counts.end());
     Duration lower_bound{};
-    for (std::size_t index = 0; rank > 0; rank -= counts[index++]) {
+    for (std::size_t index = 0; rank > 0; ++index) {
       const Duration upper_bound = LatencyHistogram::get_upper_bound(index);
       if (rank <= counts[index]) {
         return lower_bound +
                duration_cast<Duration>((upper_bound - lower_bound) * rank / counts[index]);
       }
+      rank -= counts[index];
       lower_bound = upper_bound;
     }
     return {};

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import tomllib
 
 from harness.commands import VRLOG, run_command, wait_until
@@ -81,6 +82,24 @@ def test_admin_commands_use_any_address_that_answers(cluster):
     cluster.run_dev("kill", 1)
     os.kill(cluster.get_pid(2), signal.SIGSTOP)
     assert cluster.query_admin("node", "status")["node_id"] == 3
+
+
+def test_admin_commands_skip_a_node_that_has_joined_no_cluster(cluster, base_port, tmp_path):
+    flags = [f"--{name}-listen-address=127.0.0.1:{port}"
+             for port, name in enumerate(("admin", "kafka", "peer"), base_port)]
+    (tmp_path / "empty").mkdir()
+    command = [VRLOG, "node", "start", "--node-id=9", "--data-directory=empty", "--pid-file=pid",
+               "--profile=small", *flags]
+    with subprocess.Popen(command, cwd=tmp_path) as process:
+        try:
+            wait_until((tmp_path / "pid").exists, "the node to listen")
+            status = [VRLOG, "cluster", "status", "--admin"]
+            address = f"127.0.0.1:{base_port}"
+            assert "not joined" in run_command(*status, address, expected_status=1).stderr
+            assert "3 of 3 up" in run_command(*status, f"{address},{cluster.admin}").stdout
+        finally:
+            process.terminate()
+    assert process.returncode == 0
 
 
 def test_status_says_why_a_restart_is_unsafe(cluster):

@@ -2,11 +2,15 @@
 
 import os
 import re
+import shlex
+import time
 from pathlib import Path
 
+import pytest
 from confluent_kafka import Producer
 
 from harness.admin_http import read_metrics
+from harness.commands import VRLOG
 
 
 def read_counters(cluster, name):
@@ -28,17 +32,30 @@ def test_wal_is_opened_for_synchronous_writes(cluster):
     assert all(flags & os.O_DSYNC for flags in writable_flags)
 
 
-def test_each_acknowledgement_follows_completed_wal_writes_of_a_majority(cluster):
+@pytest.mark.parametrize("delayed_nodes", [(1, 2), (1, 3), (2, 3)])
+def test_acknowledgement_waits_for_the_wal_writes_of_a_majority(start_cluster, delayed_nodes):
+    delay_seconds = 0.2
+    cluster = start_cluster(shard_count=1, failure_timeout="30s")
     cluster.create_topic("events")
+    cluster.run_dev("kill", *delayed_nodes)
+    for node_id in delayed_nodes:
+        directory = cluster.get_node_directory(node_id)
+        strace = ["strace", "--daemonize", "--follow-forks", "--output=/dev/null",
+                  f"--trace-path={directory}/data/shard-0/wal", "--trace=pwrite64",
+                  f"--inject=pwrite64:delay_enter={delay_seconds}s", str(VRLOG)]
+        wrapper = directory / "delayed-vrlog"
+        wrapper.write_text(f'#!/bin/sh\nexec {shlex.join(strace)} "$@"\n')
+        wrapper.chmod(0o755)
+        cluster.run_dev("start", node_id, "--binary", wrapper)
+    cluster.run_dev("up")
+
     producer = Producer({"bootstrap.servers": cluster.bootstrap, "acks": 1, "linger.ms": 0})
-    completed_writes = "vrlog_wal_write_latency_seconds_count"
-    for index in range(200):
-        initial_counts = read_counters(cluster, completed_writes)
-        producer.produce("events", str(index))
+    for value in "abcdef":
+        start_time = time.monotonic()
+        producer.produce("events", value)
         assert producer.flush(60) == 0
-        counts = subtract_counters(read_counters(cluster, completed_writes), initial_counts)
-        assert sum(count > 0 for count in counts) >= 2, (index, counts)
-    assert len(cluster.consume_lines("events")) == 200
+        assert time.monotonic() - start_time >= delay_seconds
+    assert cluster.consume_lines("events") == list("abcdef")
 
 
 def test_durable_record_is_written_for_each_offset_block(start_cluster):

@@ -125,7 +125,7 @@ Result<> NodeLauncher::start_nodes(const std::vector<LocalNode>& nodes,
         TRY(spawn_daemon({program, "node", "start", "--config", node.config_path}, node.log_path));
     children_.push_back({node, process, log_size});
   }
-  const Result<> wait_result = wait_until_done(timeout, [&]() -> Result<std::string> {
+  Result<> wait_result = wait_until_done(timeout, [&]() -> Result<std::string> {
     static_cast<void>(check_exits());
     const auto pending_count = std::ranges::count_if(children_, [](const Child& child) {
       return !child.wait_status && read_pid_file(child.node) != child.process;

@@ -16,9 +16,15 @@ namespace {
 using Json = nlohmann::json;
 using Responder = HttpServer::Responder;
 
-Result<Json> extract_readiness(Result<Json> node_status) {
-  if (TRY(std::move(node_status)).value("is_ready", false)) return Json{{"is_ready", true}};
-  return make_error(ErrorCode::kUnavailable, "the node is not ready");
+// The response omits the reason, which names a topic, because the client is not authenticated.
+void report_readiness(Node& node, Responder respond) {
+  node.wait_until_caught_up(
+      Duration::zero(), [respond = std::move(respond)](const Result<>& result) mutable {
+        respond(result ? encode_admin_result(Json{{"is_ready", true}})
+                       : encode_admin_result(
+                             make_error(ErrorCode::kUnavailable,
+                                        "the node is not ready; `vrlog node status` says why")));
+      });
 }
 
 class HttpAdminServer final : public AdminServer {
@@ -61,9 +67,7 @@ class HttpAdminServer final : public AdminServer {
       respond(std::move(*file));
       return {};
     }
-    if (path == "/health/ready") {
-      return call_operation("node.status", Json::object(), respond, extract_readiness);
-    }
+    if (path == "/health/ready") return post_to_node(respond, report_readiness);
     if (path == "/health/live") {
       respond(encode_admin_result(Json{{"state", node_ == nullptr ? "booting" : "running"}}));
       return {};

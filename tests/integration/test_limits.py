@@ -1,0 +1,120 @@
+"""The stated limits of the Kafka port, on a node whose address space is capped."""
+
+import contextlib
+import gzip
+import re
+import resource
+import select
+import socket
+import struct
+import time
+from pathlib import Path
+
+import pytest
+from kafka.protocol.produce import ProduceRequest, ProduceResponse
+from kafka.record.util import calc_crc32c
+
+from harness.admin_http import read_metrics
+from harness.commands import wait_until
+
+MEBIBYTE = 1 << 20
+# Each test offers the node several times this much data.
+MEMORY_HEADROOM = 256 * MEBIBYTE
+MESSAGE_TOO_LARGE = 10
+
+
+@pytest.fixture
+def start_capped_node(start_cluster, monkeypatch):
+    def start(**settings):
+        # Each further malloc arena would reserve 64 MiB of address space.
+        monkeypatch.setenv("MALLOC_ARENA_MAX", "1")
+        cluster = start_cluster(1, profile="default", shard_count=1, **settings)
+        cluster.create_topic("events", replica_count=1)
+        status = Path(f"/proc/{cluster.get_pid(1)}/status").read_text()
+        limit = 1024 * int(re.search(r"VmSize:\s+(\d+)", status)[1]) + MEMORY_HEADROOM
+        resource.prlimit(cluster.get_pid(1), resource.RLIMIT_AS, (limit, limit))
+        return cluster
+    return start
+
+
+@contextlib.contextmanager
+def open_connections(cluster, count):
+    address = ("127.0.0.1", cluster.get_kafka_port(1))
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(socket.create_connection(address, 60)) for _ in range(count)]
+
+
+def expect_close(connection):
+    with contextlib.suppress(ConnectionResetError):
+        assert connection.recv(1) == b""
+
+
+def expect_service(cluster):
+    cluster.produce_lines("events", ["a"])
+    assert cluster.consume_lines("events") == ["a"]
+
+
+def test_oversized_request_closes_its_connection(start_capped_node):
+    cluster = start_capped_node(incomplete_request_timeout="1h")
+    with open_connections(cluster, 3) as connections:
+        for connection, size in zip(connections, (32 * MEBIBYTE + 1, 2**31 - 1, 2**32 - 1)):
+            connection.sendall(struct.pack(">Ihhih", size, 0, 7, 1, -1))
+            expect_close(connection)
+    expect_service(cluster)
+
+
+def test_incomplete_requests_take_bounded_memory(start_capped_node):
+    cluster = start_capped_node()
+    chunk = bytes(MEBIBYTE)
+    with open_connections(cluster, 40) as connections:
+        unsent_sizes = dict.fromkeys(connections, 30 * MEBIBYTE)
+        for connection in connections:
+            connection.sendall(struct.pack(">Ihhih", 31 * MEBIBYTE, 0, 7, 1, -1))
+        while writable := select.select([], list(unsent_sizes), [], 1)[1]:
+            for connection in writable:
+                unsent_size = unsent_sizes.pop(connection)
+                with contextlib.suppress(ConnectionError):
+                    if unsent_size := unsent_size - connection.send(chunk[:unsent_size]):
+                        unsent_sizes[connection] = unsent_size
+        # input_buffer_size, two requests that may complete beyond it, and a read a connection.
+        buffer_limit = (64 + 2 * 32) * MEBIBYTE + len(connections) * MEBIBYTE // 4
+        assert read_metrics(cluster.admin)["vrlog_client_buffer_bytes"] <= buffer_limit
+        expect_service(cluster)
+
+
+def test_batch_that_decompresses_beyond_the_limit_is_refused(start_capped_node):
+    cluster = start_capped_node()
+    records = gzip.compress(bytes(64 * MEBIBYTE)) * 12
+    checked = struct.pack(">hiqqqhii", 1, 0, 0, 0, -1, -1, -1, 1) + records
+    batch = struct.pack(">qiibI", 0, len(checked) + 9, 0, 2, calc_crc32c(checked)) + checked
+    message = ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])])
+    request = struct.pack(">hhih", 0, 7, 1, -1) + message.encode()
+    with open_connections(cluster, 8) as connections:
+        for connection in connections:
+            connection.sendall(struct.pack(">I", len(request)) + request)
+        for connection in connections:
+            with connection.makefile("rb") as stream:
+                stream.read(8)
+                [(_, [(_, error_code, *_)])] = ProduceResponse[7].decode(stream).topics
+            assert error_code == MESSAGE_TOO_LARGE
+    expect_service(cluster)
+
+
+def test_connections_beyond_the_limit_are_closed(start_capped_node):
+    cluster = start_capped_node(max_connection_count=50)
+    with open_connections(cluster, 500) as connections:
+        for connection in connections[50:]:
+            expect_close(connection)
+        assert read_metrics(cluster.admin)["vrlog_client_connections"] == 50
+    expect_service(cluster)
+
+
+def test_unauthenticated_connections_are_closed(start_capped_node):
+    cluster = start_capped_node(kafka_security_protocol="SASL_PLAINTEXT",
+                                authentication_timeout="1s")
+    start_time = time.monotonic()
+    with open_connections(cluster, 500) as connections:
+        for connection in connections:
+            expect_close(connection)
+            assert time.monotonic() - start_time >= 0.9
+    wait_until(lambda: read_metrics(cluster.admin)["vrlog_client_connections"] == 0, "the metric")
