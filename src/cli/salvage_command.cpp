@@ -79,13 +79,10 @@ Result<> prepare_target(KafkaClient& client, const Arguments& arguments, const J
   TRY(client.run_with_retries([&]() -> Result<> {
     const protocol::CreateTopicsRequest request{.topics = {topic}};
     const protocol::KafkaError error = TRY(client.call_any_broker(request)).results.at(0).error;
-    if (error != protocol::kTopicAlreadyExists) {
-      TRY(check_kafka_error(error, fmt::format("creating topic {:?}", name)));
-    }
-    // Another broker may not know the topic yet.
-    const Result<io::Address> leader = client.find_leader(name, partition);
-    return leader ? Result<>() : make_error(ErrorCode::kUnavailable, "{}", leader.error().message);
+    if (error == protocol::kTopicAlreadyExists) return {};
+    return check_kafka_error(error, fmt::format("creating topic {:?}", name));
   }));
+  client.expect_topic(name);
   const std::int64_t end_offset = TRY(client.find_offset(name, partition, -1));
   if (end_offset == 0) return {};
   return make_error(ErrorCode::kFailedPrecondition,

@@ -96,7 +96,7 @@ Result<const std::map<std::int32_t, std::int32_t>*> KafkaClient::get_leaders(
     const std::string& topic) {
   if (!leaders_.contains(topic)) {
     const protocol::MetadataTopic metadata = TRY(fetch_metadata({{.name = topic}})).topics.at(0);
-    if (metadata.error == protocol::kUnknownTopicOrPartition) {
+    if (metadata.error == protocol::kUnknownTopicOrPartition && !expected_topics_.contains(topic)) {
       return make_error(ErrorCode::kNotFound,
                         "topic {:?} does not exist; `vrlog topic create` creates it", topic);
     }

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 
 #include "cli/command.h"
 #include "cli/kafka/connection.h"
@@ -41,6 +42,8 @@ class KafkaClient {
   Result<std::vector<io::Address>> list_brokers();
   // Retries. Returns kNotFound if the topic does not exist.
   Result<std::int32_t> get_partition_count(const std::string& topic);
+  // From now on, a broker that does not know topic has stale metadata, which is retriable.
+  void expect_topic(const std::string& topic) { expected_topics_.insert(topic); }
   Result<io::Address> find_leader(const std::string& topic, std::int32_t partition);
 
   // Retries. Returns the first offset at or after timestamp, or the end offset if there is none.
@@ -65,6 +68,7 @@ class KafkaClient {
   std::size_t failure_count_ = 0;
   std::map<io::Address, KafkaConnection> connections_;
   std::map<std::int32_t, io::Address> brokers_;
+  std::set<std::string> expected_topics_;
   // Broker IDs by topic and partition index.
   std::map<std::string, std::map<std::int32_t, std::int32_t>> leaders_;
 };

@@ -1,0 +1,44 @@
+"""Retention and repair of segment files on real nodes."""
+
+from harness.commands import run_command, wait_until
+
+LINES = [f"record {index:0100}" for index in range(50_000)]
+
+
+def list_segments(cluster, node_id):
+    return sorted((cluster.get_node_directory(node_id) / "data").glob("*/*/segments/*.segment"))
+
+
+def test_retention_frees_disk_and_keeps_offsets(cluster):
+    cluster.create_topic("events", config={"segment.bytes": "1MiB", "retention.bytes": "2MiB"})
+    cluster.produce_lines("events", LINES)
+    wait_until(lambda: all(len(list_segments(cluster, node_id)) <= 3 for node_id in (1, 2, 3)),
+               "deletion by size")
+    retained_lines = cluster.consume_lines("events")
+    assert 17_000 < len(retained_lines) < 28_000
+    assert retained_lines == LINES[-len(retained_lines):]
+
+    cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000")
+    wait_until(lambda: not any(list_segments(cluster, node_id) for node_id in (1, 2, 3)),
+               "deletion by time")
+    cluster.run_dev("kill", 1, 2, 3)
+    cluster.run_dev("start", 1, 2, 3)
+    cluster.produce_lines("events", ["next"])
+    result = run_command("kcat", "-Q", "-b", cluster.bootstrap, "-t", "events:0:-1")
+    assert int(result.stdout.split()[-1]) == len(LINES) + 1
+
+
+def test_replicas_repair_different_damage(cluster):
+    cluster.create_topic("events", config={"segment.bytes": "1MiB"})
+    cluster.produce_lines("events", LINES)
+    wait_until(lambda: all(len(list_segments(cluster, node_id)) > 2 for node_id in (1, 2, 3)),
+               "sealed segments")
+    cluster.run_dev("kill", 1, 2, 3)
+    list_segments(cluster, 1)[0].unlink()
+    for node_id in (2, 3):
+        with list_segments(cluster, node_id)[0].open("r+b") as segment:
+            segment.seek(node_id * 250_000)
+            segment.write(b"damage")
+    cluster.run_dev("start", 1, 2, 3)
+    assert cluster.consume_lines("events") == LINES
+    cluster.run_admin("cluster", "verify")
