@@ -58,6 +58,8 @@ void Shard::release_storage(Task on_released) {
       }));
   network_->stop_serving();
   exchange_.forward_local_requests();
+  // A request on a route that was idle during the drain would wait for the successor to boot.
+  router_.forget_primary(options_.node_id);
 }
 
 void Shard::handle_tick() {

@@ -33,6 +33,10 @@ class Route {
   Route(GroupId group, std::uint64_t id_prefix, RouteContext& context);
 
   void submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply);
+  // The next request looks for the primary again if it was node.
+  void forget_primary(NodeId node) {
+    if (primary_.node == node) primary_ = {};
+  }
   void handle_reply(RoutedReply& reply);
   // node may have become the primary.
   void handle_primary_hint(NodeId node);

@@ -11,6 +11,10 @@ void Router::submit_request(GroupId group, vsr::Request request, vsr::ReplyCallb
   route->submit_request(std::move(request), std::move(on_reply));
 }
 
+void Router::forget_primary(NodeId node) {
+  for (const auto& route : routes_) route->forget_primary(node);
+}
+
 void Router::handle_replies(std::vector<RoutedReply>& replies) {
   for (RoutedReply& reply : replies) {
     const std::size_t index = reply.id >> Route::kLocalIdBits;

@@ -13,6 +13,7 @@ class Router final : public vsr::RequestRouter {
 
   void submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) override;
 
+  void forget_primary(NodeId node);
   void handle_replies(std::vector<RoutedReply>& replies);
   void handle_primary_hint(GroupId group, NodeId node);
   void handle_disconnection(const net::Disconnection& disconnection);
