@@ -26,5 +26,12 @@ under systemd 252 on three Debian 12 machines emulated by QEMU, with TLS and SAS
 | Unknown key, then `node upgrade` | The preflight names the line, and the process is undisturbed |
 | Unknown key, then a restart | Status 78, and no further restart |
 
-Emulation on a loaded host stalled the nodes for seconds, so the run says nothing about latency: the
-generator's requests timed out 77 times during the roll, with no violation in its history.
+Emulation on a loaded host stalled the nodes for seconds, so the run says nothing about latency. All 29,016
+appends of the generator were acknowledged, with no violation, and `cluster verify` was clean.
+
+**What failed.** Every step reported success, but the journal showed that each restart after an upgrade had
+sent SIGKILL at once. The successor is not systemd's child when `MAINPID=` names it, and systemd then does not
+wait for it after SIGTERM. So any node that had ever been upgraded lost its drain. An `ExecStop=` that
+signals the main process and waits for it fixed this, as a second run on one machine showed. systemd still
+warns that it may not notice the process's exit; it does, because it adopts the process when the predecessor
+exits.
