@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import shutil
 from abc import ABC, abstractmethod
 from dataclasses import dataclass, field
@@ -12,6 +13,9 @@ from suite.processes import (capture_output, pin_command, poll_until, read_cpu_s
 
 NODE_IDS = (1, 2, 3)
 TOPIC = "bench"
+USER = "bench"
+CA_FILE = "tls/ca.crt"
+PASSWORD_FILE = "password"
 
 
 @dataclass(frozen=True)
@@ -67,6 +71,10 @@ class Cluster(ABC):
                 os.fdatasync(file)
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
+    def get_client_flags(self) -> dict[str, object]:
+        """Returns the options with which vrlog-bench connects."""
+        return {"driver": self.driver, "bootstrap": self.get_addresses(), "topic": TOPIC}
+
     @abstractmethod
     def start_nodes(self) -> None:
         """Returns when the cluster is ready."""
@@ -87,6 +95,24 @@ class Cluster(ABC):
 class VrlogCluster(Cluster):
     driver = "kafka"
 
+    @property
+    def is_secure(self) -> bool:
+        return self.system.settings.get("secure") == "true"
+
+    def get_client_flags(self) -> dict[str, object]:
+        flags = super().get_client_flags()
+        if self.is_secure:
+            flags.update(tls_ca_file=self.directory / CA_FILE, user=USER,
+                         password_file=self.directory / PASSWORD_FILE)
+        return flags
+
+    def run_admin(self, *arguments: object) -> str:
+        if self.is_secure:
+            arguments += ("--tls-ca-file", self.directory / CA_FILE,
+                          "--tls-certificate-file", self.directory / "tls/admin.crt")
+        return capture_output(*pin_command(self.generator_cpus, self.system.binary, *arguments,
+                                           "--admin", self.get_addresses(2)))
+
     def run_dev(self, cpus: list[int], command: str, *arguments: object) -> None:
         capture_output(*pin_command(cpus, self.system.binary, "dev", command,
                                     "--dir", self.directory, *arguments))
@@ -94,7 +120,12 @@ class VrlogCluster(Cluster):
     def start_nodes(self) -> None:
         settings = {"shard_count": str(self.cpus_per_node), **self.system.settings}
         self.run_dev(self.cpus, "up", "--base-port", self.base_port,
-                     *(f"--set={key}={value}" for key, value in settings.items()))
+                     *("--secure" if key == "secure" and self.is_secure else f"--set={key}={value}"
+                       for key, value in settings.items()))
+        if self.is_secure:
+            (self.directory / PASSWORD_FILE).write_text(secrets.token_hex())
+            self.run_admin("user", "set", USER, "--password-file", self.directory / PASSWORD_FILE)
+            self.run_admin("user", "grant", USER, "read", "write", "--prefix", TOPIC)
         for node_id, pid in zip(NODE_IDS, self.list_pids()):
             cpu_list = ",".join(map(str, self.get_node_cpus(node_id)))
             capture_output("taskset", "--all-tasks", "--pid", "--cpu-list", cpu_list, pid)
@@ -107,8 +138,8 @@ class VrlogCluster(Cluster):
         return [int(path.read_text()) for path in sorted(self.directory.glob("node-*/pid"))]
 
     def create_topic(self, name: str, partition_count: int) -> None:
-        capture_output(self.system.binary, "topic", "create", name, "--partitions", partition_count,
-                       "--replicas", len(NODE_IDS), "--admin", self.get_addresses(2))
+        self.run_admin("topic", "create", name, "--partitions", partition_count,
+                       "--replicas", len(NODE_IDS))
 
     def wipe_node(self, node_id: int) -> None:
         self.run_dev(self.generator_cpus, "stop", node_id)
@@ -124,7 +155,5 @@ class VrlogCluster(Cluster):
 
     def count_in_sync_replicas(self) -> set[int]:
         """Returns the distinct lengths of the in-sync lists of all partitions."""
-        metadata = json.loads(capture_output(*pin_command(
-            self.generator_cpus, "kcat", "-LJ", "-b", f"127.0.0.1:{self.get_client_port(1)}")))
-        return {len(partition["isrs"])
-                for topic in metadata["topics"] for partition in topic["partitions"]}
+        topic = json.loads(self.run_admin("topic", "describe", TOPIC, "--json"))
+        return {len(partition["in_sync_replicas"]) for partition in topic["partitions"]}

@@ -75,7 +75,7 @@ class Experiment:
         """flags are options of `vrlog-bench run`, with underscores for hyphens. If action is given,
         the measurement lasts while it runs. A run that is not correct raises BenchmarkError."""
         cpu_count = len(cluster.generator_cpus)
-        flags = {"driver": cluster.driver, "bootstrap": cluster.get_addresses(), "topic": TOPIC,
+        flags = {**cluster.get_client_flags(),
                  "warmup": f"{self.warmup_s}s", "duration": "0s", "startup_timeout": "2m",
                  "threads": max(1, cpu_count * 2 // 3), "consumer_threads": 1 + cpu_count // 16,
                  **flags}
