@@ -53,6 +53,7 @@ Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
 void Shard::release_storage(Task on_released) {
   storage_->replicas.close_replicas(
       bind_to_loop(loop_, [this, on_released = std::move(on_released)]() mutable {
+        released_logs_ = storage_->replicas.take_closed_logs();
         storage_.reset();
         on_released();
       }));

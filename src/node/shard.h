@@ -101,6 +101,9 @@ class Shard final : net::PeerHost, RequestHandler {
   Router router_;
   ReplicaCaller caller_;
   std::unique_ptr<Storage> storage_;
+  // Freeing a full entry cache would stall the clients of a released shard for tens of
+  // milliseconds.
+  std::vector<vsr::Log> released_logs_;
   KafkaBackend backend_;
   std::unique_ptr<kafka::Server> server_;
 };

@@ -85,6 +85,8 @@ class Replica {
   // The bytes of applied entries that are kept in memory for peers that catch up.
   std::size_t get_cache_size() const;
   void trim_cache(std::size_t max_size);
+  // Lets the caller choose when the entries are freed. Only the destructor may follow.
+  Log take_log() { return std::move(log_); }
   // Names a durable checkpoint file of applied state in the next Effects::write_state.
   void record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now);
   // Continues from a peer's checkpoint, whose file and records are durable here. Requires

@@ -50,6 +50,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
 
   GroupId get_group() const { return group_; }
   bool is_leading() const { return leading_view_.has_value(); }
+  vsr::Log take_log() { return replica_.take_log(); }
   // Precedes close_replica, which leaves the outcome of any pending proposal unknown.
   void stop_admitting() { is_admission_stopped_ = true; }
   bool has_pending_proposals() const { return proposals_.has_proposals(); }

@@ -208,10 +208,11 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());
   Task destroy = [this, &slot, on_closed = std::move(on_closed)]() mutable {
     context_.loop.post_task(
-        lifetime_.guard_callback([&slot, on_closed = std::move(on_closed)]() mutable {
+        lifetime_.guard_callback([this, &slot, on_closed = std::move(on_closed)]() mutable {
           slot.duties.reset();
           slot.duties_view.reset();
           slot.partition = nullptr;
+          if (is_closing_) closed_logs_.push_back(slot.replica->take_log());
           slot.replica.reset();
           on_closed();
         }));

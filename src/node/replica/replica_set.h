@@ -39,6 +39,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   // Closes every replica and the store. The set can then only be destroyed.
   void close_replicas(Task on_closed);
+  std::vector<vsr::Log> take_closed_logs() { return std::move(closed_logs_); }
 
   // Returns a running replica, or null.
   HostedReplica* find_replica(GroupId group) const {
@@ -133,6 +134,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::map<GroupId, std::string> reported_problems_;
   // The counters of replicas that no longer exist.
   ReplicaTotals closed_totals_;
+  std::vector<vsr::Log> closed_logs_;
   std::uint32_t tick_count_ = 0;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;
