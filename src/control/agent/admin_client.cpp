@@ -20,12 +20,15 @@ void AdminClient::call_operation(const std::string& name, const nlohmann::json& 
     return;
   }
   const ControlOptions& options = context_.options.control;
+  // A change waits through a failover, but not through an outage that has already lasted long.
+  const Duration change_timeout =
+      std::max(options.session_timeout, options.admin_timeout - session_.get_outage_duration());
   const std::uint64_t call_id = ++last_call_id_;
   calls_[call_id] = {
       .request = {.operation = name, .arguments_json = serialize_json(arguments)},
       .kind = *kind,
       .deadline = context_.get_time() +
-                  (*kind == OperationKind::kRead ? options.session_timeout : options.admin_timeout),
+                  (*kind == OperationKind::kRead ? options.session_timeout : change_timeout),
       .on_done = std::move(on_done),
       .timer = context_.loop.create_timer([this, call_id] { continue_call(call_id); })};
   continue_call(call_id);
@@ -65,7 +68,7 @@ void AdminClient::continue_call(std::uint64_t call_id) {
     call.timer->start_timer(kRetryDelay);
   } else {
     const Duration timeout = call.kind == OperationKind::kNonIdempotent
-                                 ? remaining
+                                 ? context_.options.control.admin_timeout
                                  : std::min(remaining, session_timeout);
     context_.transport.call_node<AdminReply>(
         primary, call.request, timeout, [this, call_id, primary](const Result<AdminReply>& reply) {

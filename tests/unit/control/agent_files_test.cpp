@@ -1,0 +1,138 @@
+#include "control/agent/producer_ids.h"
+#include "environment/world.h"
+#include "model_cluster.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr NodeId kNode{4};
+
+// Holds each write until complete_writes.
+class FakeHost final : public AgentHost, public net::PeerHost {
+ public:
+  void complete_writes() {
+    while (!pending_writes.empty()) {
+      for (Task& write : std::exchange(pending_writes, {})) write();
+    }
+  }
+
+  std::map<std::string_view, Buffer> files;
+  std::vector<Task> pending_writes;
+
+ private:
+  void write_node_file(std::string_view name, Buffer content, Task on_durable) override {
+    pending_writes.emplace_back([=, this, on_durable = std::move(on_durable)]() mutable {
+      files[name] = content;
+      on_durable();
+    });
+  }
+  void join_cluster(ClusterId /*cluster_id*/, Task on_durable) override {
+    pending_writes.push_back(std::move(on_durable));
+  }
+  std::uint32_t get_max_command_size() override { return UINT32_MAX; }
+  NodeReport get_node_report() override { return {}; }
+  void publish_metadata(std::shared_ptr<const ClusterMetadata> /*metadata*/) override {}
+  void publish_leaders(std::vector<LeaderInfo> /*changes*/) override {}
+  void publish_down_nodes(std::set<NodeId> /*down_nodes*/) override {}
+  void handle_join_refusal(const Error& error) override { FAIL() << error.message; }
+  void handle_disk_rollback(const std::string& reason) override { FAIL() << reason; }
+
+  std::optional<io::Address> find_peer_address(NodeId /*node*/) override { return std::nullopt; }
+  void pass_peer_socket(std::uint32_t /*index*/, std::unique_ptr<io::Socket> /*socket*/) override {}
+  Result<> handle_frame(const net::FrameSource& /*source*/,
+                        const format::Frame& /*frame*/) override {
+    return {};
+  }
+  void handle_connected(const net::PeerIdentity& /*peer*/, net::Lane /*lane*/) override {}
+  void handle_disconnected(const net::Disconnection& /*disconnection*/) override {}
+};
+
+// The parts of an Agent that write files.
+struct AgentParts {
+  AgentParts(AgentOptions options, io::EventLoop& loop, FakeHost& host)
+      : network(net::PeerNetwork::create_network({}, {}, {}, loop, host)),
+        transport(kNode, loop, *network, nullptr),
+        context{std::move(options), loop, *network, host, transport} {}
+
+  std::unique_ptr<net::PeerNetwork> network;
+  Transport transport;
+  AgentContext context;
+  MetadataCache cache{context};
+  ProducerIdAllocator allocator{context, cache};
+};
+
+class AgentFiles : public testing::Test {
+ protected:
+  AgentFiles() {
+    start_agent(*cluster.get_metadata().find_node(kNode));
+    send_changes();
+    host.complete_writes();
+  }
+
+  // Drops the writes of the previous process that were not durable.
+  void start_agent(const NodeRegistration& node) {
+    host.pending_writes.clear();
+    agent.emplace(AgentOptions{.node = node,
+                               .cluster_id = cluster.get_metadata().cluster_id,
+                               .metadata_file = host.files[kMetadataFileName],
+                               .producer_id_file = host.files[kProducerIdFileName]},
+                  loop, host);
+  }
+
+  void send_changes() {
+    ASSERT_TRUE(agent->cache.apply_deltas(cluster.view.take_changes(SIZE_MAX)));
+  }
+
+  void allocate_ids(int count) {
+    for (int index = 0; index < count; ++index) {
+      agent->allocator.allocate_id([this](const Result<std::int64_t>& id) {
+        error_count += id ? 0 : 1;
+        EXPECT_TRUE(!id || issued_ids.insert(*id).second);
+      });
+    }
+    world.run_for(5s);
+  }
+
+  ModelCluster cluster{6, 3};
+  environment::World world;
+  io::EventLoop& loop = world.add_machine("host").start_process().get_loop();
+  FakeHost host;
+  std::optional<AgentParts> agent;
+  std::set<std::int64_t> issued_ids;
+  int error_count = 0;
+};
+
+TEST_F(AgentFiles, ProducerIdsAreUniqueAcrossCrashesWithNoControlGroup) {
+  for (int boot = 0; boot < 4; ++boot) {
+    allocate_ids(70'000);
+    if (boot % 2 == 1) host.complete_writes();
+    start_agent({.id = kNode, .disk_id = DiskId{kNode.value}});
+  }
+  EXPECT_GE(issued_ids.size(), 140'000);
+  EXPECT_EQ(error_count, 0);
+}
+
+TEST_F(AgentFiles, ARestoredDiskIssuesNoProducerIdUntilItRegisters) {
+  start_agent({.id = kNode, .disk_id = DiskId{99}});
+  allocate_ids(1);
+  EXPECT_EQ(error_count, 1);
+}
+
+TEST_F(AgentFiles, ALocalAssignmentIsDurableBeforeItIsPublished) {
+  cluster.start_node(5);
+  send_changes();
+  const MetadataVersion version = cluster.get_metadata().version;
+  EXPECT_EQ(agent->cache.get_published()->version, version);
+  EXPECT_TRUE(host.pending_writes.empty());
+
+  cluster.create_topic("events", 2, 3);
+  send_changes();
+  EXPECT_EQ(agent->cache.get_published()->version, version);
+  host.complete_writes();
+  EXPECT_NE(agent->cache.get_published()->find_topic("events"), nullptr);
+  start_agent({.id = kNode});
+  EXPECT_NE(agent->cache.get_published()->find_topic("events"), nullptr);
+}
+
+}  // namespace
+}  // namespace vrlog::control
