@@ -24,13 +24,13 @@ over 100 B a record, and consumers on another machine have nothing to compare wi
 
 ## Measurements
 
-32 vCPUs that were shared with other work (load average 45 to 55), against a 12-thread in-memory
+32 vCPUs that were shared with other work (load average 45 to 300), against a 12-thread in-memory
 broker derived from the unit tests' fake, for 2 to 3 s. The rates are lower bounds. CPU includes the
 tailing consumer, start-up and the check.
 
 | Load | Appends/s | Generator CPU an append |
 |---|---|---|
-| One record a request, 2,016 connections, 5 in flight, closed loop | 971,000 | 4.2 us, 59% of it in the kernel |
+| One record a request, 2,016 connections, 5 in flight, closed loop | 0.36 M to 1.69 M in 8 runs | 4.2 to 5.1 us, about 60% of it in the kernel |
 | The same connections, open loop at 500,000/s, read after the load | 448,000 | 8.4 us, 64% in the kernel |
 | 500 records a request, 24 connections | 10.8 M (read at 6.7 M/s during the load) | 0.32 us |
 
