@@ -13,6 +13,7 @@ from suite.cluster import NODE_IDS, TOPIC
 from suite.experiment import Experiment
 from suite.processes import BenchmarkError, measure_seconds, read_peak_resident_mib
 
+IP_BIND_ADDRESS_NO_PORT = 24
 PROCESS_COUNT = 16
 CONNECTIONS_PER_PROCESS = 2500
 RESERVED_DESCRIPTOR_COUNT = 2000
@@ -45,8 +46,13 @@ def read_response(connection: socket.socket, min_size: int = 1) -> None:
 
 def open_connection(port: int, source_index: int = 0) -> socket.socket:
     """Several source addresses keep the kernel's search for a free source port short."""
-    return socket.create_connection(("127.0.0.1", port),
-                                    source_address=(f"127.0.0.{source_index + 2}", 0))
+    connection = socket.socket()
+    connection.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
+    # Closing resets the connection, which leaves no port in TIME_WAIT.
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.bind((f"127.0.0.{source_index + 2}", 0))
+    connection.connect(("127.0.0.1", port))
+    return connection
 
 
 def hold_connections(process_index: int, ports: list[int],

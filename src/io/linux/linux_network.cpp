@@ -1,5 +1,7 @@
 #include "io/linux/linux_network.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -94,6 +96,12 @@ Result<std::unique_ptr<Listener>> LinuxNetwork::listen_on(const Address& address
                                                           AcceptCallback on_accept) {
   Descriptor socket = TRY(options_.listeners ? options_.listeners->open_listener(address)
                                              : ListenerTable().open_listener(address));
+  if (kind == StreamKind::kClient) {
+    // Accepted sockets inherit it. Without it, each client that stops reading holds 4 MiB of the
+    // kernel memory that all TCP connections share.
+    const int max_unsent_size = 256 << 10;
+    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_size, sizeof(int));
+  }
   auto listener = std::make_unique<LinuxListener>(loop_, poller_, std::move(socket), kind,
                                                   get_tls_context(kind), std::move(on_accept));
   TRY(listener->start_accepting());
