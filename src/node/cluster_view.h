@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 #include <set>
 
+#include "base/time.h"
 #include "control/metadata.h"
 
 namespace vrlog::node {
@@ -15,6 +17,8 @@ struct ClusterView {
       std::make_shared<const control::ClusterMetadata>();
   absl::flat_hash_map<GroupId, control::LeaderInfo> leaders;
   std::set<NodeId> down_nodes;
+  // When the process of each node last reset a replication connection.
+  std::map<NodeId, MonotonicTime> reset_times;
   // Increases with each change.
   std::uint64_t generation = 0;
 

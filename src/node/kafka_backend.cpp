@@ -13,6 +13,9 @@ constexpr std::size_t kCommandOverhead = 256;
 // control group is down.
 constexpr Duration kMetadataCacheLifetime = 200ms;
 
+// Long enough for a view change and for the report of its result.
+constexpr Duration kResetLifetime = 2s;
+
 kafka::BrokerInfo to_broker(const control::NodeInfo& node) {
   return {.node = node.id, .address = node.kafka_address, .rack = node.rack};
 }
@@ -130,7 +133,24 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   } else {
     info.leader = info.replicas.front();
   }
+  // Clients refresh their metadata when a leader's connection breaks, which is before the view
+  // change ends, and then not for a second. Any replica can hold and forward their requests
+  // meanwhile.
+  if (has_just_exited(info.leader)) {
+    std::vector<NodeId> successors = info.replicas;
+    std::ranges::rotate(successors, std::ranges::find(successors, info.leader));
+    std::erase_if(successors, [this](NodeId node) {
+      return has_just_exited(node) || view_.down_nodes.contains(node);
+    });
+    if (!successors.empty()) info.leader = successors.front();
+  }
   return info;
+}
+
+bool KafkaBackend::has_just_exited(NodeId node) const {
+  const auto reset = view_.reset_times.find(node);
+  return reset != view_.reset_times.end() &&
+         loop_.get_monotonic_time() < reset->second + kResetLifetime;
 }
 
 bool KafkaBackend::should_serve(GroupId group) {

@@ -37,6 +37,8 @@ class KafkaBackend final : public kafka::Backend {
   std::optional<kafka::Account> find_account(std::string_view user_name) const override;
 
  private:
+  bool has_just_exited(NodeId node) const;
+
   const NodeOptions& options_;
   io::EventLoop& loop_;
   const ClusterView& view_;

@@ -195,6 +195,12 @@ void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   } else if (disconnection.lane == net::Lane::kBulk) {
     caller_.handle_disconnection(disconnection.node);
   } else if (disconnection.was_reset && storage_) {
+    for (std::uint32_t index = 0; index < position_.count; ++index) {
+      node_.get_shard(index).post_task([node = disconnection.node](Shard& shard) {
+        shard.view_.reset_times[node] = shard.loop_.get_monotonic_time();
+        ++shard.view_.generation;
+      });
+    }
     storage_->replicas.broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_reset(disconnection.node, now);
     });

@@ -1,0 +1,44 @@
+#include "node/kafka_backend.h"
+
+#include <gmock/gmock.h>
+
+#include "environment/world.h"
+
+namespace vrlog::node {
+namespace {
+
+struct UnusedServices : NodeServices {
+  Shard& get_shard(std::size_t /*index*/) override { std::abort(); }
+  control::Agent& get_agent() override { std::abort(); }
+  void call_agent(Function<void(control::Agent&)> /*task*/) override {}
+  void stop_node(const Error& /*error*/) override {}
+  void report_disk_rollback(std::string /*reason*/) override {}
+};
+
+TEST(KafkaBackend, NamesNextReplicaWhileLeaderHasJustExited) {
+  const GroupId group{kFirstUserTopic, 0};
+  const auto assignment = std::make_shared<control::Assignment>();
+  assignment->membership.members = {{NodeId(1)}, {NodeId(2)}, {NodeId(3)}};
+  const auto topic = std::make_shared<control::Topic>();
+  topic->partitions = {assignment};
+  const auto metadata = std::make_shared<control::ClusterMetadata>();
+  metadata->topics[group.topic] = topic;
+  ClusterView view{.metadata = metadata};
+  view.leaders[group].leader = NodeId(2);
+
+  environment::World world;
+  io::EventLoop& loop = world.add_machine("node-1").start_process().get_loop();
+  const NodeOptions options{.node_id = NodeId(1)};
+  UnusedServices services;
+  KafkaBackend backend(options, loop, view, services);
+
+  view.reset_times[NodeId(2)] = loop.get_monotonic_time();
+  EXPECT_EQ(backend.describe_partition(group).leader, NodeId(3));
+  view.down_nodes = {NodeId(3)};
+  EXPECT_EQ(backend.describe_partition(group).leader, NodeId(1));
+  world.run_for(3s);
+  EXPECT_EQ(backend.describe_partition(group).leader, NodeId(2));
+}
+
+}  // namespace
+}  // namespace vrlog::node
