@@ -58,5 +58,7 @@ a reconfiguration for less than 1.6 ms; the scenario tests assert both.
   137424). It saw one candidate, whose majority included a recovering replica. Heartbeats now say in
   which quorums the sender's vote counts, and a candidate must reach one. A group that has to wait
   also stops changing views.
+- **A primary that could not commit kept its view** (seeds 149342 and 366322), because it handed over
+  only to a willing member. It now hands over to any better candidate than itself.
 - **Trying every valid log in turn lost an entry** under an undetected rollback: the lower log was
   valid only by the rolled-back vote. Lower logs are now tried only if the higher ones have holes.

@@ -107,7 +107,7 @@ void Replica::count_view_change_requests() {
 bool Replica::is_handover_target(const Peer& peer) const {
   // Replicas that share a disk leave a stall at almost the same time.
   const bool was_stalled = peer.stall_time > now_ - (options_.failure_timeout / 2);
-  return is_eligible(peer) && is_caught_up(peer) && !was_stalled;
+  return peer.is_member() && is_caught_up(peer) && !was_stalled;
 }
 
 void Replica::hand_over_to(NodeId target) {
@@ -119,7 +119,7 @@ void Replica::hand_over_to(NodeId target) {
 bool Replica::start_handover(NodeId target, MonotonicTime now) {
   advance_clock(now);
   const Peer* peer = peers_.find_peer(target);
-  if (!get_leading_view() || next_view_ > view_.view || peer == nullptr ||
+  if (!get_leading_view() || next_view_ > view_.view || peer == nullptr || !is_eligible(*peer) ||
       !is_handover_target(*peer)) {
     return false;
   }
@@ -136,7 +136,8 @@ void Replica::set_willing_to_lead(bool is_willing, MonotonicTime now) {
 }
 
 void Replica::review_leadership() {
-  if (next_view_ > view_.view || get_candidacy() == Candidacy::kEligible) return;
+  const Candidacy candidacy = get_candidacy();
+  if (next_view_ > view_.view || candidacy == Candidacy::kEligible) return;
   if (!reaches_majority()) {
     // A primary that has not served yet keeps its view: the other founders may be about to start.
     if (get_leading_view()) leave_normal_status("no majority is reachable");
@@ -145,7 +146,9 @@ void Replica::review_leadership() {
   for (std::uint32_t distance = 1; distance < membership_.members.size(); ++distance) {
     const NodeId node = membership_.get_primary(view_.view + distance).node;
     const Peer* peer = peers_.find_peer(node);
-    if (peer == nullptr || !is_handover_target(*peer)) continue;
+    if (peer == nullptr || peer->heartbeat.candidacy <= candidacy || !is_handover_target(*peer)) {
+      continue;
+    }
     if (is_disk_stalled()) hit_probe<"vsr.stalled_primary_handover">();
     hand_over_to(node);
     return;

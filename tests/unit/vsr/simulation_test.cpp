@@ -77,6 +77,9 @@ TEST(Simulation, ReplaysSeedsThatOnceFailed) {
   // One member always chose a candidate whose majority included a recovering replica.
   EXPECT_TRUE(run_seed(113160));
   EXPECT_TRUE(run_seed(137424));
+  // A primary that could not commit kept its view because its only backup was unwilling.
+  EXPECT_TRUE(run_seed(149342));
+  EXPECT_TRUE(run_seed(366322));
 }
 
 // The seeds and the scenarios together must reach every rare branch of the protocol.
