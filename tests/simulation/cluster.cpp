@@ -15,7 +15,9 @@ std::string get_host(std::uint32_t node_id) { return fmt::format("n{}", node_id)
 
 Cluster::Cluster(environment::World& world, const Plan& plan,
                  std::optional<std::uint64_t> crash_index)
-    : world_(world), crash_index_(crash_index) {
+    : world_(world),
+      crash_index_(crash_index),
+      messages_(logs_, plan.profile == Profile::kRollback) {
   for (std::uint32_t id = 1; id <= plan.node_count; ++id) {
     node::NodeOptions options = plan.node;
     options.node_id = NodeId{id};
@@ -49,6 +51,12 @@ std::vector<io::Address> Cluster::list_kafka_addresses() {
   return addresses;
 }
 
+void Cluster::watch_record_writes(std::uint32_t count,
+                                  std::function<void(SimulatedNode&)> trigger) {
+  trigger_count_ = count;
+  trigger_ = std::move(trigger);
+}
+
 void Cluster::add_to_trace(Bytes bytes) {
   trace_ = compute_checksum(bytes, trace_ + world_.get_elapsed_time().count());
 }
@@ -57,6 +65,13 @@ environment::DiskFault Cluster::observe_disk(SimulatedNode& node,
                                              const environment::DiskOperation& operation) {
   if (operation.kind == environment::DiskOperationKind::kRead) return environment::DiskFault::kNone;
   add_to_trace(operation.bytes.first(std::min<std::size_t>(operation.bytes.size(), 128)));
+  if (trigger_count_ > 0 && operation.path.ends_with("/records-3") && !operation.bytes.empty()) {
+    --trigger_count_;
+    const Duration max_delay = 8 * node.get_machine().get_options().disk_latency.max;
+    world_.schedule_event(world_.get_random().generate_duration({}, max_delay), [this, &node] {
+      if (trigger_) trigger_(node);
+    });
+  }
   if (mutation_count_++ != crash_index_) {
     node.get_disk_observer().observe_operation(operation);
     return environment::DiskFault::kNone;

@@ -30,6 +30,8 @@ class Cluster {
                          absl::FunctionRef<bool(const Result<nlohmann::json>&)> is_done);
   // Repeats an operation until it is complete on every node.
   void poll_admin_call(const std::string& operation, const nlohmann::json& arguments);
+  // Calls trigger soon after each of the next count batches of durable records, with their node.
+  void watch_record_writes(std::uint32_t count, std::function<void(SimulatedNode&)> trigger);
 
  private:
   void add_to_trace(Bytes bytes);
@@ -40,8 +42,10 @@ class Cluster {
   std::optional<std::uint64_t> crash_index_;
   std::uint64_t mutation_count_ = 0;
   Checksum trace_;
+  std::uint32_t trigger_count_ = 0;
+  std::function<void(SimulatedNode&)> trigger_;
   LogChecker logs_;
-  MessageChecker messages_{logs_};
+  MessageChecker messages_;
   std::deque<SimulatedNode> nodes_;
 };
 

@@ -63,13 +63,25 @@ void DiskObserver::observe_state(const format::DurableState& state) {
   logs_.record_durable_state(node_, state);
 }
 
+void DiskObserver::check_recorded_log(const storage::RecoveredReplica& replica) {
+  std::map<format::EntryId, Checksum> parents;
+  for (const format::Entry& entry : replica.entries) parents[entry.get_id()] = entry.parent;
+  for (format::EntryId id = replica.state->log_head; id.op > replica.state->checkpoint.entry.op;
+       id = {id.op - 1, parents[id]}) {
+    CHECK(parents.contains(id), "promise 1: node={} lost op={} of group={} on an intact disk",
+          node_, id.op, replica.group);
+  }
+}
+
 void DiskObserver::observe_boot(const storage::DataDirectory& directory) {
   partial_writes_.clear();
   for (const storage::RecoveredShard& shard : directory.shards) {
     for (const storage::RecoveredReplica& replica : shard.replicas) {
       CHECK(!is_intact_ || !replica.is_checkpoint_lost,
             "node={} lost the checkpoint of group={} on an intact disk", node_, replica.group);
-      if (replica.state) observe_state(*replica.state);
+      if (!replica.state) continue;
+      observe_state(*replica.state);
+      if (is_intact_) check_recorded_log(replica);
       for (const format::Entry& entry : replica.entries) logs_.record_durable_entry(node_, entry);
     }
   }

@@ -28,6 +28,7 @@ class DiskObserver {
 
   void observe_wal_sectors(const environment::DiskOperation& operation);
   void observe_record_slots(const environment::DiskOperation& operation);
+  void check_recorded_log(const storage::RecoveredReplica& replica);
   void observe_state(const format::DurableState& state);
 
   NodeId node_;

@@ -9,11 +9,13 @@ namespace vrlog::simulation {
 using environment::DiskFault;
 using nlohmann::json;
 
-FaultInjector::FaultInjector(environment::World& world, const Plan& plan, Cluster& cluster)
+FaultInjector::FaultInjector(environment::World& world, const Plan& plan, Cluster& cluster,
+                             Task append_batches)
     : world_(world),
       random_(world.get_random()),
       plan_(plan),
       cluster_(cluster),
+      append_batches_(std::move(append_batches)),
       unreliable_disk_(cluster.choose_node(), random_),
       replica_count_(plan.replica_count) {
   while (choices_.empty()) {
@@ -33,6 +35,9 @@ void FaultInjector::add_fault(std::string_view name, int weight,
 }
 
 void FaultInjector::inject_fault() {
+  // Most faults should find appends in flight.
+  append_batches_();
+  world_.run_for(random_.generate_duration({}, 1ms + (3 * plan_.network.latency.max)));
   Fault& fault = *random_.choose_element(choices_);
   SimulatedNode& node = cluster_.choose_node();
   log_info("event=simulator_injects fault={} node={}", fault.name, node.get_id());
@@ -40,8 +45,11 @@ void FaultInjector::inject_fault() {
 }
 
 Duration FaultInjector::choose_duration() {
-  const Duration duration =
-      random_.generate_duration({}, choose_value<Duration>(random_, {10ms, 700ms, 3s}));
+  return extend_faults(
+      random_.generate_duration({}, choose_value<Duration>(random_, {10ms, 700ms, 3s})));
+}
+
+Duration FaultInjector::extend_faults(Duration duration) {
   end_time_ = std::max(end_time_, world_.get_elapsed_time() + duration);
   return duration;
 }
@@ -58,6 +66,49 @@ void FaultInjector::crash_node(SimulatedNode& node, bool is_power_loss) {
   node.set_downtime(choose_duration());
 }
 
+// Clients still reach an isolated node, and so can reach a deposed primary.
+void FaultInjector::set_isolated(const SimulatedNode& node, bool is_isolated) {
+  for (const SimulatedNode& other : cluster_.get_nodes()) {
+    if (&other == &node) continue;
+    world_.get_fabric().set_partitioned(node.get_machine(), other.get_machine(), is_isolated);
+  }
+}
+
+void FaultInjector::isolate_node(const SimulatedNode& node) {
+  set_isolated(node, true);
+  schedule_repair([this, &node] { set_isolated(node, false); });
+}
+
+// Some nodes miss the appends that the others commit. Then the damage occurs and those others stop,
+// so that the damaged disk is the only witness of the appends among the running nodes.
+void FaultInjector::damage_only_witness(absl::FunctionRef<void()> inject) {
+  SimulatedNode& witness = unreliable_disk_.get_node();
+  std::vector<SimulatedNode*> others;
+  for (const std::uint32_t id : choose_node_ids(plan_.node_count)) {
+    if (id != witness.get_id().value) others.push_back(&cluster_.get_nodes()[id - 1]);
+  }
+  const std::span lagging_nodes = std::span(others).first(others.size() / 2);
+  log_info("event=simulator_injects fault=only_witness first_lagging_node={}", others[0]->get_id());
+  unreliable_disk_.capture_image();
+  for (const SimulatedNode* node : lagging_nodes) set_isolated(*node, true);
+  world_.run_for(choose_value<Duration>(random_, {0ms, 700ms}));
+  append_batches_();
+  world_.run_for(random_.generate_duration(5ms, 120ms));
+  for (SimulatedNode* node : std::span(others).subspan(lagging_nodes.size())) {
+    node->get_machine().kill_processes();
+    node->set_downtime(extend_faults(plan_.node.replica.boot_wait + 1500ms));
+  }
+  inject();
+  witness.get_machine().power_off();
+  witness.set_downtime({});
+  for (SimulatedNode* node : lagging_nodes) {
+    // Without this, the connections would deliver what they withheld.
+    node->get_machine().kill_processes();
+    set_isolated(*node, false);
+  }
+  world_.run_for(plan_.node.replica.boot_wait + 1s);
+}
+
 void FaultInjector::add_process_faults() {
   add_fault("kill", 4, [this](SimulatedNode& node) { crash_node(node, false); });
   add_fault("power_loss", 4, [this](SimulatedNode& node) { crash_node(node, true); });
@@ -70,6 +121,18 @@ void FaultInjector::add_process_faults() {
     node.get_machine().inject_fault_after(
         mutation_count,
         choose_value(random_, {DiskFault::kKill, DiskFault::kPowerLoss, DiskFault::kPowerLoss}));
+  });
+  add_fault("interrupted_view_changes", 5, [this](SimulatedNode& first_node) {
+    isolate_node(first_node);
+    cluster_.watch_record_writes(20, [this](SimulatedNode& node) {
+      if (!random_.generate_bool(0.25)) return;
+      log_info("event=simulator_injects fault=interruption node={}", node.get_id());
+      if (random_.generate_bool()) {
+        isolate_node(node);
+      } else {
+        crash_node(node, random_.generate_bool());
+      }
+    });
   });
   add_fault("pause", 2, [this](SimulatedNode& node) { node.pause_process(choose_duration()); });
   add_fault("stop", 2, [this](SimulatedNode& node) { node.stop_gracefully(choose_duration()); });
@@ -85,17 +148,7 @@ void FaultInjector::add_process_faults() {
 
 void FaultInjector::add_network_faults() {
   environment::Fabric& fabric = world_.get_fabric();
-  add_fault("isolation", 3, [this, &fabric](SimulatedNode& node) {
-    // Clients still reach the node, and so can reach a deposed primary.
-    const auto set_partitioned = [this, &fabric, &node](bool is_partitioned) {
-      for (const SimulatedNode& other : cluster_.get_nodes()) {
-        if (&other != &node)
-          fabric.set_partitioned(node.get_machine(), other.get_machine(), is_partitioned);
-      }
-    };
-    set_partitioned(true);
-    schedule_repair([set_partitioned] { set_partitioned(false); });
-  });
+  add_fault("isolation", 3, [this](SimulatedNode& node) { isolate_node(node); });
   add_fault("blocked_links", 3, [this, &fabric](SimulatedNode&) {
     for (std::uint64_t count = random_.generate_between(1, plan_.node_count); count > 0; --count) {
       const environment::Machine& source = cluster_.choose_node().get_machine();
@@ -135,6 +188,10 @@ void FaultInjector::add_damage_faults() {
   if (plan_.profile == Profile::kCrash) return;
   const auto add_damage = [this](int weight, auto inject) {
     add_fault("disk_damage", weight, [this, inject](SimulatedNode&) {
+      if (random_.generate_bool(0.15)) {
+        damage_only_witness([&] { inject(unreliable_disk_); });
+        return;
+      }
       inject(unreliable_disk_);
       SimulatedNode& node = unreliable_disk_.get_node();
       if (!node.is_running() || random_.generate_bool()) crash_node(node, true);
@@ -170,8 +227,12 @@ void FaultInjector::add_admin_operations() {
                               {"nodes", choose_node_ids(replica_count_)}});
   });
   add_fault("other_topic", 1, [this](SimulatedNode&) {
-    cluster_.post_admin_call(choose_value(random_, {"topic.create", "topic.delete"}),
-                             {{"name", "other"}});
+    if (random_.generate_bool()) {
+      cluster_.post_admin_call("topic.delete", {{"name", "other"}});
+    } else {
+      cluster_.post_admin_call(
+          "topic.create", {{"name", "other"}, {"partitions", choose_value(random_, {1, 1, 7})}});
+    }
   });
   if (kHasFormatChange) {
     add_fault("format_change", 8, [this](SimulatedNode&) {
@@ -221,6 +282,7 @@ void FaultInjector::schedule_quorum_review() {
 }
 
 void FaultInjector::end_faults() {
+  cluster_.watch_record_writes(0, nullptr);
   world_.run_for(std::max(Duration{}, end_time_ - world_.get_elapsed_time()));
   world_.get_fabric().get_options().reset_probability = 0;
   for (SimulatedNode& node : cluster_.get_nodes())

@@ -9,7 +9,7 @@ namespace vrlog::simulation {
 // dense in some seeds.
 class FaultInjector {
  public:
-  FaultInjector(environment::World& world, const Plan& plan, Cluster& cluster);
+  FaultInjector(environment::World& world, const Plan& plan, Cluster& cluster, Task append_batches);
 
   void inject_fault();
   // Runs the world until every fault has ended.
@@ -26,6 +26,11 @@ class FaultInjector {
   void add_admin_operations();
 
   Duration choose_duration();
+  // Makes end_faults wait for duration from now, and returns duration.
+  Duration extend_faults(Duration duration);
+  void set_isolated(const SimulatedNode& node, bool is_isolated);
+  void isolate_node(const SimulatedNode& node);
+  void damage_only_witness(absl::FunctionRef<void()> inject);
   void schedule_repair(Task repair);
   void schedule_quorum_review();
   void crash_node(SimulatedNode& node, bool is_power_loss);
@@ -40,6 +45,7 @@ class FaultInjector {
   environment::Random& random_;
   const Plan& plan_;
   Cluster& cluster_;
+  Task append_batches_;
   UnreliableDisk unreliable_disk_;
   std::deque<Fault> faults_;
   // A fault appears as often as its weight.

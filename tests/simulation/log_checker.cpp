@@ -91,12 +91,10 @@ bool LogChecker::has_stored_entry(NodeId node, GroupId group, format::EntryId id
          (found != log.entries.end() && found->second.nodes.contains(node));
 }
 
-std::map<GroupId, format::Membership> LogChecker::list_memberships() const {
-  std::map<GroupId, format::Membership> memberships;
-  for (const auto& [group, log] : logs_) {
-    if (!log.memberships.empty()) memberships[group] = log.memberships.rbegin()->second;
-  }
-  return memberships;
+bool LogChecker::is_abandoned(GroupId group, format::EntryId id) {
+  const GroupLog& log = logs_[group];
+  while (id.op.value > log.committed.size()) id = {id.op - 1, log.entries.at(id).entry.parent};
+  return id.op > Op{} && log.committed[id.op.value - 1]->checksum != id.checksum;
 }
 
 }  // namespace vrlog::simulation

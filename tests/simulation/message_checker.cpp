@@ -40,15 +40,28 @@ void MessageChecker::check_message(Sender sender, const vsr::Heartbeat& heartbea
                                          .head = start_view_ok->head});
     return;
   }
-  // A recovering replica may have forgotten views. Its vote counts only beside all other members.
-  const auto* vote = heartbeat.find_message<vsr::DoViewChange>();
-  if (!heartbeat.view_message ||
-      (vote != nullptr && heartbeat.vote_scope != vsr::VoteScope::kMajority))
-    return;
+  if (const auto* vote = heartbeat.find_message<vsr::DoViewChange>())
+    check_vote(sender, heartbeat, *vote);
+  if (heartbeat.find_message<vsr::StartView>() == nullptr) return;
   const auto* state = check_action(sender, heartbeat.group, heartbeat.incarnation, heartbeat.view);
-  CHECK(state == nullptr || vote != nullptr || state->log_view >= heartbeat.view,
+  CHECK(state == nullptr || state->log_view >= heartbeat.view,
         "node={} sent StartView for view={} of group={} before its log_view was durable",
         sender.node, heartbeat.view, heartbeat.group);
+}
+
+void MessageChecker::check_vote(Sender sender, const vsr::Heartbeat& heartbeat,
+                                const vsr::DoViewChange& vote) {
+  // These votes may have forgotten something, and count only in quorums that allow for it.
+  if (vote.is_recovering || (has_rollbacks_ && heartbeat.vote_scope != vsr::VoteScope::kMajority))
+    return;
+  if (check_action(sender, heartbeat.group, heartbeat.incarnation, heartbeat.view) == nullptr)
+    return;
+  const Promises& promises = promises_[{heartbeat.group, {sender.node, heartbeat.incarnation}}];
+  const auto& [view, head] = promises.acknowledged;
+  CHECK(std::tie(vote.log_view, vote.head.op) >= std::tie(view, head.op) ||
+            logs_.is_abandoned(heartbeat.group, head),
+        "promise 1: node={} votes with op={} in view={} of group={}, but acknowledged op={} in {}",
+        sender.node, vote.head.op, vote.log_view, heartbeat.group, head.op, view);
 }
 
 void MessageChecker::check_message(Sender sender, const vsr::Prepare& prepare) {
@@ -72,6 +85,8 @@ void MessageChecker::check_message(Sender sender, const vsr::PrepareOk& prepare_
   CHECK(logs_.has_stored_entry(sender.node, prepare_ok.group, prepare_ok.head),
         "promise 1: node={} acknowledged op={} of group={} before it was durable", sender.node,
         prepare_ok.head.op, prepare_ok.group);
+  auto& acknowledged = promises_[{prepare_ok.group, state->identity}].acknowledged;
+  acknowledged = std::max(acknowledged, {prepare_ok.view, prepare_ok.head});
 }
 
 const format::DurableState* MessageChecker::check_action(Sender sender, GroupId group,
@@ -86,14 +101,14 @@ const format::DurableState* MessageChecker::check_action(Sender sender, GroupId 
   CHECK(view <= durable_view,
         "promise 3: node={} acted in view={} of group={} above its durable {}", sender.node, view,
         group, durable_view);
-  ActedViews& acted = acted_views_[{group, member}];
-  if (std::exchange(acted.boot_number, sender.boot_number) != sender.boot_number) {
-    acted.before_boot = acted.highest;
+  Promises& promises = promises_[{group, member}];
+  if (std::exchange(promises.boot_number, sender.boot_number) != sender.boot_number) {
+    promises.view_before_boot = promises.highest_view;
   }
-  CHECK(view >= acted.before_boot,
+  CHECK(view >= promises.view_before_boot,
         "promise 3: node={} acted in view={} of group={}, and in view={} before its restart",
-        sender.node, view, group, acted.before_boot);
-  acted.highest = std::max(acted.highest, view);
+        sender.node, view, group, promises.view_before_boot);
+  promises.highest_view = std::max(promises.highest_view, view);
   return state;
 }
 

@@ -18,29 +18,34 @@ struct Sender {
 // what it sent before its last restart.
 class MessageChecker {
  public:
-  explicit MessageChecker(LogChecker& logs) : logs_(logs) {}
+  // has_rollbacks allows a disk to lose writes without any sign of it.
+  MessageChecker(LogChecker& logs, bool has_rollbacks)
+      : logs_(logs), has_rollbacks_(has_rollbacks) {}
 
   void observe_transmission(Sender sender, const environment::Transmission& transmission);
 
  private:
-  struct ActedViews {
+  struct Promises {
     std::uint32_t boot_number = 0;
-    format::EpochView before_boot;
-    format::EpochView highest;
+    format::EpochView view_before_boot;
+    format::EpochView highest_view;
+    std::pair<format::EpochView, format::EntryId> acknowledged;
   };
 
   void check_frame(Sender sender, const format::Frame& frame);
   void check_message(Sender sender, const vsr::Heartbeat& heartbeat);
   void check_message(Sender sender, const vsr::Prepare& prepare);
   void check_message(Sender sender, const vsr::PrepareOk& prepare_ok);
+  void check_vote(Sender sender, const vsr::Heartbeat& heartbeat, const vsr::DoViewChange& vote);
   // Returns the sender's durable state, or null for a learner or a replaced incarnation.
   const format::DurableState* check_action(Sender sender, GroupId group, Incarnation incarnation,
                                            format::EpochView view);
 
   LogChecker& logs_;
+  bool has_rollbacks_;
   // The incomplete frame of each direction of each connection.
   std::map<std::pair<std::uint64_t, bool>, std::vector<std::uint8_t>> pending_bytes_;
-  std::map<std::pair<GroupId, format::Member>, ActedViews> acted_views_;
+  std::map<std::pair<GroupId, format::Member>, Promises> promises_;
   std::map<std::pair<GroupId, format::EpochView>, Sender> primaries_;
 };
 

@@ -72,7 +72,10 @@ class Simulation {
   }
 
   void create_cluster() {
-    cluster_.repeat_admin_call("cluster.init", {{"control_nodes", {1, 2, 3}}}, is_created);
+    cluster_.repeat_admin_call(
+        "cluster.init",
+        {{"control_nodes", {1, 2, 3}}, {"format_version", format::kSupportedVersions.min.value}},
+        is_created);
     cluster_.repeat_admin_call("cluster.status", json::object(), [&](const Result<json>& status) {
       return status && status->at("live_node_count") == plan_.node_count;
     });
@@ -104,14 +107,15 @@ class Simulation {
     }
   }
 
+  void append_batches() {
+    for (Producer& producer : producers_) producer.append_batch();
+  }
+
   void inject_faults() {
     world_.run_for(random_.generate_duration({}, 200ms));
     for (std::uint32_t index = 0; index < plan_.fault_count; ++index) {
       world_.run_for(random_.generate_duration(
           {}, random_.generate_bool(0.3) ? 5ms : plan_.max_fault_interval));
-      // Most faults should find appends in flight.
-      for (Producer& producer : producers_) producer.append_batch();
-      world_.run_for(random_.generate_duration({}, 1ms + (3 * plan_.network.latency.max)));
       injector_.inject_fault();
     }
     injector_.end_faults();
@@ -164,7 +168,7 @@ class Simulation {
   environment::Random& random_ = world_.get_random();
   Plan plan_;
   Cluster cluster_;
-  FaultInjector injector_{world_, plan_, cluster_};
+  FaultInjector injector_{world_, plan_, cluster_, [this] { append_batches(); }};
   io::EventLoop& client_loop_;
   std::deque<History> histories_;
   std::deque<Producer> producers_;
