@@ -11,7 +11,7 @@ build_targets = cmake --preset $(1) --log-level=WARNING && \
 	cmake --build build/$(1) --parallel $(JOBS) --target $(2)
 
 .PHONY: bench build run test lint package releases docs clean
-.PHONY: build-sanitizers test-sanitizers check-models build-packages test-packages
+.PHONY: build-sanitizers test-sanitizers test-mutations check-models build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -35,6 +35,9 @@ test-sanitizers: build build-sanitizers
 	scripts/run_fuzzers.sh $(JOBS) $(FUZZ_SECONDS)
 	VRLOG_PRESET=asan $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
 	VRLOG_PRESET=tsan $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
+
+test-mutations: test-packages
+	tests/mutation/run_mutations.sh $(JOBS)
 
 check-models: test-packages
 	$(PYTHON) spec/check_models.py

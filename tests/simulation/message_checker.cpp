@@ -58,6 +58,8 @@ void MessageChecker::check_vote(Sender sender, const vsr::Heartbeat& heartbeat,
     return;
   const Promises& promises = promises_[{heartbeat.group, {sender.node, heartbeat.incarnation}}];
   const auto& [view, head] = promises.acknowledged;
+  // A vote can wait for its connection while its view starts.
+  if (view >= heartbeat.view) return;
   CHECK(std::tie(vote.log_view, vote.head.op) >= std::tie(view, head.op) ||
             logs_.is_abandoned(heartbeat.group, head),
         "promise 1: node={} votes with op={} in view={} of group={}, but acknowledged op={} in {}",

@@ -58,11 +58,15 @@ void SimulatedNode::boot_process() {
           "node={} cannot boot: {}", get_id(), directory.error().message);
     machine_.get_file_system().wipe_directory(options_.data_directory);
   }
+  const std::uint64_t mutation_count = machine_.get_mutation_count();
   auto node = node::Node::boot_node(options_, process_->get_loops(), *this);
   if (!process_->is_alive()) return;
   if (node) {
     node_ = &process_->own_object(*std::move(node));
   } else {
+    const ErrorCode code = node.error().code;
+    CHECK(code == ErrorCode::kIo || code == ErrorCode::kNoSpace || machine_.get_mutation_count() == mutation_count,
+          "promise 4: node={} changed its disk in a refused boot", get_id());
     stop_node(node.error());
   }
 }
