@@ -302,9 +302,6 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
                       "setting",
                       options.data_directory, directory.shards.size(), loops.size());
   }
-  for (const std::string& finding : directory.findings) {
-    log_warning("event=storage_damage_found finding={:?}", finding);
-  }
   TRY(storage::start_directory(loop, directory));
   auto node = std::make_unique<RunningNode>(options, loop, environment);
   TRY(node->start_shards(loops, directory));

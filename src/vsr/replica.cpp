@@ -29,7 +29,9 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       recorded_commit_(boot.durable.commit),
       is_head_unknown_(boot.durable.damage.is_head_unknown),
       is_restored_(boot.durable.damage.is_restored),
-      is_confirmed_(boot.is_new),
+      // A disk that is rolled back to before a replica existed founds it a second time.
+      is_confirmed_(boot.is_new &&
+                    (options.cold_start_quorum != ColdStartQuorum::kStrict || !is_member())),
       view_floor_(view_),
       writes_(std::move(boot.durable)),
       peers_(identity_.node, boot_id_) {

@@ -89,6 +89,7 @@ void UnreliableDisk::restore_image(environment::RestoreLevel level) {
     return;
   }
   node_.get_machine().power_off();
+  node_.count_restore();
   begin_damage(level == environment::RestoreLevel::kFile ? "file_restore" : "block_rollback", "/")
       .restore_image(std::exchange(image_, nullptr), level);
 }

@@ -91,6 +91,13 @@ bool LogChecker::has_stored_entry(NodeId node, GroupId group, format::EntryId id
          (found != log.entries.end() && found->second.nodes.contains(node));
 }
 
+format::EpochView LogChecker::find_highest_view(GroupId group) {
+  format::EpochView view;
+  for (const auto& [node, state] : logs_[group].states)
+    view = std::max(view, {state.membership.epoch, state.view});
+  return view;
+}
+
 bool LogChecker::is_abandoned(GroupId group, format::EntryId id) {
   const GroupLog& log = logs_[group];
   while (id.op.value > log.committed.size()) id = {id.op - 1, log.entries.at(id).entry.parent};

@@ -104,8 +104,12 @@ const format::DurableState* MessageChecker::check_action(Sender sender, GroupId 
         "promise 3: node={} acted in view={} of group={} above its durable {}", sender.node, view,
         group, durable_view);
   Promises& promises = promises_[{group, member}];
-  if (std::exchange(promises.boot_number, sender.boot_number) != sender.boot_number) {
-    promises.view_before_boot = promises.highest_view;
+  const Sender previous = std::exchange(promises.sender, sender);
+  if (previous != sender) promises.view_before_boot = promises.highest_view;
+  if (previous.restore_count != sender.restore_count) {
+    // A view that only the replaced disk had stored never started, and nothing can recall it.
+    promises.highest_view = promises.view_before_boot =
+        std::min(promises.highest_view, logs_.find_highest_view(group));
   }
   CHECK(view >= promises.view_before_boot,
         "promise 3: node={} acted in view={} of group={}, and in view={} before its restart",

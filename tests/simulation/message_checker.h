@@ -10,6 +10,8 @@ struct Sender {
   NodeId node;
   // Counts the node's boots.
   std::uint32_t boot_number = 0;
+  // Counts the times that its disk was replaced by an older image.
+  std::uint32_t restore_count = 0;
 
   bool operator==(const Sender&) const = default;
 };
@@ -26,7 +28,7 @@ class MessageChecker {
 
  private:
   struct Promises {
-    std::uint32_t boot_number = 0;
+    Sender sender;
     format::EpochView view_before_boot;
     format::EpochView highest_view;
     std::pair<format::EpochView, format::EntryId> acknowledged;

@@ -4,6 +4,12 @@
 #include "node/schemas.h"
 
 namespace vrlog::simulation {
+namespace {
+
+// The supervisor kills a process that takes longer to stop.
+constexpr Duration kStopTimeout = 3s;
+
+}  // namespace
 
 SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions options,
                              std::size_t shard_count, LogChecker& logs)
@@ -65,7 +71,8 @@ void SimulatedNode::boot_process() {
     node_ = &process_->own_object(*std::move(node));
   } else {
     const ErrorCode code = node.error().code;
-    CHECK(code == ErrorCode::kIo || code == ErrorCode::kNoSpace || machine_.get_mutation_count() == mutation_count,
+    CHECK(code == ErrorCode::kIo || code == ErrorCode::kNoSpace ||
+              machine_.get_mutation_count() == mutation_count,
           "promise 4: node={} changed its disk in a refused boot", get_id());
     stop_node(node.error());
   }
@@ -100,6 +107,7 @@ void SimulatedNode::pause_process(Duration duration) {
 
 void SimulatedNode::release_storage(bool has_successor, Function<void(node::Node&)> on_released) {
   if (!is_accepting_ || std::exchange(is_stopping_, true)) return;
+  scheduler_.schedule_event(kStopTimeout, [process = process_] { process->kill_process(); });
   post_call([has_successor, on_released = std::move(on_released)](node::Node& node) mutable {
     node.drain_primaries(
         1s, [&node, has_successor, on_released = std::move(on_released)](const Result<>&) mutable {

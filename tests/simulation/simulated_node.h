@@ -20,7 +20,8 @@ class SimulatedNode final : private node::NodeEnvironment {
   ~SimulatedNode() override { machine_.kill_processes(); }
 
   NodeId get_id() const { return options_.node_id; }
-  Sender get_sender() const { return {get_id(), boot_number_}; }
+  Sender get_sender() const { return {get_id(), boot_number_, restore_count_}; }
+  void count_restore() { ++restore_count_; }
   environment::Machine& get_machine() const { return machine_; }
   DiskObserver& get_disk_observer() { return disk_observer_; }
   // Changes apply from the next boot.
@@ -61,6 +62,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   environment::Process* process_ = nullptr;
   node::Node* node_ = nullptr;
   std::uint32_t boot_number_ = 0;
+  std::uint32_t restore_count_ = 0;
   format::VersionRange booted_versions_;
   Duration restart_time_{};
   std::set<ErrorCode> allowed_errors_;
