@@ -89,7 +89,8 @@ class Backend {
   virtual PartitionInfo describe_partition(GroupId group) = 0;
   // Returns whether to pass requests for group to the router, which may forward them. Otherwise the
   // client is redirected to describe_partition(group).leader. Called for each append.
-  virtual bool should_serve(GroupId group) = 0;
+  // can_follow_hint is set for a producer that moves without a Metadata request.
+  virtual bool should_serve(GroupId group, bool can_follow_hint) = 0;
   // Returns the partition count of kConsumerGroupTopic, which never changes. While the topic does
   // not exist, it returns 0 and starts to create it.
   virtual std::uint32_t get_coordinator_partition_count() = 0;

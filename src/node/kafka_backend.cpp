@@ -153,8 +153,9 @@ bool KafkaBackend::has_just_exited(NodeId node) const {
          loop_.get_monotonic_time() < reset->second + kResetLifetime;
 }
 
-bool KafkaBackend::should_serve(GroupId group) {
-  if (!is_redirecting_) return true;
+bool KafkaBackend::should_serve(GroupId group, bool can_follow_hint) {
+  // Other clients move sooner after a closed connection than after an error.
+  if (!is_redirecting_ || !can_follow_hint) return true;
   const control::LeaderInfo* leader = view_.find_leader(group);
   return leader == nullptr || leader->leader == options_.node_id;
 }

@@ -30,7 +30,7 @@ class KafkaBackend final : public kafka::Backend {
   const kafka::TopicInfo* find_topic_by_id(TopicId id) const override;
   std::vector<kafka::TopicSetting> list_topic_settings(TopicId id) const override;
   kafka::PartitionInfo describe_partition(GroupId group) override;
-  bool should_serve(GroupId group) override;
+  bool should_serve(GroupId group, bool can_follow_hint) override;
   std::uint32_t get_coordinator_partition_count() override;
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
   void change_topic(const kafka::TopicChange& change, Function<void(Result<>)> on_done) override;

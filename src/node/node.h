@@ -58,8 +58,8 @@ class Node {
   virtual void drain_primaries(Duration timeout, Function<void(Result<>)> on_done) = 0;
   virtual void cancel_drain() = 0;
 
-  // Answers clients with the current primaries from now on, instead of forwarding. It precedes an
-  // exit that has no successor.
+  // Answers producers that follow leader hints with the current primaries from now on. It precedes
+  // an exit that has no successor.
   virtual void redirect_clients() = 0;
 
   // Takes checkpoints, stops all replicas and the peer listener, and unlocks the data directory for

@@ -116,7 +116,8 @@ void ResponsePipeline::dispatch_batch(ApiVersion version, const TopicAccess& acc
     result.error = session_.refusals.admit_batch(batch);
   }
   if (result.error == kNoError) {
-    if (!connection_.is_closing() && context_.backend.should_serve(batch.group)) {
+    const bool can_follow_hint = version >= 10;
+    if (!connection_.is_closing() && context_.backend.should_serve(batch.group, can_follow_hint)) {
       return submit_batch(version, batch, std::move(records));
     }
     result.error = kNotLeaderOrFollower;

@@ -32,7 +32,7 @@ TopicAccess ServerContext::access_topic(const std::string& user_name, Right righ
 KafkaError ServerContext::check_serving(const TopicAccess& access, std::int32_t index) {
   const KafkaError error = access.check_partition(index);
   if (error != kNoError) return error;
-  return backend.should_serve(access.get_group(index)) ? kNoError : kNotLeaderOrFollower;
+  return backend.should_serve(access.get_group(index), false) ? kNoError : kNotLeaderOrFollower;
 }
 
 std::optional<LeaderHint> ServerContext::add_leader_hint(GroupId group,

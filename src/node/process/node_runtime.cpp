@@ -17,7 +17,7 @@ namespace vrlog::node {
 namespace {
 
 constexpr Duration kDrainTimeout = 5s;
-// How long clients are given to follow the leader hints before their connections close.
+// The time for the new primaries to reach every node's Metadata before client connections close.
 constexpr Duration kRedirectPeriod = 200ms;
 // The longest wait for a call that has no timeout of its own.
 constexpr Duration kCallTimeout = 30s;
@@ -141,11 +141,11 @@ void NodeRuntime::prepare_to_exit() {
   post_call([](Node& node) { node.redirect_clients(); });
   std::this_thread::sleep_for(kRedirectPeriod);
   listeners_->close_listeners();
-  log_failure(release_storage());
   // A connection that closes between requests leaves no append with an unknown outcome.
   log_failure(wait_for_call<void>(kDrainTimeout, [](Node& node, auto on_done) {
     node.export_connections([](ExportedConnection /*connection*/) {}, on_done);
   }));
+  log_failure(release_storage());
 }
 
 std::vector<std::filesystem::file_time_type> NodeRuntime::read_certificate_times() const {

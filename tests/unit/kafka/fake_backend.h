@@ -45,11 +45,15 @@ class FakeBackend : public Backend {
   }
 
   PartitionInfo describe_partition(GroupId group) override {
-    return {
-        NodeId(should_serve(group) ? 1 : 2), LeaderEpoch(3), {NodeId(1), NodeId(2)}, {NodeId(1)}};
+    return {NodeId(should_serve(group, true) ? 1 : 2),
+            LeaderEpoch(3),
+            {NodeId(1), NodeId(2)},
+            {NodeId(1)}};
   }
 
-  bool should_serve(GroupId group) override { return !redirected_groups.contains(group); }
+  bool should_serve(GroupId group, bool /*can_follow_hint*/) override {
+    return !redirected_groups.contains(group);
+  }
   std::uint32_t get_coordinator_partition_count() override { return coordinator_partition_count; }
 
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override { on_done(42); }
