@@ -46,8 +46,6 @@ void ConnectionSender::finish_connections() {
 Result<> ConnectionSender::send_connections(Channel& channel, MonotonicTime deadline) {
   std::size_t connection_count = 0;
   while (std::optional<ExportedConnection> connection = take_connection(deadline)) {
-    // For comparison only: passes the listeners, and closes each connection when it is idle.
-    if (std::getenv("VRLOG_CLOSE_IDLE_CONNECTIONS") != nullptr) continue;
     auto& socket = dynamic_cast<io::LinuxSocket&>(*connection->socket);
     if (const Result<ConnectionState> state = export_state(socket, connection->session)) {
       TRY(channel.send_message(ConnectionTransfer{*state}, std::array{socket.descriptor.get()}));
