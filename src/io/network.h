@@ -34,6 +34,8 @@ class StreamHandler {
   // Receives all unconsumed input, and returns how many leading bytes it consumed. The stream keeps
   // the remainder and passes it again with the next input. input is valid only during the call.
   virtual std::size_t handle_input(Bytes input) = 0;
+  // Limits the next read from the socket, so that a handler that lacks memory can pause early.
+  virtual std::size_t get_read_limit() const { return SIZE_MAX; }
   // The output queue became empty after the socket had refused some of it.
   virtual void handle_output_drained() {}
   // The peer closed or reset the connection, or it failed. No other callback follows.

@@ -215,11 +215,11 @@ Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
 
 Result<> LinuxStream::receive_bytes(BufferBuilder& output) {
   const std::size_t start = output.size();
-  const ssize_t count =
-      ::recv(socket_.descriptor.get(), output.extend(kMaxReadSize), kMaxReadSize, 0);
+  const std::size_t read_size = std::min(kMaxReadSize, handler_.get_read_limit());
+  const ssize_t count = ::recv(socket_.descriptor.get(), output.extend(read_size), read_size, 0);
   const int error_number = errno;
   output.truncate(start + std::max<ssize_t>(count, 0));
-  is_readable_ = count > 0 && (has_hangup_ || std::cmp_equal(count, kMaxReadSize));
+  is_readable_ = count > 0 && (has_hangup_ || std::cmp_equal(count, read_size));
   if (count > 0 || (count < 0 && error_number == EAGAIN)) return {};
   if (count < 0)
     return make_system_error("read from", fmt::format("{}", remote_address_), error_number);

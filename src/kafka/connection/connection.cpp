@@ -169,6 +169,14 @@ bool Connection::has_input_budget() {
   return has_budget;
 }
 
+std::size_t Connection::get_read_limit() const {
+  const ServerStatistics& statistics = context_.statistics;
+  const bool is_exhausted =
+      std::max(statistics.incomplete_input_size, statistics.pending_append_size) >
+      context_.options.input_budget;
+  return is_exhausted && reserved_input_size_ == 0 ? kSmallBufferSize : SIZE_MAX;
+}
+
 void Connection::retry_input() {
   is_input_retry_scheduled_ = false;
   update_state();

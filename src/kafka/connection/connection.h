@@ -53,6 +53,7 @@ class Connection final : public io::StreamHandler {
   void export_connection(Server::ExportCallback& on_connection);
 
   std::size_t handle_input(Bytes input) override;
+  std::size_t get_read_limit() const override;
   void handle_output_drained() override;
   void handle_close(const Error& reason) override;
 
