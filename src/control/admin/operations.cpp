@@ -58,6 +58,11 @@ Result<Operation> get_operation(std::string_view name) {
 
 }  // namespace
 
+bool is_read_operation(std::string_view name) {
+  const Result<Operation> operation = get_operation(name);
+  return operation && operation->kind == kRead;
+}
+
 Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments) {
   const Operation operation = TRY(get_operation(name));
   TRY(Arguments::parse_object(arguments, operation.argument_names));

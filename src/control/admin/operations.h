@@ -15,6 +15,8 @@ enum class OperationKind : std::uint8_t {
   kNonIdempotent,
 };
 
+bool is_read_operation(std::string_view name);
+
 // Checks the name of the operation and those of its arguments.
 Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments);
 

@@ -34,6 +34,13 @@ Json make_format_progress_json(const ClusterView& view, FormatVersion version,
   return json;
 }
 
+// A node that died during its upgrade would otherwise hold its permit forever.
+void release_abandoned_permits(ClusterView& view) {
+  for (const NodeId node : list_permit_holders(view.get_metadata())) {
+    if (view.get_down_nodes().contains(node)) release_permit(view, node);
+  }
+}
+
 void add_roll_status(const ClusterView& view, Json& status) {
   const RollState& roll = view.get_metadata().roll;
   const bool has_mismatch = !view.get_mismatched_groups().empty();
@@ -127,6 +134,7 @@ Result<Json> pause_upgrade(ClusterView& view, const Arguments& arguments) {
 }
 
 Result<Json> resume_upgrade(ClusterView& view, const Arguments& arguments) {
+  release_abandoned_permits(view);
   view.roll_start_time = view.now;
   view.change_metadata({.roll = RollState{.abort_count = view.get_metadata().roll.abort_count}});
   return get_upgrade_status(view, arguments);
@@ -136,6 +144,7 @@ Result<Json> abort_upgrade(ClusterView& view, const Arguments& arguments) {
   const RollState& roll = view.get_metadata().roll;
   view.change_metadata({.roll = RollState{.blocked_builds = roll.blocked_builds,
                                           .abort_count = roll.abort_count + 1}});
+  release_abandoned_permits(view);
   view.permit_requests.clear();
   view.roll_start_time.reset();
   return get_upgrade_status(view, arguments);

@@ -124,7 +124,13 @@ void AdminClient::answer_locally(std::uint64_t call_id) {
       pending_nodes->erase(node);
       if (!pending_nodes->empty()) return;
       const AdminRequest& request = calls_.at(call_id).request;
-      finish_call(call_id, run_operation(*view, request.operation, request.arguments_json));
+      Result<std::string> result = run_operation(*view, request.operation, request.arguments_json);
+      if (!result && result.error().code == ErrorCode::kNotFound) {
+        result = make_error(ErrorCode::kUnavailable,
+                            "the control group has no quorum, and in the metadata of node {}, {}",
+                            context_.get_node_id(), result.error().message);
+      }
+      finish_call(call_id, result);
     };
     context_.transport.call_node<ReportSet>(
         node, ReportRequest{}, context_.options.control.session_timeout / 2, std::move(on_reply));

@@ -83,7 +83,12 @@ void Session::handle_start(NodeId sender, const SessionStart& start) {
 }
 
 void Session::handle_update(NodeId sender, const Update& update) {
-  if (sender != get_primary()) return;
+  if (sender != target_) return;
+  if (!is_established_) {
+    // The target is the primary, and may need some time for the registration.
+    timer_->start_timer(context_.options.control.session_timeout);
+    return;
+  }
   last_update_time_ = context_.get_time();
   if (const Result<> result = cache_.apply_deltas(update.deltas); !result) {
     log_warning("event=metadata_update_refused primary={} reason={:?}", sender,
@@ -100,6 +105,9 @@ void Session::handle_update(NodeId sender, const Update& update) {
 void Session::handle_end(NodeId sender, const SessionEnd& end) {
   if (sender != target_ || end.session_id != session_id_ || context_.is_stopped) return;
   if (end.cause == SessionEndCause::kRetry) {
+    if (!end.reason.empty() && std::exchange(retry_reason_, end.reason) != end.reason) {
+      log_error("event=registration_deferred primary={} reason={:?}", sender, end.reason);
+    }
     discovery_.learn_contacts(end.contacts);
   } else if (end.cause == SessionEndCause::kDiskRollback) {
     context_.is_stopped = true;

@@ -34,9 +34,9 @@ void ClusterView::append_delta(MetadataDelta delta) {
   CHECK(result, "{}", result.error().message);
   if (!delta.assignments.empty() || !delta.deleted_topics.empty()) groups_by_node_.clear();
   if (!delta.deleted_topics.empty()) {
-    std::erase_if(groups_, [this](const auto& entry) {
+    absl::erase_if(groups_, [this](const auto& entry) {
       if (metadata_.topics.contains(entry.first.topic)) return false;
-      nodes_[entry.second.leader].led_groups.erase(entry.first);
+      nodes_[entry.second->leader].led_groups.erase(entry.first);
       mismatched_groups_.erase(entry.first);
       return true;
     });
@@ -91,13 +91,12 @@ void ClusterView::merge_reports(NodeId node, const ReportSet& reports) {
 
 void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {
   if (metadata_.find_assignment(report.group) == nullptr) return;
-  const auto [entry, is_new] = groups_.try_emplace(report.group);
-  GroupObservation& observation = entry->second;
-  if (!is_new) {
-    if (report.leader_epoch < observation.leader_epoch) return;
-    nodes_[observation.leader].led_groups.erase(report.group);
+  std::shared_ptr<const GroupObservation>& observation = groups_[report.group];
+  if (observation) {
+    if (report.leader_epoch < observation->leader_epoch) return;
+    nodes_[observation->leader].led_groups.erase(report.group);
   }
-  observation = {report, node};
+  observation = std::make_shared<const GroupObservation>(GroupObservation{report, node});
   nodes_[node].led_groups.insert(report.group);
   if (report.digest_state == DigestState::kMismatched) {
     mismatched_groups_.insert(report.group);
@@ -120,7 +119,7 @@ const NodeObservation& ClusterView::get_observation(NodeId node) const {
 
 const GroupObservation* ClusterView::find_last_report(GroupId group) const {
   const auto found = groups_.find(group);
-  return found == groups_.end() ? nullptr : &found->second;
+  return found == groups_.end() ? nullptr : found->second.get();
 }
 
 const GroupObservation* ClusterView::find_serving_report(GroupId group) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "control/metadata.h"
@@ -95,7 +97,8 @@ class ClusterView {
   ClusterMetadata metadata_;
   std::deque<MetadataDelta> changes_;
   std::map<NodeId, NodeObservation> nodes_;
-  std::map<GroupId, GroupObservation> groups_;
+  // Shared, so that a copy of the view is cheap.
+  absl::flat_hash_map<GroupId, std::shared_ptr<const GroupObservation>> groups_;
   std::set<NodeId> down_nodes_;
   std::set<GroupId> mismatched_groups_;
   // Built on demand; empty after a change of assignments.

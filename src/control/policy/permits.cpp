@@ -137,6 +137,7 @@ void update_automatic_pause(ClusterView& view) {
 
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id) {
   const NodeInfo& info = *view.get_metadata().find_node(node);
+  if (info.state == NodeState::kDecommissioned) return {};
   if (!target_build_id.empty() && !view.roll_start_time) view.roll_start_time = view.now;
   const bool is_held = info.permit && info.permit->process_id == info.process_id &&
                        info.permit->target_build_id == target_build_id;

@@ -19,6 +19,12 @@ std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& reques
                               "with an empty data directory",
                               node.id)};
   }
+  if (request.metadata_version > metadata.version) {
+    // The node keeps serving from its own copy, which later deltas would not fit.
+    return SessionEnd{.reason = fmt::format("the node has metadata version {} and the control "
+                                            "group only {}: it was restored from an old copy",
+                                            request.metadata_version, metadata.version)};
+  }
   // A rollback wins its race with a finalize that has changed no group yet.
   if (const auto& pending = metadata.formats.pending_finalize;
       pending && node.format_versions.max < pending->version &&

@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kRepairInterval = 500ms;
 constexpr Duration kWitnessInterval = 10s;
+// In a larger cluster, a read runs on a copy of the view off the event loop.
+constexpr std::size_t kMaxInlineReadNodeCount = 32;
 
 }  // namespace
 
@@ -51,14 +53,31 @@ bool Primary::has_quorum() const {
 
 void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)> on_reply) {
   update_time();
+  if (view_.get_metadata().nodes.size() > kMaxInlineReadNodeCount &&
+      is_read_operation(request.operation)) {
+    worker_->submit_job(
+        [view = view_, request](io::Disk&) mutable {
+          return run_operation(view, request.operation, request.arguments_json);
+        },
+        [this, on_reply = std::move(on_reply)](const Result<std::string>& result) mutable {
+          finish_admin(result, 0, std::move(on_reply));
+        });
+    return;
+  }
   const MetadataVersion old_version = view_.get_metadata().version;
   const Result<std::string> result =
       run_operation(view_, request.operation, request.arguments_json);
   const MetadataVersion version = view_.get_metadata().version;
   if (version != old_version)
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
-  ReplyBody reply = result ? ReplyBody(AdminReply{version, *result}) : make_failure(result.error());
-  wait_for_commit([delta_count = version - old_version, reply = std::move(reply),
+  finish_admin(result, version - old_version, std::move(on_reply));
+}
+
+void Primary::finish_admin(const Result<std::string>& result, std::uint64_t delta_count,
+                           Function<void(ReplyBody)> on_reply) {
+  ReplyBody reply = result ? ReplyBody(AdminReply{view_.get_metadata().version, *result})
+                           : make_failure(result.error());
+  wait_for_commit([delta_count, reply = std::move(reply),
                    on_reply = std::move(on_reply)](vsr::Outcome outcome) mutable {
     if (outcome == vsr::Outcome::kCompleted) {
       on_reply(std::move(reply));

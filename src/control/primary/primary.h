@@ -2,6 +2,7 @@
 
 #include "control/leader_table.h"
 #include "control/policy/cluster_view.h"
+#include "control/primary/send_queue.h"
 #include "control/primary/state_machine.h"
 #include "control/transport.h"
 
@@ -42,6 +43,7 @@ class Primary {
     std::uint64_t id = 0;
     net::ConnectionId connection;
     MonotonicTime last_heard_time;
+    MonotonicTime last_send_time;
     // The registration is committed and SessionStart is sent.
     bool is_started = false;
   };
@@ -54,9 +56,10 @@ class Primary {
 
   // Defined in sessions.cpp.
   std::optional<SessionEnd> find_identity_conflict(const NodeRegistration& node);
-  void start_session(NodeId node, MetadataVersion version,
-                     const std::vector<std::uint64_t>& leader_digests);
+  std::size_t start_session(NodeId node, MetadataVersion version,
+                            const std::vector<std::uint64_t>& leader_digests);
   void merge_reports(NodeId node, const ReportSet& reports);
+  void send_keepalive(Session& session);
   void mark_down(NodeId node);
   void expire_sessions();
   void end_all_sessions();
@@ -64,6 +67,9 @@ class Primary {
   void broadcast_update();
 
   void update_time() { view_.now = loop_.get_monotonic_time(); }
+  // Sends result once the metadata that it was computed from is known to be committed.
+  void finish_admin(const Result<std::string>& result, std::uint64_t delta_count,
+                    Function<void(ReplyBody)> on_reply);
   void confirm_quorum();
   void supervise_cluster();
   // Reports kCompleted once all changes made so far are committed under this primary.
@@ -101,6 +107,8 @@ class Primary {
   bool is_broadcast_scheduled_ = false;
   MonotonicTime next_broadcast_time_;
   std::unique_ptr<io::Timer> broadcast_timer_;
+  SendQueue sends_{loop_};
+  std::unique_ptr<io::DiskQueue> worker_ = loop_.create_disk_queue(io::DiskPriority::kRead);
   Lifetime lifetime_;
 };
 

@@ -28,7 +28,7 @@ void Primary::handle_register(Sender sender, const Register& request) {
     // A deposed primary must not stop a node on outdated metadata.
     wait_for_commit(
         [&transport = transport_, sender, end = *std::move(refusal)](vsr::Outcome outcome) mutable {
-          if (outcome != vsr::Outcome::kCompleted) end.cause = SessionEndCause::kRetry;
+          if (outcome != vsr::Outcome::kCompleted) end = {.session_id = end.session_id};
           transport.send_reply(sender, std::move(end));
         });
     return;
@@ -44,15 +44,16 @@ void Primary::handle_register(Sender sender, const Register& request) {
   }
   view_.set_liveness(node, Liveness::kUp);
   merge_reports(node, request.reports);
-  wait_for_commit(lifetime_.guard_callback(
-      [this, node, session_id = request.session_id, version = request.metadata_version,
-       digests = request.leader_digests](vsr::Outcome outcome) {
-        const auto session = sessions_.find(node);
-        if (outcome == vsr::Outcome::kCompleted && session != sessions_.end() &&
-            session->second.id == session_id) {
-          start_session(node, version, digests);
-        }
-      }));
+  send_keepalive(sessions_[node]);
+  auto start = [this, node, session_id = request.session_id, version = request.metadata_version,
+                digests = request.leader_digests] {
+    const auto session = sessions_.find(node);
+    const bool is_current = session != sessions_.end() && session->second.id == session_id;
+    return is_current ? start_session(node, version, digests) : 0;
+  };
+  wait_for_commit(lifetime_.guard_callback([this, start](vsr::Outcome outcome) {
+    if (outcome == vsr::Outcome::kCompleted) sends_.enqueue_send(start);
+  }));
 }
 
 // A process with another disk or address replaces the registered one only once that one is down. It
@@ -78,15 +79,23 @@ std::optional<SessionEnd> Primary::find_identity_conflict(const NodeRegistration
                     .reason = describe_duplicate_node(node.id, known->peer_address)};
 }
 
-void Primary::start_session(NodeId node, MetadataVersion version,
-                            const std::vector<std::uint64_t>& leader_digests) {
+std::size_t Primary::start_session(NodeId node, MetadataVersion version,
+                                   const std::vector<std::uint64_t>& leader_digests) {
   Session& session = sessions_.at(node);
   session.is_started = true;
   session.last_heard_time = loop_.get_monotonic_time();
   Update update{.deltas = state_.list_deltas(version),
                 .leaders = leaders_.list_differences(leader_digests),
                 .down_nodes = view_.get_down_nodes()};
-  transport_.send_reply({node, session.connection}, SessionStart{session.id, std::move(update)});
+  const Buffer frame = transport_.encode_frame(SessionStart{session.id, std::move(update)});
+  transport_.send_encoded_reply(session.connection, frame);
+  return frame.size();
+}
+
+// An Update, even an empty one, tells the node that this primary has a quorum.
+void Primary::send_keepalive(Session& session) {
+  session.last_send_time = view_.now;
+  transport_.send_encoded_reply(session.connection, transport_.encode_frame(Update{}));
 }
 
 bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
@@ -98,6 +107,9 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
   update_time();
   session->second.last_heard_time = view_.now;
   merge_reports(sender.node, heartbeat.changes);
+  if (view_.now - session->second.last_send_time > view_.options.heartbeat_interval / 2) {
+    send_keepalive(session->second);
+  }
   return true;
 }
 
@@ -157,8 +169,6 @@ void Primary::expire_sessions() {
     if (view_.now - session.last_heard_time > timeout) silent_nodes.push_back(node);
   }
   for (const NodeId node : silent_nodes) mark_down(node);
-  // An Update, even an empty one, tells the nodes that this primary still has a quorum.
-  if (view_.now - next_broadcast_time_ >= view_.options.heartbeat_interval) broadcast_update();
 }
 
 void Primary::end_all_sessions() {
@@ -178,8 +188,6 @@ void Primary::schedule_broadcast() {
 }
 
 void Primary::broadcast_update() {
-  broadcast_timer_->cancel_timer();
-  is_broadcast_scheduled_ = false;
   next_broadcast_time_ =
       loop_.get_monotonic_time() + (kBroadcastDelayPerSession * std::ssize(sessions_));
   Update update{.deltas = state_.list_deltas(broadcast_version_)};
@@ -191,9 +199,20 @@ void Primary::broadcast_update() {
   }
   if (std::exchange(has_liveness_changed_, false)) update.down_nodes = view_.get_down_nodes();
   const Buffer frame = transport_.encode_frame(std::move(update));
-  for (const auto& [node, session] : sessions_) {
-    if (session.is_started) transport_.send_encoded_reply(session.connection, frame);
+  for (auto& [node, session] : sessions_) {
+    if (!session.is_started) continue;
+    session.last_send_time = view_.now;
+    sends_.enqueue_send([this, connection = session.connection, frame] {
+      transport_.send_encoded_reply(connection, frame);
+      return frame.size();
+    });
   }
+  // Changes accumulate until this broadcast has been sent.
+  sends_.enqueue_send([this]() -> std::size_t {
+    is_broadcast_scheduled_ = false;
+    schedule_broadcast();
+    return 0;
+  });
 }
 
 }  // namespace vrlog::control

@@ -61,7 +61,10 @@ void PrimaryDuties::reconcile_group(const control::ClusterMetadata& metadata, Mo
     reconcile_members(*assignment, progress);
   }
   reconcile_format(metadata.find_topic(group.topic)->format_version);
-  reconcile_primary(metadata.find_node(assignment->target_nodes.front()), progress, now);
+  // Every node registers again after a change of the control primary.
+  const Duration extra_delay = group == kControlGroup ? 20ms * std::ssize(metadata.nodes) : 0ms;
+  reconcile_primary(metadata.find_node(assignment->target_nodes.front()), progress,
+                    options_.primary_return_delay + extra_delay, now);
 }
 
 void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
@@ -130,14 +133,14 @@ void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
 }
 
 void PrimaryDuties::reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
-                                      MonotonicTime now) {
+                                      Duration delay, MonotonicTime now) {
   const bool is_ready = preferred != nullptr && preferred->id != options_.node_id &&
                         preferred->can_lead() &&
                         std::ranges::any_of(progress, [&](const vsr::ReplicaProgress& peer) {
                           return peer.identity.node == preferred->id && peer.is_voting &&
                                  peer.is_caught_up && peer.is_willing_to_lead;
                         });
-  if (!has_held_for(is_ready, preferred_ready_since_, options_.primary_return_delay, now)) return;
+  if (!has_held_for(is_ready, preferred_ready_since_, delay, now)) return;
   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime time) {
     protocol.start_handover(preferred->id, time);
   });

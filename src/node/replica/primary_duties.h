@@ -28,7 +28,7 @@ class PrimaryDuties {
   void reconcile_digests(const control::ClusterMetadata& metadata, const Progress& progress,
                          MonotonicTime now);
   void reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
-                         MonotonicTime now);
+                         Duration delay, MonotonicTime now);
 
   const NodeOptions& options_;
   HostedReplica& replica_;

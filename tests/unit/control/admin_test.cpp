@@ -1,6 +1,7 @@
 #include <absl/strings/escaping.h>
 
 #include "control/leader_table.h"
+#include "control/primary/admission.h"
 #include "control/primary/state_machine.h"
 #include "model_cluster.h"
 
@@ -133,6 +134,14 @@ TEST(ControlState, BringsACopyUpToDateWithDeltasOrASnapshot) {
     EXPECT_TRUE(
         format::have_equal_encoding(copy->make_snapshot(), cluster.get_metadata().make_snapshot()));
   }
+}
+
+TEST(Admission, DefersANodeWhoseMetadataIsNewerThanTheControlGroups) {
+  ModelCluster cluster(3, 3);
+  Register request{.node = {.id = NodeId{4}}, .metadata_version = cluster.get_metadata().version};
+  EXPECT_FALSE(find_refusal(cluster.view, request, nullptr));
+  ++request.metadata_version;
+  EXPECT_EQ(find_refusal(cluster.view, request, nullptr).value().cause, SessionEndCause::kRetry);
 }
 
 TEST(ClusterMetadata, RefusesADeltaThatDoesNotFit) {

@@ -94,6 +94,15 @@ TEST(Permits, FollowPauseResumeAndAbort) {
   EXPECT_EQ(request_permit(cluster, 2)["state"], "granted");
 }
 
+TEST(Permits, OfADeadCanaryEndWithResume) {
+  ModelCluster cluster(6, 3);
+  ASSERT_EQ(request_permit(cluster, 6)["state"], "granted");
+  cluster.stop_node(6);
+  EXPECT_THAT(request_permit(cluster, 5), ContainsText("node 6 is the first to try"));
+  cluster.call_operation("upgrade.resume");
+  EXPECT_EQ(request_permit(cluster, 5)["state"], "granted");
+}
+
 TEST(Permits, AllowOnlyARollbackAfterADigestMismatch) {
   ModelCluster cluster(3, 3);
   cluster.create_topic("events", 1, 3);
