@@ -3,6 +3,7 @@
 import socket
 import ssl
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from confluent_kafka import Producer
@@ -70,6 +71,22 @@ def test_authenticated_connections_survive_roll(start_cluster, second_binary, tm
     assert errors == []
     for partition_offsets in offsets.values():
         assert partition_offsets == list(range(len(partition_offsets)))
+
+
+def test_connections_that_open_during_upgrade_are_served(tls_cluster, second_binary):
+    def connect_until_upgraded(_):
+        connection_count = 0
+        while upgrade.poll() is None:
+            with connect_with_tls(tls_cluster, 1) as connection:
+                check_api_versions(connection)
+            connection_count += 1
+        return connection_count
+
+    for binary in (second_binary, VRLOG):
+        upgrade = start_upgrade(tls_cluster, 1, binary)
+        with ThreadPoolExecutor(16) as executor:
+            assert sum(executor.map(connect_until_upgraded, range(16))) > 0
+        assert upgrade.returncode == 0, upgrade.communicate()[0]
 
 
 def test_plaintext_and_old_tls_clients_are_refused(tls_cluster):

@@ -55,10 +55,8 @@ Result<std::unique_ptr<TlsSession>> TlsSession::import_session(const TlsState& s
   return session;
 }
 
-Result<TlsState> TlsSession::export_session(std::unique_ptr<TlsSession> session) {
-  if (!session->sending_ || session->has_output()) {
-    return make_error(ErrorCode::kFailedPrecondition, "the TLS handshake is not complete");
-  }
+TlsState TlsSession::export_session(std::unique_ptr<TlsSession> session) {
+  CHECK(session->can_export());
   return TlsState{.cipher_suite = session->cipher_suite_,
                   .receiving = session->receiving_->get_state(),
                   .sending = session->sending_->get_state(),

@@ -32,8 +32,8 @@ class TlsSession {
   // Applies the settings that sessions depend on.
   static void configure_context(SSL_CTX& context);
   static Result<std::unique_ptr<TlsSession>> import_session(const TlsState& state);
-  // Consumes the session, so that no nonce is used twice. Fails during the handshake.
-  static Result<TlsState> export_session(std::unique_ptr<TlsSession> session);
+  // Consumes the session, so that no nonce is used twice. Requires can_export.
+  static TlsState export_session(std::unique_ptr<TlsSession> session);
 
   TlsSession() = default;
   explicit TlsSession(OpenSslPointer<SSL> handshake);
@@ -46,6 +46,7 @@ class TlsSession {
   void encrypt_output(std::span<const Bytes> pieces, BufferBuilder& records);
   // Whether encrypt_output may produce records without any pieces.
   bool has_output() const;
+  bool can_export() const { return sending_ && !has_output(); }
   // Makes the next encrypt_output end with close_notify.
   void request_close() { should_close_ = true; }
 

@@ -1,19 +1,56 @@
 #include "node/process/connection_transfer.h"
 
+#include <thread>
+
 #include "base/log.h"
+#include "io/linux/linux_event_loop.h"
 #include "io/linux/linux_socket.h"
 
 namespace vrlog::node {
 namespace {
 
-Result<ConnectionState> export_state(io::LinuxSocket& socket, Buffer session) {
+constexpr Duration kHandshakeTimeout = 1s;
+
+// Leaves all input in the socket.
+struct RetainingHandler final : io::StreamHandler {
+  std::size_t handle_input(Bytes /*input*/) override { return 0; }
+  void handle_close(const Error& /*reason*/) override {}
+};
+
+// Returns false, and leaves connection unchanged, during its TLS handshake.
+Result<bool> send_connection(Channel& channel, const ExportedConnection& connection) {
+  auto& socket = dynamic_cast<io::LinuxSocket&>(*connection.socket);
+  if (socket.tls && !socket.tls->can_export()) return false;
   BufferBuilder output;
   for (const Buffer& buffer : socket.output) output.append(buffer);
   ConnectionState state{.unconsumed_input = socket.input.finish(),
                         .unsent_output = output.finish(),
-                        .session = std::move(session)};
-  if (socket.tls) state.tls = TRY(io::TlsSession::export_session(std::move(socket.tls)));
-  return state;
+                        .session = connection.session};
+  if (socket.tls) state.tls = io::TlsSession::export_session(std::move(socket.tls));
+  TRY(channel.send_message(ConnectionTransfer{state}, std::array{socket.descriptor.get()}));
+  return true;
+}
+
+// libssl holds the state of a handshake, so only this process can complete it.
+Result<> send_after_handshakes(Channel& channel, std::list<ExportedConnection> connections) {
+  const auto loop = TRY(io::create_event_loop());
+  const MonotonicTime deadline = get_current_time() + kHandshakeTimeout;
+  RetainingHandler handler;
+  while (!connections.empty() && get_current_time() < deadline) {
+    std::this_thread::sleep_for(1ms);
+    for (auto connection = connections.begin(); connection != connections.end();) {
+      const auto stream = loop->get_network().attach_socket(std::move(connection->socket), handler);
+      loop->request_stop();
+      loop->run_until_stopped();
+      connection->socket = stream->detach_socket();
+      const bool was_sent = TRY(send_connection(channel, *connection));
+      connection = was_sent ? connections.erase(connection) : std::next(connection);
+    }
+  }
+  if (!connections.empty()) {
+    log_warning("event=tls_handshakes_abandoned connection_count={}", connections.size());
+  }
+  return {};
 }
 
 Result<ExportedConnection> import_state(Channel& channel, const ConnectionState& state) {
@@ -23,10 +60,6 @@ Result<ExportedConnection> import_state(Channel& channel, const ConnectionState&
   if (!state.unsent_output.empty()) socket->output.push_back(state.unsent_output);
   if (state.tls) socket->tls = TRY(io::TlsSession::import_session(*state.tls));
   return ExportedConnection{std::move(socket), state.session};
-}
-
-void log_dropped_connection(const Error& error) {
-  log_warning("event=connection_not_transferred reason={:?}", error.message);
 }
 
 }  // namespace
@@ -45,15 +78,13 @@ void ConnectionSender::finish_connections() {
 
 Result<> ConnectionSender::send_connections(Channel& channel, MonotonicTime deadline) {
   std::size_t connection_count = 0;
+  std::list<ExportedConnection> handshakes;
   while (std::optional<ExportedConnection> connection = take_connection(deadline)) {
-    auto& socket = dynamic_cast<io::LinuxSocket&>(*connection->socket);
-    if (const Result<ConnectionState> state = export_state(socket, connection->session)) {
-      TRY(channel.send_message(ConnectionTransfer{*state}, std::array{socket.descriptor.get()}));
-      ++connection_count;
-    } else {
-      log_dropped_connection(state.error());
-    }
+    const bool was_sent = TRY(send_connection(channel, *connection));
+    if (!was_sent) handshakes.push_back(*std::move(connection));
+    ++connection_count;
   }
+  TRY(send_after_handshakes(channel, std::move(handshakes)));
   log_info("event=connections_transferred connection_count={}", connection_count);
   return channel.send_message(ConnectionTransfer{});
 }
@@ -74,7 +105,7 @@ Result<> receive_connections(Channel& channel, Function<void(ExportedConnection)
     if (Result<ExportedConnection> connection = import_state(channel, *transfer.connection)) {
       on_connection(*std::move(connection));
     } else {
-      log_dropped_connection(connection.error());
+      log_warning("event=connection_not_transferred reason={:?}", connection.error().message);
     }
   }
 }

@@ -60,7 +60,7 @@ TEST_F(TlsStreamTest, ContinuesAfterEachExportUnderLoad) {
   ASSERT_TRUE(run_until([&] {
     std::unique_ptr<Socket> socket = server.stream->detach_socket();
     std::unique_ptr<TlsSession>& session = dynamic_cast<LinuxSocket&>(*socket).tls;
-    const TlsState state = TlsSession::export_session(std::move(session)).value();
+    const TlsState state = TlsSession::export_session(std::move(session));
     partial_record_count += state.partial_record.empty() ? 0 : 1;
     session = TlsSession::import_session(state).value();
     server.stream = server_loop->get_network().attach_socket(std::move(socket), server);
@@ -151,8 +151,7 @@ TEST_P(TlsInteroperabilityTest, SurvivesFragmentsKeyUpdatesAndExports) {
     }
     EXPECT_TRUE(to_string_view(server_input.finish()) == expected);
     EXPECT_TRUE(send_to_client(expected) == expected);
-    server =
-        TlsSession::import_session(TlsSession::export_session(std::move(server)).value()).value();
+    server = TlsSession::import_session(TlsSession::export_session(std::move(server))).value();
   }
   server->request_close();
   send_to_client("");
@@ -161,7 +160,7 @@ TEST_P(TlsInteroperabilityTest, SurvivesFragmentsKeyUpdatesAndExports) {
 
 TEST_P(TlsInteroperabilityTest, RejectsEveryChangedByteAndReplay) {
   ASSERT_TRUE(server->decrypt_input(take_client_records(), server_input));
-  const TlsState state = TlsSession::export_session(std::move(server)).value();
+  const TlsState state = TlsSession::export_session(std::move(server));
   SSL_write(client.get(), "record", 6);
   const std::vector<std::uint8_t> record = take_client_records();
   for (std::size_t index = 0; index < record.size(); ++index) {
