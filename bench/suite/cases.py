@@ -91,7 +91,8 @@ def measure_shards(experiment: Experiment) -> None:
     """Single-record capacity with 1, 2 and 4 shards and cores a node."""
     rates = {}
     for count in (1, 2, 4):
-        with experiment.start_cluster(cpus_per_node=count) as cluster:
+        with experiment.start_cluster(cpus_per_node=count, shard_count=count,
+                                      frontend_count=0) as cluster:
             rates[count] = experiment.run_load(cluster, producers=504 * count,
                                                partitions_per_producer=1).rate
         experiment.record_value(f"shard_count={count}: appends/s", rates[count])

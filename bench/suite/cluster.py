@@ -118,7 +118,7 @@ class VrlogCluster(Cluster):
                                     "--dir", self.directory, *arguments))
 
     def start_nodes(self) -> None:
-        settings = {"shard_count": str(self.cpus_per_node), **self.system.settings}
+        settings = self.system.settings
         self.run_dev(self.cpus, "up", "--base-port", self.base_port,
                      *("--secure" if key == "secure" and self.is_secure else f"--set={key}={value}"
                        for key, value in settings.items()))

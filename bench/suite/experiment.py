@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -54,11 +54,12 @@ class Experiment:
 
     @contextmanager
     def start_cluster(self, partition_count: int = PARTITION_COUNT,
-                      cpus_per_node: int = 2) -> Iterator[Cluster]:
+                      cpus_per_node: int = 2, **settings: object) -> Iterator[Cluster]:
         """Starts a new cluster. It has the topic TOPIC unless partition_count is 0."""
         with tempfile.TemporaryDirectory(dir=self.data_directory) as directory:
-            cluster = self.system.cluster_class(self.system, Path(directory), self.base_port,
-                                                cpus_per_node)
+            system = replace(self.system, settings={
+                **{key: str(value) for key, value in settings.items()}, **self.system.settings})
+            cluster = system.cluster_class(system, Path(directory), self.base_port, cpus_per_node)
             try:
                 cluster.start_nodes()
                 if partition_count:

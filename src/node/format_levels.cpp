@@ -32,9 +32,9 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
 
 }  // namespace
 
-FormatLevels::FormatLevels(const ShardSet& shards, storage::NodeStore& store,
-                           control::NodeReport report)
-    : shards_(shards), store_(store), report_(std::move(report)) {
+FormatLevels::FormatLevels(const ShardSet& shards, const ShardSet& all_shards,
+                           storage::NodeStore& store, control::NodeReport report)
+    : shards_(shards), all_shards_(all_shards), store_(store), report_(std::move(report)) {
   report_.format_level = store.get_record().format_level;
   report_.format_floor = store.get_record().format_floor;
 }
@@ -68,7 +68,7 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
 void FormatLevels::set_levels(FormatVersion level, FormatVersion floor) {
   store_.set_format_levels(level, floor, [=, this] {
     log_info("event=format_levels_changed level={} floor={}", level, floor);
-    shards_.post_to_all([level](Shard& shard) { shard.set_format_level(level); });
+    all_shards_.post_to_all([level](Shard& shard) { shard.set_format_level(level); });
     report_.format_level = level;
     report_.format_floor = floor;
     is_busy_ = false;

@@ -9,7 +9,8 @@ namespace vrlog::node {
 // for the control group.
 class FormatLevels {
  public:
-  FormatLevels(const ShardSet& shards, storage::NodeStore& store, control::NodeReport report);
+  FormatLevels(const ShardSet& shards, const ShardSet& all_shards, storage::NodeStore& store,
+               control::NodeReport report);
 
   const control::NodeReport& get_report() const { return report_; }
 
@@ -21,6 +22,8 @@ class FormatLevels {
   void lower_floor(FormatVersion floor);
 
   const ShardSet& shards_;
+  // Includes the frontends.
+  const ShardSet& all_shards_;
   storage::NodeStore& store_;
   control::NodeReport report_;
   bool is_busy_ = false;

@@ -27,7 +27,11 @@ Buffer find_node_file(const storage::DataDirectory& directory, std::string_view 
 class RunningNode final : public Node, NodeServices, control::AgentHost {
  public:
   RunningNode(NodeOptions options, io::EventLoop& loop, NodeEnvironment& environment)
-      : options_(std::move(options)), loop_(loop), environment_(environment), shards_{loop} {
+      : options_(std::move(options)),
+        loop_(loop),
+        environment_(environment),
+        shards_{loop},
+        all_shards_{loop} {
     options_.kafka.node_id = options_.node_id;
   }
 
@@ -50,26 +54,31 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
     std::vector<RequestExchange*> exchanges;
     control::NodeReport report;
-    const auto shard_count = static_cast<std::uint32_t>(loops.size());
-    for (std::uint32_t index = 0; index < shard_count; ++index) {
-      shards_.shards.push_back(
+    const std::uint32_t shard_count = directory.node.shard_count;
+    for (std::uint32_t index = 0; index < loops.size(); ++index) {
+      owned_shards_.push_back(
           std::make_unique<Shard>(options_, identity_, net::PeerNetwork::Shard{index, shard_count},
                                   *loops[index], static_cast<NodeServices&>(*this)));
+      all_shards_.shards.push_back(&get_shard(index));
       exchanges.push_back(&get_shard(index).get_exchange());
+      if (index >= shard_count) continue;
+      shards_.shards.push_back(&get_shard(index));
       report.wal_positions.push_back(directory.shards[index].wal_position);
     }
     Shard& first_shard = get_shard(0);
-    levels_.emplace(shards_, *store_, report);
+    levels_.emplace(shards_, all_shards_, *store_, report);
     verifier_.emplace(loop_, first_shard.get_caller(), first_shard.get_view());
     agent_ = control::Agent::create_agent(make_agent_options(directory, report.wal_positions),
                                           loop_, first_shard.get_network(), *this);
-    for (const auto& shard : shards_.shards) {
-      shard->get_exchange().connect_shards(exchanges);
+    for (Shard* shard : shards_.shards) {
       TRY(shard->open_storage(directory.shards[shard->get_index()]));
+    }
+    for (Shard* shard : all_shards_.shards) {
+      shard->get_exchange().connect_shards(exchanges, shard_count);
       shard->set_format_level(directory.node.format_level);
     }
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
-    for (const auto& shard : shards_.shards) shard->apply_metadata(agent_->get_metadata());
+    for (Shard* shard : all_shards_.shards) shard->apply_metadata(agent_->get_metadata());
     return {};
   }
 
@@ -77,7 +86,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     client_listener_ = TRY(loop_.get_network().listen_on(
         options_.kafka_listen_address, io::StreamKind::kClient,
         [this](std::unique_ptr<io::Socket> socket) {
-          choose_client_shard().post_task([socket = std::move(socket)](Shard& shard) mutable {
+          assign_client([socket = std::move(socket)](Shard& shard) mutable {
             shard.get_server().adopt_socket(std::move(socket));
           });
         }));
@@ -99,7 +108,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void collect_statistics(Function<void(NodeStatistics)> on_done) override {
-    shards_.query_all(
+    all_shards_.query_all(
         std::mem_fn(&Shard::get_statistics),
         [this, on_done = std::move(on_done)](std::vector<ShardStatistics> shards) mutable {
           on_done({.shards = std::move(shards),
@@ -117,7 +126,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void cancel_drain() override { set_draining(false); }
 
   void redirect_clients() override {
-    shards_.post_to_all([](Shard& shard) { shard.get_backend().redirect_clients(); });
+    all_shards_.post_to_all([](Shard& shard) { shard.get_backend().redirect_clients(); });
   }
 
   void release_storage(Task on_released) override {
@@ -129,12 +138,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     });
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();
-      shards_.run_on_all(std::mem_fn(&Shard::release_storage),
-                         [this, on_released = std::move(on_released)]() mutable {
-                           levels_.reset();
-                           store_.reset();
-                           on_released();
-                         });
+      all_shards_.run_on_all(std::mem_fn(&Shard::release_storage),
+                             [this, on_released = std::move(on_released)]() mutable {
+                               levels_.reset();
+                               store_.reset();
+                               on_released();
+                             });
     };
     waiter_.wait_until(check_checkpointed, kFinalCheckpointTimeout, std::move(release));
   }
@@ -146,7 +155,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       bind_to_loop(
           loop_, std::ref(on_exported_))(ExportedConnection{std::move(socket), std::move(session)});
     };
-    shards_.run_on_all(
+    all_shards_.run_on_all(
         [pass_connection](Shard& shard, Task on_shard_done) {
           shard.get_server().export_connections(pass_connection, std::move(on_shard_done));
         },
@@ -154,7 +163,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void import_connection(ExportedConnection connection) override {
-    choose_client_shard().post_task([connection = std::move(connection)](Shard& shard) mutable {
+    assign_client([connection = std::move(connection)](Shard& shard) mutable {
       shard.get_server().import_connection(std::move(connection.socket), connection.session);
     });
   }
@@ -184,7 +193,20 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
             .control = options_.control};
   }
 
-  Shard& choose_client_shard() { return get_shard(client_count_++ % shards_.shards.size()); }
+  // Runs adopt on the shard or frontend that will serve a new client connection.
+  void assign_client(Function<void(Shard&)> adopt) {
+    const std::size_t number = client_count_++;
+    const std::size_t shard_count = shards_.shards.size();
+    get_shard(number % shard_count)
+        .post_task([=, this, adopt = std::move(adopt)](Shard& shard) mutable {
+          const std::size_t client_count = shard.get_server().get_statistics().connection_count;
+          if (options_.frontend_count == 0 || client_count < options_.max_shard_client_count) {
+            adopt(shard);
+          } else {
+            get_shard(shard_count + (number % options_.frontend_count)).post_task(std::move(adopt));
+          }
+        });
+  }
 
   void set_draining(bool is_draining) const {
     shards_.post_to_all([is_draining](Shard& shard) {
@@ -194,7 +216,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   // NodeServices
 
-  Shard& get_shard(std::size_t index) override { return *shards_.shards[index]; }
+  Shard& get_shard(std::size_t index) override { return *owned_shards_[index]; }
   control::Agent& get_agent() override { return *agent_; }
   void stop_node(const Error& error) override { environment_.stop_node(error); }
 
@@ -221,7 +243,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
         shard.get_network().set_cluster_id(cluster_id);
         on_shard_done();
       };
-      shards_.run_on_all(tell_network, std::move(on_durable));
+      all_shards_.run_on_all(tell_network, std::move(on_durable));
     });
   }
 
@@ -231,26 +253,26 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     if (!levels_) return {};
     levels_->poll_shards(agent_->get_metadata());
     if (load_.is_sample_due(loop_.get_monotonic_time())) {
-      shards_.query_all([](Shard& shard) { return shard.get_server().get_statistics(); },
-                        [this](const std::vector<kafka::ServerStatistics>& shards) {
-                          load_.add_sample(loop_.get_monotonic_time(), shards);
-                        });
+      all_shards_.query_all([](Shard& shard) { return shard.get_server().get_statistics(); },
+                            [this](const std::vector<kafka::ServerStatistics>& shards) {
+                              load_.add_sample(loop_.get_monotonic_time(), shards);
+                            });
     }
     return load_.add_load(levels_->get_report());
   }
 
   void publish_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) override {
-    shards_.post_to_all([metadata](Shard& shard) { shard.apply_metadata(metadata); });
+    all_shards_.post_to_all([metadata](Shard& shard) { shard.apply_metadata(metadata); });
     if (levels_) levels_->poll_shards(std::move(metadata));
   }
 
   void publish_leaders(std::vector<control::LeaderInfo> changes) override {
-    shards_.post_to_all([shared = std::make_shared<const decltype(changes)>(std::move(changes))](
-                            Shard& shard) { shard.apply_leaders(*shared); });
+    all_shards_.post_to_all([shared = std::make_shared<const decltype(changes)>(std::move(
+                                 changes))](Shard& shard) { shard.apply_leaders(*shared); });
   }
 
   void publish_down_nodes(std::set<NodeId> down_nodes) override {
-    shards_.post_to_all([down_nodes](Shard& shard) { shard.apply_down_nodes(down_nodes); });
+    all_shards_.post_to_all([down_nodes](Shard& shard) { shard.apply_down_nodes(down_nodes); });
   }
 
   void handle_join_refusal(const Error& error) override { stop_node(error); }
@@ -269,7 +291,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   io::EventLoop& loop_;
   NodeEnvironment& environment_;
   net::PeerIdentity identity_;
+  std::vector<std::unique_ptr<Shard>> owned_shards_;
+  // The shards that host replicas, and those followed by the frontends.
   ShardSet shards_;
+  ShardSet all_shards_;
   ConditionWaiter waiter_{shards_};
   LoadMeter load_;
   // Both are absent once the storage is released.
@@ -288,19 +313,21 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
                                               const std::vector<io::EventLoop*>& loops,
                                               NodeEnvironment& environment) {
+  CHECK(loops.size() > options.frontend_count, "loop count={}", loops.size());
+  const auto shard_count = static_cast<std::uint32_t>(loops.size() - options.frontend_count);
   io::EventLoop& loop = *loops.front();
   storage::DataDirectory directory = TRY(storage::inspect_directory(
       loop.get_disk(), {.path = options.data_directory,
                         .node_id = options.node_id,
-                        .shard_count = static_cast<std::uint32_t>(loops.size()),
+                        .shard_count = shard_count,
                         .support = make_format_support(options.format_versions),
                         .storage = options.storage}));
   TRY(check_checkpoints(directory));
-  if (!directory.is_empty && directory.shards.size() != loops.size()) {
+  if (!directory.is_empty && directory.shards.size() != shard_count) {
     return make_error(ErrorCode::kRefused,
                       "data_directory={:?} was formatted with shard_count={}, not {}; restore that "
                       "setting",
-                      options.data_directory, directory.shards.size(), loops.size());
+                      options.data_directory, directory.shards.size(), shard_count);
   }
   TRY(storage::start_directory(loop, directory));
   auto node = std::make_unique<RunningNode>(options, loop, environment);

@@ -42,6 +42,11 @@ struct NodeOptions {
   kafka::ServerOptions kafka;
   control::ControlOptions control;
 
+  // This many of the event loops host no replica. They take the client connections that a shard
+  // gets beyond max_shard_client_count, which moves socket, TLS and validation work off the shard.
+  std::uint32_t frontend_count = 0;
+  std::uint32_t max_shard_client_count = 64;
+
   Duration tick_interval = vsr::kTickInterval;
   Duration heartbeat_interval = vsr::kHeartbeatInterval;
   // How long a request waits for its group to have a reachable primary.
@@ -50,6 +55,7 @@ struct NodeOptions {
   Duration checkpoint_interval = 60s;
   // How long a preferred primary must be caught up before it takes a group back.
   Duration primary_return_delay = 500ms;
+  Duration spare_backup_delay{};
   // Committed entries that each shard keeps in memory for peers that are catching up.
   std::uint64_t entry_cache_size = std::uint64_t{16} << 20U;
   std::uint64_t transfer_chunk_size = std::uint64_t{1} << 20U;

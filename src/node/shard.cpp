@@ -51,12 +51,17 @@ Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
 }
 
 void Shard::release_storage(Task on_released) {
-  storage_->replicas.close_replicas(
-      bind_to_loop(loop_, [this, on_released = std::move(on_released)]() mutable {
-        released_logs_ = storage_->replicas.take_closed_logs();
-        storage_.reset();
-        on_released();
-      }));
+  is_released_ = true;
+  if (storage_) {
+    storage_->replicas.close_replicas(
+        bind_to_loop(loop_, [this, on_released = std::move(on_released)]() mutable {
+          released_logs_ = storage_->replicas.take_closed_logs();
+          storage_.reset();
+          on_released();
+        }));
+  } else {
+    loop_.post_task(std::move(on_released));
+  }
   network_->stop_serving();
   exchange_.forward_local_requests();
   // A request on a route that was idle during the drain would wait for the successor to boot.
@@ -69,6 +74,7 @@ void Shard::handle_tick() {
   storage_->replicas.handle_tick(now);
   const std::int64_t ticks_per_heartbeat = options_.heartbeat_interval / options_.tick_interval;
   if (storage_->tick_count++ % std::max<std::int64_t>(ticks_per_heartbeat, 1) == 0) {
+    storage_->replicas.get_context().sender.flush_frames();
     storage_->heartbeats.send_heartbeats(storage_->replicas, now);
   }
 }
@@ -132,14 +138,14 @@ std::vector<NodeId> Shard::list_candidates(GroupId group) {
   std::vector<NodeId> candidates;
   std::vector<NodeId> unlikely_candidates;
   const auto add_candidate = [&](NodeId node) {
-    const bool is_down = node == options_.node_id ? !storage_ : view_.down_nodes.contains(node);
+    const bool is_down = node == options_.node_id ? is_released_ : view_.down_nodes.contains(node);
     std::vector<NodeId>& list = is_down ? unlikely_candidates : candidates;
     if (node != NodeId{} && std::ranges::count(list, node) == 0) list.push_back(node);
   };
   const control::Assignment* assignment = view_.metadata->find_assignment(group);
   if (assignment == nullptr) return candidates;
   // The local replica knows the primary first, and holds the probe during a view change.
-  if (storage_ && assignment->includes_node(options_.node_id)) add_candidate(options_.node_id);
+  if (!is_released_ && assignment->includes_node(options_.node_id)) add_candidate(options_.node_id);
   if (const control::LeaderInfo* leader = view_.find_leader(group)) add_candidate(leader->leader);
   for (const format::Member& member : assignment->membership.members) add_candidate(member.node);
   for (const NodeId node : assignment->target_nodes) add_candidate(node);
@@ -195,7 +201,7 @@ void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   } else if (disconnection.lane == net::Lane::kBulk) {
     caller_.handle_disconnection(disconnection.node);
   } else if (disconnection.was_reset && storage_) {
-    for (std::uint32_t index = 0; index < position_.count; ++index) {
+    for (std::uint32_t index = 0; index < position_.count + options_.frontend_count; ++index) {
       node_.get_shard(index).post_task([node = disconnection.node](Shard& shard) {
         shard.view_.reset_times[node] = shard.loop_.get_monotonic_time();
         ++shard.view_.generation;

@@ -31,7 +31,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void apply_down_nodes(std::set<NodeId> down_nodes) { view_.down_nodes = std::move(down_nodes); }
   void set_format_level(FormatVersion level);
 
-  // Returns null once the storage is released.
+  // Returns null on a frontend, and once the storage is released.
   ReplicaSet* get_replicas() { return storage_ ? &storage_->replicas : nullptr; }
   std::size_t get_index() const { return position_.index; }
   const ClusterView& get_view() const { return view_; }
@@ -100,7 +100,9 @@ class Shard final : net::PeerHost, RequestHandler {
   RequestExchange exchange_;
   Router router_;
   ReplicaCaller caller_;
+  // Null on a frontend, and after release_storage.
   std::unique_ptr<Storage> storage_;
+  bool is_released_ = false;
   // Freeing a full entry cache would stall the clients of a released shard for tens of
   // milliseconds.
   std::vector<vsr::Log> released_logs_;

@@ -6,20 +6,20 @@
 
 namespace vrlog::node {
 
-// Runs an action on every shard of a node. Call it on shard 0, where on_done runs too. Each shard
-// gets its own copy of the action.
+// Runs an action on the first shards of a node. Call it on shard 0, where on_done runs too. Each
+// shard gets its own copy of the action.
 struct ShardSet {
   io::EventLoop& loop;
-  std::vector<std::unique_ptr<Shard>> shards;
+  std::vector<Shard*> shards;
 
   void post_to_all(const auto& action) const {
-    for (const auto& shard : shards) shard->post_task(action);
+    for (Shard* shard : shards) shard->post_task(action);
   }
 
   // Calls action(shard, on_shard_done), and on_done once every shard has called on_shard_done.
   void run_on_all(const auto& action, Task on_done) const {
     const Completion completion(std::move(on_done));
-    for (const auto& shard : shards) {
+    for (Shard* shard : shards) {
       shard->post_task([action, part = bind_to_loop(loop, completion.add_part())](
                            Shard& target) mutable { action(target, Task(std::move(part))); });
     }

@@ -1,7 +1,5 @@
 #include "cli/dev/layout.h"
 
-#include <thread>
-
 #include "cli/certificates.h"
 #include "cli/output.h"
 #include "node/config/config.h"
@@ -66,7 +64,6 @@ Settings make_node_settings(const Layout& layout, NodeId id) {
   std::ranges::generate(seeds, [&, index = 0]() mutable { return make_address(index++, 1); });
   const std::int64_t index = id.value - 1;
   const bool is_small = layout.node_count > kMaxDefaultProfileNodeCount;
-  const bool has_two_cores = std::thread::hardware_concurrency() >= 2 * layout.node_count;
   Settings settings = layout.settings;
   settings.insert({{"node_id", fmt::format("{}", id)},
                    {"rack", fmt::format("rack-{}", index % layout.rack_count)},
@@ -77,8 +74,7 @@ Settings make_node_settings(const Layout& layout, NodeId id) {
                    {"admin_listen_address", make_address(index, 2)},
                    {"pid_file", "pid"},
                    {"binary_link", "vrlog"},
-                   {"profile", is_small ? "small" : "default"},
-                   {"shard_count", has_two_cores && !is_small ? "2" : "1"}});
+                   {"profile", is_small ? "small" : "default"}});
   if (layout.is_secure) {
     settings.insert({{"tls_ca_file", "../tls/ca.crt"},
                      {"tls_certificate_file", fmt::format("../tls/node-{}.crt", id)},

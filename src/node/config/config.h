@@ -24,8 +24,8 @@ struct NodeConfig {
   io::Address admin_listen_address;
 
   Profile profile = Profile::kDefault;
-  // Applies when the data directory is formatted. 0 selects a count from the available cores.
-  std::uint32_t shard_count = 0;
+  // Applies when the data directory is formatted.
+  std::uint32_t shard_count = 1;
   LogLevel log_level = LogLevel::kInfo;
 
   // Absolute paths, or empty if unset.

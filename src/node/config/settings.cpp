@@ -61,9 +61,13 @@ std::vector<Setting> bind_process_settings(NodeConfig& config) {
       {"profile",
        bind_choice(config.profile, {{"default", Profile::kDefault}, {"small", Profile::kSmall}}),
        "Selects the defaults of the tuning settings. small fits hundreds of nodes on a machine."},
-      {"shard_count", bind_integer(config.shard_count, 0, 256),
+      {"shard_count", bind_integer(config.shard_count, 1, 256),
        "Event-loop threads, each with its own WAL. It is fixed when the data directory is "
-       "formatted. 0 selects it from the available cores."},
+       "formatted."},
+      {"frontend_count", bind_integer(config.options.frontend_count, 0, 256),
+       "Further event-loop threads, which serve the client connections beyond 64 a shard."},
+      {"spare_backup_delay", bind_duration(config.options.spare_backup_delay, 0ms, 10ms),
+       "Holds the Prepares for backups beyond a majority."},
       {"log_level",
        bind_choice(config.log_level, {{"debug", LogLevel::kDebug},
                                       {"info", LogLevel::kInfo},
@@ -183,8 +187,8 @@ NodeConfig make_default_config(Profile profile) {
   NodeOptions& options = config.options;
   options.kafka_listen_address = {"127.0.0.1", 9092};
   options.peer_listen_address = {"127.0.0.1", 9093};
+  options.frontend_count = profile == Profile::kSmall ? 0 : 1;
   if (profile == Profile::kSmall) {
-    config.shard_count = 1;
     options.entry_cache_size = 2 * kMiB;
     options.transfer_chunk_size = 256 * kKiB;
     options.scrub_rate = 256 * kKiB;

@@ -1,6 +1,5 @@
 #include "node/process/node_runtime.h"
 
-#include <sched.h>
 #include <sysexits.h>
 #include <nlohmann/json.hpp>
 
@@ -23,16 +22,11 @@ constexpr Duration kRedirectPeriod = 200ms;
 constexpr Duration kCallTimeout = 30s;
 // Short, because the rollback of a crashing release has no control quorum to wait for.
 constexpr Duration kAdminTimeout = 3s;
-constexpr int kMaxAutomaticShardCount = 2;
 
 Result<std::uint32_t> choose_shard_count(const NodeConfig& config) {
   const auto record =
       TRY(storage::read_node_record(io::get_linux_disk(), make_inspection_options(config.options)));
-  if (record) return record->shard_count;
-  if (config.shard_count != 0) return config.shard_count;
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof(cores), &cores) != 0) return kMaxAutomaticShardCount;
-  return std::min(CPU_COUNT(&cores), kMaxAutomaticShardCount);
+  return record ? record->shard_count : config.shard_count;
 }
 
 }  // namespace
@@ -75,7 +69,8 @@ Result<> NodeRuntime::boot_node() {
   certificate_times_ = read_certificate_times();
   loop_options_ = TRY(make_loop_options(config_));
   loop_options_.listeners = listeners_;
-  std::vector<io::EventLoop*> loops(TRY(choose_shard_count(config_)));
+  std::vector<io::EventLoop*> loops(TRY(choose_shard_count(config_)) +
+                                    config_.options.frontend_count);
   for (io::EventLoop*& loop : loops) {
     loop = loops_.emplace_back(TRY(io::create_event_loop(loop_options_))).get();
   }

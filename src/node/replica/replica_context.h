@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/options.h"
+#include "node/replica/prepare_sender.h"
 #include "node/replica/replica_caller.h"
 #include "node/replica/transfer_limiter.h"
 #include "node/statistics.h"
@@ -26,7 +27,7 @@ class ReplicaOwner {
 struct ReplicaContext {
   const NodeOptions& options;
   io::EventLoop& loop;
-  net::PeerNetwork& network;
+  PrepareSender& sender;
   ReplicaCaller& caller;
   storage::ShardStore& store;
   storage::SegmentCache& segment_cache;

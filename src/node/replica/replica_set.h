@@ -126,6 +126,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   storage::ShardStore store_;
   storage::SegmentCache segment_cache_;
   TransferLimiter limiter_;
+  PrepareSender sender_;
   ReplicaContext context_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
   std::map<GroupId, Slot> slots_;

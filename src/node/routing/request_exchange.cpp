@@ -20,8 +20,10 @@ void RequestExchange::pass_messages(RequestExchange& target, std::vector<Message
   target.loop_.post_task([action, moved = std::move(messages)]() mutable { action(moved); });
 }
 
-void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchanges) {
+void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchanges,
+                                     std::size_t host_count) {
   exchanges_ = exchanges;
+  host_count_ = host_count;
   const std::size_t own_index = std::ranges::find(exchanges, this) - exchanges.begin();
   for (RequestExchange* target : exchanges) {
     const auto execute = [target, own_index](Requests& requests) {
@@ -37,7 +39,7 @@ void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchan
 
 void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
   if (node == node_id_) {
-    const std::size_t index = get_shard_index(request.group, exchanges_.size());
+    const std::size_t index = get_shard_index(request.group, host_count_);
     shard_requests_[index]->add_message(std::move(request));
     return;
   }
@@ -54,7 +56,7 @@ void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
                                                 ForwardedRequests forwarded) {
   std::vector<Requests> requests_by_shard(exchanges_.size());
   for (RoutedRequest& request : forwarded.requests) {
-    const std::size_t index = get_shard_index(request.group, exchanges_.size());
+    const std::size_t index = get_shard_index(request.group, host_count_);
     requests_by_shard[index].push_back(std::move(request));
   }
   for (std::size_t index = 0; index < exchanges_.size(); ++index) {

@@ -25,8 +25,9 @@ class RequestExchange {
                   RequestHandler& handler)
       : node_id_(node_id), loop_(loop), peers_(peers), handler_(handler) {}
 
-  // exchanges has one element for each shard of the node, this one included.
-  void connect_shards(const std::vector<RequestExchange*>& exchanges);
+  // exchanges has one element for each shard of the node, this one included. The first host_count
+  // of them host replicas.
+  void connect_shards(const std::vector<RequestExchange*>& exchanges, std::size_t host_count);
 
   void send_request(NodeId node, RoutedRequest&& request);
 
@@ -51,6 +52,7 @@ class RequestExchange {
   io::EventLoop& loop_;
   const PeerSender& peers_;
   RequestHandler& handler_;
+  std::size_t host_count_ = 1;
   // Indexed by shard.
   std::vector<RequestExchange*> exchanges_;
   std::vector<OutboxPointer<RoutedRequest>> shard_requests_;
