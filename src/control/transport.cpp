@@ -18,11 +18,16 @@ void Transport::send_request(NodeId node, const Message& message) {
   if (node == local_node_ && has_loopback_) {
     deliver_locally(encode_frame(message));
   } else {
-    network_.send_frame(node, net::Lane::kRequest, encode_frame(message));
+    const auto peer = peer_max_versions_.find(node);
+    const FormatVersion version =
+        peer == peer_max_versions_.end() ? version_ : std::min(version_, peer->second);
+    network_.send_frame(node, net::Lane::kRequest, encode_message(message, version));
   }
 }
 
-void Transport::send_reply(Sender sender, const Message& message) { send_encoded_reply(sender.connection, encode_message(message, std::min(version_, sender.max_version)));
+void Transport::send_reply(Sender sender, const Message& message) {
+  send_encoded_reply(sender.connection,
+                     encode_message(message, std::min(version_, sender.max_version)));
 }
 
 void Transport::send_encoded_reply(net::ConnectionId connection, const Buffer& frame) {

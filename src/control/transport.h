@@ -9,8 +9,8 @@ namespace vrlog::control {
 struct Sender {
   NodeId node;
   net::ConnectionId connection;
-// The highest format version that the sender reads.
-FormatVersion max_version = format::VersionRange{}.max;
+  // The highest format version that the sender reads.
+  FormatVersion max_version = format::VersionRange{}.max;
 };
 
 // Carries control messages to any node, the local one included, and matches calls with replies.
@@ -22,14 +22,18 @@ class Transport {
             Receiver local_receiver);
 
   void set_format_version(FormatVersion version) { version_ = version; }
+  // A node that was down during a revert can be above the versions of the builds that it meets.
+  void set_peer_max_version(NodeId node, FormatVersion version) {
+    peer_max_versions_[node] = version;
+  }
   // From now on the local node ID means the successor process.
   void disable_loopback() { has_loopback_ = false; }
 
   Buffer encode_frame(const Message& message) const { return encode_message(message, version_); }
   void send_request(NodeId node, const Message& message);
   bool is_too_old(Sender sender) const { return sender.max_version < version_; }
-// A sender that is too old gets message in its own version, so that it can read its refusal.
-void send_reply(Sender sender, const Message& message);
+  // A sender that is too old gets message in its own version, so that it can read its refusal.
+  void send_reply(Sender sender, const Message& message);
   void send_encoded_reply(net::ConnectionId connection, const Buffer& frame);
 
   // Calls on_reply once, never inside this call. kUnavailable means that request had no effect, and
@@ -67,6 +71,7 @@ void send_reply(Sender sender, const Message& message);
   net::PeerNetwork& network_;
   Receiver local_receiver_;
   FormatVersion version_ = format::kSupportedVersions.min;
+  std::map<NodeId, FormatVersion> peer_max_versions_;
   bool has_loopback_ = true;
   std::uint64_t last_call_id_ = 0;
   std::map<std::uint64_t, PendingCall> calls_;

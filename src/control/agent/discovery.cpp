@@ -30,9 +30,12 @@ void Discovery::learn_address(NodeId node, const io::Address& address, MetadataV
 void Discovery::learn_peer(const net::PeerIdentity& peer) {
   const ClusterMetadata& metadata = cache_.get_latest();
   if (metadata.version == MetadataVersion{}) {
-context_.transport.set_format_version(std::max(context_.options.node.format_versions.min, peer.format_support.versions.min));
-}
-if (peer.cluster_id != ClusterId{}) { joined_peer_ = peer.node_id;
+    context_.transport.set_format_version(
+        std::max(context_.options.node.format_versions.min, peer.format_support.versions.min));
+  }
+  if (peer.cluster_id != ClusterId{}) {
+    joined_peer_ = peer.node_id;
+    context_.transport.set_peer_max_version(peer.node_id, peer.format_support.versions.max);
   } else if (metadata.nodes.contains(peer.node_id)) {
     // It may be a second process with the same node ID.
     return;
@@ -168,9 +171,10 @@ DiscoverReply Discovery::handle_discover(const DiscoverRequest& request, NodeId 
   if (reply.cluster_id != ClusterId{}) {
     candidates_.clear();
     const ClusterMetadata& metadata = cache_.get_latest();
-if (metadata.version == MetadataVersion{1} && request.node.format_versions.contains(metadata.formats.level)) {
-reply.founding_snapshot = metadata.make_snapshot();
-}
+    if (metadata.version == MetadataVersion{1} &&
+        request.node.format_versions.contains(metadata.formats.level)) {
+      reply.founding_snapshot = metadata.make_snapshot();
+    }
     return reply;
   }
   const MonotonicTime now = context_.get_time();

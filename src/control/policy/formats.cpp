@@ -10,12 +10,13 @@ bool is_selected(const std::set<TopicId>& topics, TopicId topic) {
   return topics.empty() || topics.contains(topic);
 }
 
-void change_formats(ClusterView& view, FormatState formats,
+void change_formats(ClusterView& view, const FormatState& formats,
                     std::vector<TopicDefinition> topics = {}) {
   log_info("event=formats_changed level={} floor={} topic_count={}", formats.level, formats.floor,
            topics.size());
-  formats.change_version = view.get_metadata().version + 1;
-  view.change_metadata({.formats = std::move(formats), .topics = std::move(topics)});
+  MetadataDelta delta{.formats = formats, .topics = std::move(topics)};
+  delta.formats->change_version = view.get_metadata().version + 1;
+  view.change_metadata(std::move(delta));
 }
 
 // Brings the versions of the selected topics, and the cluster's level if all are, into range.
@@ -30,7 +31,7 @@ void clamp_versions(ClusterView& view, const std::set<TopicId>& selection,
     topics.emplace_back(*topic).format_version =
         std::clamp(topic->format_version, range.min, range.max);
   }
-  change_formats(view, std::move(formats), std::move(topics));
+  change_formats(view, formats, std::move(topics));
 }
 
 // Returns "<group> <problem>" for the first selected group that has no primary or for which
@@ -222,7 +223,7 @@ void cancel_pending_finalize(ClusterView& view) {
   log_warning("event=finalize_cancelled format_version={}", formats.pending_finalize->version);
   formats.floor = formats.pending_finalize->previous_floor;
   formats.pending_finalize.reset();
-  change_formats(view, std::move(formats));
+  change_formats(view, formats);
 }
 
 void advance_format_change(ClusterView& view) {
@@ -239,7 +240,7 @@ void advance_format_change(ClusterView& view) {
   if (formats.floor > highest && find_unconverted_node(view).empty() &&
       find_unconverted_group(view, {}).empty()) {
     formats.floor = highest;
-    change_formats(view, std::move(formats));
+    change_formats(view, formats);
   }
 }
 

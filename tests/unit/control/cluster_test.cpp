@@ -81,20 +81,38 @@ TEST(Cluster, GrowsChangesReplicaCountsAndRebuildsALostNode) {
 }
 
 // The schemas of this build are defined for every version, so the nodes can declare a second one.
-TEST(Cluster, FinalizesRevertsWithANodeDownAndRollsBack) {
-  const format::VersionRange old_versions{format::kFormat1, format::kFormat1};
-  node::NodeOptions options;
-  options.format_versions = {format::kFormat1, FormatVersion{2}};
+node::NodeOptions set_max_version(node::NodeOptions options, std::uint16_t version) {
+  options.format_versions = {format::kFormat1, FormatVersion{version}};
   options.replica.readable_versions = options.format_versions;
-  NodeCluster cluster(3, 3, options);
+  return options;
+}
+
+void roll_back_node(TestNode& node) {
+  node.options = set_max_version(node.options, 1);
+  node.start_process();
+}
+
+TEST(Cluster, ANodeThatMissedARevertRegistersWithOlderBuilds) {
+  NodeCluster cluster(3, 3, set_max_version({}, 2));
+  cluster.initialize_cluster();
+  cluster.poll_admin(1, "upgrade.finalize", {});
+  cluster.get_node(3).kill_process();
+  cluster.poll_admin(1, "upgrade.revert", {{"format_version", 1}});
+  for (const int node : {1, 2}) roll_back_node(cluster.get_node(node));
+  cluster.get_node(3).start_process();
+  cluster.poll_admin(3, "cluster.status", {},
+                     {{"has_control_quorum", true}, {"live_node_count", 3}});
+}
+
+TEST(Cluster, FinalizesRevertsWithANodeDownAndRollsBack) {
+  NodeCluster cluster(3, 3, set_max_version({}, 2));
   cluster.initialize_cluster();
   cluster.poll_admin(1, "upgrade.finalize", {});
   EXPECT_EQ(cluster.call_admin(1, "upgrade.status")["groups_by_format"],
             Json::parse(R"([{"format_version": 2, "group_count": 7}])"));
 
   TestNode& old_node = cluster.add_machine(4);
-  old_node.options.format_versions = old_versions;
-  old_node.start_process();
+  roll_back_node(old_node);
   ASSERT_TRUE(cluster.world.run_until([&] { return old_node.exit_error.has_value(); }, 10s));
   EXPECT_EQ(old_node.exit_error->code, ErrorCode::kUnsupportedVersion);
 
@@ -105,8 +123,7 @@ TEST(Cluster, FinalizesRevertsWithANodeDownAndRollsBack) {
   cluster.wait_until_healthy(3);
   cluster.poll_admin(1, "upgrade.revert", {{"format_version", 1}});
   for (const int node : {1, 2, 3}) {
-    cluster.get_node(node).options.format_versions = old_versions;
-    cluster.get_node(node).start_process();
+    roll_back_node(cluster.get_node(node));
     cluster.wait_until_healthy(node);
   }
 }
