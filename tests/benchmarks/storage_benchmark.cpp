@@ -88,6 +88,8 @@ class Benchmark {
     const Duration create_time = time_calls(scenario_.replica_count, &ShardStore::create_replica);
     const Duration view_change_time =
         time_calls(std::min(scenario_.replica_count, 48U), &ShardStore::write_state);
+    close_shards();
+    const Duration clean_boot_time = boot_shards();
     const std::clock_t start_cpu = std::clock();
     append_entries();
     const double core_count = static_cast<double>(std::clock() - start_cpu) / CLOCKS_PER_SEC / 2;
@@ -95,13 +97,14 @@ class Benchmark {
     std::uint64_t write_count = 0;
     for (const auto& shard : shards_) write_count += shard->store.get_statistics().wal_write_count;
     fmt::print(
-        "| {} | {} | {} | {} | {} | {:.2f} | {:.2f} | {} | {:.2f} | {:.1f} | {:.1f} | {:.0f} |\n",
+        "| {} | {} | {} | {} | {} | {:.2f} | {:.2f} | {} | {:.2f} | {:.1f} | {:.1f} | {:.0f} | "
+        "{:.0f} |\n",
         scenario_.replica_count, scenario_.log_count, scenario_.writes_in_flight,
         scenario_.entries_per_second, scenario_.body_size,
         to_milliseconds(latencies_[latencies_.size() / 2]),
         to_milliseconds(latencies_[latencies_.size() * 99 / 100]), write_count / 2, core_count,
         to_milliseconds(create_time), to_milliseconds(view_change_time),
-        to_milliseconds(boot_shards()));
+        to_milliseconds(boot_shards()), to_milliseconds(clean_boot_time));
     shards_.clear();
     CHECK(remove_tree(loop_->get_disk(), options_.path));
   }
@@ -121,6 +124,12 @@ class Benchmark {
       }));
     }
     return Clock::now() - start_time;
+  }
+
+  void close_shards() {
+    pending_count_ = shards_.size();
+    for (const auto& shard : shards_) shard->store.close_store([this] { count_completion(); });
+    loop_->run_until_stopped();
   }
 
   void count_completion() {
@@ -183,7 +192,7 @@ int main(int argument_count, char** arguments) {
   const std::string path = fmt::format("{}/storage-benchmark", arguments[1]);
   fmt::print(
       "| Replicas | Logs | In flight | Entries/s | Bytes | p50 ms | p99 ms | Writes/s | Cores | "
-      "Create ms | View change ms | Boot ms |\n");
+      "Create ms | View change ms | Boot ms | Clean boot ms |\n");
   for (const std::uint32_t rate : {7'500, 100'000}) {
     for (const std::uint32_t replica_count : {6, 1'000}) {
       Benchmark(path, {replica_count, 1, 2, rate, 170}).print_row();

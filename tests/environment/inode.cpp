@@ -58,12 +58,13 @@ void Inode::persist_change(const FileChange& change) {
   }
 }
 
-// Persists either the sectors before torn_sector or a random subset of the sectors.
+// Persists the sectors before torn_sector, a random subset of the sectors, or all the others.
 void Inode::persist_torn_write(const FileChange& change, PowerLossMode mode, Random& random) {
   const std::uint64_t end = change.position + change.bytes.size();
   if (end > durable_content_.get_size() && random.generate_bool()) durable_content_.set_size(end);
   const std::uint64_t torn_sector = random.generate_between(change.position, end - 1) / kSectorSize;
   const bool is_sequential = random.generate_bool();
+  const double keep_probability = random.generate_bool() ? 0.5 : 1.0;
   for (std::uint64_t position = change.position; position < end;) {
     const std::uint64_t sector = position / kSectorSize;
     const std::size_t length = std::min(end, (sector + 1) * kSectorSize) - position;
@@ -72,7 +73,9 @@ void Inode::persist_torn_write(const FileChange& change, PowerLossMode mode, Ran
       std::vector<std::uint8_t> prefix(bytes.data(), bytes.data() + random.generate_below(length));
       if (random.generate_bool(0.25)) random.fill_bytes(prefix);
       durable_content_.write_at(position, prefix);
-    } else if (is_sequential ? sector < torn_sector : random.generate_bool()) {
+    } else if (is_sequential
+                   ? sector < torn_sector
+                   : random.generate_bool(sector == torn_sector ? 0.5 : keep_probability)) {
       durable_content_.write_at(position, bytes);
     }
     position += length;
@@ -81,7 +84,11 @@ void Inode::persist_torn_write(const FileChange& change, PowerLossMode mode, Ran
 
 void Inode::lose_power(PowerLossMode mode, Random& random) {
   for (const FileChange& change : file_changes_) {
-    if (change.is_durable || should_keep_change(mode, random)) {
+    if (mode == PowerLossMode::kGarbleFirstByte && !change.is_durable && !change.bytes.empty()) {
+      persist_change(change);
+      const std::array garbled{static_cast<std::uint8_t>(~*change.bytes.data())};
+      durable_content_.write_at(change.position, garbled);
+    } else if (change.is_durable || should_keep_change(mode, random)) {
       persist_change(change);
     } else if (mode != PowerLossMode::kDropAll && !change.bytes.empty() &&
                random.generate_bool(0.6)) {

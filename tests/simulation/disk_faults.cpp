@@ -51,6 +51,15 @@ void UnreliableDisk::damage_file() {
   } while (files.has_path(path) && position < files.get_file_size(path));
 }
 
+void UnreliableDisk::damage_record(std::string_view text) {
+  environment::FileSystem& files = begin_damage("record", text);
+  for (const std::string& path : files.list_files()) {
+    if (path.find("/segments/") == std::string::npos) continue;
+    const std::size_t position = to_string_view(files.read_file(path)).find(text);
+    if (position != std::string::npos) files.flip_bit(path, position);
+  }
+}
+
 void UnreliableDisk::misplace_write() {
   begin_damage("misplaced_write", "");
   const std::uint64_t mutation_count = random_.generate_below(20);

@@ -4,7 +4,7 @@
 
 namespace vrlog::simulation {
 
-// Changes or loses durable bytes of one node, the only one of its cluster to which that happens.
+// Changes or loses durable bytes of one node.
 class UnreliableDisk {
  public:
   UnreliableDisk(SimulatedNode& node, environment::Random& random) : node_(node), random_(random) {}
@@ -13,6 +13,7 @@ class UnreliableDisk {
 
   // These leave a running node running.
   void damage_file();
+  void damage_record(std::string_view text);
   void misplace_write();
   void capture_image();
   // These cut the power first.

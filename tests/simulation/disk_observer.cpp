@@ -31,7 +31,7 @@ void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operati
     const format::Envelope envelope = format::parse_envelope(rest).value();
     if (envelope.type == format::Entry::kFrameType) {
       const Buffer frame = Buffer::copy_from(rest.first(envelope.get_frame_size()));
-      logs_.record_durable_entry(node_, format::parse_entry(frame).value());
+      logs_.record_durable_entry(node_, format::parse_entry(frame, {}).value());
     }
     rest = rest.subspan(envelope.get_frame_size());
   }
@@ -41,7 +41,7 @@ void DiskObserver::observe_wal_sectors(const environment::DiskOperation& operati
 void DiskObserver::observe_record_slots(const environment::DiskOperation& operation) {
   const Buffer bytes = Buffer::copy_from(operation.bytes);
   for (std::size_t start = 0; start < bytes.size(); start += storage::kSlotSize) {
-    const auto slot = format::parse_frame(bytes.slice(start, storage::kSlotSize))
+    const auto slot = format::parse_frame(bytes.slice(start, storage::kSlotSize), {})
                           .and_then(format::decode_frame<storage::RecordSlot>);
     const auto* record = slot ? std::get_if<storage::ReplicaRecord>(&slot->content) : nullptr;
     if (record != nullptr) observe_state(record->state);

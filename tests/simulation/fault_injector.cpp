@@ -116,6 +116,21 @@ void FaultInjector::add_process_faults() {
     const bool is_power_loss = random_.generate_bool(0.7);
     for (SimulatedNode& node : cluster_.get_nodes()) crash_node(node, is_power_loss);
   });
+  add_fault("power_loss_of_all_during_writes", 2, [this](SimulatedNode&) {
+    const Duration delay = 1ms + (3 * plan_.network.latency.max);
+    for (SimulatedNode& node : cluster_.get_nodes()) node.get_machine().stall_disk(delay + 1ms);
+    append_batches_();
+    world_.run_for(delay);
+    // This leaves an undecidable tail on every disk.
+    const bool should_garble = plan_.profile == Profile::kCrash && random_.generate_bool();
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      environment::PowerLossMode& mode = node.get_machine().get_options().power_loss_mode;
+      const environment::PowerLossMode usual_mode = mode;
+      if (should_garble) mode = environment::PowerLossMode::kGarbleFirstByte;
+      crash_node(node, true);
+      mode = usual_mode;
+    }
+  });
   add_fault("crash_during_write", 4, [this](SimulatedNode& node) {
     const std::uint64_t mutation_count = random_.generate_below(30);
     node.get_machine().inject_fault_after(
@@ -234,12 +249,10 @@ void FaultInjector::add_admin_operations() {
           "topic.create", {{"name", "other"}, {"partitions", choose_value(random_, {1, 1, 7})}});
     }
   });
-  if (kHasFormatChange) {
-    add_fault("format_change", 8, [this](SimulatedNode&) {
-      cluster_.post_admin_call(choose_value(random_, {"upgrade.finalize", "upgrade.revert"}),
-                               json::object());
-    });
-  }
+  add_fault("format_change", 5, [this](SimulatedNode&) {
+    cluster_.post_admin_call(choose_value(random_, {"upgrade.finalize", "upgrade.revert"}),
+                             json::object());
+  });
   if (plan_.node_count == 3) return;
   add_fault("control_move", 2, [this](SimulatedNode&) {
     const std::size_t count = plan_.node_count >= 5 && random_.generate_bool() ? 5 : 3;

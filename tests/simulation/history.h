@@ -13,6 +13,8 @@ class History {
   GroupId get_group() const { return group_; }
   // The offset that follows every record that a client has seen.
   Offset get_end_offset() const;
+  // Returns the unique text that starts the record's value.
+  std::string_view get_record_name(Offset offset) const { return offsets_.at(offset)->name; }
 
   // Returns the value of producer's next record. It is valid as long as the History.
   std::string_view create_record(std::uint32_t producer, std::size_t padding_size);

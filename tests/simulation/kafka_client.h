@@ -40,13 +40,13 @@ class KafkaClient : private io::StreamHandler {
   template <typename Request>
   void send_request(const Request& request, auto on_response) {
     // Later versions of Fetch need the topic's ID.
-    const protocol::ApiVersion version =
+    static constexpr protocol::ApiVersion kVersion =
         std::min<protocol::ApiVersion>(Request::kApi.max_version, 12);
     stream_->write_bytes(
-        protocol::encode_request(request, version, ++correlation_id_, "simulator"));
+        protocol::encode_request(request, kVersion, ++correlation_id_, "simulator"));
     if (handlers_.empty()) timer_->start_timer(timeout_);
-    handlers_.emplace_back([version, id = correlation_id_, on_response](const Buffer& frame) {
-      const auto response = protocol::decode_response<Request>(frame, version, id);
+    handlers_.emplace_back([id = correlation_id_, on_response](const Buffer& frame) {
+      const auto response = protocol::decode_response<Request>(frame, kVersion, id);
       CHECK(response, "{}", response.error().message);
       on_response(*response);
     });

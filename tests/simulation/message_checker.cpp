@@ -67,7 +67,7 @@ void MessageChecker::check_vote(Sender sender, const vsr::Heartbeat& heartbeat,
 }
 
 void MessageChecker::check_message(Sender sender, const vsr::Prepare& prepare) {
-  const format::EpochView view = format::parse_entry(prepare.entry).value().prepared_in;
+  const format::EpochView view = format::parse_entry(prepare.entry, {}).value().prepared_in;
   const Sender first = primaries_.try_emplace({prepare.group, view}, sender).first->second;
   CHECK(first == sender,
         "promise 3: node={} boot={} resumed view={} of group={} from node={} boot={}", sender.node,

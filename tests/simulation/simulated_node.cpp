@@ -19,12 +19,13 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
       shard_count_(shard_count),
       disk_observer_(options_.node_id, logs) {
   machine_.get_file_system().create_directories(options_.data_directory);
+  install_build(Build::kNew);
 }
 
 void SimulatedNode::install_build(Build build) {
   options_.build_id = build == Build::kOld ? "old" : "new";
-  options_.format_versions.max =
-      format::kSupportedVersions.max - (kHasFormatChange && build == Build::kOld ? 1 : 0);
+  options_.format_versions.max = kNewestFormat - (build == Build::kOld ? 1 : 0);
+  options_.replica.readable_versions = options_.format_versions;
 }
 
 void SimulatedNode::post_call(Function<void(node::Node&)> call) {
@@ -92,7 +93,7 @@ void SimulatedNode::stop_node(const Error& error) {
   is_retired_ = is_decommissioning_ && error.code == ErrorCode::kRefused;
   const bool is_rollback_refused = is_rollback_refusal_allowed_ &&
                                    error.code == ErrorCode::kUnsupportedVersion &&
-                                   booted_versions_ != format::kSupportedVersions;
+                                   booted_versions_.max < kNewestFormat;
   if (is_rollback_refused) install_build(Build::kNew);
   CHECK(is_retired_ || is_rollback_refused || allowed_errors_.contains(error.code),
         "node={} stopped: {}", get_id(), error.message);

@@ -6,11 +6,12 @@
 
 namespace vrlog::simulation {
 
-// The old build lacks the highest format version, if there are several.
+// The old build lacks kNewestFormat.
 enum class Build : std::uint8_t { kOld, kNew };
 
-inline constexpr bool kHasFormatChange =
-    format::kSupportedVersions.max > format::kSupportedVersions.min;
+// A build with one format version simulates a second one that has the same schemas.
+inline constexpr FormatVersion kNewestFormat =
+    std::max(format::kSupportedVersions.max, format::kSupportedVersions.min + 1);
 
 // A machine, and the supervisor that restarts its node whenever the process has ended.
 class SimulatedNode final : private node::NodeEnvironment {

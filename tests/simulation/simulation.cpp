@@ -42,11 +42,12 @@ class Simulation {
     SimulationResult result{.mutation_count = cluster_.get_mutation_count()};
     check_recovery();
     if (random_.generate_bool(0.25)) {
+      if (random_.generate_bool(0.3)) damage_every_replica();
       log_info("event=simulator_cuts_all_power");
       for (SimulatedNode& node : cluster_.get_nodes()) node.get_machine().power_off();
       check_recovery();
     }
-    if (kHasFormatChange && random_.generate_bool(0.25)) check_revert();
+    if (random_.generate_bool(0.1)) check_revert();
     result.trace = cluster_.get_trace();
     result.simulated_time = world_.get_elapsed_time();
     for (const History& history : histories_) result.record_count += history.get_end_offset().value;
@@ -145,6 +146,19 @@ class Simulation {
     });
   }
 
+  // Each node loses a different batch of one partition.
+  void damage_every_replica() {
+    world_.run_for(plan_.node.segments.write_interval);
+    const History& history = random_.choose_element(histories_);
+    Offset offset(
+        static_cast<std::int64_t>(random_.generate_below(history.get_end_offset().value)));
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      if (offset >= history.get_end_offset()) return;
+      UnreliableDisk(node, random_).damage_record(history.get_record_name(offset));
+      offset += kMaxBatchRecordCount;
+    }
+  }
+
   void restart_nodes(Build build) {
     for (SimulatedNode& node : cluster_.get_nodes()) {
       node.allow_rollback_refusal(false);
@@ -157,10 +171,9 @@ class Simulation {
   // Once a revert is complete, the old build must boot on every disk and serve every record.
   void check_revert() {
     restart_nodes(Build::kNew);
-    const FormatVersion version = format::kSupportedVersions.max;
-    cluster_.poll_admin_call("upgrade.finalize", {{"format_version", version.value}});
+    cluster_.poll_admin_call("upgrade.finalize", {{"format_version", kNewestFormat.value}});
     check_recovery();
-    cluster_.poll_admin_call("upgrade.revert", {{"format_version", version.value - 1}});
+    cluster_.poll_admin_call("upgrade.revert", {{"format_version", kNewestFormat.value - 1}});
     restart_nodes(Build::kOld);
   }
 

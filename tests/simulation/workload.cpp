@@ -24,7 +24,8 @@ void Producer::append_batch() {
   has_last_batch_pending_ = false;
   environment::Random& random = context_.random;
   Batch& batch = batches_.emplace_back(Batch{.base_sequence = next_sequence_});
-  for (std::uint64_t count = random.generate_between(1, 3); count > 0; --count, ++next_sequence_) {
+  for (std::uint64_t count = random.generate_between(1, kMaxBatchRecordCount); count > 0;
+       --count, ++next_sequence_) {
     const std::size_t padding_size = random.generate_below(random.generate_bool(0.2) ? 800 : 40);
     batch.values.push_back(context_.history.create_record(index_, padding_size));
   }

@@ -6,6 +6,8 @@
 
 namespace vrlog::simulation {
 
+inline constexpr int kMaxBatchRecordCount = 3;
+
 // An idempotent producer with up to five requests in flight. It retries each batch forever.
 class Producer final : public KafkaClient {
  public:
