@@ -105,7 +105,7 @@ class Shard final : net::PeerHost, RequestHandler {
   bool is_released_ = false;
   // Freeing a full entry cache would stall the clients of a released shard for tens of
   // milliseconds.
-  std::vector<vsr::Log> released_logs_;
+  std::list<vsr::Log> released_logs_;
   KafkaBackend backend_;
   std::unique_ptr<kafka::Server> server_;
 };

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <list>
 #include <map>
 
 #include "node/node_services.h"
@@ -39,7 +40,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   // Closes every replica and the store. The set can then only be destroyed.
   void close_replicas(Task on_closed);
-  std::vector<vsr::Log> take_closed_logs() { return std::move(closed_logs_); }
+  std::list<vsr::Log> take_closed_logs() { return std::move(closed_logs_); }
 
   // Returns a running replica, or null.
   HostedReplica* find_replica(GroupId group) const {
@@ -135,7 +136,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::map<GroupId, std::string> reported_problems_;
   // The counters of replicas that no longer exist.
   ReplicaTotals closed_totals_;
-  std::vector<vsr::Log> closed_logs_;
+  // A vector would copy the logs when it grows.
+  std::list<vsr::Log> closed_logs_;
   std::uint32_t tick_count_ = 0;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;
