@@ -20,9 +20,9 @@ constexpr unsigned kQueueDepth = 16;
 class KernelWriter : public FileWriter {
  public:
   bool submit_write(FileWrite& write) final {
-    const auto* file = dynamic_cast<const LinuxFile*>(write.file.get());
+    auto* file = dynamic_cast<LinuxFile*>(write.file.get());
     auto* const slot = std::ranges::find(writes_, nullptr, &FileWrite::file);
-    if (file == nullptr || slot == writes_.end()) return false;
+    if (file == nullptr || slot == writes_.end() || !file->lock_until_writes_end()) return false;
     if (!submit_to_kernel(slot - writes_.begin(), file->get_descriptor(), write)) return false;
     *slot = std::move(write);
     return true;

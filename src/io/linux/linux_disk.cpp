@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "io/linux/linux_event_loop.h"
 #include "io/linux/linux_file.h"
@@ -25,6 +26,18 @@ Result<Descriptor> open_directory(const std::string& path) {
   return own_descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path);
 }
 
+Result<> wait_for_earlier_writes(const Descriptor& file, const std::string& path) {
+  constexpr Duration kTimeout = 60s;
+  constexpr Duration kPollInterval = 2ms;
+  for (Duration waited{}; waited < kTimeout; waited += kPollInterval) {
+    struct flock lock{.l_type = F_WRLCK};
+    if (::fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return make_error(ErrorCode::kIo, "open {}: another process still writes to it after {} s", path,
+                    kTimeout / 1s);
+}
+
 struct LinuxDirectoryLock final : DirectoryLock {
   Descriptor directory;
 };
@@ -35,8 +48,9 @@ class LinuxDisk final : public Disk {
     const int flags = O_CLOEXEC | (options.is_writable ? O_RDWR : O_RDONLY) |
                       (options.should_create ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0) |
                       (options.is_synchronous ? O_DSYNC : 0);
-    return std::make_unique<LinuxFile>(
-        TRY(own_descriptor(::open(path.c_str(), flags, kFileMode), "open", path)), path);
+    Descriptor file = TRY(own_descriptor(::open(path.c_str(), flags, kFileMode), "open", path));
+    if (options.is_writable && options.is_direct) TRY(wait_for_earlier_writes(file, path));
+    return std::make_unique<LinuxFile>(std::move(file), path);
   }
 
   Result<> rename_path(const std::string& from, const std::string& to) override {
@@ -133,6 +147,12 @@ Result<FileIdentity> LinuxFile::get_identity() {
   const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
   return FileIdentity{.inode = status.stx_ino,
                       .birth_time_ns = has_birth_time ? birth_time.count() : 0};
+}
+
+bool LinuxFile::lock_until_writes_end() {
+  struct flock lock{.l_type = F_WRLCK};
+  is_locked_ = is_locked_ || ::fcntl(descriptor_.get(), F_OFD_SETLK, &lock) == 0;
+  return is_locked_;
 }
 
 Disk& get_linux_disk() {

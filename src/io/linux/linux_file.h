@@ -17,12 +17,17 @@ class LinuxFile final : public File {
   Result<std::uint64_t> get_size() override;
   Result<FileIdentity> get_identity() override;
 
+  // An io_uring write can outlive a killed process and its directory lock. It keeps this lock
+  // alive, and Disk::open_file waits for the lock before it lets anyone else write with direct I/O.
+  bool lock_until_writes_end();
+
   int get_descriptor() const { return descriptor_.get(); }
   const std::string& get_path() const { return path_; }
 
  private:
   Descriptor descriptor_;
   std::string path_;
+  bool is_locked_ = false;
 };
 
 }  // namespace vrlog::io

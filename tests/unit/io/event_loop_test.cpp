@@ -2,6 +2,7 @@
 #include <numeric>
 #include <thread>
 
+#include "io/linux/linux_file.h"
 #include "loop_fixture.h"
 
 namespace vrlog::io {
@@ -151,6 +152,21 @@ TEST(LinuxDisk, ReportsTypedErrorsAndExcludesSecondLock) {
   EXPECT_EQ(disk.lock_directory(directory.get_path()).error().code, ErrorCode::kUnavailable);
   lock.reset();
   EXPECT_TRUE(disk.lock_directory(directory.get_path()));
+}
+
+TEST(LinuxDisk, DirectWriterWaitsForEarlierAsynchronousWriter) {
+  const TemporaryDirectory directory;
+  const auto open_for_writing = [&] {
+    const OpenOptions options{.is_writable = true, .should_create = true, .is_direct = true};
+    return get_linux_disk().open_file(directory.get_path("wal"), options);
+  };
+  std::unique_ptr<File> earlier = open_for_writing().value();
+  ASSERT_TRUE(dynamic_cast<LinuxFile&>(*earlier).lock_until_writes_end());
+  EXPECT_TRUE(get_linux_disk().open_file(directory.get_path("wal"), {.is_direct = true}));
+  auto later = std::async(std::launch::async, open_for_writing);
+  EXPECT_EQ(later.wait_for(50ms), std::future_status::timeout);
+  earlier.reset();
+  EXPECT_TRUE(later.get());
 }
 
 TEST(LinuxDisk, IdentitySurvivesRenameButNotCopy) {
