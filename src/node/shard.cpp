@@ -71,12 +71,9 @@ void Shard::release_storage(Task on_released) {
 void Shard::handle_tick() {
   const MonotonicTime now = loop_.get_monotonic_time();
   storage_->tick_timer->start_timer(options_.tick_interval);
-  storage_->replicas.handle_tick(now);
-  const std::int64_t ticks_per_heartbeat = options_.heartbeat_interval / options_.tick_interval;
-  if (storage_->tick_count++ % std::max<std::int64_t>(ticks_per_heartbeat, 1) == 0) {
-    storage_->replicas.get_context().sender.flush_frames();
-    storage_->heartbeats.send_heartbeats(storage_->replicas, now);
-  }
+  ReplicaSet::HeartbeatsByNode heartbeats = storage_->replicas.handle_tick(now);
+  storage_->replicas.get_context().sender.flush_frames();
+  storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
 }
 
 void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
@@ -241,6 +238,7 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
 void Shard::handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame) {
   HostedReplica* replica = find_replica(group);
   if (replica == nullptr) return;
+  storage_->replicas.record_message(sender);
   replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     if (const Result<> result = protocol.handle_frame(sender, frame, now); !result) {
       log_warning("event=frame_rejected group={} sender={} reason={:?}", group, sender,
@@ -270,6 +268,14 @@ void Shard::handle_message(const net::FrameSource& /*source*/, ReplicaCallReply 
 
 void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle& message) {
   if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message)) return;
+  storage_->replicas.record_message(source.peer.node_id);
+  // With unequal shard counts, the groups of the sending shard are on any local shard.
+  for (std::uint32_t index = 0; message.shard_count != position_.count && index < position_.count;
+       ++index) {
+    node_.get_shard(index).post_task([sender = source.peer.node_id](Shard& shard) {
+      if (shard.storage_) shard.storage_->replicas.record_message(sender);
+    });
+  }
   for (const vsr::Heartbeat& heartbeat : message.heartbeats) {
     run_on_home_shard(heartbeat.group, [sender = source.peer.node_id, heartbeat](Shard& home) {
       if (home.storage_) home.storage_->replicas.handle_heartbeat(sender, heartbeat);

@@ -55,7 +55,6 @@ class Shard final : net::PeerHost, RequestHandler {
     HeartbeatExchange heartbeats;
     Scrubber scrubber;
     std::unique_ptr<io::Timer> tick_timer;
-    std::uint64_t tick_count = 0;
   };
 
   // net::PeerHost

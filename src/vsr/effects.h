@@ -21,6 +21,8 @@ class Effects {
   // Replica::install_checkpoint. The request repeats, with the donors in rotation, for as long as
   // it is needed; the host ignores it while a transfer is running.
   virtual void request_state_transfer(NodeId donor) = 0;
+  // See NodeMonitor. When the result for any node changes, the host ticks every replica.
+  virtual bool has_node_failed(NodeId /*node*/) { return false; }
   // True while the host applies nothing and its WAL is short of space. Entries that the replica
   // wrote then could not be freed, and could block the writes that let the host resume.
   virtual bool should_defer_entries() { return false; }

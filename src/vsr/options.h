@@ -11,6 +11,11 @@ namespace vrlog::vsr {
 // How often the host calls Replica::handle_tick and Replica::collect_heartbeats.
 inline constexpr Duration kTickInterval = 50ms;
 inline constexpr Duration kHeartbeatInterval = 100ms;
+// A quiescent replica needs both calls only once in this many failure timeouts.
+inline constexpr int kQuiescentIntervalFactor = 4;
+// On a node that has not failed, a replica may be silent, or take to start its view, for this many
+// failure timeouts. Such a node is usually overloaded, and a view change would add to its load.
+inline constexpr int kReplicaTimeoutFactor = 20;
 
 // The members that a replica needs after a boot, when its disk may have been rolled back.
 enum class ColdStartQuorum : std::uint8_t {
@@ -20,7 +25,7 @@ enum class ColdStartQuorum : std::uint8_t {
 };
 
 struct ReplicaOptions {
-  // A peer that is silent, or a write that is incomplete, for this long has failed.
+  // A node that is silent, or a write that is incomplete, for this long has failed.
   Duration failure_timeout = 500ms;
   // How long after a boot a view change needs every member.
   Duration boot_wait = 2s;

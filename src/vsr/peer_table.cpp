@@ -51,11 +51,6 @@ PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& he
 }
 
 void PeerTable::expire_peers(MonotonicTime silent_since, const format::Membership& hint) {
-  bool has_silent_peer = false;
-  for (Peer& peer : peers_) {
-    if (peer.receive_time < silent_since) peer.has_failed = has_silent_peer = true;
-  }
-  if (!has_silent_peer) return;
   std::erase_if(peers_, [&](const Peer& peer) {
     return peer.receive_time < silent_since && !peer.member_incarnation &&
            hint.find_member(peer.node) == nullptr;

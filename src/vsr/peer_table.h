@@ -31,7 +31,7 @@ struct Peer {
   MonotonicTime receive_time;
   // The last time that the peer reported that it cannot acknowledge.
   std::optional<MonotonicTime> stall_time;
-  // The connection was reset, or the peer has been silent for the failure timeout.
+  // The connection was reset, or the peer or its node has timed out.
   bool has_failed = false;
   // This incarnation has sent a fresh heartbeat since this replica booted.
   bool has_reported_view = false;
@@ -81,7 +81,7 @@ class PeerTable {
   // Stores heartbeat. The result has no peer if a later heartbeat has already arrived.
   Update record_heartbeat(NodeId sender, const Heartbeat& heartbeat, MonotonicTime now);
 
-  // Marks silent peers as failed, and removes those that neither the membership nor hint names.
+  // Removes the silent peers that neither the membership nor hint names.
   void expire_peers(MonotonicTime silent_since, const format::Membership& hint);
 
  private:

@@ -44,6 +44,7 @@ void Replica::start_protocol(MonotonicTime now) {
   is_started_ = true;
   host_time_ = now;
   restart_view_deadline();
+  detect_failed_peers();
   // Every founder's durable record already holds the log of view 0, which is empty.
   current_.is_normal = is_confirmed_ && is_member();
   advance_protocol();
@@ -77,7 +78,29 @@ void Replica::handle_heartbeat(NodeId sender, const Heartbeat& heartbeat, Monoto
 void Replica::handle_tick(MonotonicTime now) {
   advance_clock(now);
   peers_.expire_peers(now_ - options_.failure_timeout, membership_hint_);
+  detect_failed_peers();
   advance_protocol();
+}
+
+void Replica::detect_failed_peers() {
+  for (Peer& peer : peers_) {
+    // A learner is never quiescent, and a stopped one must not be taken for caught up.
+    const bool is_learner = peer.has_heartbeat() && !peer.is_member();
+    const Duration timeout = is_learner ? options_.failure_timeout : get_replica_timeout();
+    peer.has_failed |= effects_.has_node_failed(peer.node) || now_ - peer.receive_time > timeout;
+  }
+}
+
+bool Replica::is_quiescent() const {
+  const Op head = log_.get_head().op;
+  const auto needs_ticks = [&](const Peer& peer) {
+    if (peer.has_failed) return !peer.member_incarnation;
+    return !peer.is_connected_member() || (is_primary() && peer.stream.acknowledged != head);
+  };
+  return is_operating() && is_member() && applied_ == head && current_.primary_head <= head &&
+         writes_.is_idle() && !announced_.requests_view_change &&
+         (!is_primary() || announced_.candidacy == Candidacy::kEligible) &&
+         peers_.count_peers(needs_ticks) == 0;
 }
 
 void Replica::handle_entries_durable(std::size_t entry_count, MonotonicTime now) {

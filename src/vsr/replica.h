@@ -34,6 +34,9 @@ class Replica {
   void collect_heartbeats(MonotonicTime now,
                           absl::FunctionRef<void(NodeId, const Heartbeat&)> add_heartbeat);
   void handle_tick(MonotonicTime now);
+  // No timeout is running that needs every tick. Any later event but handle_heartbeat ends that for
+  // at least one heartbeat interval.
+  bool is_quiescent() const;
   // The oldest entry_count incomplete Effects::write_entry calls are durable. One PrepareOk
   // acknowledges them all.
   void handle_entries_durable(std::size_t entry_count, MonotonicTime now);
@@ -128,7 +131,7 @@ class Replica {
   struct ViewState {
     // The log is that of the view, and the replica acts as its primary or as a backup.
     bool is_normal = false;
-    // The primary is suspected if it sends no StartView or Prepare by then.
+    // StartView and Prepare postpone it. It is extended for a primary that appears to be healthy.
     MonotonicTime deadline;
     // The log to install: a StartView's, or the one that this replica selected as the primary.
     std::optional<ChainTarget> target;
@@ -172,6 +175,7 @@ class Replica {
 
   // replica.cpp
   void advance_clock(MonotonicTime now);
+  void detect_failed_peers();
   void advance_protocol();
   void finish_normal_event();
   void write_state_if_needed();
@@ -179,6 +183,7 @@ class Replica {
   void send_message(NodeId node, const auto& message) {
     effects_.send_frame(node, format::encode_frame(message, format_version_));
   }
+  Duration get_replica_timeout() const { return kReplicaTimeoutFactor * options_.failure_timeout; }
   bool is_member() const { return membership_.contains(identity_); }
   const format::Member& get_view_primary() const { return membership_.get_primary(view_.view); }
   bool is_view_primary() const { return get_view_primary() == identity_; }

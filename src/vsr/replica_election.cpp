@@ -54,14 +54,19 @@ const Peer* Replica::find_primary_peer() const { return peers_.find_peer(get_vie
 
 bool Replica::suspects_primary() const {
   if (is_primary()) return now_ > current_.deadline && !reaches_majority();
-  if (now_ > current_.deadline) return true;
+  if (now_ > current_.deadline + get_replica_timeout()) return true;
   if (is_view_primary()) {
-    // A state transfer takes longer than another view change.
+    // A state transfer or a stalled write takes longer than another view change.
     return !may_lead_view() || !reaches_majority() ||
-           (fetch_.needs_state_transfer && peers_.count_peers(is_eligible) > 0);
+           ((fetch_.needs_state_transfer || is_disk_stalled()) &&
+            peers_.count_peers(is_eligible) > 0);
   }
   const Peer* primary = find_primary_peer();
   if (primary == nullptr || primary->has_failed) return true;
+  if (!primary->has_heartbeat()) return false;
+  // A candidate with a stalled disk cannot enter the view, so it cannot ask to leave it.
+  const bool is_stalled = !primary->heartbeat.can_acknowledge && primary->heartbeat.view < view_;
+  if (now_ > current_.deadline && (is_stalled || !primary->is_connected())) return true;
   return primary->is_fresh() &&
          (!primary->is_member() ||
           (primary->heartbeat.view == view_ && primary->heartbeat.requests_view_change));

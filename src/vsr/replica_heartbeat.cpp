@@ -24,9 +24,9 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
     if (heartbeat.view == view_) receive_view_message(*peer);
   }
   receive_commit(*peer);
-  if (!needs_reply) return;
+  if (!needs_reply && heartbeat.hears_receiver) return;
   // A primary that waits for its first majority gives the exchange of nonces time to finish.
-  if (is_primary()) restart_view_deadline();
+  if (needs_reply && is_primary()) restart_view_deadline();
   // The reply must reflect this heartbeat. An announcement to all peers makes it unnecessary.
   const Announcement previous = announced_;
   advance_protocol();

@@ -51,6 +51,8 @@ class WriteTracker {
     entry_progress_time_ = now;
   }
 
+  bool is_idle() const { return pending_entry_count_ == 0 && durable_change_ == last_change_; }
+
   // Returns whether a write has made no progress since before time.
   bool is_stalled_since(MonotonicTime time) const {
     return (pending_entry_count_ > 0 && entry_progress_time_ < time) ||

@@ -11,16 +11,12 @@ HeartbeatExchange::HeartbeatExchange(std::uint32_t shard_index, const storage::S
       peers_(peers),
       boot_position_(store.get_wal_position()) {}
 
-void HeartbeatExchange::send_heartbeats(ReplicaSet& replicas, MonotonicTime now) {
-  std::map<NodeId, std::vector<vsr::Heartbeat>> heartbeats_by_node;
-  replicas.for_each_replica([&](HostedReplica& replica) {
-    replica.collect_heartbeats(now, [&](NodeId node, const vsr::Heartbeat& heartbeat) {
-      heartbeats_by_node[node].push_back(heartbeat);
-    });
-  });
+void HeartbeatExchange::send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node,
+                                        std::uint32_t shard_count) {
   for (auto& [node, heartbeats] : heartbeats_by_node) {
     peers_.send_message(node, net::Lane::kReplication,
                         HeartbeatBundle{.shard_index = shard_index_,
+                                        .shard_count = shard_count,
                                         .boot_wal_position = boot_position_,
                                         .wal_position = store_.get_wal_position(),
                                         .heartbeats = std::move(heartbeats)});

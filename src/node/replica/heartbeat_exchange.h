@@ -13,7 +13,7 @@ class HeartbeatExchange {
   HeartbeatExchange(std::uint32_t shard_index, const storage::ShardStore& store,
                     const PeerSender& peers);
 
-  void send_heartbeats(ReplicaSet& replicas, MonotonicTime now);
+  void send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node, std::uint32_t shard_count);
 
   // Returns false, and tells the sender, if its disk has lost writes that it reported earlier.
   bool check_wal_position(const net::PeerIdentity& sender, const HeartbeatBundle& bundle);

@@ -11,8 +11,7 @@ namespace {
 constexpr std::size_t kMaxPackedSize = 512 << 10;
 constexpr Duration kCachePinDuration = 3s;
 constexpr std::size_t kPinnedCacheFactor = 4;
-constexpr std::uint32_t kTicksPerMachineTick = 2;
-constexpr std::uint32_t kTicksPerProbeAnswer = 20;
+constexpr std::uint32_t kPeriodsPerProbeAnswer = 10;
 
 }  // namespace
 
@@ -161,9 +160,12 @@ void HostedReplica::handle_tick(MonotonicTime now) {
   if (is_closed_) return;
   replica_.handle_tick(now);
   advance_replica();
-  if (++tick_count_ % kTicksPerMachineTick != 0) return;
+}
+
+void HostedReplica::run_periodic_tasks(MonotonicTime now) {
+  if (is_closed_) return;
   if (is_leading()) machine_->handle_tick();
-  if (tick_count_ % kTicksPerProbeAnswer == 0) admission_.answer_probes();
+  if (++period_count_ % kPeriodsPerProbeAnswer == 0) admission_.answer_probes();
   if (cache_pin_deadline_ && *cache_pin_deadline_ <= now) cache_pin_deadline_.reset();
   expire_requests(now);
   checkpointer_.handle_tick(now);
@@ -175,7 +177,24 @@ void HostedReplica::handle_tick(MonotonicTime now) {
   }
 }
 
+void HostedReplica::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
+  replica_.handle_heartbeat(sender, heartbeat, get_time());
+  // Otherwise the replicas of an idle group would keep activating each other.
+  if (is_active_ || !replica_.is_quiescent()) schedule_advance();
+}
+
+void HostedReplica::activate_replica() {
+  if (!std::exchange(is_active_, true)) context_.owner.activate_replica(group_);
+}
+
+bool HostedReplica::deactivate_replica() {
+  is_active_ = !replica_.is_quiescent() || transfer_ || repair_ || is_suspended_ ||
+               cache_pin_deadline_ || !admission_.get_requests().empty();
+  return !is_active_;
+}
+
 void HostedReplica::schedule_advance() {
+  activate_replica();
   if (std::exchange(is_advance_scheduled_, true)) return;
   context_.loop.defer_task(lifetime_.guard_callback([this] {
     is_advance_scheduled_ = false;

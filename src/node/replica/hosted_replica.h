@@ -32,7 +32,14 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
     schedule_advance();
   }
 
+  void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
   void handle_tick(MonotonicTime now);
+  // The work of every second tick.
+  void run_periodic_tasks(MonotonicTime now);
+  // An active replica gets ticks and sends heartbeats. schedule_advance makes it one.
+  void activate_replica();
+  // Returns true, and ends the active state, if the replica is quiescent.
+  bool deactivate_replica();
   void handle_wal_progress(storage::WalSequence durable_sequence);
   void handle_request(RoutedRequest& request, ReplyAddress reply_address);
   // Applies entries and admits requests at the end of this iteration.
@@ -85,6 +92,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void write_state(const format::DurableState& state) override;
   void request_state_transfer(NodeId donor) override;
   bool should_defer_entries() override;
+  bool has_node_failed(NodeId node) override { return context_.owner.has_node_failed(node); }
   bool is_applying_paused() const;
 
   // vsr::StateMachineHost
@@ -132,7 +140,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::unique_ptr<StateTransfer> transfer_;
   std::unique_ptr<RecordRepair> repair_;
   std::optional<MonotonicTime> cache_pin_deadline_;
-  std::uint32_t tick_count_ = 0;
+  std::uint32_t period_count_ = 0;
+  bool is_active_ = false;
   bool is_isolated_ = false;
   bool is_suspended_ = false;
   bool is_admitting_ = false;

@@ -164,11 +164,13 @@ struct ReplicaCallReply {
   }
 };
 
-// The heartbeats of one shard's replicas for one node.
+// The heartbeats of one shard's active replicas for one node. Even an empty one shows that the
+// shard is running.
 struct HeartbeatBundle {
   static constexpr format::FrameType kFrameType{0x0705};
 
   std::uint32_t shard_index = 0;
+  std::uint32_t shard_count = 0;
   // The end of the shard's durable WAL writes when its process booted, and now.
   std::uint64_t boot_wal_position = 0;
   std::uint64_t wal_position = 0;
@@ -176,6 +178,7 @@ struct HeartbeatBundle {
 
   static void visit_fields(auto& self, auto& field) {
     field("shard_index", self.shard_index);
+    field("shard_count", self.shard_count);
     field("boot_wal_position", self.boot_wal_position);
     field("wal_position", self.wal_position);
     field("heartbeats", self.heartbeats);

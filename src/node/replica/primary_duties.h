@@ -17,6 +17,8 @@ class PrimaryDuties {
 
   // Returns the report for the control group, unless it equals the last one.
   std::optional<control::GroupReport> take_report(MonotonicTime now);
+  // Whether reconcile_group waits for a short time to pass.
+  bool has_running_timer() const { return preferred_ready_since_ || isolated_since_; }
   // The control group has forgotten the last report.
   void reset_report() { report_ = {}; }
 

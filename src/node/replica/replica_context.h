@@ -20,6 +20,9 @@ class ReplicaOwner {
   virtual void watch_wal_sequence(GroupId group, storage::WalSequence sequence) = 0;
   // The replica's primary changed, or it started or stopped leading.
   virtual void handle_primary_change(HostedReplica& replica) = 0;
+  // Resumes the ticks and heartbeats of a quiescent replica.
+  virtual void activate_replica(GroupId group) = 0;
+  virtual bool has_node_failed(NodeId node) = 0;
   virtual void handle_fatal_error(const Error& error) = 0;
 };
 

@@ -54,9 +54,7 @@ void ReplicaSet::handle_fatal_error(const Error& error) { dependencies_.node.sto
 
 void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
   if (HostedReplica* replica = find_replica(heartbeat.group)) {
-    replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
-      protocol.handle_heartbeat(sender, heartbeat, now);
-    });
+    replica->handle_heartbeat(sender, heartbeat);
     return;
   }
   const auto slot = slots_.find(heartbeat.group);
@@ -67,41 +65,87 @@ void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat
   }
 }
 
-void ReplicaSet::handle_tick(MonotonicTime now) {
+ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
+  const NodeOptions& options = context_.options;
   const bool should_reconcile = ++tick_count_ % kTicksPerReconciliation == 0;
-  for (auto& [group, slot] : slots_) {
-    if (slot.state != SlotState::kRunning) continue;
-    slot.replica->handle_tick(now);
-    if (!should_reconcile) continue;
-    update_duties(slot);
-    if (slot.duties) {
-      report_group(slot);
-      slot.duties->reconcile_group(*metadata_, now);
-    } else if (slot.removal_time) {
-      reconcile_replica(group);
-    } else if (slot.replica->get_protocol().needs_new_incarnation()) {
-      reincarnate_replica(*slot.replica);
-    } else {
-      // A view change with every member can make a started reincarnation unnecessary.
-      slot.replica->set_suspended(false);
+  const bool should_send =
+      tick_count_ % std::max<std::int64_t>(options.heartbeat_interval / options.tick_interval, 1) ==
+      0;
+  const bool ends_period = should_reconcile && should_send;
+  if (monitor_.handle_tick()) for_each_replica(std::mem_fn(&HostedReplica::activate_replica));
+  if (should_reconcile) activate_next_replicas();
+  HeartbeatsByNode heartbeats;
+  for (const GroupId group : std::vector(active_groups_.begin(), active_groups_.end())) {
+    HostedReplica* replica = find_replica(group);
+    if (replica == nullptr) {
+      if (!slots_.contains(group)) active_groups_.erase(group);
+      continue;
     }
+    replica->handle_tick(now);
+    if (should_reconcile) reconcile_slot(group, slots_.at(group), now);
+    if (!should_send || find_replica(group) != replica) continue;
+    replica->collect_heartbeats(now, [&](NodeId node, const vsr::Heartbeat& heartbeat) {
+      heartbeats[node].push_back(heartbeat);
+    });
+    // The state machines of the internal topics have timeouts of their own.
+    const Slot& slot = slots_.at(group);
+    if (ends_period && slot.partition != nullptr &&
+        !(slot.duties && slot.duties->has_running_timer()) && replica->deactivate_replica()) {
+      active_groups_.erase(group);
+    }
+  }
+  if (should_send) {
+    for (const NodeId node : monitor_.list_nodes()) heartbeats.try_emplace(node);
   }
   if (should_reconcile) update_cache_share();
   if (tick_count_ % kTicksPerProblemReport == 0) report_problems();
+  return heartbeats;
+}
+
+// Activates every replica once in each quiescent interval, an equal number at each call.
+void ReplicaSet::activate_next_replicas() {
+  const NodeOptions& options = context_.options;
+  const std::size_t call_count =
+      std::max<std::int64_t>(vsr::kQuiescentIntervalFactor * options.replica.failure_timeout /
+                                 (kTicksPerReconciliation * options.tick_interval),
+                             1);
+  auto slot = slots_.upper_bound(last_activated_group_);
+  for (std::size_t count = 0; count * call_count < slots_.size(); ++count, ++slot) {
+    if (slot == slots_.end()) slot = slots_.begin();
+    last_activated_group_ = slot->first;
+    if (slot->second.state == SlotState::kRunning) slot->second.replica->activate_replica();
+  }
+}
+
+void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
+  slot.replica->run_periodic_tasks(now);
+  slot.cache_size = slot.replica->get_protocol().get_cache_size();
+  update_duties(slot);
+  if (slot.duties) {
+    report_group(slot);
+    slot.duties->reconcile_group(*metadata_, now);
+  } else if (slot.removal_time) {
+    reconcile_replica(group);
+  } else if (slot.replica->get_protocol().needs_new_incarnation()) {
+    reincarnate_replica(*slot.replica);
+  } else {
+    // A view change with every member can make a started reincarnation unnecessary.
+    slot.replica->set_suspended(false);
+  }
 }
 
 // Busy replicas share what the replicas below their share leave unused.
 void ReplicaSet::update_cache_share() {
   std::size_t remaining_size = context_.options.entry_cache_size;
   std::size_t busy_count = 0;
-  for_each_replica([&](const HostedReplica& replica) {
-    const std::size_t size = replica.get_protocol().get_cache_size();
+  for (const auto& [group, slot] : slots_) {
+    const std::size_t size = slot.cache_size;
     if (size >= context_.entry_cache_share / 2) {
       ++busy_count;
     } else {
       remaining_size -= std::min(remaining_size, size);
     }
-  });
+  }
   context_.entry_cache_share =
       std::max(remaining_size / std::max<std::size_t>(busy_count, 1),
                context_.options.entry_cache_size / std::max<std::size_t>(slots_.size(), 1));

@@ -5,6 +5,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <set>
 
 #include "node/node_services.h"
 #include "node/replica/hosted_replica.h"
@@ -13,6 +14,7 @@
 #include "node/statistics.h"
 #include "partition/partition.h"
 #include "storage/data_directory.h"
+#include "vsr/node_monitor.h"
 
 namespace vrlog::node {
 
@@ -59,7 +61,10 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     for_each_replica([&](HostedReplica& replica) { replica.send_event(event); });
   }
 
-  void handle_tick(MonotonicTime now);
+  using HeartbeatsByNode = std::map<NodeId, std::vector<vsr::Heartbeat>>;
+  // Once in each heartbeat interval, returns the heartbeats for every peer node (possibly none).
+  HeartbeatsByNode handle_tick(MonotonicTime now);
+  void record_message(NodeId sender) { monitor_.record_message(sender); }
   void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
   void set_draining(bool is_draining);
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
@@ -88,6 +93,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::optional<PrimaryDuties> duties;
     std::optional<format::EpochView> duties_view;
     bool is_reported = false;
+    // As of the last reconciliation.
+    std::size_t cache_size = 0;
     // Set while the metadata does not name this node for the group.
     std::optional<MonotonicTime> removal_time;
   };
@@ -102,7 +109,11 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // ReplicaOwner
   void watch_wal_sequence(GroupId group, storage::WalSequence sequence) override;
   void handle_primary_change(HostedReplica& replica) override;
+  void activate_replica(GroupId group) override { active_groups_.insert(group); }
+  bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
+  void activate_next_replicas();
+  void reconcile_slot(GroupId group, Slot& slot, MonotonicTime now);
   void update_willingness();
   void update_cache_share();
   void update_duties(Slot& slot) const;
@@ -130,7 +141,12 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   PrepareSender sender_;
   ReplicaContext context_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
+  vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /
+                                                       context_.options.tick_interval)};
   std::map<GroupId, Slot> slots_;
+  std::set<GroupId> active_groups_;
+  // Where activate_next_replicas continues.
+  GroupId last_activated_group_;
   absl::flat_hash_map<GroupId, HostedReplica*> running_;
   std::deque<std::pair<storage::WalSequence, GroupId>> wal_sequences_;
   std::map<GroupId, std::string> reported_problems_;

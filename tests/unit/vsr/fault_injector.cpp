@@ -98,8 +98,9 @@ void FaultInjector::generate_load(std::uint64_t generation) {
     group_.propose_command(node.get_id(), group_.draw_percent(2) ? 200 : group_.draw_integer(4));
   }
   if (group_.draw_percent(5)) group_.get_node(draw_node()).write_checkpoint();
-  group_.schedule_event(group_.get_time() + group_.draw_duration(100us, 100ms),
-                        [=, this] { generate_load(generation); });
+  // A long gap lets the replicas become quiescent.
+  const Duration gap = group_.draw_integer(200) == 0 ? 1s : group_.draw_duration(100us, 100ms);
+  group_.schedule_event(group_.get_time() + gap, [=, this] { generate_load(generation); });
 }
 
 void FaultInjector::inject_fault(NodeId id) {

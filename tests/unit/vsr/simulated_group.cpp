@@ -94,8 +94,9 @@ void SimulatedGroup::run_for(Duration duration) {
 std::optional<format::EntryId> SimulatedGroup::propose_command(NodeId node,
                                                                std::uint32_t offset_count) {
   std::optional<format::EntryId> id;
+  if (get_node(node).get_replica() == nullptr || !get_replica(node).can_propose()) return id;
   get_node(node).call_replica([&](Replica& replica, MonotonicTime now) {
-    if (!replica.can_propose() || !replica.reserve_offsets(offset_count, now)) return;
+    if (!replica.reserve_offsets(offset_count, now)) return;
     const Buffer body = format::encode_value(draw_integer(), format::kFormat1);
     id = replica.propose_entry(format::EntryKind::kCommand, body, offset_count, now);
   });
@@ -141,18 +142,15 @@ MonotonicTime SimulatedGroup::draw_delivery_time(NodeId sender, NodeId receiver)
   return time;
 }
 
-void SimulatedGroup::send_frame(NodeId sender, NodeId receiver, const format::Frame& frame) {
-  if (blocked_links.contains({sender, receiver}) ||
-      blocked_frame_types.contains(frame.envelope.type) || draw_percent(options.loss_percent)) {
+void SimulatedGroup::send_frame(NodeId sender, NodeId receiver, const format::Frame& frame,
+                                bool is_bundled) {
+  if (blocked_frame_types.contains(frame.envelope.type)) {
+    if (is_bundled) send_frame(sender, receiver, {}, true);
     return;
   }
+  if (blocked_links.contains({sender, receiver}) || draw_percent(options.loss_percent)) return;
   SimulatedNode& node = get_node(receiver);
-  const auto deliver_frame = [&node, sender, frame] {
-    node.call_replica([&](Replica& replica, MonotonicTime now) {
-      const Result<> result = replica.handle_frame(sender, frame, now);
-      CHECK(result, "{}", result.error().message);
-    });
-  };
+  const auto deliver_frame = [=, &node] { node.receive_frame(sender, frame, is_bundled); };
   const bool is_reordered = draw_percent(options.reorder_percent);
   if (!is_reordered) node.schedule_event(draw_delivery_time(sender, receiver), deliver_frame);
   if (is_reordered || draw_percent(options.duplicate_percent)) {

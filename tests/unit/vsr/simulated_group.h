@@ -51,7 +51,8 @@ class SimulatedGroup : public Scheduler {
   // Crashes the process and resets its connections.
   void kill_process(NodeId id);
   void isolate_node(NodeId id);
-  void send_frame(NodeId sender, NodeId receiver, const format::Frame& frame);
+  void send_frame(NodeId sender, NodeId receiver, const format::Frame& frame,
+                  bool is_bundled = false);
 
   void set_current_node(NodeId id) { current_node_ = id; }
   void suspend_trimming(MonotonicTime end_time) { trim_time_ = std::max(trim_time_, end_time); }

@@ -16,6 +16,7 @@ format::CheckpointId make_checkpoint_id(const Replica& replica) {
 void SimulatedNode::start_process(bool is_new) {
   if (is_running_) return;
   is_running_ = true;
+  monitor_.emplace(group_.options.replica.failure_timeout / kTickInterval);
   boot_id_ = group_.draw_integer();
   schedule_event(group_.get_time() + group_.draw_duration(1ms, kTickInterval),
                  [this] { handle_tick(0); });
@@ -69,6 +70,7 @@ void SimulatedNode::schedule_event(MonotonicTime time, std::function<void()> eve
 void SimulatedNode::call_replica(absl::FunctionRef<void(Replica&, MonotonicTime)> action) {
   if (!replica_ || group_.get_time() < resume_time_) return;
   group_.set_current_node(id_);
+  is_active_ = true;
   action(*replica_, group_.get_time());
   while (!is_transferring_ && !group_.draw_percent(group_.options.apply_pause_percent)) {
     const format::Entry* entry = replica_->take_committed_entry();
@@ -82,6 +84,16 @@ void SimulatedNode::send_frame(NodeId node, const Buffer& frame) {
   const format::Frame parsed = format::parse_frame(frame, {}).value();
   group_.checker.check_frame(*disk_, boot_id_, parsed);
   group_.send_frame(id_, node, parsed);
+}
+
+void SimulatedNode::receive_frame(NodeId sender, const format::Frame& frame, bool is_bundled) {
+  monitor_->record_message(sender);
+  if (frame.bytes.empty()) return;
+  call_replica([&, was_active = is_active_](Replica& replica, MonotonicTime now) {
+    const Result<> result = replica.handle_frame(sender, frame, now);
+    CHECK(result, "{}", result.error().message);
+    is_active_ = was_active || !is_bundled || !replica.is_quiescent();
+  });
 }
 
 MonotonicTime SimulatedNode::draw_write_time(MonotonicTime earliest, int write_count) {
@@ -167,15 +179,27 @@ void SimulatedNode::request_state_transfer(NodeId donor) {
 
 void SimulatedNode::handle_tick(std::uint64_t tick_index) {
   schedule_event(group_.get_time() + kTickInterval, [=, this] { handle_tick(tick_index + 1); });
-  call_replica([&](Replica& replica, MonotonicTime now) {
-    replica.handle_tick(now);
-    replica.add_membership_hint(group_.reported_membership, now);
-    if (replica.get_leading_view()) reconcile_membership(replica, now);
-    if (tick_index % (kHeartbeatInterval / kTickInterval) != 0) return;
-    replica.collect_heartbeats(now, [&](NodeId node, const Heartbeat& heartbeat) {
-      send_frame(node, format::encode_frame(heartbeat, format::kFormat1));
+  const bool should_send = tick_index % (kHeartbeatInterval / kTickInterval) == 0;
+  const Duration interval = kQuiescentIntervalFactor * group_.options.replica.failure_timeout;
+  is_active_ |= monitor_->handle_tick() || tick_index % (interval / kTickInterval) == 0;
+  std::map<NodeId, format::Frame> bundles;
+  if (is_active_) {
+    call_replica([&](Replica& replica, MonotonicTime now) {
+      replica.handle_tick(now);
+      replica.add_membership_hint(group_.reported_membership, now);
+      if (replica.get_leading_view()) reconcile_membership(replica, now);
+      if (!should_send) return;
+      replica.collect_heartbeats(now, [&](NodeId node, const Heartbeat& heartbeat) {
+        bundles[node] = *format::parse_frame(format::encode_frame(heartbeat, format::kFormat1));
+        group_.checker.check_frame(*disk_, boot_id_, bundles[node]);
+      });
+      is_active_ = !replica.is_quiescent();
     });
-  });
+  }
+  if (should_send) {
+    for (const NodeId node : monitor_->list_nodes()) bundles.try_emplace(node);
+  }
+  for (const auto& [node, frame] : bundles) group_.send_frame(id_, node, frame, true);
   reconcile_replica();
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "disk_image.h"
+#include "vsr/node_monitor.h"
 #include "vsr/replica.h"
 
 namespace vrlog::vsr {
@@ -30,6 +31,8 @@ class SimulatedNode final : private Effects {
   void pause_process(Duration duration);
   void stall_disk(Duration duration);
   void write_checkpoint();
+  // An empty frame stands for a heartbeat bundle without this group.
+  void receive_frame(NodeId sender, const format::Frame& frame, bool is_bundled);
 
   // Calls action with the replica and the time, unless the process is down or paused, and then
   // applies the committed entries.
@@ -48,6 +51,7 @@ class SimulatedNode final : private Effects {
   void write_entry(const format::Entry& entry) override;
   void write_state(const format::DurableState& state) override;
   void request_state_transfer(NodeId donor) override;
+  bool has_node_failed(NodeId node) override { return monitor_->has_node_failed(node); }
 
   MonotonicTime draw_write_time(MonotonicTime earliest, int write_count);
   void persist_entries(std::uint64_t total_count);
@@ -61,6 +65,8 @@ class SimulatedNode final : private Effects {
   const NodeId id_;
   std::optional<DiskImage> disk_;
   std::unique_ptr<Replica> replica_;
+  std::optional<NodeMonitor> monitor_;
+  bool is_active_ = false;
   bool is_running_ = false;
   std::uint64_t boot_id_ = 0;
   MonotonicTime resume_time_;

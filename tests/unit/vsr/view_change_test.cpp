@@ -69,6 +69,27 @@ TEST_F(ViewChange, ReplacesASilentDeafOrStalledPrimaryAfterOneTimeout) {
   }
 }
 
+TEST_F(ViewChange, QuiescentGroupKeepsItsViewAndStillFailsOverAfterOneTimeout) {
+  SimulatedGroup& group = start_group();
+  group.run_for(60s);
+  for (const NodeId id : group.target_nodes) EXPECT_TRUE(group.get_replica(id).is_quiescent());
+  EXPECT_EQ(get_view(kNode1), View{0});
+  group.get_node(kNode1).pause_process(5s);
+  EXPECT_TRUE(group.run_until([&] { return group.find_leader() == kNode2; }, 570ms));
+  group.run_for(1s);
+  EXPECT_TRUE(group.get_replica(kNode2).is_quiescent());
+}
+
+TEST_F(ViewChange, SilenceOfReplicasOnLiveNodesCausesNone) {
+  SimulatedGroup& group = start_group();
+  group.blocked_frame_types = {Heartbeat::kFrameType, Prepare::kFrameType};
+  generate_load(5ms);
+  group.run_for(5s);
+  group.blocked_frame_types.clear();
+  EXPECT_TRUE(group.commit_command(200ms));
+  EXPECT_EQ(get_view(kNode1), View{0});
+}
+
 TEST_F(ViewChange, OneDeafOrPartlyConnectedBackupDisruptsNothing) {
   SimulatedGroup& group = start_group();
   generate_load(5ms);
@@ -170,8 +191,9 @@ TEST_F(Reconfiguration, PrimaryThatMissedAnEpochStopsLeadingAtTheFirstHeartbeat)
   group.target_nodes = {kNode1, kNode2, kNode3};
   group.blocked_links.clear();
   ASSERT_TRUE(group.get_replica(kNode1).get_leading_view());
-  EXPECT_TRUE(group.run_until([&] { return !group.get_replica(kNode1).get_leading_view(); },
-                              1s + kHeartbeatInterval));
+  EXPECT_TRUE(
+      group.run_until([&] { return !group.get_replica(kNode1).get_leading_view(); },
+                      1s + (kQuiescentIntervalFactor * group.options.replica.failure_timeout)));
   expect_convergence();
 }
 
