@@ -2,31 +2,12 @@
 
 import contextlib
 import itertools
-import re
-import shutil
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, destroy_cluster
 from harness.commands import VRLOG, copy_as_new_build
 from harness.ports import reserve_ports
-
-CRASH_PATTERN = re.compile(r"^.*(?:: CHECK\(|Sanitizer|runtime error:|terminate called).*$", re.M)
-
-
-def destroy_cluster(cluster):
-    """Kills the nodes, deletes their data, and fails if a log shows a crash."""
-    if not cluster.node_ids:
-        return
-    cluster.run_dev("kill", *cluster.node_ids)
-    crash_lines = []
-    for node_id in cluster.node_ids:
-        directory = cluster.get_node_directory(node_id)
-        shutil.rmtree(directory / "data", ignore_errors=True)
-        log = cluster.read_log(node_id)
-        print(f"==> {directory}/node.log <==", *log.splitlines()[-15:], sep="\n")
-        crash_lines += CRASH_PATTERN.findall(log)
-    assert not crash_lines
 
 
 @contextlib.contextmanager

@@ -1,10 +1,14 @@
 """A local cluster of real processes, managed through `vrlog dev`."""
 
 import json
+import re
+import shutil
 from pathlib import Path
 from typing import Any
 
 from harness.commands import VRLOG, CommandResult, run_command
+
+CRASH_PATTERN = re.compile(r"^.*(?:: CHECK\(|Sanitizer|runtime error:|terminate called).*$", re.M)
 
 
 class Cluster:
@@ -89,3 +93,18 @@ class Cluster:
 
     def consume_lines(self, topic: str, *arguments: object) -> list[str]:
         return self.run_client("consume", topic, *arguments).stdout.splitlines()
+
+
+def destroy_cluster(cluster: Cluster) -> None:
+    """Kills the nodes, deletes their data, and fails if a log shows a crash."""
+    if not cluster.node_ids:
+        return
+    cluster.run_dev("kill", *cluster.node_ids)
+    crash_lines = []
+    for node_id in cluster.node_ids:
+        directory = cluster.get_node_directory(node_id)
+        shutil.rmtree(directory / "data", ignore_errors=True)
+        log = cluster.read_log(node_id)
+        print(f"==> {directory}/node.log <==", *log.splitlines()[-15:], sep="\n")
+        crash_lines += CRASH_PATTERN.findall(log)
+    assert not crash_lines

@@ -1,0 +1,110 @@
+"""Faults of processes and disks. Each is a context manager, and ends when its block does."""
+
+import contextlib
+import os
+import shutil
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from faults.cluster import FaultCluster
+from harness.commands import run_command, wait_until
+
+
+def send_signal(cluster: FaultCluster, node_ids: list[int], signal_number: int) -> None:
+    for node_id in node_ids:
+        os.kill(cluster.get_pid(node_id), signal_number)
+
+
+@contextlib.contextmanager
+def kill_nodes(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
+    cluster.run_dev("kill", *node_ids)
+    yield
+    cluster.start_nodes(node_ids)
+
+
+@contextlib.contextmanager
+def stop_nodes(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
+    cluster.run_dev("stop", *node_ids)
+    yield
+    cluster.start_nodes(node_ids)
+
+
+@contextlib.contextmanager
+def pause_nodes(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
+    send_signal(cluster, node_ids, signal.SIGSTOP)
+    yield
+    send_signal(cluster, node_ids, signal.SIGCONT)
+
+
+def kill_and_remount(cluster: FaultCluster, node_ids: list[int]) -> None:
+    cluster.run_dev("kill", *node_ids)
+    for node_id in node_ids:
+        cluster.disks[node_id].unmount()
+        cluster.disks[node_id].mount()
+
+
+def power_off_nodes(cluster: FaultCluster, node_ids: list[int]) -> None:
+    """Unlike SIGKILL, it also discards the page cache and the uncommitted file system journal."""
+    send_signal(cluster, node_ids, signal.SIGSTOP)
+    for node_id in node_ids:
+        cluster.disks[node_id].shut_down()
+    kill_and_remount(cluster, node_ids)
+
+
+@contextlib.contextmanager
+def cut_power(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
+    power_off_nodes(cluster, node_ids)
+    yield
+    cluster.start_nodes(node_ids)
+
+
+@contextlib.contextmanager
+def fail_disks(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
+    """Every write fails with EIO, so a node that writes must exit by itself."""
+    for node_id in node_ids:
+        cluster.disks[node_id].shut_down()
+    wait_until(lambda: not all(map(cluster.is_running, node_ids)), "an exit after EIO")
+    kill_and_remount(cluster, node_ids)
+    yield
+    cluster.start_nodes(node_ids)
+
+
+@contextlib.contextmanager
+def stall_disks(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
+    with contextlib.ExitStack() as stalls:
+        for node_id in node_ids:
+            stalls.enter_context(cluster.disks[node_id].block_writes())
+        yield
+
+
+@contextlib.contextmanager
+def slow_disks(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
+    """Writes take up to 0.3 s, which is just below failure_timeout."""
+    def repeat_stalls() -> None:
+        while not stop_event.wait(0.02):
+            with stall_disks(cluster, node_ids):
+                time.sleep(0.3)
+
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(repeat_stalls)
+        try:
+            yield
+        finally:
+            stop_event.set()
+            future.result()
+
+
+@contextlib.contextmanager
+def fill_disks(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
+    """Another file takes all free blocks at once."""
+    paths = [cluster.disks[node_id].mount_point / "filler" for node_id in node_ids]
+    for path in paths:
+        run_command("fallocate", "--length", shutil.disk_usage(path.parent).total, path,
+                    expected_status=1)
+    yield
+    for path in paths:
+        path.unlink()

@@ -1,0 +1,55 @@
+"""Produce requests to partition events/0 on one chosen node, with no retry."""
+
+import socket
+import struct
+
+from kafka.protocol.parser import KafkaProtocol
+from kafka.protocol.produce import ProduceRequest
+from kafka.record.default_records import DefaultRecordBatchBuilder
+
+from harness.cluster import Cluster
+
+POLICY_VIOLATION = 44
+KAFKA_STORAGE_ERROR = 56
+TIMESTAMP = 1
+
+
+class ProduceConnection:
+    def __init__(self, cluster: Cluster, node_id: int) -> None:
+        self.socket = socket.create_connection(("127.0.0.1", cluster.get_kafka_port(node_id)), 120)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.reader = self.socket.makefile("rb")
+        self.protocol = KafkaProtocol()
+
+    def __enter__(self) -> "ProduceConnection":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.reader.close()
+        self.socket.close()
+
+    def send_record(self, key: bytes, value: bytes, producer_id: int = -1,
+                    sequence: int = -1) -> None:
+        builder = DefaultRecordBatchBuilder(2, 0, False, producer_id, min(producer_id, 0), sequence,
+                                            1 << 20)
+        builder.append(0, TIMESTAMP, key, value, [])
+        self.protocol.send_request(
+            ProduceRequest[7](None, -1, 30_000, [("events", [(0, bytes(builder.build()))])]))
+        self.socket.sendall(self.protocol.send_bytes())
+
+    def read_result(self) -> tuple[int, int]:
+        """Returns the error code and the offset of the next response."""
+        prefix = self.reader.read(4)
+        if not prefix:
+            raise ConnectionResetError("the node closed the connection")
+        (_, response), = self.protocol.receive_bytes(
+            prefix + self.reader.read(*struct.unpack(">i", prefix)))
+        _, error, offset, *_ = response.topics[0][1][0]
+        return error, offset
+
+
+def append_record(cluster: Cluster, node_id: int, value: bytes = b"value") -> int:
+    """Returns the error code."""
+    with ProduceConnection(cluster, node_id) as connection:
+        connection.send_record(b"", value)
+        return connection.read_result()[0]

@@ -1,0 +1,95 @@
+"""Damaged, wiped and restored data directories under load."""
+
+import random
+import shutil
+
+import pytest
+
+from faults import damage, node_faults
+from faults.workload import Workload
+from harness.commands import run_command, wait_until
+
+KINDS = list(damage.DAMAGE_KINDS)
+
+
+@pytest.mark.parametrize("kinds", [KINDS[index::6] for index in range(6)], ids="+".join)
+def test_node_repairs_damage_without_an_operator(start_fault_cluster, kinds):
+    cluster = start_fault_cluster(partition_count=2, config={"segment.bytes": "256KiB"},
+                                  checkpoint_interval="1s")
+    generator = random.Random(1)
+    with Workload(cluster, rate=500) as workload:
+        for kind in kinds:
+            node_id = cluster.get_primary("events")
+            directory = cluster.get_data_directory(node_id)
+            print(f"kind={kind} node_id={node_id}")
+            wait_until(lambda: any(directory.glob(damage.DAMAGE_KINDS[kind][0])), kind)
+            with node_faults.kill_nodes(cluster, [node_id]):
+                assert damage.damage_directory(directory, kind, generator) > 0
+            cluster.wait_until_recovered()
+            workload.wait_for_progress()
+            cluster.run_admin("cluster", "verify")
+
+
+@pytest.mark.parametrize("kind", ["wiped", "restored", "wal_zeroed", "all_record_copies_zeroed"])
+def test_node_that_lost_data_forms_no_majority_with_a_stale_node(start_fault_cluster, kind):
+    """Only nodes 1 and 2 store the last records. Node 2 loses them while node 1 is down."""
+    cluster = start_fault_cluster(checkpoint_interval="1h", boot_wait="200ms",
+                                  request_hold_timeout="2s")
+    directory = cluster.get_data_directory(2)
+    with Workload(cluster) as workload:
+        with node_faults.kill_nodes(cluster, [2]):
+            shutil.copytree(directory, directory.with_name("backup"))
+        cluster.wait_until_recovered()
+        cluster.run_dev("kill", 3)
+        workload.wait_for_progress()
+        with node_faults.kill_nodes(cluster, [1, 2]):
+            if kind == "restored":
+                damage.restore_directory(directory.with_name("backup"), directory)
+            else:
+                damage.damage_directory(directory, kind, random.Random(1))
+            cluster.start_nodes([2, 3])
+            assert not workload.try_append(2) and not workload.try_append(3)
+
+
+def test_running_peer_detects_block_level_rollback(start_fault_cluster):
+    cluster = start_fault_cluster(disk_size=128 << 20)
+    disk = cluster.disks[2]
+    backup_path = disk.image_path.with_suffix(".backup")
+    with Workload(cluster) as workload:
+        with node_faults.kill_nodes(cluster, [2]):
+            disk.unmount()
+            run_command("cp", disk.image_path, backup_path)
+            disk.mount()
+        cluster.wait_until_recovered()
+        workload.wait_for_progress()
+        with node_faults.kill_nodes(cluster, [2]):
+            disk.unmount()
+            backup_path.rename(disk.image_path)
+            disk.mount()
+        wait_until(lambda: all(replica["membership_epoch"] > 0
+                               for replica in cluster.list_replicas(1, "events")),
+                   "new incarnations on node 2")
+
+
+def test_refused_boot_changes_no_byte(start_fault_cluster):
+    cluster = start_fault_cluster()
+    directory = cluster.get_data_directory(1)
+
+    def check_refusal(expected_reason):
+        def read_files():
+            return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
+
+        files = read_files()
+        assert expected_reason in cluster.run_dev("start", 1, expected_status=78).stderr
+        assert read_files() == files
+
+    with Workload(cluster), node_faults.kill_nodes(cluster, [1]):
+        for path in directory.glob("node-?"):
+            damage.zero_file(path, None)
+        check_refusal("all four copies of the node record")
+        with node_faults.kill_nodes(cluster, [2]):
+            damage.restore_directory(cluster.get_data_directory(2), directory)
+        check_refusal("belongs to node_id=2")
+        shutil.rmtree(directory)
+        check_refusal("does not exist")
+        directory.mkdir()

@@ -1,0 +1,97 @@
+"""Failures that operators of other replicated logs have reported."""
+
+import re
+import subprocess
+import time
+
+from faults import node_faults
+from faults.loop_disk import DISK_SIZE
+from faults.produce_connection import ProduceConnection
+from faults.workload import Workload
+from harness.admin_http import send_request
+from harness.commands import VRLOG, wait_until
+
+
+def append_with_retries(cluster, node_id, sequence):
+    """Returns the offset of an idempotent batch."""
+    def try_append():
+        with ProduceConnection(cluster, node_id) as connection:
+            connection.send_record(b"", b"%d" % sequence, producer_id=1, sequence=sequence)
+            error, offset = connection.read_result()
+        assert error in (0, 6, 7), f"error={error} is not retriable"
+        return None if error else [offset]
+
+    return wait_until(try_append, "an append")[0]
+
+
+def test_retry_after_a_lost_reply_returns_the_original_offset(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE)
+    for sequence in range(4):
+        primary = cluster.get_primary("events")
+        with ProduceConnection(cluster, primary) as connection:
+            connection.send_record(b"", b"%d" % sequence, producer_id=1, sequence=sequence)
+            connection.reader.peek()
+        with node_faults.cut_power(cluster, cluster.node_ids if sequence % 2 else [primary]):
+            pass
+        for earlier_sequence in range(sequence + 1):
+            assert append_with_retries(cluster, primary % 3 + 1, earlier_sequence) == earlier_sequence
+    assert cluster.consume_lines("events") == ["0", "1", "2", "3"]
+
+
+def test_emptied_partition_keeps_its_offsets_through_power_loss(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, config={"retention.ms": 100},
+                                  disk_size=DISK_SIZE)
+    for sequence in range(4):
+        assert append_with_retries(cluster, 1, sequence) == sequence
+        wait_until(lambda: cluster.list_replicas(1, "events")[0]["start_offset"] > sequence,
+                   "retention")
+        with node_faults.cut_power(cluster, cluster.node_ids):
+            pass
+
+
+def test_boot_reads_no_retained_data_and_survives_interruptions(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, shard_count=1)
+    lines = [f"{index:01000}" for index in range(100_000)]
+    cluster.produce_lines("events", lines)
+    cluster.run_admin("cluster", "verify")
+    cluster.run_dev("kill", *cluster.node_ids)
+    command = [VRLOG, "node", "start", "--config", cluster.get_node_directory(1) / "node.toml",
+               "--scrub-interval=1h"]
+    for milliseconds in range(2, 60, 4):
+        with subprocess.Popen(command) as process:
+            time.sleep(milliseconds / 1000)
+            process.kill()
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: cluster.get_pid(1) == process.pid, "the boot")
+            with open(f"/proc/{process.pid}/io") as counters:
+                read_size = int(re.search(r"rchar: (\d+)", counters.read())[1])
+            assert send_request(cluster.get_admin_address(1), "GET", "/health/live")[0] == 200
+        finally:
+            process.kill()
+    assert 0 < read_size < 24 << 20, "twice wal_size, and a quarter of the retained data"
+    cluster.start_nodes([1, 2])
+    assert cluster.consume_lines("events") == lines
+
+
+def test_returning_node_is_throttled_blocks_restarts_and_regains_its_primaries(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=24, shard_count=1, transfer_rate="2MiB")
+    with Workload(cluster) as workload:
+        cluster.create_topic("backlog", 3)
+        cluster.run_dev("kill", 3)
+        cluster.produce_lines("backlog", ["x" * 1024] * 20_000)
+        start_time = time.monotonic()
+        cluster.start_node(3)
+
+        def get_backlog_size():
+            return 20_000 - sum(replica["end_offset"]
+                                for replica in cluster.list_replicas(3, "backlog"))
+
+        workload.wait_for_progress()
+        cluster.run_admin("node", "drain", 1)
+        assert get_backlog_size() == 0, "node 1 got a permit before node 3 had caught up"
+        assert time.monotonic() - start_time > 5, "20 MiB were copied above transfer_rate"
+        cluster.run_admin("node", "undrain", 1)
+        wait_until(lambda: all(node["primary_count"] == node["preferred_primary_count"]
+                               for node in cluster.call_node(1, "cluster.status")["nodes"]),
+                   "the preferred primaries")

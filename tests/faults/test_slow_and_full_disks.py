@@ -1,0 +1,84 @@
+"""Disks that stall, fail or have no space."""
+
+import contextlib
+import time
+
+import pytest
+
+from faults import node_faults
+from faults.loop_disk import DISK_SIZE
+from faults.network import drop_packets
+from faults.produce_connection import KAFKA_STORAGE_ERROR, ProduceConnection, append_record
+from faults.workload import Workload
+from harness.commands import wait_until
+
+
+def list_full_nodes(cluster):
+    return [node["node_id"] for node in cluster.call_node(1, "cluster.status")["nodes"]
+            if node["is_disk_full"]]
+
+
+@pytest.mark.parametrize("inject_fault", [node_faults.stall_disks, node_faults.slow_disks,
+                                          node_faults.fail_disks, node_faults.fill_disks])
+def test_majority_serves_while_the_primary_has_a_disk_fault(start_fault_cluster, inject_fault):
+    cluster = start_fault_cluster(disk_size=DISK_SIZE)
+    with Workload(cluster) as workload:
+        primary = cluster.get_primary("events")
+        backups = [node_id for node_id in cluster.node_ids if node_id != primary]
+        with inject_fault(cluster, [primary]):
+            if inject_fault != node_faults.slow_disks:
+                wait_until(lambda: cluster.has_primary(backups, "events"), "a failover")
+            for _ in range(10):
+                workload.wait_for_progress()
+        cluster.wait_until_recovered()
+        with inject_fault(cluster, cluster.node_ids):
+            time.sleep(2)
+
+
+def test_full_disks_allow_boot_reads_and_retention(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE)
+    lines = [f"{index:01000}" for index in range(60_000)]
+    cluster.produce_lines("events", lines)
+
+    with node_faults.fill_disks(cluster, cluster.node_ids):
+        wait_until(lambda: append_record(cluster, 1) == KAFKA_STORAGE_ERROR, "a refusal")
+        with node_faults.kill_nodes(cluster, cluster.node_ids):
+            pass
+        wait_until(lambda: append_record(cluster, 1) == KAFKA_STORAGE_ERROR, "a refusal after boot")
+        assert cluster.consume_lines("events")[:len(lines)] == lines
+        wait_until(lambda: list_full_nodes(cluster) == cluster.node_ids, "full disks")
+        cluster.run_admin("topic", "alter", "events", "--config", "retention.bytes=1MiB")
+        wait_until(lambda: append_record(cluster, 1) == 0, "an append after retention")
+
+
+@pytest.mark.parametrize("replica_count", [1, 3], ids=["same primary", "handover"])
+def test_refused_batch_is_not_overtaken_when_space_returns(start_fault_cluster, replica_count):
+    """A node forwards a second batch before the refusal of the first one reaches it."""
+    cluster = start_fault_cluster(4, 1, replica_count, disk_size=DISK_SIZE,
+                                  has_private_network=True)
+    replica_ids = cluster.query_admin("topic", "describe", "events")["partitions"][0]["replicas"]
+    forwarder = max(set(cluster.node_ids) - set(replica_ids))
+    with contextlib.ExitStack() as cleanup, ProduceConnection(cluster, forwarder) as connection:
+        fillers = {node_id: cleanup.enter_context(contextlib.ExitStack()) for node_id in replica_ids}
+        for node_id, filler in fillers.items():
+            filler.enter_context(node_faults.fill_disks(cluster, [node_id]))
+        wait_until(lambda: list_full_nodes(cluster) == sorted(replica_ids), "full disks")
+        wait_until(lambda: append_record(cluster, forwarder) == KAFKA_STORAGE_ERROR, "a refusal")
+        # The refusal of an idempotent batch leaves the connection open, with a route to the primary.
+        connection.send_record(b"", b"probe", producer_id=1, sequence=0)
+        assert connection.read_result()[0] != 0
+        primary = cluster.get_primary("events")
+        successor = max(replica_ids, key=lambda node_id: node_id != primary)
+
+        with drop_packets(cluster, [(primary, forwarder)], condition="tcp flags & psh == psh"):
+            connection.send_record(b"", b"first")
+            time.sleep(0.1)
+            fillers[successor].close()
+            wait_until(lambda: append_record(cluster, successor) == 0, "free space")
+            connection.send_record(b"", b"second")
+            time.sleep(0.1)
+        first_error, _ = connection.read_result()
+        with contextlib.suppress(ConnectionError):
+            connection.read_result()
+    lines = cluster.consume_lines("events")
+    assert "first" in lines or "second" not in lines, f"first_error={first_error}"

@@ -1,0 +1,55 @@
+"""A partition whose replicas are all cut off from the control group."""
+
+import time
+
+import pytest
+
+from faults import node_faults
+from faults.network import add_reverse_links, drop_packets, make_links
+from faults.produce_connection import POLICY_VIOLATION, append_record
+from harness.commands import wait_until
+
+CONTROL_NODE_ID = 1
+REPLICA_IDS = [2, 3, 4]
+LINKS = add_reverse_links(make_links([CONTROL_NODE_ID], REPLICA_IDS))
+
+
+@pytest.fixture
+def cluster(start_fault_cluster):
+    cluster = start_fault_cluster(4, 1, config={"retention.ms": 1000}, has_private_network=True)
+    for operation, arguments in {
+            "cluster.set_control_nodes": {"control_nodes": [CONTROL_NODE_ID]},
+            "partition.move": {"topic": "events", "partition": 0, "nodes": REPLICA_IDS}}.items():
+        wait_until(lambda: cluster.call_node(1, operation, **arguments).get("is_complete"),
+                   operation)
+    cluster.wait_until_recovered()
+    return cluster
+
+
+def test_outdated_retention_deletes_nothing(cluster):
+    with drop_packets(cluster, LINKS):
+        wait_until(lambda: cluster.call_node(1, "cluster.status")["live_node_count"] == 1,
+                   "the end of the sessions")
+        cluster.run_admin("topic", "alter", "events", "--config=retention.ms=30d",
+                          node_id=CONTROL_NODE_ID)
+        wait_until(lambda: append_record(cluster, 2, b"retained") == 0, "an append")
+        time.sleep(2)
+        with node_faults.kill_nodes(cluster, REPLICA_IDS):
+            pass
+        wait_until(lambda: append_record(cluster, 2) == 0, "an append after boot")
+        time.sleep(2)
+    cluster.wait_until_recovered()
+    assert cluster.consume_lines("events")[:1] == ["retained"]
+
+    cluster.run_admin("topic", "alter", "events", "--config=retention.ms=1000")
+    wait_until(lambda: cluster.list_replicas(2, "events")[0]["start_offset"] > 0, "retention")
+
+
+def test_records_appended_before_a_seal_arrives_stay_readable(cluster):
+    cluster.run_admin("topic", "alter", "events", "--config=retention.ms=30d")
+    with drop_packets(cluster, LINKS):
+        assert cluster.call_node(CONTROL_NODE_ID, "partition.seal", topic="events", partition=0,
+                                 force=True)["is_sealed"]
+        wait_until(lambda: append_record(cluster, 2, b"late") == 0, "an append")
+    wait_until(lambda: append_record(cluster, 2) == POLICY_VIOLATION, "the seal")
+    assert cluster.consume_lines("events")[:1] == ["late"]
