@@ -8,7 +8,9 @@ list_files() { git ls-files --cached --others --exclude-standard -- "$@"; }
 exit_status=0
 list_files '*.cpp' '*.h' | xargs clang-format-19 --dry-run --Werror || exit_status=1
 list_files '*.py' | xargs /usr/bin/python3 -m flake8 || exit_status=1
-list_files '*.py' ':!tests/' | xargs /usr/bin/python3 -m mypy tests/harness || exit_status=1
+list_files '*.py' ':!tests/' |
+  xargs /usr/bin/python3 -m mypy --exclude '/(test_|conftest)' tests/harness tests/faults ||
+  exit_status=1
 list_files '*.cpp' | xargs ls -S |
   xargs --max-procs "$1" --max-args 1 clang-tidy-19 -p build/release --quiet \
     --extra-arg=-fno-caret-diagnostics || exit_status=1

@@ -31,6 +31,8 @@ class AgentHost {
   // Versions increase. Every change to an assignment that includes or included this node is durable
   // here before it is published, so no later boot sees an older assignment of a local replica.
   virtual void publish_metadata(std::shared_ptr<const ClusterMetadata> metadata) = 0;
+  // The control primary has just confirmed that the published topic settings are the latest.
+  virtual void confirm_topic_settings() {}
   // Each element replaces the leader table's entry for its group.
   virtual void publish_leaders(std::vector<LeaderInfo> changes) = 0;
   // Replaces the set of nodes that the control primary takes for down. It is empty while no control

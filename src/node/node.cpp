@@ -266,6 +266,14 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     if (levels_) levels_->poll_shards(std::move(metadata));
   }
 
+  void confirm_topic_settings() override {
+    const MonotonicTime deadline = loop_.get_monotonic_time() + options_.control.session_timeout;
+    shards_.post_to_all([deadline](Shard& shard) {
+      if (ReplicaSet* replicas = shard.get_replicas())
+        replicas->get_context().settings_deadline = deadline;
+    });
+  }
+
   void publish_leaders(std::vector<control::LeaderInfo> changes) override {
     all_shards_.post_to_all([shared = std::make_shared<const decltype(changes)>(std::move(
                                  changes))](Shard& shard) { shard.apply_leaders(*shared); });

@@ -8,8 +8,6 @@ namespace {
 
 // Only an entry of one batch is larger.
 constexpr std::size_t kMaxEntrySize = std::size_t{1} << 20U;
-constexpr Duration kRefusalQuietPeriod = 50ms;
-constexpr Duration kMaxRefusalExtension = 1s;
 
 }  // namespace
 
@@ -79,29 +77,20 @@ void AppendHandler::flush_appends() {
       }));
 }
 
-bool AppendHandler::is_waiting_for_space() {
-  const bool is_full = context_.is_disk_full();
-  if (!is_full && !last_disk_full_time_) return false;
-  const MonotonicTime now = context_.loop.get_monotonic_time();
-  if (is_full) last_disk_full_time_ = now;
-  // The successors of a refused batch that has no sequence may be in flight, and must not overtake
-  // its retry. So appends resume in a pause between such refusals, if there is one.
-  if (is_full || (now < last_unsequenced_refusal_time_ + kRefusalQuietPeriod &&
-                  now < *last_disk_full_time_ + kMaxRefusalExtension)) {
-    return true;
-  }
-  last_disk_full_time_.reset();
-  return false;
+void AppendHandler::handle_tick() {
+  if (!has_unsequenced_refusal_ || context_.is_disk_full()) return;
+  has_unsequenced_refusal_ = false;
+  context_.host.refuse_requests_in_flight();
 }
 
 Status AppendHandler::get_refusal_status() const {
   if (context_.config.is_sealed) return Status::kSealed;
-  return last_disk_full_time_ ? Status::kStorageError : Status::kRetry;
+  return is_waiting_for_space() ? Status::kStorageError : Status::kRetry;
 }
 
 void AppendHandler::refuse_batch(BatchView batch, Responder& responder) {
   ++context_.statistics.refused_batches;
-  if (!batch.is_idempotent()) last_unsequenced_refusal_time_ = context_.loop.get_monotonic_time();
+  has_unsequenced_refusal_ |= !batch.is_idempotent() && !context_.config.is_sealed;
   responder.send_reply(AppendReply{.status = get_refusal_status()});
 }
 

@@ -17,6 +17,8 @@ class AppendHandler {
   void handle_append(const vsr::Request& request, Responder responder);
   // Proposes the batches accepted since the last call.
   void flush_appends();
+  // Resumes appends once the disk has space.
+  void handle_tick();
 
  private:
   // The replies to the batches of one entry, which share one allocation.
@@ -37,7 +39,7 @@ class AppendHandler {
     Responder responder;
   };
 
-  bool is_waiting_for_space();
+  bool is_waiting_for_space() const { return has_unsequenced_refusal_ || context_.is_disk_full(); }
   Status get_refusal_status() const;
   void refuse_batch(BatchView batch, Responder& responder);
   void accept_batch(BatchView batch, Responder responder);
@@ -64,9 +66,9 @@ class AppendHandler {
   std::size_t previous_batch_count_ = 1;
 
   std::vector<DeferredAppend> deferred_;
-  // Set while appends are refused for lack of disk space.
-  std::optional<MonotonicTime> last_disk_full_time_;
-  MonotonicTime last_unsequenced_refusal_time_;
+  // A batch without a sequence was refused for lack of space. Its successors may be in flight, and
+  // must not be stored ahead of its retry.
+  bool has_unsequenced_refusal_ = false;
   Lifetime lifetime_;
 };
 

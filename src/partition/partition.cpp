@@ -107,9 +107,13 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void handle_tick() override {
+    append_handler_.handle_tick();
     if (is_expiry_proposed_) return;
+    TopicConfig config = context_.config;
+    // An operator may have raised the limits, and a deletion cannot be undone.
+    if (!context_.host.has_current_settings()) config.retention_ms = config.retention_bytes = -1;
     const std::optional<ExpireCommand> command =
-        plan_expiry(context_.state, context_.config, context_.get_log_time());
+        plan_expiry(context_.state, config, context_.get_log_time());
     if (!command || !context_.host.can_propose()) return;
     is_expiry_proposed_ = true;
     context_.host.propose_command(

@@ -66,6 +66,10 @@ class RequestRouter {
   // that no primary was reachable in time. When an ordered request fails, every later ordered
   // request that is pending for the group fails too, in order and in the same event-loop iteration.
   virtual void submit_request(GroupId group, Request request, ReplyCallback on_reply) = 0;
+
+  // The ordered requests that are pending for the group fail if they would have to be sent again.
+  // Call it from on_reply after a state machine's refusal that they must not overtake.
+  virtual void cancel_resubmissions(GroupId /*group*/) {}
 };
 
 }  // namespace vrlog::vsr

@@ -37,6 +37,11 @@ class StateMachineHost {
   virtual const format::Membership& get_membership() const = 0;
   // While this is true the state machine refuses requests that add retained data.
   virtual bool is_disk_full() const = 0;
+  // False while the topic's settings may have changed without this node's knowledge.
+  virtual bool has_current_settings() const { return true; }
+  // Answers kNotExecuted to every request that is waiting or on its way. Not for use inside
+  // handle_request or flush_requests.
+  virtual void refuse_requests_in_flight() {}
   // Stops the node after a failed write or sync.
   virtual void report_fatal_error(const Error& error) = 0;
   // Asks for a checkpoint soon, because disk space is freed only after it. It can be called inside

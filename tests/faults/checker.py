@@ -34,7 +34,8 @@ class PartitionHistory:
         bounds = sorted([(read.end_time, read.offset + 1) for read in self.observations]
                         + [(listing.end_time, listing.end_offset) for listing in self.listings])
         self.bound_times = [end_time for end_time, _ in bounds]
-        self.bound_offsets = [0, *itertools.accumulate((offset for _, offset in bounds), max)]
+        self.bound_offsets: list[int] = list(
+            itertools.accumulate([0, *(offset for _, offset in bounds)], max))
 
     def get_known_end_offset(self, time: float) -> int:
         """Returns the highest end offset that any client had learned before time."""

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from faults import network
+from faults import namespaces, network
 from faults.loop_disk import LoopDisk
 from harness.admin_http import send_request
 from harness.cluster import Cluster, destroy_cluster
@@ -44,9 +44,10 @@ class FaultCluster(Cluster):
 
     def get_primary(self, topic: str) -> int:
         """Returns the primary of partition 0, which has the most load."""
-        return int(wait_until(
-            lambda: self.query_admin("topic", "describe", topic)["partitions"][0]["leader"],
-            "a primary"))
+        def find_primary() -> int:
+            return self.query_admin("topic", "describe", topic)["partitions"][0]["leader"] or 0
+
+        return wait_until(find_primary, "a primary")
 
     def has_primary(self, node_ids: list[int], topic: str) -> bool:
         return any(replica["partition"] == 0 and replica["role"] == "primary"
@@ -59,7 +60,7 @@ class FaultCluster(Cluster):
             return False
 
     def start_node(self, node_id: int) -> None:
-        group_id = network.BASE_GROUP_ID + node_id if network.has_private_network() else None
+        group_id = network.BASE_GROUP_ID + node_id if namespaces.has_private_network() else None
         self.run_dev("start", node_id, group=group_id)
 
     def start_nodes(self, node_ids: list[int]) -> None:
@@ -96,7 +97,7 @@ def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = N
     """A disk_size above 0 mounts a LoopDisk on each data directory."""
     with contextlib.ExitStack() as cleanup:
         if has_private_network:
-            cleanup.enter_context(network.enter_network_namespace())
+            cleanup.enter_context(namespaces.enter_network_namespace())
         cluster = FaultCluster(directory, cleanup.enter_context(reserve_ports(100)))
         for node_id in range(1, node_count + 1) if disk_size else ():
             disk = cluster.disks[node_id] = LoopDisk(cluster.get_data_directory(node_id), disk_size)

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from faults import network
+from faults import namespaces, network
 from faults.cluster import run_cluster
 from faults.loop_disk import LoopDisk
 
@@ -20,7 +20,7 @@ def skip_on_failure(requirement):
 @pytest.fixture(scope="session")
 def network_privileges():
     with skip_on_failure("root, network namespaces and nftables"):
-        with network.enter_network_namespace():
+        with namespaces.enter_network_namespace():
             network.mark_connections([1])
             network.replace_chain("input", ["numgen random mod 2 0 drop"])
             subprocess.run(["true"], group=network.BASE_GROUP_ID)

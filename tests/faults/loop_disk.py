@@ -7,6 +7,7 @@ import struct
 from collections.abc import Iterator
 from pathlib import Path
 
+from faults.namespaces import enter_mount_namespace
 from harness.commands import run_command
 
 DISK_SIZE = 256 << 20
@@ -18,6 +19,7 @@ EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 class LoopDisk:
     def __init__(self, mount_point: Path, size: int) -> None:
+        enter_mount_namespace()
         self.mount_point = mount_point
         self.image_path = mount_point.resolve().with_suffix(".img")
         mount_point.mkdir(parents=True)

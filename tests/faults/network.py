@@ -5,42 +5,17 @@ connections that it opens. Clients keep reaching every node, so they also reach 
 """
 
 import contextlib
-import ctypes
 import itertools
-import os
 from collections.abc import Iterable, Iterator
 
+from faults.namespaces import has_private_network
 from harness.cluster import Cluster
 from harness.commands import run_command
 
-CLONE_NEWNET = 0x40000000
-NAMESPACE_PATH = "/proc/thread-self/ns/net"
-INITIAL_NAMESPACE = os.readlink(NAMESPACE_PATH)
 BASE_GROUP_ID = 60000
 
 # The source and the destination node.
 Link = tuple[int, int]
-
-
-def call_libc(function_name: str, *arguments: int) -> None:
-    if getattr(ctypes.CDLL(None, use_errno=True), function_name)(*arguments) != 0:
-        raise OSError(ctypes.get_errno(), f"{function_name}{arguments} failed")
-
-
-@contextlib.contextmanager
-def enter_network_namespace() -> Iterator[None]:
-    """Moves the calling thread, and the processes that it starts, to a new namespace."""
-    with open(NAMESPACE_PATH, "rb") as previous_namespace:
-        call_libc("unshare", CLONE_NEWNET)
-        try:
-            run_command("ip", "link", "set", "lo", "up")
-            yield
-        finally:
-            call_libc("setns", previous_namespace.fileno(), CLONE_NEWNET)
-
-
-def has_private_network() -> bool:
-    return os.readlink(NAMESPACE_PATH) != INITIAL_NAMESPACE
 
 
 def make_links(sources: Iterable[int], destinations: Iterable[int]) -> list[Link]:

@@ -108,3 +108,4 @@ def fill_disks(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
     yield
     for path in paths:
         path.unlink()
+        run_command("sync", path.parent)

@@ -33,8 +33,8 @@ def test_retry_after_a_lost_reply_returns_the_original_offset(start_fault_cluste
             connection.reader.peek()
         with node_faults.cut_power(cluster, cluster.node_ids if sequence % 2 else [primary]):
             pass
-        for earlier_sequence in range(sequence + 1):
-            assert append_with_retries(cluster, primary % 3 + 1, earlier_sequence) == earlier_sequence
+        for offset in range(sequence + 1):
+            assert append_with_retries(cluster, primary % 3 + 1, sequence=offset) == offset
     assert cluster.consume_lines("events") == ["0", "1", "2", "3"]
 
 

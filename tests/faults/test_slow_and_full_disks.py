@@ -59,12 +59,13 @@ def test_refused_batch_is_not_overtaken_when_space_returns(start_fault_cluster, 
     replica_ids = cluster.query_admin("topic", "describe", "events")["partitions"][0]["replicas"]
     forwarder = max(set(cluster.node_ids) - set(replica_ids))
     with contextlib.ExitStack() as cleanup, ProduceConnection(cluster, forwarder) as connection:
-        fillers = {node_id: cleanup.enter_context(contextlib.ExitStack()) for node_id in replica_ids}
+        fillers = {node_id: cleanup.enter_context(contextlib.ExitStack())
+                   for node_id in replica_ids}
         for node_id, filler in fillers.items():
             filler.enter_context(node_faults.fill_disks(cluster, [node_id]))
         wait_until(lambda: list_full_nodes(cluster) == sorted(replica_ids), "full disks")
         wait_until(lambda: append_record(cluster, forwarder) == KAFKA_STORAGE_ERROR, "a refusal")
-        # The refusal of an idempotent batch leaves the connection open, with a route to the primary.
+        # A refused idempotent batch leaves the connection open, with a route to the primary.
         connection.send_record(b"", b"probe", producer_id=1, sequence=0)
         assert connection.read_result()[0] != 0
         primary = cluster.get_primary("events")

@@ -46,6 +46,7 @@ Result<> MetadataCache::apply_deltas(const std::vector<MetadataDelta>& deltas) {
     }
     is_write_required_ = is_write_required_ || must_write_first(delta);
     TRY(latest_.apply_delta(delta));
+    if (!delta.topics.empty()) topics_version_ = delta.version;
     ++(delta.cluster_id ? context_.statistics.snapshot_count : context_.statistics.delta_count);
   }
   flush_changes();

@@ -13,6 +13,7 @@ class MetadataCache {
   // Includes changes that are not published yet.
   const ClusterMetadata& get_latest() const { return latest_; }
   const std::shared_ptr<const ClusterMetadata>& get_published() const { return published_; }
+  bool has_published_topic_settings() const { return published_->version >= topics_version_; }
   // Not empty once the node has joined, even if it has lost its copy of the metadata.
   ClusterId get_cluster_id() const;
 
@@ -34,6 +35,8 @@ class MetadataCache {
   ClusterMetadata latest_;
   std::shared_ptr<const ClusterMetadata> published_;
   MetadataVersion written_version_;
+  // The version of the last delta that changed the settings of a topic.
+  MetadataVersion topics_version_;
   // latest_ has a change that must be durable before it is published.
   bool is_write_required_ = false;
   bool is_writing_ = false;

@@ -89,7 +89,11 @@ void Session::handle_update(NodeId sender, const Update& update) {
     timer_->start_timer(context_.options.control.session_timeout);
     return;
   }
-  last_update_time_ = context_.get_time();
+  const ControlOptions& options = context_.options.control;
+  const MonotonicTime now = context_.get_time();
+  // The updates that were queued during a pause of this process can be arbitrarily old.
+  if (now - std::exchange(last_update_time_, now) >= options.session_timeout)
+    backlog_end_time_ = now + (options.heartbeat_interval / 2);
   if (const Result<> result = cache_.apply_deltas(update.deltas); !result) {
     log_warning("event=metadata_update_refused primary={} reason={:?}", sender,
                 result.error().message);
@@ -100,6 +104,8 @@ void Session::handle_update(NodeId sender, const Update& update) {
     leaders_.remove_deleted_topics();
   for (const LeaderInfo& leader : update.leaders) leaders_.merge_leader(leader);
   if (update.down_nodes) publish_down_nodes(*update.down_nodes);
+  if (now >= backlog_end_time_ && cache_.has_published_topic_settings())
+    context_.host.confirm_topic_settings();
 }
 
 void Session::handle_end(NodeId sender, const SessionEnd& end) {

@@ -49,6 +49,7 @@ class Session {
   bool is_heartbeat_scheduled_ = false;
   std::uint32_t failure_count_ = 0;
   std::string retry_reason_;
+  MonotonicTime backlog_end_time_;
   MonotonicTime last_update_time_;
   MonotonicTime last_heartbeat_time_;
   std::set<NodeId> down_nodes_;

@@ -175,6 +175,8 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, const vsr::R
     statistics.appended_record_count += append.batch.record_count;
     statistics.appended_byte_count += append.batch_size;
     statistics.append_latency.record_latency(context_.get_coarse_time() - append.dispatch_time);
+  } else if (append.batch.producer_id < 0 && reply.outcome == vsr::Outcome::kCompleted) {
+    context_.router.cancel_resubmissions(append.batch.group);
   }
   statistics.pending_append_size -= append.batch_size;
   pending_batch_size_ -= append.batch_size;

@@ -103,6 +103,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   FormatVersion get_format_version() const override { return replica_.get_format_version(); }
   const format::Membership& get_membership() const override { return replica_.get_membership(); }
   bool is_disk_full() const override { return context_.store.is_disk_full(); }
+  bool has_current_settings() const override { return get_time() < context_.settings_deadline; }
+  void refuse_requests_in_flight() override { publish_location(); }
   void report_fatal_error(const Error& error) override;
   void request_checkpoint() override { checkpointer_.request_checkpoint(); }
   void resume_applying() override { schedule_advance(); }

@@ -40,6 +40,8 @@ struct ReplicaContext {
   std::size_t entry_cache_share = 0;
   // The lowest limit of any node in the cluster.
   std::size_t max_command_size = 0;
+  // Until this time, the topic settings count as confirmed by the control group.
+  MonotonicTime settings_deadline = MonotonicTime::min();
   TransferStatistics statistics;
 };
 

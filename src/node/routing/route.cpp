@@ -1,5 +1,7 @@
 #include "node/routing/route.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 
 namespace vrlog::node {
@@ -40,6 +42,12 @@ void Route::submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply
   }
 }
 
+void Route::cancel_resubmissions() {
+  for (PendingRequest& pending : std::views::reverse(ordered_)) {
+    if (std::exchange(pending.is_resubmission_cancelled, true)) break;
+  }
+}
+
 void Route::send_request(PendingRequest& pending, IdKind kind, std::uint32_t sequence) {
   pending.node = primary_.node;
   pending.token = primary_.token;
@@ -66,6 +74,9 @@ void Route::send_waiting_requests() {
     if (pending.node == NodeId{}) send_request(pending, IdKind::kUnordered, sequence);
   }
   if (ordered_in_flight_count_ > 0) return;
+  if (!ordered_.empty() && ordered_.front().is_resubmission_cancelled) {
+    return fail_ordered_requests();
+  }
   ordered_token_ = primary_.token;
   has_waiting_requests_ = false;
   std::uint32_t sequence = first_ordered_sequence_;

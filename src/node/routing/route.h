@@ -33,6 +33,7 @@ class Route {
   Route(GroupId group, std::uint64_t id_prefix, RouteContext& context);
 
   void submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply);
+  void cancel_resubmissions();
   // The next request looks for the primary again if it was node.
   void forget_primary(NodeId node) {
     if (primary_.node == node) primary_ = {};
@@ -54,6 +55,8 @@ class Route {
     std::optional<MonotonicTime> deadline;
     // NodeId{} unless the request is in flight.
     NodeId node;
+    // The requests with this flag form a prefix of ordered_.
+    bool is_resubmission_cancelled = false;
     AdmissionToken token;
   };
 

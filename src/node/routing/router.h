@@ -12,6 +12,9 @@ class Router final : public vsr::RequestRouter {
   explicit Router(RouteContext context) : context_(std::move(context)) {}
 
   void submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) override;
+  void cancel_resubmissions(GroupId group) override {
+    routes_by_group_.at(group)->cancel_resubmissions();
+  }
 
   void forget_primary(NodeId node);
   void handle_replies(std::vector<RoutedReply>& replies);

@@ -113,6 +113,22 @@ struct RoutingCluster {
   std::vector<Outcome> outcomes;
 };
 
+TEST(Router, FailsCancelledRequestsAndTheirSuccessorsInsteadOfResubmitting) {
+  RoutingCluster cluster;
+  cluster.elect_primary(2);
+  cluster.submit_request();
+  cluster.world.run_for(100ms);
+  cluster.nodes[0].router.cancel_resubmissions(kGroup);
+  cluster.submit_request();
+  cluster.elect_primary(3);
+  cluster.world.run_for(100ms);
+  cluster.submit_request();
+  cluster.world.run_for(100ms);
+  cluster.execute_requests(3);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kNotExecuted, Outcome::kNotExecuted));
+  EXPECT_THAT(cluster.executed, ElementsAre(2));
+}
+
 TEST(Router, ExecutesEachRequestOnceAndInOrderThroughHandovers) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     RoutingCluster cluster(seed);

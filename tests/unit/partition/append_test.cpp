@@ -119,8 +119,10 @@ TEST_F(Append, UnsequencedBatchDoesNotOvertakeRefusedPredecessor) {
   primary.host.is_full = true;
   EXPECT_EQ(primary.append_batch(make_batch()).status, Status::kStorageError);
   primary.host.is_full = false;
+  world.run_for(1min);
   EXPECT_EQ(primary.append_batch(make_batch()).status, Status::kStorageError);
-  world.run_for(100ms);
+  primary.run_tick(100ms);
+  EXPECT_EQ(primary.host.in_flight_refusal_count, 1);
   EXPECT_EQ(primary.append_batch(make_batch()).base_offset, Offset{0});
 }
 

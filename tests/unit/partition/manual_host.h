@@ -32,6 +32,8 @@ class ManualHost : public vsr::StateMachineHost {
   LeaderEpoch get_leader_epoch() const override { return {}; }
   const format::Membership& get_membership() const override { return membership; }
   bool is_disk_full() const override { return is_full; }
+  bool has_current_settings() const override { return has_control_session; }
+  void refuse_requests_in_flight() override { ++in_flight_refusal_count; }
   void report_fatal_error(const Error& error) override { fatal_error = error; }
   void request_checkpoint() override { is_checkpoint_requested = true; }
   void resume_applying() override { ++resume_count; }
@@ -39,6 +41,8 @@ class ManualHost : public vsr::StateMachineHost {
   std::deque<Proposal> proposals;
   format::Membership membership;
   bool is_full = false;
+  bool has_control_session = true;
+  int in_flight_refusal_count = 0;
   bool is_checkpoint_requested = false;
   int resume_count = 0;
   std::optional<Error> fatal_error;

@@ -56,6 +56,9 @@ class RandomHistory {
     backup_.restart_replica();
     // A cached index or unsynced pages can hide a lost file until the power is cut.
     repair_backup();
+    // Each repair must be durable.
+    backup_.machine.power_off();
+    backup_.restart_replica();
     RC_ASSERT(backup_.save_snapshot() == primary_.save_snapshot());
     RC_ASSERT(backup_.read_stored_batches() ==
               primary_.get_committed_batches(primary_.partition->get_offset_range().start));

@@ -21,6 +21,17 @@ TEST_F(Retention, DefaultKeepsThirtyDays) {
   EXPECT_EQ(primary.run_query(ListOffsetRequest{0}).offset, Offset{3});
 }
 
+TEST_F(Retention, WaitsUntilSettingsAreConfirmed) {
+  primary.set_config({.retention_ms = 1000, .retention_bytes = 0});
+  primary.host.has_control_session = false;
+  primary.append_batches(3);
+  primary.run_tick(1h);
+  EXPECT_EQ(get_start(), Offset{0});
+  primary.host.has_control_session = true;
+  primary.run_tick(100ms);
+  EXPECT_EQ(get_start(), Offset{3});
+}
+
 TEST_F(Retention, SealsSegmentAfterSegmentMs) {
   primary.set_config({.segment_ms = 25'000});
   for (int index = 0; index < 6; ++index) {
