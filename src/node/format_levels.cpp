@@ -51,11 +51,15 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
     if (is_converted) report_.converted_version = metadata->version;
 
     const control::FormatState& formats = metadata->formats;
-    const bool has_joined = metadata->cluster_id != ClusterId{};
-    if (has_joined &&
+    // A rollback can race with finalize and leave this build metadata with a floor above its range.
+    // The control group resolves that when the node registers.
+    const bool can_follow = metadata->cluster_id != ClusterId{} &&
+                            store_.get_supported_versions().contains(formats.floor) &&
+                            store_.get_supported_versions().contains(formats.level);
+    if (can_follow &&
         (formats.floor > report_.format_floor || formats.level != report_.format_level)) {
       set_levels(formats.level, std::max(formats.floor, report_.format_floor));
-    } else if (has_joined && formats.floor < report_.format_floor && is_converted) {
+    } else if (can_follow && formats.floor < report_.format_floor && is_converted) {
       lower_floor(formats.floor);
     } else {
       is_busy_ = false;

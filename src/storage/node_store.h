@@ -21,6 +21,7 @@ class NodeStore {
 
   // Includes changes that are not durable yet.
   const NodeRecord& get_record() const { return record_; }
+  format::VersionRange get_supported_versions() const { return options_.support.versions; }
 
   void set_cluster_id(ClusterId cluster_id, Task on_durable);
   // Requires level <= floor, both in this build's range. Before lowering the floor, rewrite every
