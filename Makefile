@@ -42,8 +42,9 @@ test-mutations: test-packages
 check-models: test-packages
 	$(PYTHON) spec/check_models.py
 
+# Its own CMake directory lets it run during a build.
 lint: test-packages
-	cmake --preset release --log-level=WARNING
+	cmake --preset release -B build/lint --log-level=WARNING
 	scripts/lint.sh $(JOBS)
 
 # For example: make bench BENCH_ARGS="--cases latency idle --repeats 1"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Usage: lint.sh JOB_COUNT
-# Runs every linter, and fails if any of them reports a problem. Needs a configured build/release.
+# Runs every linter, and fails if any of them reports a problem. Needs a configured build/lint.
 set -uo pipefail
 
 list_files() { git ls-files --cached --others --exclude-standard -- "$@"; }
@@ -12,6 +12,6 @@ list_files '*.py' ':!tests/' |
   xargs /usr/bin/python3 -m mypy --exclude '/(test_|conftest)' tests/harness tests/faults ||
   exit_status=1
 list_files '*.cpp' | xargs ls -S |
-  xargs --max-procs "$1" --max-args 1 clang-tidy-19 -p build/release --quiet \
+  xargs --max-procs "$1" --max-args 1 clang-tidy-19 -p build/lint --quiet \
     --extra-arg=-fno-caret-diagnostics || exit_status=1
 exit "$exit_status"

@@ -34,5 +34,7 @@ def get_linked_binary(cluster: Cluster, node_id: int) -> Path:
 
 
 def wait_until_healthy(cluster: Cluster) -> None:
-    wait_until(lambda: cluster.query_admin("cluster", "status", expected_status=None)["is_healthy"],
-               "a healthy cluster")
+    def is_healthy() -> bool:
+        return bool(cluster.query_admin("cluster", "status", expected_status=None)["is_healthy"])
+
+    wait_until(is_healthy, "a healthy cluster")
