@@ -99,8 +99,8 @@ void measure_close_after_kill(benchmark::State& state) {
 }
 
 BENCHMARK(measure_durable_write)
-    ->ArgName("method")
-    ->DenseRange(0, 2)
+    ->ArgName("uses_threads")
+    ->DenseRange(0, 1)
     ->Threads(1)
     ->Threads(6)
     ->Iterations(3000)
@@ -108,8 +108,8 @@ BENCHMARK(measure_durable_write)
     ->UseRealTime()
     ->Unit(benchmark::kMicrosecond);
 BENCHMARK(measure_close_after_kill)
-    ->ArgName("method")
-    ->DenseRange(0, 2)
+    ->ArgName("uses_threads")
+    ->DenseRange(0, 1)
     ->Iterations(10)
     ->UseManualTime()
     ->Unit(benchmark::kMillisecond);

@@ -20,7 +20,7 @@ class FileWriter {
   virtual bool submit_write(FileWrite& write) = 0;
 };
 
-// Fails if the kernel or a seccomp filter refuses method, which is not kThreads.
-Result<std::unique_ptr<FileWriter>> create_kernel_writer(WriteMethod method, Poller& poller);
+// Fails if the kernel or a seccomp filter refuses io_uring.
+Result<std::unique_ptr<FileWriter>> create_uring_writer(Poller& poller);
 
 }  // namespace vrlog::io

@@ -132,7 +132,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   void open_kernel_writer() {
-    if (auto writer = create_kernel_writer(write_method_, poller_)) {
+    if (auto writer = create_uring_writer(poller_)) {
       kernel_writer_ = *std::move(writer);
     } else {
       log_warning("event=writer_threads_selected reason={:?}", writer.error().message);

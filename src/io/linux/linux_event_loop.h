@@ -16,7 +16,7 @@ class ListenerTable;
 class TlsContext;
 
 // How EventLoop::start_write reaches the kernel. journal/durable-write-path.md compares them.
-enum class WriteMethod : std::uint8_t { kKernelAio, kIoUring, kThreads };
+enum class WriteMethod : std::uint8_t { kIoUring, kThreads };
 
 struct LoopOptions {
   // If the kernel refuses the method, the loop uses kThreads.

@@ -135,8 +135,7 @@ TEST_P(WriteTest, CompletesMoreWritesThanQueueDepthAndReportsErrors) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Methods, WriteTest,
-                         testing::Values(WriteMethod::kThreads, WriteMethod::kKernelAio,
-                                         WriteMethod::kIoUring));
+                         testing::Values(WriteMethod::kThreads, WriteMethod::kIoUring));
 
 TEST(LinuxDisk, ReportsTypedErrorsAndExcludesSecondLock) {
   const TemporaryDirectory directory;
