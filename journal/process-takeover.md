@@ -1,0 +1,59 @@
+# Replacing a node's process under its clients
+
+## Problem
+
+Stock clients back off for 100 ms or more after any error, and a roll may stall them for 25 ms.
+
+## Method
+
+Three nodes on loopback, 24 partitions, 22,500 appends/s from three idempotent librdkafka 2.0.2
+producers and one consumer, each node disrupted in turn. The machine had a load average of about 100 on
+32 cores, so the data was on tmpfs and the processes had raised priority. The last column is the noise
+floor. These runs cannot confirm the absolute limits; `make bench` has the cases for a quiet machine.
+
+## Three designs
+
+| Design | Disconnections | Retried records | Longest stall | Consumer | Longest stall between events |
+|---|---|---|---|---|---|
+| Restart, with NOT_LEADER and leader hints (before `b2f6668`) | 24 | 4,482 | 373 ms | 524 ms | 126 ms |
+| Pass the listeners, forward, close each idle connection (`b4824a8`; normal priority) | 12 | 773 | 328 ms | 211 ms | 303 ms |
+| Pass the client sockets too (6 upgrades) | 0 | 0 | 37 ms | 29 ms | 54 ms |
+
+librdkafka 2.0.2 predates leader hints, so the first row shows the error alone. In the second design, a
+request can always be on the wire when an idle connection closes. Only the third causes no error, and it
+caused none at a load average of 300 either. Its p99 was 1.12 times the steady one, and the command took
+0.15 to 0.22 s (0.33 to 0.41 s on the disk). Primaries return about 0.6 s later.
+
+## What went wrong first
+
+The third design first stalled for 70 to 110 ms, about as long as the successor took to boot.
+
+1. I blamed routes that still named the local node, and fixed them. The stall remained.
+2. Delaying the successor's boot by 700 ms did not lengthen the stall, so the boot was not the cause. A
+   profile showed each shard of the predecessor spending about 40 ms of CPU on freeing its entry cache.
+   It now keeps the cache until it exits.
+3. That fix kept the logs in a `std::vector`, which copied them as it grew: 21 to 33 ms. A list does not.
+
+## SIGTERM
+
+With no successor, the node first answered NOT_LEADER for 200 ms and then exited: stalls of 340 to
+401 ms, and 510 ms for the consumer. librdkafka's source explains it. That error starts the timer for a
+fast metadata refresh, whereas a closed connection refreshes at once. The node now forwards for those
+200 ms and then closes connections between requests. It sends the error only for Produce version 10 and
+later, which carries the hint. Stalls were then 111 to 143 ms, and 7 ms at 3,000 appends/s, where no
+request raced with the close.
+
+## Crashes, in the same set-up
+
+| Event | Last new view | Longest client stall |
+|---|---|---|
+| SIGKILL | 17 to 23 ms | 137 to 180 ms |
+| SIGSTOP for 2 s | 505 to 524 ms | The whole pause: librdkafka keeps waiting on the silent connection. |
+
+## Other choices
+
+- The preflight runs in the process that becomes the successor, so the checked binary is the one that boots.
+- The predecessor stays until the successor has caught up. Returning to the old binary is then one more
+  takeover, which clients do not see if the successor failed before it took their sockets.
+- The upgrade socket is abstract. A socket file would change the data directory, hinder copying it, and
+  limit its path to 108 bytes.
