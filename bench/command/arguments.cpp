@@ -173,6 +173,11 @@ void add_load_options(CLI::App& command, RunOptions& run) {
       ->excludes(rate);
   group.add_flag("--uniform-arrivals", producers.has_uniform_arrivals,
                  "Space appends evenly instead of as a Poisson process");
+  const auto parse_time = [](const std::string& text) {
+    return node::parse_integer(text, 0, Duration::max() / 2ms);
+  };
+  group.add_parsed("--start-ms", run.start_ms, parse_time, "UNIX_MS",
+                   "Connect at once, but start the load no earlier than this time");
   group.add_interval("--warmup", run.warmup, "Load that is checked but not measured");
   group.add_interval("--duration", run.duration,
                      "Load after the warm-up; 0s means until SIGINT or SIGTERM");
@@ -233,6 +238,8 @@ void add_output_options(CLI::App& command, Arguments& arguments) {
   group.add_flag("!--no-verify", arguments.run.should_verify, "Do not check the history");
   group.add_flag("--json", arguments.is_json,
                  "Print the report as JSON, with partitions and a timeline");
+  group.add_flag("--histograms", arguments.report.has_histograms,
+                 "Add the buckets of each append latency to --json, so that reports can be merged");
   group.add_text("--plot", arguments.plot_path, "Draw latency over time into this SVG file");
   group.add_text(
       "--events", arguments.events_path,

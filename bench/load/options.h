@@ -68,6 +68,8 @@ struct RunOptions {
   ClientOptions client;
   ProducerOptions producers;
   ConsumerOptions consumers;
+  // A Unix time. The load starts then, or as soon after it as every client is connected.
+  std::uint64_t start_ms = 0;
   Duration warmup{};
   // After the warm-up. 0 means until a stop is requested.
   Duration duration = 10s;

@@ -60,6 +60,7 @@ class Runner {
     if (has_load) TRY(connect_clients());
     start_time_ =
         get_interval_start(get_time() + (has_load ? kSampleInterval + kPollInterval : 0s));
+    start_time_ = std::max(start_time_, get_interval_start(Timestamp(options_.start_ms * 1ms)));
     progress_time_ = end_time_ = start_time_;
     if (has_load) start_load();
     add_consumers(ConsumerRole::kReplay, options_.consumers.replay_count, initial_offsets_);

@@ -53,8 +53,6 @@ Json describe_check(const CheckResult& check) {
 struct Window {
   Summary summary;
   std::set<std::int64_t> interval_starts;
-
-  Json build_json() const { return summary.build_json(kSampleInterval * interval_starts.size()); }
 };
 
 // Adds each sample to every summary that covers it.
@@ -95,12 +93,12 @@ class Aggregator {
 
   void add_summaries(Json& report) const {
     const std::chrono::milliseconds duration(end_ms_ - start_ms_);
-    report["total"] = total_.build_json(duration);
+    report["total"] = total_.build_json(duration, options_.has_histograms);
     // A backlog that drains after the load has ended is not throughput.
     report["total"]["appends_per_second"] =
         before_drain_.build_json(duration)["appends_per_second"];
-    report["steady"] = steady_.build_json();
-    report["affected"] = affected_.build_json();
+    report["steady"] = describe_window(steady_);
+    report["affected"] = describe_window(affected_);
     for (const char* list : {"events", "partitions", "timeline"}) report[list] = Json::array();
     const auto add_row = [&](const char* list, Json row, const Json& summary) {
       row.update(summary);
@@ -112,17 +110,24 @@ class Aggregator {
               {{"label", event.label},
                {"start_s", (event.start_ms - start_ms_) / 1000.0},
                {"end_s", (event.end_ms - start_ms_) / 1000.0}},
-              event_windows_[index].build_json());
+              describe_window(event_windows_[index]));
     }
     for (const auto& [partition, summary] : partitions_) {
-      add_row("partitions", {{"partition", partition}}, summary.build_json(duration));
+      add_row("partitions", {{"partition", partition}},
+              summary.build_json(duration, options_.has_histograms));
     }
     for (const auto& [index, point] : timeline_) {
-      add_row("timeline", {{"time_s", index * timeline_interval_ms_ / 1000.0}}, point.build_json());
+      add_row("timeline", {{"time_s", index * timeline_interval_ms_ / 1000.0}},
+              describe_window(point));
     }
   }
 
  private:
+  Json describe_window(const Window& window) const {
+    return window.summary.build_json(kSampleInterval * window.interval_starts.size(),
+                                     options_.has_histograms);
+  }
+
   static bool is_selected(const PartitionFilter& filter, SampleKey key) {
     return key.partition == kNoPartition || filter.contains(key.partition);
   }

@@ -28,6 +28,7 @@ struct ReportOptions {
   std::vector<Event> events;
   // A multiple of kSampleInterval. 0 selects the shortest that gives at most 1,000 points.
   Duration timeline_interval{};
+  bool has_histograms = false;
 };
 
 // docs/benchmarking.md describes the fields. check is absent if the history was not checked.

@@ -31,6 +31,15 @@ Json describe_latency(const Histogram& histogram) {
           {"max_ms", get_quantile_ms(histogram, 1)}};
 }
 
+Json list_finite_buckets(const Histogram& histogram) {
+  Json rows = Json::array();
+  for (const auto& [bucket, count] : histogram.buckets) {
+    if (bucket == kInfiniteBucket) continue;
+    rows.push_back({get_bucket_latency(bucket).count() / 1000.0, count});
+  }
+  return rows;
+}
+
 std::string get_error_name(std::int16_t code) {
   if (code == kConnectionLost) return "connection_lost";
   if (code == kRequestTimeout) return "request_timeout";
@@ -39,7 +48,7 @@ std::string get_error_name(std::int16_t code) {
 
 }  // namespace
 
-Json Summary::build_json(Duration duration) const {
+Json Summary::build_json(Duration duration, bool has_histogram) const {
   std::map<Metric, Histogram> metrics;
   for (const auto& [bits, count] : samples_) {
     const SampleKey key = unpack_key(bits);
@@ -56,22 +65,25 @@ Json Summary::build_json(Duration duration) const {
   const auto get_rate = [&](std::uint64_t count) {
     return duration > 0s ? std::llround(count / (duration / 1.0s)) : 0;
   };
-  return {{"acknowledged_count", appends.total - failed_count},
-          {"failed_count", failed_count},
-          {"appends_per_second", get_rate(appends.total - failed_count)},
-          {"append_latency", describe_latency(appends)},
-          {"longest_stall_ms", get_quantile_ms(metrics[Metric::kAppendStall], 1)},
-          {"request_count", metrics[Metric::kRequestCount].total},
-          {"retry_count", metrics[Metric::kRetryCount].total},
-          {"error_count", metrics[Metric::kError].total},
-          {"errors", errors},
-          {"lateness", describe_latency(metrics[Metric::kLateness])},
-          {"read_count", metrics[Metric::kDeliveryLatency].total},
-          {"read_bytes", metrics[Metric::kDeliveredBytes].total},
-          {"delivery_latency", describe_latency(metrics[Metric::kDeliveryLatency])},
-          {"longest_consumer_stall_ms", get_quantile_ms(metrics[Metric::kDeliveryStall], 1)},
-          {"replayed_count", metrics[Metric::kReplayedRecordCount].total},
-          {"replayed_bytes", metrics[Metric::kReplayedBytes].total}};
+  Json summary = {
+      {"acknowledged_count", appends.total - failed_count},
+      {"failed_count", failed_count},
+      {"appends_per_second", get_rate(appends.total - failed_count)},
+      {"append_latency", describe_latency(appends)},
+      {"longest_stall_ms", get_quantile_ms(metrics[Metric::kAppendStall], 1)},
+      {"request_count", metrics[Metric::kRequestCount].total},
+      {"retry_count", metrics[Metric::kRetryCount].total},
+      {"error_count", metrics[Metric::kError].total},
+      {"errors", errors},
+      {"lateness", describe_latency(metrics[Metric::kLateness])},
+      {"read_count", metrics[Metric::kDeliveryLatency].total},
+      {"read_bytes", metrics[Metric::kDeliveredBytes].total},
+      {"delivery_latency", describe_latency(metrics[Metric::kDeliveryLatency])},
+      {"longest_consumer_stall_ms", get_quantile_ms(metrics[Metric::kDeliveryStall], 1)},
+      {"replayed_count", metrics[Metric::kReplayedRecordCount].total},
+      {"replayed_bytes", metrics[Metric::kReplayedBytes].total}};
+  if (has_histogram) summary["append_histogram"] = list_finite_buckets(appends);
+  return summary;
 }
 
 }  // namespace vrlog::bench

@@ -17,7 +17,7 @@ class Summary {
   }
 
   // duration is the divisor of the rates. A latency is null if it is infinite or has no sample.
-  Json build_json(Duration duration) const;
+  Json build_json(Duration duration, bool has_histogram = false) const;
 
  private:
   Samples samples_;

@@ -1,0 +1,66 @@
+"""Operations on the whole cluster."""
+
+import time
+
+from fleet.plan import TOPIC_PREFIX, USER, Machine, sleep_until
+from suite.processes import poll_until
+
+
+def wait_until_healthy(machine: Machine) -> None:
+    """Wait until every server is up and every replica is in sync."""
+    def is_healthy() -> bool:
+        status = machine.call_admin("cluster", "status")
+        return bool(status["is_healthy"] and status["node_count"] == len(machine.plan.servers))
+
+    poll_until(is_healthy, "a healthy cluster")
+
+
+def initialize_cluster(machine: Machine) -> None:
+    """Create the cluster and the generators' user."""
+    plan = machine.plan
+    control_nodes = ",".join(str(plan.get_node_id(host)) for host in plan.list_control_hosts())
+    start_time = time.time()
+    machine.call_admin("cluster", "init", "--control-nodes", control_nodes)
+    machine.call_admin("user", "set", USER, "--password-file", machine.plan_directory / "password")
+    machine.call_admin("user", "grant", USER, "read", "write", "--prefix", TOPIC_PREFIX)
+    wait_until_healthy(machine)
+    machine.record_event("operation", label="init", start=start_time, end=time.time())
+
+
+def create_topics(machine: Machine, partitions_per_server: int) -> None:
+    """Create or grow each generator's topic. With 5 racks, every second one has 5 replicas."""
+    plan = machine.plan
+    partition_count = max(1, partitions_per_server * len(plan.servers) // len(plan.generators))
+    existing_names = {topic["name"] for topic in machine.call_admin("topic", "list")["topics"]}
+    start_time = time.time()
+    for index in range(len(plan.generators)):
+        name = f"{TOPIC_PREFIX}{index}"
+        if name in existing_names:
+            machine.call_admin("topic", "alter", name, "--partitions", partition_count)
+        else:
+            machine.call_admin("topic", "create", name, "--partitions", partition_count,
+                               "--replicas", len(plan.list_control_hosts()) if index % 2 else 3)
+    wait_until_healthy(machine)
+    machine.record_event("operation", label="create topics", start=start_time, end=time.time())
+
+
+def finalize_upgrade(machine: Machine, start_time: float) -> None:
+    """Run `upgrade finalize`."""
+    sleep_until(start_time)
+    start_time = time.time()
+    machine.call_admin("upgrade", "finalize")
+    for kind in ("operation", "phase"):
+        machine.record_event(kind, label="finalize", start=start_time, end=time.time())
+
+
+def verify_cluster(machine: Machine) -> None:
+    """Run `cluster verify`, and record the final state of the cluster."""
+    wait_until_healthy(machine)
+    start_time = time.time()
+    verification = machine.call_admin("cluster", "verify")
+    machine.record_event("operation", label="verify", start=start_time, end=time.time())
+    status = machine.call_admin("cluster", "status")
+    ranges = {key: [function(node[key] for node in status["nodes"]) for function in (min, max)]
+              for key in ("replica_count", "primary_count")}
+    machine.record_event("verification", **verification, per_node=ranges,
+                         builds=status["builds"], format_level=status["format_level"])

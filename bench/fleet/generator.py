@@ -1,0 +1,132 @@
+"""Runs vrlog-bench on one generator. No other generator uses its topic, so its histories are
+complete and are checked where they were recorded."""
+
+import json
+import math
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from fleet.background import find_process, spawn_process, start_monitor, stop_process
+from fleet.histogram import widen_buckets
+from fleet.plan import KAFKA_PORT_OFFSET, TOPIC_PREFIX, USER, Machine
+from suite.processes import BenchmarkError, poll_until
+
+# The reference fleet has 40,000 producers for 600 servers.
+PRODUCERS_PER_SERVER = 40_000 / 600
+KEY_COUNT = 100_000
+# The start of each step of the load is checked, but not measured.
+WARMUP_FRACTION = 0.25
+SAMPLE_INTERVAL_MS = 100
+TIMELINE_BUCKET_RATIO = 1.1
+
+
+def get_topic(machine: Machine) -> str:
+    return f"{TOPIC_PREFIX}{machine.plan.generators.index(machine.host)}"
+
+
+def list_client_options(machine: Machine) -> list[object]:
+    bootstrap = machine.plan.format_addresses(machine.list_contact_hosts(), KAFKA_PORT_OFFSET)
+    return ["--bootstrap", bootstrap, "--topic", get_topic(machine), "--user", USER,
+            "--password-file", machine.plan_directory / "password",
+            "--tls-ca-file", machine.plan_directory / "ca.crt", "--startup-timeout", "100s",
+            "--history", machine.work_directory / f"{time.time_ns()}.history"]
+
+
+def generate_load(machine: Machine, bench_binary: Path, label: str, rates: list[int],
+                  start_time: float, duration: float, threads: int, background: bool) -> None:
+    """Run each rate for the duration. Without rates, run a closed loop."""
+    if pid := find_process(machine, "load"):
+        raise BenchmarkError(f"a load still runs with pid={pid}; run `stop-load`")
+    start_monitor(machine)
+    server_share = len(machine.plan.servers) / len(machine.plan.generators)
+    start_time = start_time or time.time()
+    labels = [f"{label} {rate}" for rate in rates] or [label]
+    options: list[object] = [
+        "--producers", round(PRODUCERS_PER_SERVER * server_share), "--threads", threads,
+        "--partitions-per-producer", 1, "--keys", KEY_COUNT, "--start-ms", int(start_time * 1000),
+        "--duration", "0s" if background else f"{duration * len(labels)}s", "--no-verify"]
+    if rates:
+        options += ["--schedule",
+                    ",".join(f"{duration}s:{round(rate * server_share)}" for rate in rates)]
+    log_path = machine.work_directory / "load.log"
+    log_path.unlink(missing_ok=True)
+    process = spawn_process(machine, "load", bench_binary, "run", *list_client_options(machine),
+                            *options)
+    poll_until(lambda: "load started" in log_path.read_text() or process.poll() is not None,
+               "the start of the load", max(0, start_time - time.time()) + 240)
+    machine.record_event("load", delay_s=time.time() - start_time)
+    start_time = time.time()
+    for index, step_label in enumerate(labels):
+        machine.record_event("step", label=step_label,
+                             start=start_time + duration * (index + WARMUP_FRACTION),
+                             end=start_time + duration * (index + 1) - 0.2)
+    if process.poll() if background else process.wait():
+        raise BenchmarkError(f"vrlog-bench failed: {log_path.read_text()[-1000:]}")
+
+
+def stop_load(machine: Machine) -> None:
+    """End a background load, and wait for its last acknowledgements and reads."""
+    stop_process(machine, "load")
+
+
+def merge_intervals(windows: list[Any]) -> list[tuple[int, int]]:
+    """Returns disjoint ranges of milliseconds, extended to whole sample intervals."""
+    intervals: list[tuple[int, int]] = []
+    for window in sorted(windows, key=lambda window: float(window["start"])):
+        start_ms = math.floor(window["start"] * 1000 / SAMPLE_INTERVAL_MS) * SAMPLE_INTERVAL_MS
+        end_ms = math.ceil(window["end"] * 1000 / SAMPLE_INTERVAL_MS) * SAMPLE_INTERVAL_MS
+        if intervals and start_ms <= intervals[-1][1]:
+            start_ms, previous_end_ms = intervals.pop()
+            end_ms = max(end_ms, previous_end_ms)
+        intervals.append((start_ms, end_ms))
+    return intervals
+
+
+def build_bench_events(windows: list[Any], partitions: list[Any]) -> list[dict[str, object]]:
+    """A window with a node_id covers the partitions that have a replica on that node, and any
+    other window covers all. No sample belongs to two events of one label."""
+    events: list[dict[str, object]] = []
+    for label in dict.fromkeys(window["label"] for window in windows):
+        for partition in partitions:
+            selected = [window for window in windows if window["label"] == label
+                        and window.get("node_id") in [None, *partition["replicas"]]]
+            events += [{"label": label, "start_ms": start_ms, "end_ms": end_ms - 1,
+                        "partitions": [partition["partition"]]}
+                       for start_ms, end_ms in merge_intervals(selected)]
+    return events
+
+
+def run_bench(*arguments: object) -> Any:
+    """Returns the report, also of a run with violations."""
+    result = subprocess.run([*map(str, arguments), "--json"], capture_output=True, text=True)
+    if not result.stdout:
+        raise BenchmarkError(f"vrlog-bench printed no report: {result.stderr[-1000:]}")
+    return json.loads(result.stdout)
+
+
+def read_topic(machine: Machine, bench_binary: Path) -> None:
+    """Read the whole topic again, to show that no later fault has changed it."""
+    report = run_bench(bench_binary, "read", "--no-verify", *list_client_options(machine))
+    if not report["ok"]:
+        raise BenchmarkError(f"cannot read topic={get_topic(machine)}: {report['error']}")
+
+
+def check_histories(machine: Machine, bench_binary: Path, windows: Path,
+                    output_directory: Path) -> None:
+    """Check all of the generator's histories together, and write the results to one file."""
+    partitions = machine.call_admin("topic", "describe", get_topic(machine))["partitions"]
+    steps = [event for event in machine.read_events() if event["kind"] == "step"]
+    events = build_bench_events(steps + json.loads(windows.read_text()), partitions)
+    events_path = machine.work_directory / "bench-events.jsonl"
+    events_path.write_text("".join(json.dumps(event) + "\n" for event in events))
+    report = run_bench(bench_binary, "check", *sorted(machine.work_directory.glob("*.history")),
+                       "--events", events_path, "--timeline-interval", "1s", "--histograms")
+    timeline = [{"time": round(report["start_ms"] / 1000 + point["time_s"]),
+                 "failed_count": point["failed_count"],
+                 "histogram": widen_buckets(point["append_histogram"], TIMELINE_BUCKET_RATIO)}
+                for point in report["timeline"]]
+    machine.write_result(output_directory, timeline=timeline, partition_count=len(partitions),
+                         summaries=report["events"],
+                         **{key: report[key] for key in ("ok", "error", "check", "total")})

@@ -1,0 +1,188 @@
+"""Merges the result files of all machines."""
+
+import gzip
+import json
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+from fleet.histogram import compute_quantiles, merge_histograms
+from fleet.plan import load_plan
+from suite.processes import BenchmarkError
+
+# A view that a node starts to lead within this time after its upgrade is part of the upgrade.
+PRIMARY_RETURN_TIMEOUT_S = 3
+
+
+def load_results(results_directory: Path, hosts: Iterable[str]) -> list[Any]:
+    paths = {path.name.removesuffix(".result.gz"): path
+             for path in results_directory.rglob("*.result.gz")}
+    if missing_hosts := [host for host in hosts if host not in paths]:
+        raise BenchmarkError(f"{results_directory} has no result of hosts={missing_hosts}")
+    return [json.loads(gzip.decompress(paths[host].read_bytes())) for host in hosts]
+
+
+def list_events(results: list[Any], kind: str) -> list[Any]:
+    return [event for result in results for event in result["events"] if event["kind"] == kind]
+
+
+def group_rows(rows: Iterable[Any], key: str = "label") -> dict[Any, list[Any]]:
+    groups = defaultdict(list)
+    for row in rows:
+        groups[row[key]].append(row)
+    return groups
+
+
+def sum_field(rows: list[Any], key: str) -> Any:
+    return sum(row[key] for row in rows)
+
+
+def list_windows(servers: list[Any]) -> list[Any]:
+    windows = list_events(servers, "phase")
+    for server in servers:
+        for kind in ("roll", "freeze", "restart"):
+            for event in list_events([server], kind):
+                return_times = [time for time, _, primary in server["views"]
+                                if primary == server["node_id"] and kind != "freeze"
+                                and time < event["end"] + PRIMARY_RETURN_TIMEOUT_S]
+                # An append that a view change delayed completes shortly after it.
+                windows.append({"label": event["label"], "node_id": server["node_id"],
+                                "start": event["start"],
+                                "end": max([event["end"], *return_times]) + 0.1})
+    return windows
+
+
+def write_windows(plan_directory: Path, results_directory: Path, windows: Path) -> None:
+    """List when each node was rolled, lost or restarted, from the results of `collect`."""
+    servers = load_results(results_directory, load_plan(plan_directory).servers)
+    windows.write_text(json.dumps(list_windows(servers)))
+
+
+def summarize_roofline(events: list[Any]) -> dict[str, Any]:
+    summary: dict[str, Any] = {
+        key: compute_quantiles(merge_histograms(event[key] for event in events))
+        for key in ("round_trip", "write")}
+    return summary | {key: round(2 * summary["round_trip"][key] + summary["write"][key], 3)
+                      for key in ("p50_ms", "p99_ms")}
+
+
+def summarize_appends(summaries: list[Any]) -> dict[str, Any]:
+    counts = {key: sum_field(summaries, key) for key in (
+        "acknowledged_count", "failed_count", "request_count", "retry_count", "error_count")}
+    histogram = merge_histograms(summary["append_histogram"] for summary in summaries)
+    return counts | compute_quantiles(histogram, counts["failed_count"]) | {
+        "longest_stall_ms": None if counts["failed_count"] else max(
+            summary["longest_stall_ms"] or 0 for summary in summaries),
+        "median_lateness_p99_ms": statistics.median_high(
+            summary["lateness"]["p99_ms"] or 0 for summary in summaries)}
+
+
+def summarize_usage(results: list[Any], start: float, end: float) -> dict[str, Any]:
+    """Returns the cores that the process, and its whole machine, used from start to end."""
+    cores = defaultdict(list)
+    for result in results:
+        pairs = [(first, second) for first, second in pairwise(result["usage"])
+                 if start <= first["time"] and second["time"] <= end
+                 and first["pid"] == second["pid"]]
+        totals = {key: sum(second[key] - first[key] for first, second in pairs)
+                  for key in ("time", "process_s", "machine_s")}
+        for name in ("process", "machine") if pairs else ():
+            cores[f"{name}_cores"].append(totals[f"{name}_s"] / totals["time"])
+    return {name: {"mean": round(statistics.mean(values), 3), "max": round(max(values), 3)}
+            for name, values in cores.items()}
+
+
+def summarize_phases(servers: list[Any], generators: list[Any]) -> dict[str, Any]:
+    summaries = group_rows(row for generator in generators for row in generator["summaries"])
+    phases = {label: summarize_appends(rows) for label, rows in summaries.items()}
+    for label, steps in group_rows(list_events(generators, "step")).items():
+        start, end = (statistics.median(step[key] for step in steps) for key in ("start", "end"))
+        phases[label] |= {
+            "start": start, "end": end,
+            "appends_per_second": sum_field(summaries[label], "appends_per_second"),
+            "servers": summarize_usage(servers, start, end),
+            "generators": summarize_usage(generators, start, end)}
+    for label, windows in group_rows(list_windows(servers)).items():
+        phases[label] |= {"start": min(window["start"] for window in windows),
+                          "end": max(window["end"] for window in windows)}
+    for label, rolls in group_rows(list_events(servers, "roll")).items():
+        duration_s = max(roll["end"] for roll in rolls) - min(roll["request"] for roll in rolls)
+        phases[label] |= {"node_count": len(rolls), "duration_s": round(duration_s, 1)}
+    return dict(sorted(phases.items(), key=lambda item: float(item[1]["start"])))
+
+
+def summarize_power_cut(servers: list[Any]) -> dict[str, Any]:
+    view_start_times = defaultdict(list)
+    for server in servers:
+        for time, group, primary in server["views"]:
+            if primary == server["node_id"]:
+                view_start_times[group].append(time)
+    freezes = list_events(servers, "freeze")
+    delays = [min((time - freeze["start"] for time in view_start_times[group]
+                   if time > freeze["start"]), default=None)
+              for freeze in freezes for group in freeze["led_groups"]]
+    restarts = list_events(servers, "restart")
+    return {
+        "node_count": len(freezes), "replica_count": sum_field(freezes, "replica_count"),
+        "build_count": len({freeze["build_id"] for freeze in freezes}),
+        "interrupted_view_change_count": sum_field(freezes, "view_change_count"),
+        "lost_primary_count": len(delays),
+        "new_view": compute_quantiles(
+            sorted((round(delay * 1000), 1) for delay in delays if delay), delays.count(None)),
+        "torn_replica_count": sum_field(list_events(servers, "tear"), "replica_count"),
+        "restart_count": len(restarts),
+        "restart_to_ready": compute_quantiles(
+            sorted((round((event["end"] - event["start"]) * 1000), 1) for event in restarts))}
+
+
+def merge_timelines(generators: list[Any]) -> list[dict[str, Any]]:
+    timeline = []
+    all_points = (point for generator in generators for point in generator["timeline"])
+    for time, points in sorted(group_rows(all_points, "time").items()):
+        histogram = merge_histograms(point["histogram"] for point in points)
+        timeline.append({"time": time, "acknowledged_count": sum(count for _, count in histogram),
+                         **compute_quantiles(histogram, sum_field(points, "failed_count"))})
+    return timeline
+
+
+def list_failures(servers: list[Any], generators: list[Any]) -> list[str]:
+    failures = [f"the node of host={server['host']} is down"
+                for server in servers if not server["is_running"]]
+    failures += [f"host={result['host']}: {result['error'] or result['check']['examples']}"
+                 for result in generators if not result["ok"]]
+    if not list_events(servers, "verification"):
+        failures.append("`verify` has not succeeded")
+    return failures
+
+
+def write_report(plan_directory: Path, results_directory: Path, output_directory: Path) -> None:
+    """Merge all results into report.json and timeline.json. Fail if any check failed."""
+    plan = load_plan(plan_directory)
+    servers = load_results(results_directory, plan.servers)
+    generators = load_results(results_directory, plan.generators)
+    checks = [generator["check"] for generator in generators]
+    failures = list_failures(servers, generators)
+    report = {
+        "failures": failures, "server_count": len(servers), "generator_count": len(generators),
+        "partition_count": sum_field(generators, "partition_count"),
+        "check": {key: sum_field(checks, key) for key in checks[0] if key.endswith("_count")},
+        "verifications": list_events(servers, "verification"),
+        "total": summarize_appends([generator["total"] for generator in generators]),
+        "max_load_delay_s": max(event["delay_s"] for event in list_events(generators, "load")),
+        "max_resident_mib": max((sample["resident_mib"] for server in servers
+                                 for sample in server["usage"]), default=None),
+        "warnings": Counter(warning for server in servers for warning in server["warnings"]),
+        "operation_seconds": {event["label"]: round(event["end"] - event["start"], 1)
+                              for event in list_events(servers, "operation")},
+        "rooflines": {label: summarize_roofline(events)
+                      for label, events in group_rows(list_events(servers, "roofline")).items()},
+        "phases": summarize_phases(servers, generators),
+        "power_cut": summarize_power_cut(servers)}
+    output_directory.mkdir(parents=True, exist_ok=True)
+    (output_directory / "report.json").write_text(json.dumps(report, indent=1) + "\n")
+    (output_directory / "timeline.json").write_text(json.dumps(merge_timelines(generators)))
+    if failures:
+        raise BenchmarkError("\n".join(failures))

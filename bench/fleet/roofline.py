@@ -1,0 +1,83 @@
+"""Measures the round trips and the durable write that every append needs."""
+
+import mmap
+import os
+import socket
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from fleet.histogram import Histogram, widen_buckets
+from fleet.plan import ECHO_PORT_OFFSET, Machine, sleep_until
+from suite.roofline import REQUEST, RESPONSE
+
+BLOCK_SIZE = 4096
+BLOCK_COUNT = 2048
+SAMPLE_INTERVAL_S = 0.002
+CONNECT_TIMEOUT_S = 30
+
+
+def sample_latency(operation: Callable[[int], object], duration_s: float) -> Histogram:
+    """Calls operation with the index of each sample."""
+    samples: Histogram = []
+    deadline = time.monotonic() + duration_s
+    while (start_time := time.monotonic()) < deadline or not samples:
+        operation(len(samples))
+        samples.append(((time.monotonic() - start_time) * 1000, 1))
+        time.sleep(SAMPLE_INTERVAL_S)
+    return widen_buckets(samples, 1.016)
+
+
+def measure_writes(path: Path, duration_s: float) -> Histogram:
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_DIRECT | os.O_DSYNC)
+    try:
+        # Anonymous mappings have the alignment that O_DIRECT requires.
+        os.pwrite(descriptor, mmap.mmap(-1, BLOCK_SIZE * BLOCK_COUNT), 0)
+        block = mmap.mmap(-1, BLOCK_SIZE)
+        block.write(os.urandom(BLOCK_SIZE))
+        return sample_latency(
+            lambda index: os.pwrite(descriptor, block, index % BLOCK_COUNT * BLOCK_SIZE),
+            duration_s)
+    finally:
+        os.close(descriptor)
+        path.unlink()
+
+
+def answer_requests(listener: socket.socket) -> None:
+    with listener, listener.accept()[0] as connection:
+        while connection.recv(len(REQUEST), socket.MSG_WAITALL):
+            connection.sendall(RESPONSE)
+
+
+def connect_with_retries(address: tuple[str, int]) -> socket.socket:
+    deadline = time.monotonic() + CONNECT_TIMEOUT_S
+    while True:
+        try:
+            return socket.create_connection(address, CONNECT_TIMEOUT_S)
+        except ConnectionRefusedError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
+
+
+def measure_roofline(machine: Machine, volume: Path, label: str, start_time: float,
+                     duration: float) -> None:
+    """Measure round trips to the next server, and then durable 4 KiB writes."""
+    plan = machine.plan
+    port = plan.base_port + ECHO_PORT_OFFSET
+    listener = socket.create_server((plan.listen_host or machine.host, port))
+    responder = threading.Thread(target=answer_requests, args=[listener], daemon=True)
+    responder.start()
+    next_host = list(plan.servers)[plan.get_node_id(machine.host) % len(plan.servers)]
+    sleep_until(start_time)
+    with connect_with_retries((next_host, port)) as connection:
+        def exchange_request(_: int) -> None:
+            connection.sendall(REQUEST)
+            if not connection.recv(len(RESPONSE)):
+                raise ConnectionError(f"host={next_host} closed the connection")
+
+        round_trips = sample_latency(exchange_request, duration)
+    responder.join(CONNECT_TIMEOUT_S + duration)
+    machine.record_event("roofline", label=label, round_trip=round_trips,
+                         write=measure_writes(volume / f"roofline-{machine.host}", duration))

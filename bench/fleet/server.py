@@ -1,0 +1,104 @@
+"""Starts, rolls and inspects the node of one server."""
+
+import json
+import re
+import time
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+from fleet.background import find_process, spawn_process, start_monitor
+from fleet.plan import (ADMIN_PORT_OFFSET, KAFKA_PORT_OFFSET, PEER_PORT_OFFSET, Machine,
+                        sleep_until)
+from suite.processes import BenchmarkError, capture_output, poll_until
+
+LOG_FIELD_PATTERN = re.compile(r'(\w+)=("(?:[^"\\]|\\.)*"|\S*)')
+VIEW_EVENTS = ("view_change_started", "view_started")
+
+
+def get_data_directory(machine: Machine, volume: Path) -> Path:
+    return volume / f"node-{machine.plan.get_node_id(machine.host)}"
+
+
+def read_log(machine: Machine) -> list[dict[str, Any]]:
+    """Returns the fields of each log line, with time as a Unix time."""
+    entries = []
+    for line in (machine.work_directory / "node.log").read_text(errors="replace").split("\n")[:-1]:
+        fields = dict(LOG_FIELD_PATTERN.findall(line))
+        if "time" in fields and "event" in fields:
+            entries.append({**fields, "time": datetime.fromisoformat(fields["time"]).timestamp()})
+    return entries
+
+
+def write_config(machine: Machine, data_directory: Path) -> Path:
+    plan = machine.plan
+    node_id = plan.get_node_id(machine.host)
+    settings: dict[str, object] = {
+        "node_id": node_id, "rack": plan.servers[machine.host], "data_directory": data_directory,
+        "seeds": plan.format_addresses(plan.list_control_hosts(), PEER_PORT_OFFSET),
+        "pid_file": "node.pid", "binary_link": "vrlog",
+        "tls_ca_file": machine.plan_directory / "ca.crt",
+        "tls_certificate_file": machine.plan_directory / f"node-{node_id}.crt",
+        "tls_key_file": machine.plan_directory / f"node-{node_id}.key"}
+    for name, offset in [("kafka", KAFKA_PORT_OFFSET), ("peer", PEER_PORT_OFFSET),
+                         ("admin", ADMIN_PORT_OFFSET)]:
+        settings[f"{name}_listen_address"] = plan.format_addresses(
+            [plan.listen_host or machine.host], offset)
+        settings[f"{name}_advertised_address"] = plan.format_addresses([machine.host], offset)
+    lines = [f"{key} = {json.dumps(value, default=str)}" for key, value in settings.items()]
+    path = machine.work_directory / "node.toml"
+    path.write_text("\n".join([*lines, *plan.settings, ""]))
+    return path
+
+
+def start_node(machine: Machine, volume: Path) -> None:
+    """Start the node unless it runs. A restart boots its last binary and waits for readiness."""
+    start_monitor(machine)
+    if find_process(machine, "node"):
+        return
+    data_directory = get_data_directory(machine, volume)
+    is_restart = data_directory.exists() and any(data_directory.iterdir())
+    data_directory.mkdir(exist_ok=True)
+    link = machine.work_directory / "vrlog"
+    start_time = time.time()
+    process = spawn_process(machine, "node", link if link.exists() else machine.binary,
+                            "node", "start", "--config", write_config(machine, data_directory))
+
+    def is_serving() -> bool:
+        if process.poll() is not None:
+            last_line = (machine.work_directory / "node.log").read_text().splitlines()[-1:]
+            raise BenchmarkError(f"the node exited with status={process.returncode}: {last_line}")
+        return any(entry["event"] == "process_serving" and entry["time"] >= start_time
+                   for entry in read_log(machine))
+
+    poll_until(is_serving, "the node to listen")
+    if is_restart:
+        poll_until(lambda: machine.call_admin("node", "status")["is_ready"], "readiness")
+        machine.record_event("restart", label="restart", start=start_time, end=time.time())
+
+
+def roll_node(machine: Machine, target_binary: Path, label: str, every: int,
+              start_time: float) -> None:
+    """Run `node upgrade`, unless the node already runs the target binary."""
+    if (machine.plan.get_node_id(machine.host) % every != 0
+            or target_binary.samefile(machine.work_directory / "vrlog")):
+        return
+    sleep_until(start_time)
+    request_time = time.time()
+    capture_output(machine.binary, "node", "upgrade", "--binary", target_binary,
+                   "--config", machine.work_directory / "node.toml", "--timeout", "10m")
+    end_time = time.time()
+    drain_time = max(entry["time"] for entry in read_log(machine)
+                     if entry.get("step") == '"handing over primaries"')
+    machine.record_event("roll", label=label, request=request_time, start=drain_time, end=end_time)
+
+
+def collect_server(machine: Machine, output_directory: Path) -> None:
+    """Write the server's events, view changes, warnings and CPU samples to one file."""
+    log = read_log(machine)
+    machine.write_result(
+        output_directory, node_id=machine.plan.get_node_id(machine.host),
+        is_running=find_process(machine, "node") is not None,
+        views=[(entry["time"], entry["group"], int(entry["primary"]))
+               for entry in log if entry["event"] == "view_started"],
+        warnings=[entry["event"] for entry in log if entry["level"] not in ("debug", "info")])
