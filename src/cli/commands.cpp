@@ -39,6 +39,7 @@ Command make_root_command() {
               make_user_command(),
               make_cert_command(),
               make_storage_command(),
+              make_format_command(),
               make_generate_command(),
               {"version",
                "Show the release and its format versions.",

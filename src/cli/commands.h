@@ -11,6 +11,7 @@ Command make_cert_command();
 Command make_cluster_command();
 Command make_consume_command();
 Command make_dev_command();
+Command make_format_command();
 Command make_generate_command();
 Command make_group_command();
 Command make_node_command();

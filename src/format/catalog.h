@@ -5,6 +5,7 @@
 
 #include "format/envelope.h"
 #include "format/json.h"
+#include "format/sample.h"
 
 namespace vrlog::format {
 
@@ -67,6 +68,7 @@ class Catalog {
     Result<nlohmann::json> (*dump_body)(const Buffer&, FormatVersion) = nullptr;
     // Decodes a body and encodes the value again. Exact decoding makes the result equal the input.
     Result<Buffer> (*reencode_body)(const Buffer&, FormatVersion) = nullptr;
+    std::vector<Buffer> (*encode_samples)(FormatVersion) = nullptr;
   };
 
   // name is part of the fingerprint, such as "vsr.Prepare".
@@ -80,6 +82,7 @@ class Catalog {
     schema.reencode_body = [](const Buffer& body, FormatVersion version) -> Result<Buffer> {
       return encode_value(TRY(decode_value<Value>(body, version)), version);
     };
+    schema.encode_samples = encode_samples<Value>;
     add_schema(name, schema);
   }
 

@@ -21,7 +21,7 @@
 //     bool operator==(const Example&) const = default;
 //     static void visit_fields(auto& self, auto& field) {
 //       field("op", self.op);
-//       field("note", self.note, {.min = kFormat2});
+//       field("note", self.note, {.min = FormatVersion{2}});
 //     }
 //   };
 //

@@ -24,7 +24,7 @@ struct VersionRange {
 };
 
 // The format versions that this build reads and writes.
-inline constexpr VersionRange kSupportedVersions{.min = kFormat1, .max = kFormat1};
+extern const VersionRange kSupportedVersions;
 
 }  // namespace vrlog::format
 

@@ -10,7 +10,7 @@ namespace vrlog::simulation {
 enum class Build : std::uint8_t { kOld, kNew };
 
 // A build with one format version simulates a second one that has the same schemas.
-inline constexpr FormatVersion kNewestFormat =
+inline const FormatVersion kNewestFormat =
     std::max(format::kSupportedVersions.max, format::kSupportedVersions.min + 1);
 
 // A machine, and the supervisor that restarts its node whenever the process has ended.

@@ -1,0 +1,7 @@
+#include "format/version.h"
+
+namespace vrlog::format {
+
+constinit const VersionRange kSupportedVersions{.min = FormatVersion{1}, .max = FormatVersion{1}};
+
+}  // namespace vrlog::format
