@@ -25,7 +25,8 @@ void print_check_report(Json report) {
 Result<> run_check(const Arguments& arguments) {
   const auto options =
       node::make_inspection_options({.data_directory = arguments.get_text("DIRECTORY")});
-  TRY(node::check_checkpoints(TRY(storage::inspect_directory(io::get_linux_disk(), options))));
+  io::Disk& disk = io::get_linux_disk();
+  TRY(node::check_replicas(disk, TRY(storage::inspect_directory(disk, options))));
   print_result(arguments, TRY(read_directory(arguments, storage::check_directory)),
                print_check_report);
   return {};

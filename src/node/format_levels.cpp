@@ -12,18 +12,29 @@ struct ShardReport {
   bool is_disk_full = false;
   // Every replica's durable record and checkpoint are at its topic's format version.
   bool is_converted = false;
+  FormatVersion newest_version;
 };
+
+bool has_unapplied_format_change(const vsr::Replica& protocol) {
+  Op op = protocol.get_applied_id().op;
+  while (const format::Entry* entry = protocol.find_entry(++op)) {
+    if (entry->kind == format::EntryKind::kSetFormat) return true;
+  }
+  return false;
+}
 
 ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& metadata) {
   ReplicaSet* replicas = shard.get_replicas();
   if (replicas == nullptr) return {};
   const storage::ShardStore& store = replicas->get_context().store;
-  ShardReport report{store.get_wal_position(), store.is_disk_full(), true};
+  ShardReport report{store.get_wal_position(), store.is_disk_full(), true,
+                     store.get_newest_version()};
   replicas->for_each_replica([&](HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
     if (topic == nullptr || state.format_version != topic->format_version ||
-        state.checkpoint.entry.op < replica.get_format_change_op()) {
+        state.checkpoint.entry.op < replica.get_format_change_op() ||
+        has_unapplied_format_change(replica.get_protocol())) {
       report.is_converted = false;
     }
   });
@@ -56,9 +67,11 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
     const bool can_follow = metadata->cluster_id != ClusterId{} &&
                             store_.get_supported_versions().contains(formats.floor) &&
                             store_.get_supported_versions().contains(formats.level);
-    if (can_follow &&
-        (formats.floor > report_.format_floor || formats.level != report_.format_level)) {
-      set_levels(formats.level, std::max(formats.floor, report_.format_floor));
+    // A peer that missed a revert can send newer entries. They hold the floor up until a purge.
+    FormatVersion floor = std::max(formats.floor, report_.format_floor);
+    for (const ShardReport& report : reports) floor = std::max(floor, report.newest_version);
+    if (can_follow && (floor > report_.format_floor || formats.level != report_.format_level)) {
+      set_levels(formats.level, floor);
     } else if (can_follow && formats.floor < report_.format_floor && is_converted) {
       lower_floor(formats.floor);
     } else {

@@ -33,6 +33,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
         shards_{loop},
         all_shards_{loop} {
     options_.kafka.node_id = options_.node_id;
+    options_.replica.readable_versions = options_.format_versions;
   }
 
   // The control group's state machine must not outlive the agent, nor the agent the network.
@@ -283,7 +284,15 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     all_shards_.post_to_all([down_nodes](Shard& shard) { shard.apply_down_nodes(down_nodes); });
   }
 
-  void handle_join_refusal(const Error& error) override { stop_node(error); }
+  void handle_join_refusal(const Error& error) override {
+    // The release that the cluster accepts might refuse the directory that this one formatted.
+    if (error.code == ErrorCode::kUnsupportedVersion && store_ &&
+        store_->get_record().cluster_id == ClusterId{}) {
+      const Result<> erased = storage::erase_directory(loop_.get_disk(), options_.data_directory);
+      if (!erased) log_warning("event=directory_not_erased reason={:?}", erased.error().message);
+    }
+    stop_node(error);
+  }
 
   void handle_disk_rollback(const std::string& reason) override {
     if (!store_ || std::exchange(is_rolled_back_, true)) return;
@@ -330,7 +339,7 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
                         .shard_count = shard_count,
                         .support = make_format_support(options.format_versions),
                         .storage = options.storage}));
-  TRY(check_checkpoints(directory));
+  TRY(check_replicas(loop.get_disk(), directory));
   if (!directory.is_empty && directory.shards.size() != shard_count) {
     return make_error(ErrorCode::kRefused,
                       "data_directory={:?} was formatted with shard_count={}, not {}; restore that "

@@ -55,6 +55,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   Result<> load_snapshot(const Buffer& bytes, FormatVersion version) override {
     Snapshot snapshot = TRY(parse_snapshot(bytes, version));
+    if (snapshot.log.start_offset < log_.start_offset) {
+      segments_.lower_start(snapshot.log.start_offset);
+    }
     log_ = std::move(snapshot.log);
     context_.state.producers.load_producers(std::move(snapshot.producers));
     segments_.adopt_range({log_.start_offset, log_.end_offset});
@@ -136,7 +139,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (command.starts_segment && segments_.get_range().end == first_offset) {
       segments_.seal_segment();
     }
-    TRY(segments_.append_batches(command.batches));
+    TRY(segments_.append_batches(command.batches, log_.layouts.back().layout));
     context_.statistics.appended_records += log_.end_offset - first_offset;
     context_.statistics.appended_bytes += command.batches.size();
     fetch_handler_.wake_fetches();

@@ -16,9 +16,16 @@ Result<> check_chunk(const vsr::RecordChunk& chunk) {
                     chunk.range.start, chunk.range.end, range.start, range.end);
 }
 
-Result<vsr::RecordChunk> make_chunk(const Buffer& batches) {
+Result<vsr::RecordChunk> make_chunk(const storage::SegmentTable& table, Offset start,
+                                    Buffer batches) {
+  if (start < table.get_start()) {
+    return make_error(ErrorCode::kNotFound, "offset={} expired during the read", start);
+  }
+  batches =
+      batches.slice(0, storage::measure_batches_before(batches, table.find_layout_end(start)));
   const vsr::OffsetRange range = to_range(TRY(storage::check_batch_sequence(batches)));
-  return vsr::RecordChunk{.range = range, .bytes = batches};
+  return vsr::RecordChunk{
+      .range = range, .bytes = batches, .layout = table.get_name(start).layout.value};
 }
 
 }  // namespace
@@ -43,23 +50,27 @@ std::uint64_t SegmentRecordStore::get_stored_size() const {
 
 void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
                                     Function<void(Result<vsr::RecordChunk>)> on_done) {
-  segments_.read_batches(
-      start, max_size,
-      [on_done = defer_callback(std::move(on_done))](const Result<Buffer>& batches) mutable {
-        on_done(batches.and_then(make_chunk));
-      });
+  segments_.read_batches(start, max_size,
+                         [this, start, on_done = defer_callback(std::move(on_done))](
+                             const Result<Buffer>& batches) mutable {
+                           on_done(batches.and_then([&](const Buffer& bytes) {
+                             return make_chunk(segments_.get_table(), start, bytes);
+                           }));
+                         });
 }
 
 void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
   on_done = defer_callback(std::move(on_done));
   const Result<> result = check_chunk(chunk).and_then([&]() -> Result<> {
+    const storage::SegmentLayout layout{chunk.layout};
+    TRY(storage::check_segment_layout(layout, "a peer's segment"));
     if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
     if (context_.is_disk_full()) {
       return make_error(ErrorCode::kNoSpace,
                         "cannot import offset={} of group={}: the disk is full", chunk.range.start,
                         context_.group);
     }
-    return segments_.append_batches(chunk.bytes, get_max_segment_size(context_.config));
+    return segments_.append_batches(chunk.bytes, layout, get_max_segment_size(context_.config));
   });
   if (!result) return on_done(result);
   segments_.write_batches([on_done = std::move(on_done)]() mutable { on_done({}); });

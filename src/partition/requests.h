@@ -15,8 +15,15 @@ namespace vrlog::partition {
 
 enum class Operation : std::uint8_t { kAppend, kFetch, kCancelFetch, kListOffset, kEpochEnd };
 
-// The format version of the requests that this build sends, and so of their replies.
-inline constexpr FormatVersion kRequestVersion = format::kFormat1;
+// A request and its reply have the oldest version that holds them, which the primary reads
+// whichever build it runs.
+template <typename Body>
+FormatVersion get_request_version() {
+  if constexpr (requires { Body::kFirstVersion; }) {
+    return std::max(Body::kFirstVersion, format::kSupportedVersions.min);
+  }
+  return format::kSupportedVersions.min;
+}
 
 struct AppendReply {
   Status status = Status::kOk;
@@ -141,7 +148,7 @@ struct EpochEndRequest {
 inline vsr::Request make_append_request(Buffer batch) {
   const std::int32_t record_count = storage::BatchView(batch).get_record_count();
   return {.operation = static_cast<std::uint8_t>(Operation::kAppend),
-          .version = kRequestVersion,
+          .version = get_request_version<AppendReply>(),
           .offset_count = static_cast<std::uint32_t>(record_count),
           .is_ordered = true,
           .body = std::move(batch)};
@@ -150,13 +157,13 @@ inline vsr::Request make_append_request(Buffer batch) {
 template <typename Body>
 vsr::Request make_request(const Body& body) {
   return {.operation = static_cast<std::uint8_t>(Body::kOperation),
-          .version = kRequestVersion,
-          .body = format::encode_value(body, kRequestVersion)};
+          .version = get_request_version<Body>(),
+          .body = format::encode_value(body, get_request_version<Body>())};
 }
 
 template <typename Body>
 Result<Body> parse_reply(const vsr::Reply& reply) {
-  return format::decode_value<Body>(reply.body, kRequestVersion);
+  return format::decode_value<Body>(reply.body, get_request_version<Body>());
 }
 
 }  // namespace vrlog::partition

@@ -137,15 +137,21 @@ Result<> write_node_record(DataDirectory& directory) {
   return directory.node_table->take_batch().write_copies();
 }
 
+// Returns the path of the format marker.
+Result<std::string> replace_files_with_marker(io::Disk& disk, const std::string& path) {
+  const std::string marker_path = fmt::format("{}/{}", path, kFormatMarkerName);
+  TRY(disk.open_file(marker_path, {.is_writable = true, .should_create = true}));
+  TRY(disk.sync_directory(path));
+  for (const std::string& name : TRY(disk.list_directory(path))) {
+    if (is_storage_name(name)) TRY(remove_tree(disk, fmt::format("{}/{}", path, name)));
+  }
+  return marker_path;
+}
+
 Result<> format_directory(io::EventLoop& loop, DataDirectory& directory) {
   io::Disk& disk = loop.get_disk();
   const DirectoryOptions& options = directory.options;
-  const std::string marker_path = fmt::format("{}/{}", options.path, kFormatMarkerName);
-  TRY(disk.open_file(marker_path, {.is_writable = true, .should_create = true}));
-  TRY(disk.sync_directory(options.path));
-  for (const std::string& name : TRY(disk.list_directory(options.path))) {
-    if (is_storage_name(name)) TRY(remove_tree(disk, options.path + '/' + name));
-  }
+  const std::string marker_path = TRY(replace_files_with_marker(disk, options.path));
   const FormatVersion level = options.support.versions.min;
   directory.node = {.node_id = options.node_id,
                     .disk_id = generate_disk_id(loop),
@@ -225,6 +231,13 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
   if (directory.is_restored) ++restore_count;
   for (RecoveredShard& shard : directory.shards) publish_states(shard, restore_count);
   return directory;
+}
+
+Result<> erase_directory(io::Disk& disk, const std::string& path) {
+  const std::string marker_path = TRY(replace_files_with_marker(disk, path));
+  TRY(disk.sync_directory(path));
+  TRY(disk.remove_path(marker_path));
+  return disk.sync_directory(path);
 }
 
 Result<> start_directory(io::EventLoop& loop, DataDirectory& directory) {

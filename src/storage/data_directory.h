@@ -75,4 +75,7 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
 // copies and erases incomplete WAL writes. Uses only the disk and the random generator of loop.
 Result<> start_directory(io::EventLoop& loop, DataDirectory& directory);
 
+// Empties the directory of a node that has joined no cluster, so that any build can format it.
+Result<> erase_directory(io::Disk& disk, const std::string& path);
+
 }  // namespace vrlog::storage

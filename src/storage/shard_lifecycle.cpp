@@ -6,6 +6,7 @@
 namespace vrlog::storage {
 
 void ShardStore::create_replica(const format::DurableState& state, Task on_created) {
+  newest_version_ = std::max(newest_version_, state.format_version);
   enqueue_change(state.group, {.state = state, .on_done = std::move(on_created)});
 }
 

@@ -128,7 +128,9 @@ void ShardStore::finish_purges() {
   while (!purges_.empty() && purges_.front().position <= wal_.get_tail()) {
     Purge purge = std::move(purges_.front());
     purges_.pop_front();
-    purge.on_done(check_format_versions(purge.level));
+    const Result<> result = check_format_versions(purge.level);
+    if (result) newest_version_ = purge.level;
+    purge.on_done(result);
   }
 }
 
@@ -141,7 +143,9 @@ Result<> ShardStore::check_format_versions(FormatVersion level) const {
     if (!slot.live) continue;
     const LiveReplica& replica = *slot.live;
     std::string_view item;
-    if (replica.durable.format_version > level) item = "durable record";
+    if (std::max(replica.durable.format_version, replica.submitted.state.format_version) > level) {
+      item = "durable record";
+    }
     for (const LiveReplica::Checkpoint& file : replica.checkpoints) {
       if (file.id == replica.durable.checkpoint && file.version > level) item = "checkpoint";
     }

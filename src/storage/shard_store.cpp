@@ -38,6 +38,7 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
       path_(image->path),
       lock_(image->lock),
       level_(image->format_level),
+      newest_version_(image->scan.newest_version),
       record_(image->record),
       records_(loop, image->table, statistics_,
                [this](const Error& error) { handle_fatal_error(error); }),
@@ -55,6 +56,8 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
     slot.index = replica.slot;
     if (!replica.record) continue;
     slot.live.emplace(*replica.record, *this);
+    newest_version_ = std::max(
+        {newest_version_, replica.record->state.format_version, replica.checkpoint_version});
     live_slots_[group] = &slot;
     if (const auto& id = replica.record->state.checkpoint; id != format::CheckpointId{}) {
       slot.live->checkpoints.push_back({id, replica.checkpoint_version, true});
@@ -83,6 +86,7 @@ WalSequence ShardStore::append_entry(const format::Entry& entry) {
         entry.frame.size(), max_entry_size_);
   LiveReplica& replica = *get_live_slot(entry.group).live;
   if (is_closing_) return UINT64_MAX;
+  newest_version_ = std::max(newest_version_, entry.version);
   return replica.last_sequence = wal_.append_entry(make_wal_entry(entry), replica.index);
 }
 
@@ -108,6 +112,7 @@ void ShardStore::submit_state(ReplicaSlot& slot, format::DurableState state, Tas
     state.checkpoint = record.state.checkpoint;
   }
   record.state = state;
+  newest_version_ = std::max(newest_version_, state.format_version);
   record.durable_wal_position = wal_.get_durable_position();
   records_.write_slot(
       slot.index, record, record.state.format_version,
@@ -156,6 +161,7 @@ void ShardStore::write_checkpoint(GroupId group, format::EntryId entry, Offset e
                                 compute_checksum(content.content, Checksum{content.version.value})};
   std::erase_if(replica.checkpoints, [&](const auto& file) { return file.id == id; });
   replica.checkpoints.push_back({.id = id, .version = content.version});
+  newest_version_ = std::max(newest_version_, content.version);
   slot.files.submit_work(
       [path = path_, group, id, content = std::move(content),
        should_sync_parent =

@@ -74,6 +74,8 @@ class ShardStore {
   // Sets the level, and clears all that boot would read of versions above it. Fails with
   // kFailedPrecondition, naming the group, if a record, checkpoint or unapplied entry is newer.
   void purge_newer_formats(FormatVersion level, Function<void(Result<>)> on_done);
+  // No entry, replica record or checkpoint that boot would read is above this version.
+  FormatVersion get_newest_version() const { return newest_version_; }
   // After NodeStore::mark_restored: every replica's durable state now reflects that restore.
   void confirm_restore(std::uint32_t restore_count);
 
@@ -174,6 +176,7 @@ class ShardStore {
   std::string path_;
   std::shared_ptr<io::DirectoryLock> lock_;
   FormatVersion level_;
+  FormatVersion newest_version_;
   ShardRecord record_;
   StorageStatistics statistics_;
   RecordWriter records_;

@@ -166,6 +166,7 @@ class WalScanner {
     }
     if (!summary) is_intact = false;
     if (summary) {
+      scan_.newest_version = std::max(scan_.newest_version, envelope.version);
       write.heads = summary->current.heads;
       TRY(read_entries(write, payload, envelope.get_frame_size(), is_intact));
       apply_summary(*std::move(summary), range, is_intact);

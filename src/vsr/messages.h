@@ -108,6 +108,8 @@ struct Heartbeat {
   format::EntryId commit;
   std::optional<std::variant<DoViewChange, StartView, StartViewOk>> view_message;
   std::optional<StateDigest> digest;
+  // FormatPolicy::target of the sender.
+  FormatVersion target_format;
 
   template <typename Message>
   const Message* find_message() const {
@@ -131,6 +133,7 @@ struct Heartbeat {
     field("commit", self.commit);
     field("view_message", self.view_message);
     field("digest", self.digest);
+    field("target_format", self.target_format);
   }
 };
 

@@ -14,6 +14,14 @@
 
 namespace vrlog::vsr {
 
+// What the host's copy of the cluster metadata says about format versions. It can be out of date.
+struct FormatPolicy {
+  // The version that the group should have.
+  FormatVersion target;
+  // Peers may run builds that read nothing newer.
+  FormatVersion floor = format::VersionRange{}.max;
+};
+
 // One replica of one group: events in, Effects out. docs/protocol.md describes the protocol.
 //
 // Any call that takes `now` may commit entries and change what the getters return. Afterwards the
@@ -93,9 +101,13 @@ class Replica {
   // Names a durable checkpoint file of applied state in the next Effects::write_state.
   void record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now);
   // Continues from a peer's checkpoint, whose file and records are durable here. Requires
-  // checkpoint.entry.op > get_applied_id().op, so the host applies nothing during a transfer.
+  // checkpoint.entry.op >= get_applied_id().op, so the host applies nothing during a transfer.
   void install_checkpoint(const format::CheckpointId& checkpoint, const AppliedState& applied,
                           MonotonicTime now);
+  void set_format_policy(FormatPolicy policy) { format_policy_ = policy; }
+  // Whether a majority has this replica's FormatPolicy::target. A primary that missed a revert must
+  // not propose a version that its peers can no longer read.
+  bool is_format_target_shared() const;
   // Publishes the digest that the host computed after applying a kDigest entry.
   void report_digest(StateDigest digest, MonotonicTime now);
   std::optional<DigestComparison> compare_digests() const;
@@ -181,7 +193,8 @@ class Replica {
   void write_state_if_needed();
   format::DurableState make_durable_state() const;
   void send_message(NodeId node, const auto& message) {
-    effects_.send_frame(node, format::encode_frame(message, format_version_));
+    effects_.send_frame(
+        node, format::encode_frame(message, std::min(format_version_, format_policy_.floor)));
   }
   Duration get_replica_timeout() const { return kReplicaTimeoutFactor * options_.failure_timeout; }
   bool is_member() const { return membership_.contains(identity_); }
@@ -290,6 +303,7 @@ class Replica {
   format::Membership membership_;
   format::Membership membership_hint_;
   FormatVersion format_version_;
+  FormatPolicy format_policy_;
   // The replica acts in view_ while next_view_ is written. log_view_ <= view_ <= next_view_.
   format::EpochView view_;
   View next_view_;

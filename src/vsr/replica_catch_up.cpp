@@ -114,13 +114,22 @@ void Replica::receive_message(NodeId sender, const GetEntries& request) {
 Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
   std::vector<format::Entry> entries;
   entries.reserve(reply.entries.size());
+  Op first_cached_op = reply.first_cached_op;
   for (const Buffer& bytes : reply.entries) {
-    entries.push_back(TRY(parse_peer_entry(bytes, group_, options_.readable_versions)));
+    Result<format::Entry> entry = parse_peer_entry(bytes, group_, options_.readable_versions);
+    if (entry ? entry->op <= reply.commit && get_next_format_version(*entry) > format_policy_.floor
+              : entry.error().code == ErrorCode::kUnsupportedVersion) {
+      // The cluster has left that version. A state transfer takes the replica past its entries.
+      hit_probe<"vsr.entries_of_retired_format">();
+      first_cached_op = reply.commit + 1;
+      break;
+    }
+    entries.push_back(TRY(std::move(entry)));
   }
   bool has_progress = false;
   if (Peer* peer = peers_.find_peer(sender); peer != nullptr && sender == fetch_.source) {
-    has_progress = reply.first_cached_op > std::max(peer->first_cached_op, commit_ + 1);
-    peer->first_cached_op = reply.first_cached_op;
+    has_progress = first_cached_op > std::max(peer->first_cached_op, commit_ + 1);
+    peer->first_cached_op = first_cached_op;
     peer->commit = reply.commit;
   }
   statistics_.fetched_entry_count += entries.size();

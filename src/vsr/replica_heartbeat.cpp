@@ -103,7 +103,8 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .vote_scope = announced_.vote_scope,
                       .candidacy = announced_.candidacy,
                       .commit = log_.get_id(commit_),
-                      .digest = digest_};
+                      .digest = digest_,
+                      .target_format = format_policy_.target};
   if (announced_.vote) {
     heartbeat.view_message = *announced_.vote;
   } else if (announced_.is_operating && is_view_primary()) {

@@ -131,7 +131,7 @@ void Replica::record_checkpoint(const format::CheckpointId& checkpoint, Monotoni
 void Replica::install_checkpoint(const format::CheckpointId& checkpoint,
                                  const AppliedState& applied, MonotonicTime now) {
   const Op op = checkpoint.entry.op;
-  CHECK(op > applied_, "group={} op={} applied={}", group_, op, applied_);
+  CHECK(op >= applied_, "group={} op={} applied={}", group_, op, applied_);
   advance_clock(now);
   log_info("event=checkpoint_installed group={} op={} previous_commit={}", group_, op, commit_);
   if (log_.contains(checkpoint.entry)) {
@@ -150,6 +150,7 @@ void Replica::install_checkpoint(const format::CheckpointId& checkpoint,
   }
   applied_ = op;
   applied_state_ = applied;
+  digest_.reset();
   checkpoint_ = checkpoint;
   reserve_offsets_through(checkpoint.end_offset);
   writes_.mark_state_changed();

@@ -83,6 +83,13 @@ std::vector<ReplicaProgress> Replica::get_progress() const {
   return progress;
 }
 
+bool Replica::is_format_target_shared() const {
+  const std::size_t peer_count = peers_.count_peers([this](const Peer& peer) {
+    return peer.is_connected_member() && peer.heartbeat.target_format == format_policy_.target;
+  });
+  return 1 + peer_count >= membership_.get_majority_size();
+}
+
 void Replica::report_digest(StateDigest digest, MonotonicTime now) {
   advance_clock(now);
   digest_ = digest;

@@ -68,10 +68,13 @@ struct OffsetRange {
 struct RecordChunk {
   OffsetRange range;
   Buffer bytes;
+  // How the sender stores the records. An importing replica stores them in the same way.
+  std::uint16_t layout = 1;
 
   static void visit_fields(auto& self, auto& field) {
     field("range", self.range);
     field("bytes", self.bytes);
+    field("layout", self.layout);
   }
 };
 
@@ -123,6 +126,10 @@ class StateMachine {
   virtual void sync_records(Task on_synced) { on_synced(); }
   // The checkpoint that followed the last sync_records is durable.
   virtual void handle_checkpoint_durable() {}
+  // Names the feature in use, proposals included, that a build of the older version cannot hold,
+  // and how to stop using it. Returns an empty string if there is none.
+  virtual std::string find_revert_blocker(FormatVersion /*version*/) const { return {}; }
+
   // Returns null if the snapshot is the whole state.
   virtual RecordStore* get_record_store() { return nullptr; }
 

@@ -30,7 +30,7 @@ void run_input(Bytes input) {
   const Buffer batches = make_batches();
   const auto file =
       disk.open_file(name.get_data_path(), {.is_writable = true, .should_create = true});
-  CHECK(storage::write_batches(**file, name.group, 0, {&batches, 1}));
+  CHECK(storage::write_batches(**file, name, {}, {&batches, 1}));
   CHECK(storage::load_index(disk, name, kEndOffset, kIndexInterval));
 
   // Each edit is a file selector, a 2-byte position and the new byte.

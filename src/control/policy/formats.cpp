@@ -206,8 +206,9 @@ Result<std::string> revert_format(ClusterView& view, FormatVersion version,
                       "revert goes back one version at a time: format_version={} is not {}",
                       version, highest - 1);
   }
+  // A group can start to use a newer feature until its primary learns of the revert.
+  TRY(check_revert(view, version, topics));
   if (highest > version) {
-    TRY(check_revert(view, version, topics));
     // Only a serving primary can say whether its group uses a newer feature.
     std::string delay = find_group_problem(view, topics, [](const GroupReport&) { return ""; });
     if (!delay.empty()) return delay;

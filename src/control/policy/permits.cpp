@@ -94,6 +94,15 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
   return build_id.empty() ? "" : find_canary_blocker(metadata, node.id, build_id);
 }
 
+// A group that lacks a member compares no digests, and so holds up no permit.
+bool awaits_digests(const ClusterView& view, NodeId node) {
+  return std::ranges::any_of(view.list_groups(node), [&](GroupId group) {
+    const GroupObservation* report = view.find_serving_report(group);
+    return report != nullptr && report->digest_state == DigestState::kPending &&
+           report->in_sync_nodes.size() == report->membership.members.size();
+  });
+}
+
 bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
   if (!view.is_up(node.id)) return false;
   if (node.process_id == node.permit->process_id) {
@@ -103,7 +112,8 @@ bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
   }
   // Primaries need a moment to report that the previous process has left.
   const Duration uptime = view.now - view.get_observation(node.id).liveness_change_time;
-  return uptime >= view.options.heartbeat_interval && count_lagging_replicas(view, node.id) == 0;
+  return uptime >= view.options.heartbeat_interval && count_lagging_replicas(view, node.id) == 0 &&
+         !awaits_digests(view, node.id);
 }
 
 void update_automatic_pause(ClusterView& view) {

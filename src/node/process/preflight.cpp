@@ -62,7 +62,7 @@ Result<> run_preflight(const NodeConfig& config, const PreflightRequest& request
   const auto loop = TRY(io::create_event_loop(TRY(make_loop_options(config))));
   const storage::DirectoryOptions directory_options = make_inspection_options(options);
   const auto directory = TRY(storage::inspect_directory(loop->get_disk(), directory_options));
-  TRY(check_checkpoints(directory));
+  TRY(check_replicas(loop->get_disk(), directory));
   const std::set addresses(request.peer_addresses.begin(), request.peer_addresses.end());
   const net::PeerIdentity identity{.cluster_id = directory.node.cluster_id,
                                    .node_id = options.node_id,

@@ -113,11 +113,13 @@ ReplicaSnapshot HostedReplica::save_snapshot() const {
           .end_offset = replica_.get_applied_end_offset(),
           .leader_epoch = leader_epoch_,
           .protocol_state = state,
-          .machine_state = machine_->save_snapshot(state.format_version)};
+          .machine_state = machine_->save_snapshot(state.format_version),
+          .origin = state_repair_.get_origin()};
 }
 
 Result<> HostedReplica::load_snapshot(const ReplicaSnapshot& snapshot) {
   leader_epoch_ = snapshot.leader_epoch;
+  state_repair_.adopt_origin(snapshot.origin);
   return machine_->load_snapshot(snapshot.machine_state, snapshot.protocol_state.format_version);
 }
 
@@ -134,11 +136,37 @@ void HostedReplica::request_state_transfer(NodeId donor) {
       [this](Result<ReplicaSnapshot> snapshot) { install_snapshot(std::move(snapshot)); });
 }
 
+void HostedReplica::repair_state(NodeId donor) {
+  if (replica_.get_role() == vsr::Role::kPrimary) {
+    send_event([donor](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.start_handover(donor, now);
+    });
+  } else if (!transfer_) {
+    hit_probe<"node.state_repair_started">();
+    log_warning("event=state_repair_started group={} donor={}", group_, donor);
+    request_state_transfer(donor);
+  }
+}
+
+Result<ReplicaSnapshot> HostedReplica::check_snapshot(ReplicaSnapshot snapshot) const {
+  // A snapshot at the applied op is of use only to repair the state.
+  const Op op = replica_.get_applied_id().op;
+  if (snapshot.entry.op < (state_repair_.get_origin().has_other_build ? op : op + 1)) {
+    return make_error(ErrorCode::kUnavailable, "the donor is not ahead of op={}", op);
+  }
+  const FormatVersion version = snapshot.protocol_state.format_version;
+  if (!context_.options.format_versions.contains(version)) {
+    return make_error(ErrorCode::kUnsupportedVersion, "the donor is at format version={}", version);
+  }
+  return snapshot;
+}
+
 void HostedReplica::install_snapshot(Result<ReplicaSnapshot> snapshot) {
-  if (!snapshot || snapshot->entry.op <= replica_.get_applied_id().op) {
+  if (snapshot) snapshot = check_snapshot(*std::move(snapshot));
+  if (!snapshot) {
     hit_probe<"node.state_transfer_failed">();
     log_warning("event=state_transfer_failed group={} reason={:?}", group_,
-                snapshot ? "the donor is not ahead" : snapshot.error().message);
+                snapshot.error().message);
     transfer_.reset();
     schedule_advance();
     return;
@@ -169,6 +197,7 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
   if (cache_pin_deadline_ && *cache_pin_deadline_ <= now) cache_pin_deadline_.reset();
   expire_requests(now);
   checkpointer_.handle_tick(now);
+  if (!transfer_) state_repair_.review_digests();
   vsr::RecordStore* records = machine_->get_record_store();
   if (records == nullptr || !records->find_damaged_range()) {
     repair_.reset();
@@ -297,8 +326,12 @@ void HostedReplica::admit_requests() {
     admission_stall_start_.reset();
     is_admitting_ = true;
     for (; count > 0; --count) {
-      machine_->handle_request(std::move(requests.front().request),
-                               std::move(requests.front().reply_address));
+      AdmissionQueue::WaitingRequest& waiting = requests.front();
+      if (waiting.request.version <= context_.options.format_versions.max) {
+        machine_->handle_request(std::move(waiting.request), std::move(waiting.reply_address));
+      } else {
+        waiting.reply_address({.outcome = vsr::Outcome::kNotExecuted});
+      }
       requests.pop_front();
     }
     machine_->flush_requests();

@@ -9,6 +9,7 @@
 #include "node/replica/proposal_tracker.h"
 #include "node/replica/record_repair.h"
 #include "node/replica/replica_context.h"
+#include "node/replica/state_repair.h"
 #include "node/replica/state_transfer.h"
 #include "vsr/replica.h"
 
@@ -111,7 +112,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
 
   MonotonicTime get_time() const { return context_.loop.get_monotonic_time(); }
   Result<> load_snapshot(const ReplicaSnapshot& snapshot);
+  Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot) const;
   void install_snapshot(Result<ReplicaSnapshot> snapshot);
+  void repair_state(NodeId donor);
   void advance_replica();
   void apply_entries();
   bool can_start_leading() const;
@@ -141,6 +144,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // While it exists, no entry is applied.
   std::unique_ptr<StateTransfer> transfer_;
   std::unique_ptr<RecordRepair> repair_;
+  StateRepair state_repair_{context_, replica_, [this](NodeId donor) { repair_state(donor); }};
   std::optional<MonotonicTime> cache_pin_deadline_;
   std::uint32_t period_count_ = 0;
   bool is_active_ = false;

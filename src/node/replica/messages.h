@@ -10,6 +10,20 @@
 // What the hosts of a group's replicas store and exchange, beside the protocol's own messages.
 namespace vrlog::node {
 
+// Which builds derived a replica's state from the log. It differs between replicas.
+struct StateOrigin {
+  // The build that applied the last entries.
+  std::string build_id;
+  // Another build applied earlier ones, and the members' digests have not matched since.
+  bool has_other_build = false;
+
+  bool operator==(const StateOrigin&) const = default;
+  static void visit_fields(auto& self, auto& field) {
+    field("build_id", self.build_id);
+    field("has_other_build", self.has_other_build);
+  }
+};
+
 // The applied state of a replica: the content of a checkpoint file and of a state transfer.
 struct ReplicaSnapshot {
   format::EntryId entry;
@@ -18,6 +32,7 @@ struct ReplicaSnapshot {
   vsr::AppliedState protocol_state;
   // Encoded at protocol_state.format_version.
   Buffer machine_state;
+  StateOrigin origin;
 
   static void visit_fields(auto& self, auto& field) {
     field("entry", self.entry);
@@ -25,6 +40,7 @@ struct ReplicaSnapshot {
     field("leader_epoch", self.leader_epoch);
     field("protocol_state", self.protocol_state);
     field("machine_state", self.machine_state);
+    field("origin", self.origin);
   }
 };
 
@@ -63,6 +79,7 @@ struct DescribeReplica {
     format::EntryId applied;
     Checksum state_digest;
     bool has_digest_mismatch = false;
+    StateOrigin origin;
     // The applied records that are stored.
     vsr::OffsetRange records;
 
@@ -71,6 +88,7 @@ struct DescribeReplica {
       field("applied", self.applied);
       field("state_digest", self.state_digest);
       field("has_digest_mismatch", self.has_digest_mismatch);
+      field("origin", self.origin);
       field("records", self.records);
     }
   };

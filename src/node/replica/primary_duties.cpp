@@ -11,6 +11,8 @@ namespace {
 using control::DigestState;
 
 constexpr Duration kDigestRetryInterval = 1s;
+// Replaces a longer digest_interval while the members run different builds.
+constexpr Duration kMixedDigestInterval = 5s;
 
 // Returns whether condition has been true at every call for at least duration.
 bool has_held_for(bool condition, std::optional<MonotonicTime>& since, Duration duration,
@@ -85,7 +87,11 @@ void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
 }
 
 void PrimaryDuties::reconcile_format(FormatVersion version) {
-  if (version == replica_.get_protocol().get_format_version() || !replica_.can_propose()) return;
+  if (version == replica_.get_protocol().get_format_version() || !replica_.can_propose() ||
+      !replica_.get_protocol().is_format_target_shared() ||
+      !replica_.get_machine().find_revert_blocker(version).empty()) {
+    return;
+  }
   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     // It fails for a version that this build lacks, which the control group refuses to assign.
     (void)protocol.propose_format(version, now);
@@ -98,10 +104,14 @@ void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
   const std::vector<format::Member>& members = protocol.get_membership().members;
   if (std::exchange(builds_version_, metadata.version) != metadata.version) {
     Checksum builds;
+    std::set<std::string_view> build_ids;
     for (const format::Member& member : members) {
       const control::NodeInfo* node = metadata.find_node(member.node);
-      if (node != nullptr) builds = compute_checksum(to_bytes(node->build_id), builds);
+      if (node == nullptr) continue;
+      builds = compute_checksum(to_bytes(node->build_id), builds);
+      build_ids.insert(node->build_id);
     }
+    has_mixed_builds_ = build_ids.size() > 1;
     if (std::exchange(member_builds_, builds) != builds) {
       digest_state_ = DigestState::kPending;
       digest_op_ = {};
@@ -118,10 +128,13 @@ void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
     }
   }
 
-  const bool is_due = digest_state_ == DigestState::kPending
-                          ? digest_op_ == Op{} || now - digest_time_ >= kDigestRetryInterval
-                          : protocol.get_applied_id().op > digest_op_ &&
-                                now - digest_time_ >= options_.digest_interval;
+  const Duration interval = has_mixed_builds_
+                                ? std::min(options_.digest_interval, kMixedDigestInterval)
+                                : options_.digest_interval;
+  const bool is_due =
+      digest_state_ != DigestState::kMatched
+          ? digest_op_ == Op{} || now - digest_time_ >= kDigestRetryInterval
+          : protocol.get_applied_id().op > digest_op_ && now - digest_time_ >= interval;
   if (!is_due || count_members(progress, &vsr::ReplicaProgress::is_caught_up) < members.size() ||
       !replica_.can_propose()) {
     return;
@@ -154,6 +167,7 @@ std::optional<control::GroupReport> PrimaryDuties::take_report(MonotonicTime now
                               .stored_size = report_.stored_size,
                               .format_version = protocol.get_format_version(),
                               .digest_state = digest_state_};
+  report.revert_blocker = replica_.get_machine().find_revert_blocker(report.format_version - 1);
   for (const vsr::ReplicaProgress& peer : protocol.get_progress()) {
     if (peer.is_voting && peer.is_caught_up) report.in_sync_nodes.push_back(peer.identity.node);
   }

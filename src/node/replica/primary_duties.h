@@ -41,6 +41,7 @@ class PrimaryDuties {
 
   control::MetadataVersion builds_version_;
   Checksum member_builds_;
+  bool has_mixed_builds_ = false;
   control::DigestState digest_state_ = control::DigestState::kPending;
   // The last kDigest entry that was proposed with the present member_builds_, and when.
   Op digest_op_;

@@ -114,6 +114,8 @@ void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignm
   configure_partition(slot);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.add_membership_hint(assignment.membership, now);
+    const control::Topic& topic = *metadata_->find_topic(slot.replica->get_group().topic);
+    protocol.set_format_policy({.target = topic.format_version, .floor = metadata_->formats.floor});
   });
 
   // The replica can be a member of an epoch that no primary has reported yet.
@@ -155,9 +157,9 @@ void ReplicaSet::create_learner(GroupId group) {
   const NodeId node_id = context_.options.node_id;
   if (assignment == nullptr || !assignment->includes_node(node_id) || is_closing_) return;
   hit_probe<"node.learner_created">();
-  const format::DurableState state =
-      vsr::make_learner_state(group, {node_id, Incarnation{context_.loop.generate_random()}},
-                              assignment->membership, assignment->founding_format_version);
+  const format::DurableState state = vsr::make_learner_state(
+      group, {node_id, Incarnation{context_.loop.generate_random()}}, assignment->membership,
+      metadata_->find_topic(group.topic)->format_version);
   close_replica(group, [this, state] { create_replica(state); });
 }
 

@@ -14,7 +14,7 @@ constexpr const char* kIndexSuffix = "index";
 constexpr std::size_t kScanSize = std::size_t{1} << 20U;
 
 std::string format_path(const SegmentName& name, const char* suffix) {
-  return fmt::format("{}/{:020}.{}.{}", name.directory, name.base_offset, kSegmentLayout1, suffix);
+  return fmt::format("{}/{:020}.{}.{}", name.directory, name.base_offset, name.layout, suffix);
 }
 
 // Converts the base offset field of batch between its plain and its stored form.
@@ -77,29 +77,43 @@ Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::stri
         base_offset < Offset{0} || !absl::SimpleAtoi(parts[1], &layout) || layout > UINT16_MAX) {
       continue;
     }
-    TRY(check_segment_layout(SegmentLayout(layout), fmt::format("{}/{}", directory, file_name)));
     if (segments.empty() || segments.back().base_offset != base_offset) {
-      segments.push_back({.base_offset = base_offset});
+      segments.push_back({base_offset, SegmentLayout(layout)});
     }
-    if (parts[2] == kDataSuffix) segments.back().has_data = true;
+    if (parts[2] == kDataSuffix) segments.back() = {base_offset, SegmentLayout(layout), true};
   }
   return segments;
 }
 
-Result<> write_batches(io::File& file, GroupId group, std::uint64_t position,
-                       std::span<const Buffer> pieces) {
+Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offset start,
+                             Offset end) {
+  const std::vector<ListedSegment> segments = TRY(list_segments(disk, directory));
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const SegmentName name{directory, {}, segments[index].base_offset, segments[index].layout};
+    const Offset limit = index + 1 < segments.size() ? segments[index + 1].base_offset : end;
+    if (name.base_offset < start && limit <= start) continue;
+    TRY(check_segment_layout(name.layout, name.get_data_path()));
+  }
+  return {};
+}
+
+Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor start,
+                             std::span<const Buffer> pieces) {
   std::size_t total_size = 0;
   for (const Buffer& piece : pieces) total_size += piece.size();
   BufferBuilder bytes(total_size);
+  Cursor end = start;
   for (const Buffer& piece : pieces) {
     bytes.append(piece);
     for (MutableBytes rest = MutableBytes(bytes).last(piece.size()); !rest.empty();) {
       const std::size_t size = BatchView(rest).get_size();
-      toggle_checksum(rest.first(size), group);
+      end.advance_past(BatchView(rest));
+      toggle_checksum(rest.first(size), name.group);
       rest = rest.subspan(size);
     }
   }
-  return file.write_at(position, bytes);
+  TRY(file.write_at(start.position, bytes));
+  return end;
 }
 
 Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cursor start,

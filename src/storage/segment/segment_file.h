@@ -30,6 +30,7 @@ struct SegmentName {
   std::string directory;
   GroupId group;
   Offset base_offset;
+  SegmentLayout layout = kSegmentLayout1;
 
   std::string get_data_path() const;
   std::string get_index_path() const;
@@ -37,12 +38,18 @@ struct SegmentName {
 
 struct ListedSegment {
   Offset base_offset;
+  SegmentLayout layout;
   // False if only the index file exists.
   bool has_data = false;
 };
 
 // Returns the segments in directory by increasing offset. A missing directory has none.
 Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory);
+
+// Returns kUnsupportedVersion if a file with records from start on has a layout that this build
+// cannot read. [start, end) are the offsets of the replica's checkpoint.
+Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offset start,
+                             Offset end);
 
 // A batch boundary: the offset that starts there, and its byte position in the segment.
 struct Cursor {
@@ -60,9 +67,9 @@ struct Cursor {
   }
 };
 
-// Each piece holds whole batches.
-Result<> write_batches(io::File& file, GroupId group, std::uint64_t position,
-                       std::span<const Buffer> pieces);
+// Each piece holds whole batches, and the first one starts at start. Returns where they end.
+Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor start,
+                             std::span<const Buffer> pieces);
 
 struct VerifiedBatches {
   Buffer batches;

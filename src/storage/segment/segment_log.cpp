@@ -11,14 +11,12 @@ Result<> remove_file(io::Disk& disk, const std::string& path) {
   return result || result.error().code == ErrorCode::kNotFound ? Result<>() : result;
 }
 
-Result<> remove_segments(io::Disk& disk, SegmentName name,
-                         const std::vector<Offset>& base_offsets) {
-  for (const Offset base_offset : base_offsets) {
-    name.base_offset = base_offset;
+Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) {
+  for (const SegmentName& name : names) {
     TRY(remove_file(disk, name.get_index_path()));
     TRY(remove_file(disk, name.get_data_path()));
   }
-  return disk.sync_directory(name.directory);
+  return disk.sync_directory(names.front().directory);
 }
 
 }  // namespace
@@ -71,7 +69,7 @@ Result<> SegmentLog::open_segments() {
   const std::vector<ListedSegment> segments =
       TRY(list_segments(cache_.get_loop().get_disk(), table_.get_directory()));
   for (const ListedSegment& segment : segments) {
-    table_.insert_segment(segment.base_offset);
+    table_.insert_segment(segment.base_offset, segment.layout);
     if (!segment.has_data) missing_base_offsets_.push_back(segment.base_offset);
   }
   writer_.discard_below(table_.get_end());
@@ -113,7 +111,8 @@ bool SegmentLog::is_backlogged() const {
   return true;
 }
 
-Result<> SegmentLog::append_batches(Bytes batches, std::uint64_t max_segment_size) {
+Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
+                                    std::uint64_t max_segment_size) {
   batches = batches.subspan(measure_batches_before(batches, table_.get_end()));
   if (!batches.empty() && BatchView(batches).get_base_offset() != table_.get_end()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -124,8 +123,8 @@ Result<> SegmentLog::append_batches(Bytes batches, std::uint64_t max_segment_siz
   while (!batches.empty()) {
     const BatchView batch(batches);
     if (table_.get_active_size() + batch.get_size() > max_segment_size) seal_segment();
-    const std::uint64_t position = table_.add_batch(batch);
-    tail_.add_batch(batch, table_.get_last_base_offset(), position);
+    table_.add_batch(batch, layout);
+    tail_.add_batch(batch, table_.get_last_base_offset());
     batches = batches.subspan(batch.get_size());
   }
   writer_.schedule_write();
@@ -201,19 +200,17 @@ void SegmentLog::advance_start(Offset start) {
 
 void SegmentLog::delete_segments_below(Offset limit) {
   CHECK(limit <= table_.get_start(), "limit={} start={}", limit, table_.get_start());
-  std::vector<Offset> base_offsets = table_.remove_segments_below(limit);
-  if (base_offsets.empty()) return;
+  std::vector<SegmentName> names = table_.remove_segments_below(limit);
+  if (names.empty()) return;
   log_info("event=segments_deleted group={} segment_count={} start_offset={}", table_.get_group(),
-           base_offsets.size(), limit);
-  cache_.get_statistics().deleted_segment_count += base_offsets.size();
+           names.size(), limit);
+  cache_.get_statistics().deleted_segment_count += names.size();
   writer_.discard_below(table_.get_first_base_offset());
   // A write in flight could create one of the files again.
-  writer_.wait_for_job([this, base_offsets = std::move(base_offsets)]() mutable {
+  writer_.wait_for_job([this, names = std::move(names)]() mutable {
     if (is_closed_) return;
     maintenance_queue_->submit_job(
-        [name = table_.get_name({}), base_offsets = std::move(base_offsets)](io::Disk& disk) {
-          return remove_segments(disk, name, base_offsets);
-        },
+        [names = std::move(names)](io::Disk& disk) { return remove_segments(disk, names); },
         [this](const Result<>& result) {
           if (!result) listener_.handle_segment_error(result.error());
         });

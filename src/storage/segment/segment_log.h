@@ -37,6 +37,7 @@ class SegmentLog {
 
   // Only retention raises the start, never a missing file: peers delete their records below it.
   OffsetInterval get_range() const { return {committed_start_, table_.get_end()}; }
+  const SegmentTable& get_table() const { return table_; }
   std::size_t get_segment_count() const { return table_.get_segment_count(); }
   bool is_out_of_space() const { return writer_.is_out_of_space(); }
   // While this is true the caller should append nothing. It is false when the disk is out of space,
@@ -45,7 +46,8 @@ class SegmentLog {
 
   // batches passed check_batch_sequence, and start at or below the end. Those below are skipped.
   // A batch that would take a segment above max_segment_size starts a new one.
-  Result<> append_batches(Bytes batches, std::uint64_t max_segment_size = UINT64_MAX);
+  Result<> append_batches(Bytes batches, SegmentLayout layout,
+                          std::uint64_t max_segment_size = UINT64_MAX);
   // The next batch starts a new segment.
   void seal_segment() { table_.seal_segment(); }
   void write_batches(Task on_written) { writer_.write_batches(std::move(on_written)); }
@@ -59,6 +61,8 @@ class SegmentLog {
 
   // Raises the start, and the end if it is lower. Files stay until delete_segments_below.
   void advance_start(Offset start);
+  // Undoes an advance_start that a faulty build made. adopt_range must follow.
+  void lower_start(Offset start) { committed_start_ = start; }
   bool has_expired_segments() const { return table_.count_segments_below(table_.get_start()) > 0; }
   // Deletes the segments wholly below limit, which is at most the start.
   void delete_segments_below(Offset limit);

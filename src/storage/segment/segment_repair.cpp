@@ -35,7 +35,8 @@ struct SegmentLog::RepairJob {
     if (cursor.offset < first_offset) return result;
     const std::unique_ptr<io::File> file =
         TRY(disk.open_file(name.get_data_path(), {.is_writable = true, .should_create = true}));
-    result.write_result = storage::write_batches(*file, name.group, cursor.position, {&batches, 1});
+    result.write_result =
+        storage::write_batches(*file, name, cursor, {&batches, 1}).map([](const Cursor&) {});
     if (!result.write_result && result.write_result.error().code == ErrorCode::kNoSpace) {
       return tl::make_unexpected(result.write_result.error());
     }
@@ -122,7 +123,7 @@ Result<> SegmentLog::finish_repair(Offset segment_base, OffsetInterval range,
 }
 
 void SegmentLog::replace_first_segment() {
-  table_.insert_segment(table_.get_start());
+  table_.insert_segment(table_.get_start(), kMinSegmentLayout);
   damage_.add_range(table_.find_segment(table_.get_start()));
 }
 

@@ -2,6 +2,18 @@
 
 namespace vrlog::storage {
 
+SegmentName SegmentTable::get_name(Offset offset) const {
+  const Segment& segment = segments_[find_segment_index(offset)];
+  return {directory_, group_, segment.base_offset, segment.layout};
+}
+
+Offset SegmentTable::find_layout_end(Offset offset) const {
+  const auto later = std::span(segments_).subspan(find_segment_index(offset));
+  const auto next = std::ranges::find_if(
+      later, [&](const Segment& other) { return other.layout != later.front().layout; });
+  return next == later.end() ? range_.end : next->base_offset;
+}
+
 Offset SegmentTable::get_first_base_offset() const {
   return segments_.empty() ? range_.end : segments_.front().base_offset;
 }
@@ -20,26 +32,24 @@ Offset SegmentTable::skip_to_timestamp(Offset start, std::int64_t timestamp) con
   return segment == segments_.end() ? range_.end : std::max(start, segment->base_offset);
 }
 
-std::uint64_t SegmentTable::add_batch(BatchView batch) {
-  if (!active_index_) {
-    insert_segment(range_.end);
+void SegmentTable::add_batch(BatchView batch, SegmentLayout layout) {
+  if (!active_index_ || segments_.back().layout != layout) {
+    insert_segment(range_.end, layout);
     active_index_ = make_empty_index(group_, range_.end);
   }
-  const std::uint64_t position = active_index_->end.position;
   active_index_->add_batch(batch, cache_.get_options().index_interval);
   range_.end = active_index_->end.offset;
-  return position;
 }
 
 void SegmentTable::seal_segment() {
   if (active_index_) cache_index(get_last_base_offset(), *std::exchange(active_index_, {}));
 }
 
-void SegmentTable::insert_segment(Offset base_offset) {
+void SegmentTable::insert_segment(Offset base_offset, SegmentLayout layout) {
   seal_segment();
   const auto next = std::ranges::lower_bound(segments_, base_offset, {}, &Segment::base_offset);
   if (next != segments_.end() && next->base_offset == base_offset) return;
-  segments_.insert(next, {.base_offset = base_offset});
+  segments_.insert(next, {.base_offset = base_offset, .layout = layout});
   range_.end = std::max(range_.end, base_offset);
 }
 
@@ -62,14 +72,14 @@ std::size_t SegmentTable::count_segments_below(Offset limit) const {
   return count;
 }
 
-std::vector<Offset> SegmentTable::remove_segments_below(Offset limit) {
-  std::vector<Offset> base_offsets;
+std::vector<SegmentName> SegmentTable::remove_segments_below(Offset limit) {
+  std::vector<SegmentName> names;
   for (const Segment& segment : std::span(segments_).first(count_segments_below(limit))) {
-    base_offsets.push_back(segment.base_offset);
+    names.push_back(get_name(segment.base_offset));
     cached_indexes_.erase(segment.base_offset);
   }
-  segments_.erase(segments_.begin(), segments_.begin() + std::ssize(base_offsets));
-  return base_offsets;
+  segments_.erase(segments_.begin(), segments_.begin() + std::ssize(names));
+  return names;
 }
 
 const SegmentIndex* SegmentTable::find_index(Offset base_offset) const {

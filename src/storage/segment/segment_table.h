@@ -28,7 +28,10 @@ class SegmentTable {
 
   GroupId get_group() const { return group_; }
   const std::string& get_directory() const { return directory_; }
-  SegmentName get_name(Offset base_offset) const { return {directory_, group_, base_offset}; }
+  // Names the segment that contains offset, which must exist.
+  SegmentName get_name(Offset offset) const;
+  // Returns where the first later segment with another layout than that of offset starts.
+  Offset find_layout_end(Offset offset) const;
   std::size_t get_segment_count() const { return segments_.size(); }
   Offset get_start() const { return range_.start; }
   Offset get_end() const { return range_.end; }
@@ -40,21 +43,22 @@ class SegmentTable {
   // Returns an offset, at least start, below which no record from start reaches timestamp.
   Offset skip_to_timestamp(Offset start, std::int64_t timestamp) const;
 
-  // Adds batch to the active segment, which it starts if there is none. Returns its position.
-  std::uint64_t add_batch(BatchView batch);
+  // Adds batch to the active segment, which it starts unless there is one with layout.
+  void add_batch(BatchView batch, SegmentLayout layout);
   Offset get_last_base_offset() const { return segments_.back().base_offset; }
   std::uint64_t get_active_size() const { return active_index_ ? active_index_->end.position : 0; }
   void seal_segment();
   // Adds a sealed segment, which takes over the offsets from base_offset of the one before it.
-  void insert_segment(Offset base_offset);
+  // An existing segment at base_offset keeps its layout.
+  void insert_segment(Offset base_offset, SegmentLayout layout);
   // Raises the start and the end to at least those of range.
   void advance_range(OffsetInterval range);
   void set_start(Offset start) { range_.start = start; }
 
   // Returns the number of leading segments that hold no offset from limit on.
   std::size_t count_segments_below(Offset limit) const;
-  // Removes those segments, and returns their base offsets.
-  std::vector<Offset> remove_segments_below(Offset limit);
+  // Removes those segments, and returns their names.
+  std::vector<SegmentName> remove_segments_below(Offset limit);
 
   // The result is valid until the shard's next cache_index or seal_segment.
   const SegmentIndex* find_index(Offset base_offset) const;
@@ -64,6 +68,7 @@ class SegmentTable {
  private:
   struct Segment {
     Offset base_offset;
+    SegmentLayout layout;
     // An upper bound, which is tight once the segment's index has been in memory.
     std::int64_t max_timestamp = INT64_MAX;
   };

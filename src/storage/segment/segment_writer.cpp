@@ -25,8 +25,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
                               {.is_writable = true, .should_create = true}));
   }
   if (batches.size > 0) {
-    TRY(storage::write_batches(*file, segment->name.group, batches.end.position - batches.size,
-                               batches.pieces));
+    segment->end = TRY(storage::write_batches(*file, segment->name, segment->end, batches.pieces));
   }
   if (!should_sync) {
     // An open file is certain to receive the error of a failed writeback.
@@ -130,7 +129,8 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job() {
     UnwrittenBatches batches = tail_.get_unwritten(2 * options.write_size);
     const Offset base_offset = batches.segment_base;
     if (!segment_ || (segment_->name.base_offset != base_offset && segment_->unsynced_size == 0)) {
-      segment_ = std::make_shared<OpenSegment>(OpenSegment{.name = table_.get_name(base_offset)});
+      segment_ = std::make_shared<OpenSegment>(
+          OpenSegment{.name = table_.get_name(base_offset), .end = {.offset = base_offset}});
     }
     if (segment_->name.base_offset == base_offset) {
       job.should_sync = segment_->unsynced_size + batches.size >= options.sync_size ||

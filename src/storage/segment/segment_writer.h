@@ -42,9 +42,10 @@ class SegmentWriter {
   void stop_writing() { is_stopped_ = true; }
 
  private:
-  // The segment that the last job wrote. Only jobs touch permit, file and is_name_durable.
+  // The segment that the last job wrote. Only jobs touch end, permit, file and is_name_durable.
   struct OpenSegment {
     SegmentName name;
+    Cursor end;
     std::size_t unsynced_size = 0;
     std::size_t stored_point_count = 1;
     std::shared_ptr<void> permit;

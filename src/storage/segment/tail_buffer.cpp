@@ -11,11 +11,11 @@ constexpr std::size_t kMaxBlockSize = std::size_t{64} << 10U;
 
 }  // namespace
 
-void TailBuffer::add_batch(BatchView batch, Offset segment_base, std::uint64_t position) {
+void TailBuffer::add_batch(BatchView batch, Offset segment_base) {
   const Bytes bytes = batch.get_bytes();
   if (blocks_.empty() || blocks_.back().segment_base != segment_base ||
       blocks_.back().get_size() + bytes.size() > blocks_.back().capacity) {
-    add_block(bytes.size(), segment_base, {batch.get_base_offset(), position});
+    add_block(bytes.size(), segment_base, {batch.get_base_offset(), end_position_});
   } else if (written_count_ == blocks_.size()) {
     --written_count_;
     cache_.charge_unwritten_block(blocks_.back());
@@ -24,6 +24,7 @@ void TailBuffer::add_batch(BatchView batch, Offset segment_base, std::uint64_t p
   std::copy_n(bytes.data(), bytes.size(), block.data.get() + block.get_size());
   block.end.advance_past(batch);
   unwritten_size_ += bytes.size();
+  end_position_ += bytes.size();
 }
 
 Buffer TailBuffer::read_batches(Offset offset, std::size_t max_size) {

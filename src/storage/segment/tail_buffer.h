@@ -30,7 +30,7 @@ class TailBuffer {
   }
   std::size_t get_unwritten_size() const { return unwritten_size_; }
 
-  void add_batch(BatchView batch, Offset segment_base, std::uint64_t position);
+  void add_batch(BatchView batch, Offset segment_base);
   // Returns the batch that contains offset, and its successors up to max_size bytes in all.
   Buffer read_batches(Offset offset, std::size_t max_size);
 
@@ -68,6 +68,8 @@ class TailBuffer {
   // The number of leading blocks that are wholly written.
   std::size_t written_count_ = 0;
   std::size_t unwritten_size_ = 0;
+  // The positions of a tail count the bytes of the batches added to it, and not those of a file.
+  std::uint64_t end_position_ = 0;
   // Where the last read started and ended, which is where the next one usually starts.
   std::array<Cursor, 2> hints_{};
 };

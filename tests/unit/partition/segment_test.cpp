@@ -72,7 +72,12 @@ TEST_F(Segments, RefuseUnknownLayout) {
   ASSERT_TRUE(primary.cache->get_loop().get_disk().open_file(
       "/data/segments/00000000000000000000.9.segment",
       {.is_writable = true, .should_create = true}));
-  EXPECT_EQ(primary.partition->open_segments().error().code, ErrorCode::kUnsupportedVersion);
+  const auto check_files = [&](Offset start) {
+    return storage::check_segment_files(primary.cache->get_loop().get_disk(), "/data/segments",
+                                        start, Offset{5});
+  };
+  EXPECT_EQ(check_files(Offset{4}).error().code, ErrorCode::kUnsupportedVersion);
+  EXPECT_TRUE(check_files(Offset{5}));
 }
 
 TEST_F(Segments, ImportResumesAfterPowerLoss) {

@@ -96,6 +96,31 @@ TEST_F(NormalOperation, ChangesTheFormatInBothDirections) {
   }
 }
 
+TEST_F(NormalOperation, CatchesUpPastEntriesAboveTheFloorByStateTransfer) {
+  SimulatedGroup& group = start_group();
+  group.kill_process(kNode3);
+  for (const FormatVersion version : {FormatVersion{2}, format::kFormat1}) {
+    group.get_node(kNode1).call_replica([&](Replica& replica, MonotonicTime now) {
+      EXPECT_TRUE(replica.propose_format(version, now));
+    });
+    commit_commands(1);
+  }
+  start_nodes({kNode3});
+  group.get_replica(kNode3).set_format_policy({.floor = format::kFormat1});
+  group.run_for(1s);
+  expect_convergence();
+  EXPECT_EQ(get_disk(kNode3).state.checkpoint.entry, group.get_replica(kNode1).get_applied_id());
+}
+
+TEST_F(NormalOperation, SharesAFormatTargetOnlyWithAMajority) {
+  SimulatedGroup& group = start_group();
+  for (const NodeId id : {kNode1, kNode2}) {
+    group.get_replica(id).set_format_policy({.target = FormatVersion{2}});
+    group.run_for(500ms);
+    EXPECT_EQ(group.get_replica(kNode1).is_format_target_shared(), id == kNode2);
+  }
+}
+
 TEST_F(NormalOperation, ComparesDigestsAtTheSameOp) {
   SimulatedGroup& group = start_group({.member_count = 5});
   const auto report_digest = [&](NodeId id, std::uint64_t op, std::uint64_t checksum) {
