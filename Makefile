@@ -6,6 +6,10 @@ JOBS ?= $(shell scripts/count_jobs.sh 1 1536)
 TEST_JOBS ?= $(shell scripts/count_jobs.sh 4 3072)
 FUZZ_SECONDS ?= 15
 
+# Relative paths let ccache share objects between the checkout and the trees of `make releases`.
+export CCACHE_BASEDIR ?= $(CURDIR)
+export CCACHE_NOHASHDIR = 1
+
 # Configures the CMake preset $(1) and builds the targets $(2).
 build_targets = cmake --preset $(1) --log-level=WARNING && \
 	cmake --build build/$(1) --parallel $(JOBS) --target $(2)

@@ -1,34 +1,70 @@
 """Builds each release of releases.toml from its commit into build/releases/<version>/vrlog."""
 
+import argparse
+import hashlib
 import shutil
 import subprocess
 import sys
 import tomllib
 from pathlib import Path
 
+# With the Makefile's CCACHE_BASEDIR, an object is compiled once for the checkout and all releases
+# in which its sources are equal.
+SOURCE_DIRECTORY = Path("build/release-source")
 
-def build_release(version: str, commit: str, job_count: str) -> None:
-    output_directory = Path("build/releases", version)
-    commit_path = output_directory / "commit"
-    if commit_path.exists() and commit_path.read_text() == commit:
-        return
+
+def run_in_source(*command: str, input_bytes: bytes = b"") -> None:
+    subprocess.run(command, input=input_bytes, cwd=SOURCE_DIRECTORY, check=True)
+
+
+def extract_commit(commit: str) -> None:
     archive = subprocess.run(["git", "archive", commit], stdout=subprocess.PIPE)
     if archive.returncode != 0:
-        sys.exit(f"commit={commit} of release {version} is missing; run `git fetch --unshallow`")
-    # One path for all releases lets ccache reuse the objects that did not change between them.
-    source_directory = Path("build/release-source")
-    shutil.rmtree(source_directory, ignore_errors=True)
-    source_directory.mkdir(parents=True)
-    subprocess.run(["tar", "--extract"], input=archive.stdout, cwd=source_directory, check=True)
-    for arguments in (["--preset", "release", "--log-level=WARNING"],
-                      ["--build", "build/release", "--parallel", job_count, "--target", "vrlog"]):
-        subprocess.run(["cmake", *arguments], cwd=source_directory, check=True)
-    output_directory.mkdir(parents=True, exist_ok=True)
-    (source_directory / "build/release/vrlog").replace(output_directory / "vrlog")
-    commit_path.write_text(commit)
-    shutil.rmtree(source_directory)
+        sys.exit(f"commit={commit} of releases.toml is missing; run `git fetch --unshallow`")
+    shutil.rmtree(SOURCE_DIRECTORY, ignore_errors=True)
+    SOURCE_DIRECTORY.mkdir(parents=True)
+    run_in_source("tar", "--extract", input_bytes=archive.stdout)
+    run_in_source("cmake", "--preset", "release", "--log-level=WARNING")
+
+
+def build_binary(output_path: Path, job_count: str) -> None:
+    run_in_source("cmake", "--build", "build/release", "--parallel", job_count, "--target", "vrlog")
+    output_path.parent.mkdir(parents=True, exist_ok=True)
+    (SOURCE_DIRECTORY / "build/release/vrlog").replace(output_path)
+
+
+def build_release(commit: str, patches: dict[Path, bytes], job_count: str) -> None:
+    """patches holds the patch, which may be empty, for each binary to build."""
+    is_extracted = False
+    for output_path, patch in patches.items():
+        stamp_path = output_path.with_suffix(".source")
+        stamp = f"{commit} {hashlib.sha256(patch).hexdigest()}"
+        if output_path.exists() and stamp_path.exists() and stamp_path.read_text() == stamp:
+            continue
+        if not is_extracted:
+            extract_commit(commit)
+            is_extracted = True
+        run_in_source("patch", "--strip=1", input_bytes=patch)
+        build_binary(output_path, job_count)
+        run_in_source("patch", "--strip=1", "--reverse", input_bytes=patch)
+        stamp_path.write_text(stamp)
+    shutil.rmtree(SOURCE_DIRECTORY, ignore_errors=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("job_count")
+    parser.add_argument("--patches", type=Path, metavar="DIRECTORY",
+                        help="also build DIRECTORY/<version>/<name>.patch as vrlog-<name>")
+    arguments = parser.parse_args()
+    for release in tomllib.loads(Path("releases.toml").read_text()).get("release", []):
+        output_directory = Path("build/releases", release["version"])
+        patches = {output_directory / "vrlog": b""}
+        if arguments.patches:
+            for path in sorted(arguments.patches.glob(f"{release['version']}/*.patch")):
+                patches[output_directory / f"vrlog-{path.stem}"] = path.read_bytes()
+        build_release(release["commit"], patches, arguments.job_count)
 
 
 if __name__ == "__main__":
-    for release in tomllib.loads(Path("releases.toml").read_text()).get("release", []):
-        build_release(release["version"], release["commit"], job_count=sys.argv[1])
+    main()
