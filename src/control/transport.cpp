@@ -27,7 +27,8 @@ void Transport::send_request(NodeId node, const Message& message) {
 
 void Transport::send_reply(Sender sender, const Message& message) {
   send_encoded_reply(sender.connection,
-                     encode_message(message, std::min(version_, sender.max_version)));
+                     encode_message(message, std::clamp(version_, sender.readable_versions.min,
+                                                        sender.readable_versions.max)));
 }
 
 void Transport::send_encoded_reply(net::ConnectionId connection, const Buffer& frame) {

@@ -9,8 +9,7 @@ namespace vrlog::control {
 struct Sender {
   NodeId node;
   net::ConnectionId connection;
-  // The highest format version that the sender reads.
-  FormatVersion max_version = format::VersionRange{}.max;
+  format::VersionRange readable_versions;
 };
 
 // Carries control messages to any node, the local one included, and matches calls with replies.
@@ -31,8 +30,8 @@ class Transport {
 
   Buffer encode_frame(const Message& message) const { return encode_message(message, version_); }
   void send_request(NodeId node, const Message& message);
-  bool is_too_old(Sender sender) const { return sender.max_version < version_; }
-  // A sender that is too old gets message in its own version, so that it can read its refusal.
+  bool is_incompatible(Sender sender) const { return !sender.readable_versions.contains(version_); }
+  // An incompatible sender gets message in its own version, so that it can read its refusal.
   void send_reply(Sender sender, const Message& message);
   void send_encoded_reply(net::ConnectionId connection, const Buffer& frame);
 

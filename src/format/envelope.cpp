@@ -48,8 +48,9 @@ Result<Frame> parse_frame(const Buffer& bytes, VersionRange readable_versions) {
   if (!readable_versions.contains(envelope.version)) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "format version={} is outside the supported range={}; use a vrlog release "
-                      "that supports version {}",
-                      envelope.version, readable_versions, envelope.version);
+                      "that supports version {}, and run `vrlog upgrade {}` first",
+                      envelope.version, readable_versions, envelope.version,
+                      envelope.version > readable_versions.max ? "revert" : "finalize");
   }
   return frame;
 }

@@ -35,7 +35,7 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"rack.confirm_loss", confirm_rack_loss, kIdempotent, "rack"},
     {"permit.request", request_permit, kIdempotent,
      "node_id build_id build_version min_format_version max_format_version abort_count"},
-    {"permit.release", return_permit, kIdempotent, "node_id failed_build_id reason"},
+    {"permit.release", return_permit, kIdempotent, "node_id build_id failed_build_id reason"},
     {"upgrade.pause", pause_upgrade, kIdempotent, ""},
     {"upgrade.resume", resume_upgrade, kIdempotent, ""},
     {"upgrade.abort", abort_upgrade, kIdempotent, ""},

@@ -120,6 +120,8 @@ Result<Json> return_permit(ClusterView& view, const Arguments& arguments) {
     roll.blocked_builds[failed_build_id.substr(0, kMaxTextSize)] =
         fmt::format("it failed on node {}: {}", node->id, reason.substr(0, kMaxTextSize));
     view.change_metadata({.roll = std::move(roll)});
+  } else if (awaits_digests(view, *node, TRY(arguments.get_value<std::string>("build_id", "")))) {
+    return make_progress_json("the node's groups have not compared state digests");
   }
   release_permit(view, node->id);
   return make_progress_json("");

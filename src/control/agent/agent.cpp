@@ -40,7 +40,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       return make_error(ErrorCode::kPermissionDenied, "node {} cannot register node_id={}",
                         source.peer.node_id, request->node.id);
     }
-    dispatch_message({source.peer.node_id, source.connection, source.peer.format_support.versions.max},
+    dispatch_message({source.peer.node_id, source.connection, source.peer.format_support.versions},
                      std::move(message));
     return {};
   }
@@ -186,11 +186,13 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
         lifetime_.guard_callback([this, sender, call_id = call.call_id](ReplyBody body) {
           transport_.send_reply(sender, CallReply{call_id, std::move(body)});
         });
-    if (transport_.is_too_old(sender) && !std::holds_alternative<DiscoverRequest>(call.body)) {
-on_reply(Failure{FailureCode::kUnavailable, "the caller cannot read the cluster's format version"});
-return;
-}
-std::visit([&](const auto& request) { this->handle_call(sender.node, request, std::move(on_reply)); },
+    if (transport_.is_incompatible(sender) && !std::holds_alternative<DiscoverRequest>(call.body)) {
+      on_reply(Failure{FailureCode::kUnavailable,
+                       "the caller cannot read the cluster's format version"});
+      return;
+    }
+    std::visit(
+        [&](const auto& request) { this->handle_call(sender.node, request, std::move(on_reply)); },
         call.body);
   }
 

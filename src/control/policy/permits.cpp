@@ -94,8 +94,14 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
   return build_id.empty() ? "" : find_canary_blocker(metadata, node.id, build_id);
 }
 
+// Primaries need a moment to report that the previous process has left.
+bool has_current_reports(const ClusterView& view, NodeId node) {
+  return view.now - view.get_observation(node).liveness_change_time >=
+         view.options.heartbeat_interval;
+}
+
 // A group that lacks a member compares no digests, and so holds up no permit.
-bool awaits_digests(const ClusterView& view, NodeId node) {
+bool has_pending_digests(const ClusterView& view, NodeId node) {
   return std::ranges::any_of(view.list_groups(node), [&](GroupId group) {
     const GroupObservation* report = view.find_serving_report(group);
     return report != nullptr && report->digest_state == DigestState::kPending &&
@@ -110,10 +116,8 @@ bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
     return !node.is_draining && request != view.permit_requests.end() &&
            view.now - request->second.last_poll_time > view.options.permit_timeout;
   }
-  // Primaries need a moment to report that the previous process has left.
-  const Duration uptime = view.now - view.get_observation(node.id).liveness_change_time;
-  return uptime >= view.options.heartbeat_interval && count_lagging_replicas(view, node.id) == 0 &&
-         !awaits_digests(view, node.id);
+  return has_current_reports(view, node.id) && count_lagging_replicas(view, node.id) == 0 &&
+         !has_pending_digests(view, node.id);
 }
 
 void update_automatic_pause(ClusterView& view) {
@@ -160,6 +164,12 @@ std::string acquire_permit(ClusterView& view, NodeId node, const std::string& ta
     });
   }
   return blocker;
+}
+
+bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::string& build_id) {
+  if (!node.permit || build_id.empty() || node.permit->target_build_id != build_id) return false;
+  return node.process_id == node.permit->process_id || !has_current_reports(view, node.id) ||
+         has_pending_digests(view, node.id);
 }
 
 void release_permit(ClusterView& view, NodeId node) {

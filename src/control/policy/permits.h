@@ -9,6 +9,8 @@ namespace vrlog::control {
 // member is exempt. target_build_id is empty for a drain, which a paused roll does not delay.
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id);
 
+// Whether node has restarted onto build_id, and its groups have yet to compare state digests.
+bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::string& build_id);
 void release_permit(ClusterView& view, NodeId node);
 
 std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata);

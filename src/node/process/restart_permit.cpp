@@ -19,6 +19,22 @@ bool is_voting(NodeRuntime& runtime) {
   return !status || status->at("is_voting").get<bool>();
 }
 
+// A permit that outlasts the timeout ends by itself.
+void request_release(NodeRuntime& runtime, nlohmann::json arguments) {
+  arguments["node_id"] = runtime.get_config().options.node_id.value;
+  const MonotonicTime deadline = get_current_time() + kReleaseTimeout;
+  while (true) {
+    const Result<nlohmann::json> reply = runtime.call_admin("permit.release", arguments);
+    if (reply && reply->at("is_complete") == true) return;
+    if ((!reply && !is_transient(reply.error())) || get_current_time() >= deadline) {
+      return log_warning(
+          "event=permit_not_released reason={:?}",
+          reply ? reply->at("waiting_for").get<std::string>() : reply.error().message);
+    }
+    std::this_thread::sleep_for(kReleaseRetryInterval);
+  }
+}
+
 }  // namespace
 
 Result<std::optional<std::string>> RestartPermit::request_permit(const ChannelHello& target) {
@@ -42,24 +58,16 @@ Result<std::optional<std::string>> RestartPermit::request_permit(const ChannelHe
 }
 
 void RestartPermit::withdraw_request() {
-  if (std::exchange(was_requested_, false)) release_permit(runtime_, std::nullopt);
+  if (std::exchange(was_requested_, false)) request_release(runtime_, nlohmann::json::object());
 }
 
 void release_permit(NodeRuntime& runtime, const std::optional<FailedBuild>& failed_build) {
-  nlohmann::json arguments{{"node_id", runtime.get_config().options.node_id.value}};
+  nlohmann::json arguments{{"build_id", runtime.get_config().options.build_id}};
   if (failed_build) {
     arguments["failed_build_id"] = failed_build->build.id;
     arguments["reason"] = failed_build->reason;
   }
-  const MonotonicTime deadline = get_current_time() + kReleaseTimeout;
-  while (true) {
-    const Result<nlohmann::json> reply = runtime.call_admin("permit.release", arguments);
-    if (reply) return;
-    if (!is_transient(reply.error()) || get_current_time() >= deadline) {
-      return log_warning("event=permit_not_released reason={:?}", reply.error().message);
-    }
-    std::this_thread::sleep_for(kReleaseRetryInterval);
-  }
+  request_release(runtime, std::move(arguments));
 }
 
 }  // namespace vrlog::node

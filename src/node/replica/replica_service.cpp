@@ -40,7 +40,8 @@ void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCa
       .identity = replica.get_protocol().get_durable_state().identity,
       .applied = snapshot.entry,
       .state_digest = compute_checksum(snapshot.machine_state),
-      .has_digest_mismatch = digests && !digests->mismatching_nodes.empty()};
+      .has_digest_mismatch = digests && !digests->mismatching_nodes.empty(),
+      .origin = snapshot.origin};
   if (const vsr::RecordStore* records = replica.get_machine().get_record_store()) {
     reply.records = {records->get_stored_range().start, snapshot.end_offset};
   }

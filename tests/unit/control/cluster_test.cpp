@@ -102,6 +102,7 @@ TEST(Cluster, ANodeThatMissedARevertRegistersWithOlderBuilds) {
   cluster.get_node(3).start_process();
   cluster.poll_admin(3, "cluster.status", {},
                      {{"has_control_quorum", true}, {"live_node_count", 3}});
+  cluster.wait_until_healthy(3);
 }
 
 TEST(Cluster, FinalizesRevertsWithANodeDownAndRollsBack) {
