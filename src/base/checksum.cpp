@@ -6,9 +6,17 @@
 
 #include <climits>
 
+#include "base/checksum_avx2.h"
+
 namespace vrlog {
 
 Checksum compute_checksum(Bytes bytes, Checksum seed) {
+  #ifdef __x86_64__
+  // XXH3 uses vector instructions only above 240 bytes.
+  if (bytes.size() > XXH3_MIDSIZE_MAX && __builtin_cpu_supports("avx2")) {
+    return Checksum{compute_xxh3_avx2(bytes.data(), bytes.size(), seed.value)};
+  }
+#endif
   return Checksum{XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed.value)};
 }
 

@@ -41,7 +41,9 @@ class File {
   virtual Result<std::size_t> read_at(std::uint64_t position, MutableBytes output) = 0;
   virtual Result<> write_at(std::uint64_t position, Bytes bytes) = 0;
   virtual Result<> sync_data() = 0;
-  virtual Result<> set_size(std::uint64_t size) = 0;
+  // Advises that the synced bytes below end_position will not be read soon.
+ virtual void release_cache(std::uint64_t /*end_position*/) {}
+ virtual Result<> set_size(std::uint64_t size) = 0;
   virtual Result<std::uint64_t> get_size() = 0;
   virtual Result<FileIdentity> get_identity() = 0;
 };

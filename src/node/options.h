@@ -55,7 +55,6 @@ struct NodeOptions {
   Duration checkpoint_interval = 60s;
   // How long a preferred primary must be caught up before it takes a group back.
   Duration primary_return_delay = 500ms;
-  Duration spare_backup_delay{};
   // Committed entries that each shard keeps in memory for peers that are catching up.
   std::uint64_t entry_cache_size = std::uint64_t{16} << 20U;
   std::uint64_t transfer_chunk_size = std::uint64_t{1} << 20U;

@@ -72,7 +72,6 @@ void Shard::handle_tick() {
   const MonotonicTime now = loop_.get_monotonic_time();
   storage_->tick_timer->start_timer(options_.tick_interval);
   ReplicaSet::HeartbeatsByNode heartbeats = storage_->replicas.handle_tick(now);
-  storage_->replicas.get_context().sender.flush_frames();
   storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
 }
 

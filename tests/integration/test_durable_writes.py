@@ -35,7 +35,7 @@ def test_wal_is_opened_for_synchronous_writes(cluster):
 @pytest.mark.parametrize("delayed_nodes", [(1, 2), (1, 3), (2, 3)])
 def test_acknowledgement_waits_for_the_wal_writes_of_a_majority(start_cluster, delayed_nodes):
     delay_seconds = 0.2
-    cluster = start_cluster(shard_count=1, failure_timeout="30s")
+    cluster = start_cluster(shard_count=1, failure_timeout="30s", wal_write_method="threads")
     cluster.create_topic("events")
     cluster.run_dev("kill", *delayed_nodes)
     for node_id in delayed_nodes:

@@ -19,7 +19,9 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
       shard_count_(shard_count),
       disk_observer_(options_.node_id, logs) {
   machine_.get_file_system().create_directories(options_.data_directory);
-  install_build(Build::kNew);
+  options_.frontend_count = options_.node_id.value % 2;
+ options_.max_shard_client_count = 1;
+ install_build(Build::kNew);
 }
 
 void SimulatedNode::install_build(Build build) {
@@ -47,7 +49,7 @@ void SimulatedNode::set_downtime(Duration downtime) {
 
 void SimulatedNode::boot_process() {
   log_info("event=simulator_boots node={}", get_id());
-  process_ = &machine_.start_process(shard_count_);
+  process_ = &machine_.start_process(shard_count_ + options_.frontend_count);
   node_ = nullptr;
   is_stopping_ = is_accepting_ = false;
   ++boot_number_;

@@ -128,6 +128,10 @@ Result<> LinuxFile::sync_data() {
   return check_status(::fdatasync(descriptor_.get()), "sync", path_);
 }
 
+void LinuxFile::release_cache(std::uint64_t end_position) {
+  if (end_position > 0) { ::posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_position), POSIX_FADV_DONTNEED); }
+}
+
 Result<> LinuxFile::set_size(std::uint64_t size) {
   return check_status(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "resize", path_);
 }

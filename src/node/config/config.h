@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "base/result.h"
+#include "io/linux/linux_event_loop.h"
 #include "node/options.h"
 
 namespace vrlog::node {
@@ -26,7 +27,8 @@ struct NodeConfig {
   Profile profile = Profile::kDefault;
   // Applies when the data directory is formatted.
   std::uint32_t shard_count = 1;
-  LogLevel log_level = LogLevel::kInfo;
+  io::WriteMethod wal_write_method = io::WriteMethod::kIoUring;
+ LogLevel log_level = LogLevel::kInfo;
 
   // Absolute paths, or empty if unset.
   std::string pid_file;

@@ -32,7 +32,7 @@ Result<std::uint32_t> choose_shard_count(const NodeConfig& config) {
 }  // namespace
 
 Result<io::LoopOptions> make_loop_options(const NodeConfig& config) {
-  io::LoopOptions options;
+  io::LoopOptions options{.write_method = config.wal_write_method};
   if (!config.has_tls()) return options;
   const auto load_context = [&](io::TlsVerification verification) {
     const io::TlsFiles files{config.tls_ca_file, config.tls_certificate_file, config.tls_key_file};

@@ -56,13 +56,7 @@ void HostedReplica::report_fatal_error(const Error& error) {
 
 void HostedReplica::send_frame(NodeId node, const Buffer& frame) {
   if (is_closed_ || is_suspended_) return;
-  // The backups that follow this node in ID order complete its majority.
-  const NodeId self = context_.options.node_id;
-  const format::Membership& membership = replica_.get_membership();
-  const std::size_t rank = std::ranges::count_if(
-      membership.members,
-      [&](const format::Member& member) { return member.node - self < node - self; });
-  context_.sender.send_frame(node, frame, is_admitting_ && rank >= membership.get_majority_size());
+  context_.network.send_frame(node, net::Lane::kReplication, frame);
 }
 
 void HostedReplica::write_entry(const format::Entry& entry) {

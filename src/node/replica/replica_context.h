@@ -1,7 +1,6 @@
 #pragma once
 
 #include "node/options.h"
-#include "node/replica/prepare_sender.h"
 #include "node/replica/replica_caller.h"
 #include "node/replica/transfer_limiter.h"
 #include "node/statistics.h"
@@ -30,7 +29,7 @@ class ReplicaOwner {
 struct ReplicaContext {
   const NodeOptions& options;
   io::EventLoop& loop;
-  PrepareSender& sender;
+  net::PeerNetwork& network;
   ReplicaCaller& caller;
   storage::ShardStore& store;
   storage::SegmentCache& segment_cache;

@@ -138,7 +138,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   storage::ShardStore store_;
   storage::SegmentCache segment_cache_;
   TransferLimiter limiter_;
-  PrepareSender sender_;
   ReplicaContext context_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
   vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /

@@ -1,4 +1,3 @@
-#include <future>
 #include <numeric>
 #include <thread>
 
