@@ -10,7 +10,7 @@ from functools import partial
 from suite.cluster import NODE_IDS, TOPIC, Cluster, VrlogCluster
 from suite.connections import measure_connections, measure_stalled_consumers
 from suite.disruption_cases import measure_pause, measure_roll, measure_sigkill, measure_sigterm
-from suite.experiment import PARTITION_COUNT, Experiment
+from suite.experiment import PARTITION_COUNT, Experiment, Measurement
 from suite.processes import measure_seconds
 from suite.results import Target
 
@@ -42,17 +42,22 @@ def measure_latency(experiment: Experiment) -> None:
     experiment.record_value("generator lateness p99, ms", load.get_latency_ms(99, "lateness"))
 
 
+def run_closed_loop(experiment: Experiment, cluster: Cluster, in_flight: int) -> Measurement:
+    load = experiment.run_load(cluster, in_flight=in_flight, **MANY_CONNECTIONS)
+    name = f"closed loop, {in_flight} in flight"
+    experiment.record_value(f"{name}: appends/s", load.rate)
+    experiment.record_value(f"{name}: p99, ms", load.get_latency_ms())
+    experiment.record_value(f"{name}: busy cores", load.busy_core_count)
+    return load
+
+
 def sweep_rates(experiment: Experiment, partition_count: int, target: Target) -> None:
     """Finds the capacity in a closed loop, and then offers fractions of it in an open loop."""
     with experiment.start_cluster(partition_count) as cluster:
-        for in_flight in (1, 5):
-            peak = experiment.run_load(cluster, in_flight=in_flight, **MANY_CONNECTIONS)
-            name = f"closed loop, {in_flight} in flight"
-            experiment.record_value(f"{name}: appends/s", peak.rate)
-            experiment.record_value(f"{name}: p99, ms", peak.get_latency_ms())
-            experiment.record_value(f"{name}: busy cores", peak.busy_core_count)
+        run_closed_loop(experiment, cluster, 1)
+        peak = run_closed_loop(experiment, cluster, 5)
     points = []
-    for fraction in (0.05, 0.25, 0.5, 0.7, 0.85, 0.95):
+    for fraction in (0.05, 0.1, 0.17, 0.25, 0.35, 0.5, 0.75):
         # A new cluster for each point bounds the disk usage.
         with experiment.start_cluster(partition_count) as cluster:
             load = experiment.run_load(cluster, rate=int(peak.rate * fraction), **MANY_CONNECTIONS)
@@ -68,6 +73,12 @@ def sweep_rates(experiment: Experiment, partition_count: int, target: Target) ->
 def measure_single_records(experiment: Experiment) -> None:
     """One record a request over 1,008 connections to 24 partitions."""
     sweep_rates(experiment, PARTITION_COUNT, (">=", 1_000_000))
+
+
+def measure_capacity(experiment: Experiment) -> None:
+    """Only the closed loop of the case single, with 5 requests in flight."""
+    with experiment.start_cluster() as cluster:
+        run_closed_loop(experiment, cluster, 5)
 
 
 def measure_one_partition(experiment: Experiment) -> None:

@@ -11,7 +11,7 @@
 namespace vrlog {
 
 Checksum compute_checksum(Bytes bytes, Checksum seed) {
-  #ifdef __x86_64__
+#ifdef __x86_64__
   // XXH3 uses vector instructions only above 240 bytes.
   if (bytes.size() > XXH3_MIDSIZE_MAX && __builtin_cpu_supports("avx2")) {
     return Checksum{compute_xxh3_avx2(bytes.data(), bytes.size(), seed.value)};

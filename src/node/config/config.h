@@ -28,7 +28,7 @@ struct NodeConfig {
   // Applies when the data directory is formatted.
   std::uint32_t shard_count = 1;
   io::WriteMethod wal_write_method = io::WriteMethod::kIoUring;
- LogLevel log_level = LogLevel::kInfo;
+  LogLevel log_level = LogLevel::kInfo;
 
   // Absolute paths, or empty if unset.
   std::string pid_file;

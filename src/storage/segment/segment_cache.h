@@ -22,8 +22,8 @@ struct SegmentOptions {
   // A log syncs after this many bytes, so that no sync occupies the disk for long.
   std::size_t sync_size = std::size_t{8} << 20U;
   // The newest bytes of a segment that are left in the page cache after a sync.
- std::size_t page_cache_window = std::size_t{8} << 20U;
- // The distance between index points, and the memory for the indexes of sealed segments.
+  std::size_t page_cache_window = std::size_t{8} << 20U;
+  // The distance between index points, and the memory for the indexes of sealed segments.
   std::size_t index_interval = std::size_t{128} << 10U;
   std::size_t index_cache_size = std::size_t{4} << 20U;
   // Files that stay open between a write and its sync. Any other file is open only inside a job.

@@ -34,7 +34,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
     return {};
   }
   TRY(make_error_final(file->sync_data()));
- file->release_cache(uncached_size);
+  file->release_cache(uncached_size);
   if (!std::exchange(segment->is_name_durable, true)) {
     TRY(make_error_final(disk.sync_directory(segment->name.directory)));
   }
@@ -142,8 +142,8 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job() {
     return std::nullopt;
   }
   job.segment = segment_;
- const std::uint64_t file_size = job.batches.end.position;
- job.uncached_size = file_size - std::min<std::uint64_t>(file_size, options.page_cache_window);
+  const std::uint64_t file_size = job.batches.end.position;
+  job.uncached_size = file_size - std::min<std::uint64_t>(file_size, options.page_cache_window);
   job.permit = cache_.acquire_file_permit();
   const SegmentIndex* index = table_.find_index(segment_->name.base_offset);
   if (job.should_sync && index != nullptr && index->points.size() > 1) {

@@ -58,7 +58,7 @@ class SegmentWriter {
     std::shared_ptr<void> permit;
     UnwrittenBatches batches;
     bool should_sync = false;
- std::uint64_t uncached_size = 0;
+    std::uint64_t uncached_size = 0;
     std::optional<SegmentIndex> index;
 
     Result<> operator()(io::Disk& disk);
