@@ -263,6 +263,7 @@ CASES = {
     "latency": Case(measure_latency, includes_peers=True),
     "single": Case(measure_single_records, includes_peers=True),
     "batched": Case(measure_batches, includes_peers=True),
+    "capacity": Case(measure_capacity),
     "one-partition": Case(measure_one_partition),
     "shards": Case(measure_shards),
     "replay": Case(measure_replay),

@@ -42,8 +42,8 @@ class File {
   virtual Result<> write_at(std::uint64_t position, Bytes bytes) = 0;
   virtual Result<> sync_data() = 0;
   // Advises that the synced bytes below end_position will not be read soon.
- virtual void release_cache(std::uint64_t /*end_position*/) {}
- virtual Result<> set_size(std::uint64_t size) = 0;
+  virtual void release_cache(std::uint64_t /*end_position*/) {}
+  virtual Result<> set_size(std::uint64_t size) = 0;
   virtual Result<std::uint64_t> get_size() = 0;
   virtual Result<FileIdentity> get_identity() = 0;
 };

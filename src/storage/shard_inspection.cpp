@@ -134,7 +134,8 @@ class ShardInspector {
 
   Result<> read_wal() {
     // Waits for the writes of a process that has died. The scan reports a file that does not open.
-    if (image_.lock) (void)disk_.open_file(get_wal_path(image_.path), {.is_writable = true, .is_direct = true});
+    if (image_.lock)
+      (void)disk_.open_file(get_wal_path(image_.path), {.is_writable = true, .is_direct = true});
     WalScanOptions options{get_wal_path(image_.path), image_.record.wal, get_versions()};
     options.is_needed = [this](const ScannedEntry& scanned) {
       const ReplicaImage* replica = find_replica(scanned.entry.group, scanned.position);

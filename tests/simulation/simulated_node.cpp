@@ -20,8 +20,8 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
       disk_observer_(options_.node_id, logs) {
   machine_.get_file_system().create_directories(options_.data_directory);
   options_.frontend_count = options_.node_id.value % 2;
- options_.max_shard_client_count = 1;
- install_build(Build::kNew);
+  options_.max_shard_client_count = 1;
+  install_build(Build::kNew);
 }
 
 void SimulatedNode::install_build(Build build) {

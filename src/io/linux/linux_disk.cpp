@@ -129,7 +129,9 @@ Result<> LinuxFile::sync_data() {
 }
 
 void LinuxFile::release_cache(std::uint64_t end_position) {
-  if (end_position > 0) { ::posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_position), POSIX_FADV_DONTNEED); }
+  if (end_position > 0) {
+    ::posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_position), POSIX_FADV_DONTNEED);
+  }
 }
 
 Result<> LinuxFile::set_size(std::uint64_t size) {

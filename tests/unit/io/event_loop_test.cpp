@@ -1,3 +1,4 @@
+#include <future>
 #include <numeric>
 #include <thread>
 
