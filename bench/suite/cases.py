@@ -7,17 +7,21 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from suite.cluster import NODE_IDS, TOPIC, Cluster, VrlogCluster
+from suite.cluster import NODE_IDS, TOPIC, Cluster
 from suite.connections import measure_connections, measure_stalled_consumers
-from suite.disruption_cases import measure_pause, measure_roll, measure_sigkill, measure_sigterm
-from suite.experiment import PARTITION_COUNT, Experiment, Measurement
+from suite.disruption_cases import (measure_backup_loss, measure_pause, measure_rack_loss,
+                                    measure_rebalance, measure_roll, measure_sigkill,
+                                    measure_sigterm)
+from suite.experiment import (FLEET_LOAD, LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT,
+                              Experiment, Measurement)
+from suite.lookup_cases import measure_metadata, measure_seek
 from suite.processes import measure_seconds
 from suite.results import Target
+from suite.stock_clients import measure_client_roll
+from suite.storage_cases import (measure_boot, measure_deletion, measure_read_bandwidth,
+                                 measure_segments, measure_slow_disk)
+from suite.view_cases import measure_new_view, measure_slot, measure_stability
 
-# Three nodes that each lead 2,500 appends/s.
-FLEET_LOAD = {"rate": 7500, "threads": 2, "consumer_threads": 1}
-MANY_CONNECTIONS = {"producers": 1008, "partitions_per_producer": 1}
-LARGE_BATCHES = {"producers": PARTITION_COUNT, "partitions_per_producer": 1, "batch": 500}
 RECORD_SIZE = 100
 # A Kafka batch of one such record.
 BATCH_SIZE = 170
@@ -112,20 +116,10 @@ def measure_shards(experiment: Experiment) -> None:
                                     100 * rates[count] / count / rates[1], (">=", 80))
 
 
-def store_cold_data(experiment: Experiment, cluster: Cluster) -> int:
-    """Appends 250 MB for each second of a measurement, evicts it and returns its size."""
-    load = experiment.run_load(cluster, rate=250_000, record_size=1000, drain_timeout="10m",
-                               **LARGE_BATCHES)
-    cluster.stop_nodes()
-    cluster.evict_page_cache()
-    cluster.start_nodes()
-    return int(load.report["check"]["acknowledged_count"]) * 1000
-
-
 def measure_replay(experiment: Experiment) -> None:
     """Append latency while a consumer replays cold data."""
     with experiment.start_cluster() as cluster:
-        store_cold_data(experiment, cluster)
+        experiment.store_cold_data(cluster)
         undisturbed = experiment.run_load(cluster, **FLEET_LOAD)
         load = experiment.run_load(cluster, replay_consumers=1, replay_rate="220MB", **FLEET_LOAD)
     replay_rate = load.report["total"]["replayed_bytes"] / load.report["duration_s"]
@@ -137,9 +131,8 @@ def measure_replay(experiment: Experiment) -> None:
 def measure_rebuild(experiment: Experiment) -> None:
     """Append latency while a wiped node is refilled."""
     node_id = NODE_IDS[-1]
-    with experiment.start_cluster() as cluster:
-        assert isinstance(cluster, VrlogCluster)
-        size = store_cold_data(experiment, cluster)
+    with experiment.start_vrlog_cluster() as cluster:
+        size = experiment.store_cold_data(cluster)
         undisturbed = experiment.run_load(cluster, **FLEET_LOAD)
         cluster.wipe_node(node_id)
         load = experiment.run_load(cluster, partial(cluster.rebuild_node, node_id), **FLEET_LOAD)
@@ -281,4 +274,18 @@ CASES = {
     "sigterm": Case(measure_sigterm),
     "sigkill": Case(measure_sigkill),
     "pause": Case(measure_pause),
+    "client-roll": Case(measure_client_roll),
+    "slot": Case(measure_slot),
+    "rebalance": Case(measure_rebalance),
+    "backup-loss": Case(measure_backup_loss),
+    "rack-loss": Case(measure_rack_loss),
+    "new-view": Case(measure_new_view),
+    "stability": Case(measure_stability),
+    "slow-disk": Case(measure_slow_disk),
+    "boot": Case(measure_boot),
+    "segments": Case(measure_segments),
+    "seek": Case(measure_seek),
+    "read-bandwidth": Case(measure_read_bandwidth),
+    "deletion": Case(measure_deletion),
+    "metadata": Case(measure_metadata),
 }

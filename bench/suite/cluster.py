@@ -3,10 +3,13 @@
 import json
 import os
 import secrets
+import shlex
 import shutil
 from abc import ABC, abstractmethod
 from dataclasses import dataclass, field
+from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 from suite.processes import (capture_output, pin_command, poll_until, read_cpu_seconds,
                              read_peak_resident_mib)
@@ -32,14 +35,19 @@ class Cluster(ABC):
     # The --driver of vrlog-bench.
     driver: str
 
-    def __init__(self, system: System, directory: Path, base_port: int, cpus_per_node: int) -> None:
+    def __init__(self, system: System, directory: Path, base_port: int, cpus_per_node: int,
+                 node_count: int = len(NODE_IDS)) -> None:
         """The nodes take the first CPUs and the generator the others. With too few, they share."""
         self.system = system
         self.directory = directory
         self.base_port = base_port
         self.cpus_per_node = cpus_per_node
         self.cpus = sorted(os.sched_getaffinity(0))
-        self.generator_cpus = self.cpus[len(NODE_IDS) * cpus_per_node:] or self.cpus
+        self.node_ids = range(1, node_count + 1)
+
+    @property
+    def generator_cpus(self) -> list[int]:
+        return self.cpus[len(self.node_ids) * self.cpus_per_node:] or self.cpus
 
     def get_node_cpus(self, node_id: int) -> list[int]:
         indexes = range((node_id - 1) * self.cpus_per_node, node_id * self.cpus_per_node)
@@ -50,7 +58,7 @@ class Cluster(ABC):
 
     def get_addresses(self, port_offset: int = 0) -> str:
         return ",".join(f"127.0.0.1:{self.get_client_port(node_id) + port_offset}"
-                        for node_id in NODE_IDS)
+                        for node_id in self.node_ids)
 
     def get_data_directory(self, node_id: int) -> Path:
         return self.directory / f"node-{node_id}" / "data"
@@ -64,12 +72,13 @@ class Cluster(ABC):
     def read_allocated_bytes(self, node_id: int) -> int:
         return int(capture_output("du", "-sB1", self.get_data_directory(node_id)).split()[0])
 
-    def evict_page_cache(self) -> None:
-        """Requires that the nodes are stopped."""
+    def restart_with_cold_cache(self) -> None:
+        self.stop_nodes()
         for path in filter(Path.is_file, self.directory.glob("node-*/data/**/*")):
             with path.open("rb") as file:
                 os.fdatasync(file)
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        self.start_nodes()
 
     def get_client_flags(self) -> dict[str, object]:
         """Returns the options with which vrlog-bench connects."""
@@ -119,14 +128,14 @@ class VrlogCluster(Cluster):
 
     def start_nodes(self) -> None:
         settings = self.system.settings
-        self.run_dev(self.cpus, "up", "--base-port", self.base_port,
+        self.run_dev(self.cpus, "up", "--base-port", self.base_port, "--nodes", len(self.node_ids),
                      *("--secure" if key == "secure" and self.is_secure else f"--set={key}={value}"
                        for key, value in settings.items()))
         if self.is_secure:
             (self.directory / PASSWORD_FILE).write_text(secrets.token_hex())
             self.run_admin("user", "set", USER, "--password-file", self.directory / PASSWORD_FILE)
             self.run_admin("user", "grant", USER, "read", "write", "--prefix", TOPIC)
-        for node_id, pid in zip(NODE_IDS, self.list_pids()):
+        for node_id, pid in zip(self.node_ids, self.list_pids()):
             cpu_list = ",".join(map(str, self.get_node_cpus(node_id)))
             capture_output("taskset", "--all-tasks", "--pid", "--cpu-list", cpu_list, pid)
 
@@ -155,5 +164,14 @@ class VrlogCluster(Cluster):
 
     def count_in_sync_replicas(self) -> set[int]:
         """Returns the distinct lengths of the in-sync lists of all partitions."""
-        topic = json.loads(self.run_admin("topic", "describe", TOPIC, "--json"))
-        return {len(partition["in_sync_replicas"]) for partition in topic["partitions"]}
+        return {len(partition["in_sync_replicas"]) for partition in self.list_partitions()}
+
+    def list_partitions(self) -> Any:
+        return json.loads(self.run_admin("topic", "describe", TOPIC, "--json"))["partitions"]
+
+    def read_log_events(self, node_id: int, event: str) -> list[tuple[float, dict[str, str]]]:
+        """Returns the Unix time and the fields of each line of the node's log with that event."""
+        lines = (self.directory / f"node-{node_id}/node.log").read_text().splitlines()
+        events = (dict(field.split("=", 1) for field in shlex.split(line) if "=" in field)
+                  for line in lines if f" event={event} " in line)
+        return [(datetime.fromisoformat(fields["time"]).timestamp(), fields) for fields in events]

@@ -38,10 +38,11 @@ def raise_descriptor_limit() -> int:
     return limit
 
 
-def read_response(connection: socket.socket, min_size: int = 1) -> None:
+def read_response(connection: socket.socket, min_size: int = 1) -> bytes:
     size = int.from_bytes(connection.recv(4, socket.MSG_WAITALL), "big")
-    if size < min_size or len(connection.recv(size, socket.MSG_WAITALL)) != size:
+    if size < min_size or len(response := connection.recv(size, socket.MSG_WAITALL)) != size:
         raise BenchmarkError(f"a response of size={size} is incomplete or below {min_size} bytes")
+    return response
 
 
 def open_connection(port: int, source_index: int = 0) -> socket.socket:

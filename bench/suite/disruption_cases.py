@@ -1,41 +1,54 @@
-"""What librdkafka with its default back-off experiences while each node in turn is disrupted."""
+"""What librdkafka with its default back-off experiences while nodes are disrupted."""
 
 import json
 import os
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import Any
 
 from harness.commands import copy_as_new_build
-from suite.cluster import NODE_IDS, VrlogCluster
+from suite.cluster import NODE_IDS, TOPIC, VrlogCluster
 from suite.experiment import Experiment
+from suite.processes import poll_until
 
 # Three times the 2,500 appends/s that a node of the reference fleet leads.
-RATE = 3 * 2500 * len(NODE_IDS)
+PEAK_RATE_PER_NODE = 3 * 2500
+PEAK_LOAD = {"driver": "rdkafka", "rate": PEAK_RATE_PER_NODE * len(NODE_IDS), "producers": 3,
+             "threads": 3, "consumer_threads": 1}
 # An event lasts this much longer than its command, so that it includes the return of primaries.
 RECOVERY_S = 5
 OUTAGE_S = 3
 
 
+def run_events(experiment: Experiment, cluster: VrlogCluster,
+               actions: Mapping[str, Callable[[], object]], recovery_s: float = RECOVERY_S,
+               **flags: object) -> Any:
+    """Runs each action as an event with its key as the label, and returns the load's report."""
+    events_path = experiment.output_directory / f"{experiment.case_name}.jsonl"
+    with events_path.open("w", buffering=1) as events:
+        def run_actions() -> None:
+            for label, action in actions.items():
+                time.sleep(experiment.duration_s / len(actions))
+                start_ms = time.time_ns() // 10**6
+                action()
+                time.sleep(recovery_s)
+                print(json.dumps({"label": label, "start_ms": start_ms,
+                                  "end_ms": time.time_ns() // 10**6}), file=events)
+
+        return experiment.run_load(
+            cluster, run_actions, events=events_path, plot=events_path.with_suffix(".svg"),
+            **{**PEAK_LOAD, **flags}).report
+
+
 def measure_disruptions(experiment: Experiment, disrupt_node: Callable[[VrlogCluster, int], None],
                         limits: dict[str, float]) -> None:
     """Every partition has a replica on every node, so each event affects all partitions."""
-    events_path = experiment.output_directory / f"{experiment.case_name}.jsonl"
-    with experiment.start_cluster() as cluster, events_path.open("w", buffering=1) as events:
-        def disrupt_nodes() -> None:
-            assert isinstance(cluster, VrlogCluster)
-            for node_id in NODE_IDS:
-                time.sleep(experiment.duration_s / len(NODE_IDS))
-                start_ms = time.time_ns() // 10**6
-                disrupt_node(cluster, node_id)
-                time.sleep(RECOVERY_S)
-                print(json.dumps({"label": f"{experiment.case_name} node {node_id}",
-                                  "start_ms": start_ms, "end_ms": time.time_ns() // 10**6}),
-                      file=events)
-
-        report = experiment.run_load(
-            cluster, disrupt_nodes, driver="rdkafka", rate=RATE, producers=3, threads=3,
-            consumer_threads=1, events=events_path, plot=events_path.with_suffix(".svg")).report
+    with experiment.start_vrlog_cluster() as cluster:
+        report = run_events(experiment, cluster, {
+            f"{experiment.case_name} node {node_id}": partial(disrupt_node, cluster, node_id)
+            for node_id in NODE_IDS})
     affected = report["affected"]
     latency = affected["append_latency"]
     values = {
@@ -50,14 +63,19 @@ def measure_disruptions(experiment: Experiment, disrupt_node: Callable[[VrlogClu
         experiment.record_value(name, value, ("<=", limits[name]) if name in limits else None)
 
 
-def measure_roll(experiment: Experiment) -> None:
-    """An upgrade of each node to a copy of its binary with another build ID."""
+def prepare_upgrade(experiment: Experiment) -> Callable[[VrlogCluster, int], None]:
+    """Copies the binary with another build ID, and returns a function that upgrades one node."""
     def upgrade_node(cluster: VrlogCluster, node_id: int) -> None:
         cluster.run_dev(cluster.get_node_cpus(node_id), "roll", "--binary", binary, node_id)
 
     binary = copy_as_new_build(experiment.system.binary, experiment.data_directory / "vrlog-copy")
     os.sync()
-    measure_disruptions(experiment, upgrade_node, {
+    return upgrade_node
+
+
+def measure_roll(experiment: Experiment) -> None:
+    """An upgrade of each node to a copy of its binary with another build ID."""
+    measure_disruptions(experiment, prepare_upgrade(experiment), {
         "errors and retries": 0, "p99 / steady p99": 2, "p99.9, ms": 10, "longest stall, ms": 25,
         "longest consumer stall, ms": 25})
 
@@ -92,3 +110,49 @@ def measure_pause(experiment: Experiment) -> None:
             os.kill(pid, signal.SIGCONT)
 
     measure_disruptions(experiment, pause_node, {})
+
+
+def measure_rebalance(experiment: Experiment) -> None:
+    """A rebalance from 3 to 6 nodes, and then a change from 3 to 5 replicas."""
+    def add_replicas() -> None:
+        cluster.run_admin("topic", "alter", TOPIC, "--replicas", 5)
+        poll_until(lambda: cluster.count_in_sync_replicas() == {5}, "5 in-sync replicas")
+
+    with experiment.start_vrlog_cluster() as cluster:
+        cluster.node_ids = range(1, 7)
+        cluster.start_nodes()
+        report = run_events(experiment, cluster, {
+            "rebalance": partial(cluster.run_admin, "rebalance", "start", "--wait"),
+            "3 to 5 replicas": add_replicas}, recovery_s=1)
+    for event in report["events"]:
+        experiment.record_value(f"{event['label']}: longest stall, ms", event["longest_stall_ms"],
+                                ("<=", 25))
+        experiment.record_value(f"{event['label']}: errors and retries",
+                                event["error_count"] + event["retry_count"])
+    experiment.record_value("longest steady stall, ms", report["steady"]["longest_stall_ms"])
+
+
+def measure_backup_loss(experiment: Experiment) -> None:
+    """SIGKILL to one node and a later start, for the partitions that other nodes lead."""
+    node_id = NODE_IDS[-1]
+    with experiment.start_vrlog_cluster() as cluster:
+        indexes = [str(partition["partition"]) for partition in cluster.list_partitions()
+                   if partition["leader"] != node_id]
+        report = run_events(experiment, cluster, {
+            "loss": partial(cluster.run_dev, cluster.generator_cpus, "kill", node_id),
+            "return": partial(cluster.rebuild_node, node_id),
+        }, recovery_s=2, report_partitions=",".join(indexes))
+    for event in report["events"]:
+        experiment.record_value(
+            f"{event['label']}: p99 / steady p99",
+            event["append_latency"]["p99_ms"] / report["steady"]["append_latency"]["p99_ms"],
+            ("<=", 2))
+
+
+def measure_rack_loss(experiment: Experiment) -> None:
+    """SIGKILL to the 3 nodes of one rack, of 9 nodes with one CPU each, at peak load."""
+    with experiment.start_vrlog_cluster(18, cpus_per_node=1, node_count=9) as cluster:
+        kill_rack = partial(cluster.run_dev, cluster.generator_cpus, "kill", *cluster.node_ids[::3])
+        report = run_events(experiment, cluster, {"rack loss": kill_rack},
+                            rate=9 * PEAK_RATE_PER_NODE, producers=6, threads=6)
+    experiment.record_value("longest stall, ms", report["total"]["longest_stall_ms"], ("<=", 1500))

@@ -39,14 +39,20 @@ class Roofline:
         return "\n  ".join(["Roofline", *lines])
 
 
-def run_fio(directory: Path, block_size: str, duration_s: float) -> Any:
-    """Returns the statistics of durable direct writes to prewritten files."""
+def run_fio(directory: Path, block_size: str, duration_s: float, operation: str = "write",
+            *options: str) -> Any:
+    """Returns the statistics of direct I/O on prewritten files. Writes are durable."""
     output = capture_output(
         "fio", "--name=roofline", f"--directory={directory}", f"--numjobs={WRITER_COUNT}",
-        "--rw=write", f"--bs={block_size}", "--size=128M", "--overwrite=1", "--fallocate=none",
-        "--direct=1", "--sync=dsync", "--time_based", f"--runtime={duration_s * 1000:.0f}ms",
-        "--unlink=1", "--group_reporting", "--output-format=json")
-    return json.loads(output)["jobs"][0]["write"]
+        f"--rw={operation}", f"--bs={block_size}", "--size=128M", "--overwrite=1",
+        "--fallocate=none", "--direct=1", "--sync=dsync", "--time_based",
+        f"--runtime={duration_s * 1000:.0f}ms", "--unlink=1", "--group_reporting",
+        "--output-format=json", *options)
+    return json.loads(output)["jobs"][0][operation]
+
+
+def measure_read_bytes_per_second(directory: Path) -> int:
+    return int(run_fio(directory, "1M", 2, "read", "--ioengine=libaio", "--iodepth=4")["bw_bytes"])
 
 
 def connect_sockets(stack: ExitStack) -> tuple[socket.socket, socket.socket]:

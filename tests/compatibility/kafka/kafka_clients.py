@@ -19,8 +19,12 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
+from collections.abc import Iterable
 from pathlib import Path
+from typing import IO, Any, cast
 
+from harness.cluster import Cluster
 from harness.commands import run_command, wait_until
 
 DRIVER_DIRECTORY = Path(__file__).parent / "drivers"
@@ -34,7 +38,7 @@ CLIENTS = list(CODECS)
 
 
 @functools.cache
-def build_driver(client, directory):
+def build_driver(client: str, directory: Path) -> list[str | Path]:
     """Returns the command line of a client's driver, which it builds in directory if needed."""
     if client == "kafkajs":
         shutil.copytree(DRIVER_DIRECTORY, directory, dirs_exist_ok=True)
@@ -51,50 +55,51 @@ def build_driver(client, directory):
 
 
 class Driver:
-    """A running driver and the events that it has printed."""
+    """A running driver and the events that it has printed, each with its monotonic "time"."""
 
-    def __init__(self, command, environment):
+    def __init__(self, command: list[str | Path], environment: dict[str, str]) -> None:
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                                         text=True, env={**os.environ, **environment})
-        self.events = []
+        self.input = cast(IO[str], self.process.stdin)
+        self.events: list[Any] = []
         self.reader = threading.Thread(target=self.read_events, daemon=True)
         self.reader.start()
 
-    def read_events(self):
-        for line in self.process.stdout:
-            self.events.append(json.loads(line))
+    def read_events(self) -> None:
+        for line in cast(IO[str], self.process.stdout):
+            self.events.append({**json.loads(line), "time": time.monotonic()})
 
-    def write_lines(self, lines):
-        print(*lines, sep="\n", file=self.process.stdin, flush=True)
+    def write_lines(self, lines: Iterable[str]) -> None:
+        print(*lines, sep="\n", file=self.input, flush=True)
 
-    def get_events(self, kind):
+    def get_events(self, kind: str) -> list[Any]:
         return [event for event in self.events if event["kind"] == kind]
 
-    def get_records(self):
+    def get_records(self) -> list[tuple[int, int, str]]:
         """Returns (partition, offset, value) of each acknowledged or consumed record."""
         return [(event["partition"], event["offset"], event["value"]) for event in self.events
                 if event["kind"] in ("acknowledged", "consumed")]
 
-    def wait_for_events(self, kind, count=1):
+    def wait_for_events(self, kind: str, count: int = 1) -> None:
         wait_until(lambda: len(self.get_events(kind)) >= count or not self.reader.is_alive(),
                    f"{count} events of kind={kind}", timeout=120)
         assert len(self.get_events(kind)) >= count, "the driver exited"
 
-    def finish_process(self):
+    def finish_process(self) -> int:
         """Ends the input, and returns the exit status."""
-        self.process.stdin.close()
+        self.input.close()
         status = self.process.wait(timeout=180)
         self.reader.join()
         return status
 
-    def kill_process(self):
+    def kill_process(self) -> None:
         self.process.kill()
         self.process.wait()
 
 
-def wait_for_topic(cluster, topic, partition_count):
+def wait_for_topic(cluster: Cluster, topic: str, partition_count: int) -> None:
     """Waits until every node reports partition_count. Metadata spreads asynchronously."""
-    def get_partition_count(node_id):
+    def get_partition_count(node_id: int) -> int:
         result = run_command("kcat", "-LJ", "-b", cluster.get_kafka_address(node_id), "-t", topic)
         return len(json.loads(result.stdout)["topics"][0]["partitions"])
 
@@ -102,6 +107,6 @@ def wait_for_topic(cluster, topic, partition_count):
                f"partition_count={partition_count} of topic={topic}")
 
 
-def make_values(indexes):
+def make_values(indexes: Iterable[int]) -> list[str]:
     """The first character is the key. Its 26 values reach every partition of a small topic."""
     return [f"{chr(ord('a') + index % 26)}-{index}-{'compressible' * 8}" for index in indexes]
