@@ -18,6 +18,9 @@ The last correction makes `strict` more expensive than its name says: it also ke
 backup out of a running view while another member of three is down. Without it the setting would not
 close the case that it exists for. The default keeps that risk, and `docs/protocol.md` states it.
 
+The whole-node simulator found a fifth: a disk rolled back to before a replica existed founds it
+again. With `strict`, a founder therefore starts like a booted replica.
+
 ## Holes
 
 Taking the highest log, as VSR does, can stop a group that has an intact majority: the highest log's

@@ -87,7 +87,10 @@ void Replica::detect_failed_peers() {
     // A learner is never quiescent, and a stopped one must not be taken for caught up.
     const bool is_learner = peer.has_heartbeat() && !peer.is_member();
     const Duration timeout = is_learner ? options_.failure_timeout : get_replica_timeout();
-    peer.has_failed |= effects_.has_node_failed(peer.node) || now_ - peer.receive_time > timeout;
+    // A node that creates many replicas at once is silent until it has finished.
+    const bool is_founding = is_confirmed_ && commit_ == Op{} && !peer.has_heartbeat();
+    peer.has_failed |=
+        (effects_.has_node_failed(peer.node) && !is_founding) || now_ - peer.receive_time > timeout;
   }
 }
 

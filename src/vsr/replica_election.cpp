@@ -30,7 +30,12 @@ bool Replica::reaches_voting_quorum() const {
 }
 
 bool Replica::is_disk_stalled() const {
-  return writes_.is_stalled_since(now_ - options_.failure_timeout);
+  const MonotonicTime time = now_ - options_.failure_timeout;
+  // A write that only records a checkpoint delays nobody.
+  const bool awaits_state = !is_operating() || next_view_ > view_.view ||
+                            offset_limit_ > get_durable_state().offset_limit;
+  return writes_.is_entry_stalled_since(time) ||
+         (awaits_state && writes_.is_state_stalled_since(time));
 }
 
 bool Replica::can_acknowledge() const {

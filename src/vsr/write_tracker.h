@@ -53,10 +53,12 @@ class WriteTracker {
 
   bool is_idle() const { return pending_entry_count_ == 0 && durable_change_ == last_change_; }
 
-  // Returns whether a write has made no progress since before time.
-  bool is_stalled_since(MonotonicTime time) const {
-    return (pending_entry_count_ > 0 && entry_progress_time_ < time) ||
-           (is_state_in_flight() && state_start_time_ < time);
+  // Both return whether a write has made no progress since before time.
+  bool is_entry_stalled_since(MonotonicTime time) const {
+    return pending_entry_count_ > 0 && entry_progress_time_ < time;
+  }
+  bool is_state_stalled_since(MonotonicTime time) const {
+    return is_state_in_flight() && state_start_time_ < time;
   }
 
  private:

@@ -23,7 +23,7 @@ Checkpointer::Checkpointer(ReplicaContext& context, HostedReplica& replica)
 void Checkpointer::handle_tick(MonotonicTime now) {
   if (now < next_checkpoint_time_) return;
   next_checkpoint_time_ = now + context_.options.checkpoint_interval;
-  request_checkpoint();
+  if (std::exchange(has_new_command_, false)) request_checkpoint();
 }
 
 void Checkpointer::request_checkpoint() {

@@ -19,6 +19,8 @@ class Checkpointer {
   void cancel_checkpoints() { lifetime_.reset(); }
 
   void handle_tick(MonotonicTime now);
+  // Only a command is worth a periodic checkpoint. Other entries are few and quick to replay.
+  void record_applied_command() { has_new_command_ = true; }
   void handle_state_durable();
 
   bool is_busy() const { return is_requested_ || is_durability_pending_; }
@@ -36,6 +38,7 @@ class Checkpointer {
   Op started_op_;
   MonotonicTime next_checkpoint_time_;
   std::uint32_t write_count_ = 0;
+  bool has_new_command_ = false;
   bool is_requested_ = false;
   bool is_installing_ = false;
   bool is_durability_pending_ = false;

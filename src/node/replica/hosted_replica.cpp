@@ -260,7 +260,9 @@ void HostedReplica::apply_entries() {
       return;
     }
     context_.store.mark_applied(*entry);
-    if (entry->kind == format::EntryKind::kDigest) {
+    if (entry->kind == format::EntryKind::kCommand) {
+      checkpointer_.record_applied_command();
+    } else if (entry->kind == format::EntryKind::kDigest) {
       replica_.report_digest({entry->op, compute_checksum(save_snapshot().machine_state)},
                              get_time());
     } else if (entry->kind == format::EntryKind::kSetFormat) {

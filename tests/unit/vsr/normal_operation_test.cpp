@@ -14,6 +14,16 @@ TEST(Founding, BecomesWritableWithoutTimeoutOrViewChange) {
   }
 }
 
+TEST(Founding, WaitsForAPrimaryThatIsCreatedLate) {
+  SimulatedGroup group({});
+  // Its first heartbeats were sent before the other nodes started, so they have not heard of it.
+  group.get_node(kNode1).pause_process(3s);
+  group.run_for(3s);
+  EXPECT_TRUE(group.commit_command(3ms));
+  group.run_for(1s);
+  EXPECT_EQ(group.get_replica(kNode1).get_leading_view(), format::EpochView{});
+}
+
 TEST_F(NormalOperation, CommitsWithoutThePrimarysWrite) {
   SimulatedGroup& group = start_group();
   group.get_node(kNode1).stall_disk(100ms);
@@ -115,7 +125,9 @@ TEST_F(NormalOperation, CatchesUpPastEntriesAboveTheFloorByStateTransfer) {
 TEST_F(NormalOperation, SharesAFormatTargetOnlyWithAMajority) {
   SimulatedGroup& group = start_group();
   for (const NodeId id : {kNode1, kNode2}) {
-    group.get_replica(id).set_format_policy({.target = FormatVersion{2}});
+    group.get_node(id).call_replica([](Replica& replica, MonotonicTime) {
+      replica.set_format_policy({.target = FormatVersion{2}});
+    });
     group.run_for(500ms);
     EXPECT_EQ(group.get_replica(kNode1).is_format_target_shared(), id == kNode2);
   }

@@ -90,6 +90,14 @@ TEST_F(ViewChange, SilenceOfReplicasOnLiveNodesCausesNone) {
   EXPECT_EQ(get_view(kNode1), View{0});
 }
 
+TEST_F(ViewChange, ASlowCheckpointCausesNone) {
+  SimulatedGroup& group = start_group();
+  group.get_node(kNode1).stall_disk(3s);
+  group.get_node(kNode1).write_checkpoint();
+  group.run_for(5s);
+  EXPECT_EQ(get_view(kNode2), View{0});
+}
+
 TEST_F(ViewChange, OneDeafOrPartlyConnectedBackupDisruptsNothing) {
   SimulatedGroup& group = start_group();
   generate_load(5ms);
