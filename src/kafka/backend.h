@@ -61,6 +61,14 @@ struct TopicChange {
   bool is_dry_run = false;
 };
 
+enum class MetadataState : std::uint8_t {
+  // The node has just booted, and expects the latest metadata shortly.
+  kLoading,
+  // The node has no contact with the control group, so it may not know every topic.
+  kUnconfirmed,
+  kCurrent,
+};
+
 // What one shard's Server needs from its node. All calls and callbacks run on that shard, and a
 // callback may run inside the call. Returned pointers are valid until control returns to the event
 // loop. Only user topics are visible by name or ID.
@@ -68,7 +76,9 @@ class Backend {
  public:
   virtual ~Backend() = default;
 
+  // Empty while the node has no metadata at all.
   virtual ClusterId get_cluster_id() const = 0;
+  virtual MetadataState get_metadata_state() const { return MetadataState::kCurrent; }
   // The version at which this node encodes requests to groups and exported sessions.
   virtual FormatVersion get_format_version() const = 0;
   // Changes whenever a broker, topic, partition or account does. The Server caches by it.

@@ -13,6 +13,8 @@ constexpr std::size_t kCommandOverhead = 256;
 // control group is down.
 constexpr Duration kMetadataCacheLifetime = 200ms;
 
+// How long after a boot Metadata requests wait for the control group.
+constexpr Duration kMetadataLoadTimeout = 1s;
 // Long enough for a view change and for the report of its result.
 constexpr Duration kResetLifetime = 2s;
 
@@ -60,6 +62,13 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
                        .max_batch_size = static_cast<std::uint32_t>(max_batch_size)};
     topics_by_name_[info.name] = &info;
   }
+}
+
+kafka::MetadataState KafkaBackend::get_metadata_state() const {
+  using enum kafka::MetadataState;
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (confirmation_deadline_) return now < *confirmation_deadline_ ? kCurrent : kUnconfirmed;
+  return now < boot_time_ + kMetadataLoadTimeout ? kLoading : kUnconfirmed;
 }
 
 std::uint64_t KafkaBackend::get_metadata_generation() const {

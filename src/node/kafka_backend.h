@@ -20,6 +20,10 @@ class KafkaBackend final : public kafka::Backend {
   // From now on, requests for partitions that another node is known to lead are not forwarded.
   void redirect_clients() { is_redirecting_ = true; }
 
+  // The control group has confirmed the metadata, which counts as current until deadline.
+  void confirm_metadata(MonotonicTime deadline) { confirmation_deadline_ = deadline; }
+
+  kafka::MetadataState get_metadata_state() const override;
   ClusterId get_cluster_id() const override { return view_.metadata->cluster_id; }
   FormatVersion get_format_version() const override { return view_.metadata->formats.level; }
   std::uint64_t get_metadata_generation() const override;
@@ -48,6 +52,8 @@ class KafkaBackend final : public kafka::Backend {
   absl::flat_hash_map<std::string_view, const kafka::TopicInfo*> topics_by_name_;
   // The groups whose leaders the agent is about to be asked to refresh.
   std::vector<GroupId> described_groups_;
+  MonotonicTime boot_time_ = loop_.get_monotonic_time();
+  std::optional<MonotonicTime> confirmation_deadline_;
   bool is_redirecting_ = false;
 };
 

@@ -269,7 +269,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void confirm_topic_settings() override {
     const MonotonicTime deadline = loop_.get_monotonic_time() + options_.control.session_timeout;
-    shards_.post_to_all([deadline](Shard& shard) {
+    all_shards_.post_to_all([deadline](Shard& shard) {
+      shard.get_backend().confirm_metadata(deadline);
       if (ReplicaSet* replicas = shard.get_replicas())
         replicas->get_context().settings_deadline = deadline;
     });

@@ -103,6 +103,8 @@ struct Heartbeat {
   bool requests_view_change = false;
   // False while the sender's disk is stalled, or while it refuses to join the view.
   bool can_acknowledge = false;
+  // The sender stores entries only while the group has no majority without it.
+  bool is_disk_full = false;
   VoteScope vote_scope = VoteScope::kAllMembers;
   Candidacy candidacy = Candidacy::kIneligible;
   format::EntryId commit;
@@ -128,6 +130,7 @@ struct Heartbeat {
     field("next_view", self.next_view);
     field("requests_view_change", self.requests_view_change);
     field("can_acknowledge", self.can_acknowledge);
+    field("is_disk_full", self.is_disk_full);
     field("vote_scope", self.vote_scope);
     field("candidacy", self.candidacy);
     field("commit", self.commit);

@@ -79,6 +79,11 @@ class Replica {
   bool start_handover(NodeId target, MonotonicTime now);
   // While false, view changes prefer other members, and a primary hands over as soon as it can.
   void set_willing_to_lead(bool is_willing, MonotonicTime now);
+  // A backup with a full disk falls behind while the other members form a majority. It would
+  // otherwise use up the space that its checkpoints, and so all groups of its WAL, need.
+  void set_disk_full(bool is_full, MonotonicTime now);
+  // Whether a commit needs a peer with a full disk. The primary must then add no retained data.
+  bool depends_on_full_peer() const;
   // On the primary, returns every member, itself included, and every learner. Otherwise empty.
   std::vector<ReplicaProgress> get_progress() const;
 
@@ -162,6 +167,7 @@ class Replica {
     NodeId source;
     // No request is sent before this time.
     MonotonicTime retry_time;
+    MonotonicTime full_disk_retry_time;
     // Requests that made no progress. It rotates the sources and the candidate logs.
     std::size_t failure_count = 0;
     bool needs_state_transfer = false;
@@ -173,6 +179,7 @@ class Replica {
     View next_view;
     bool requests_view_change = false;
     bool can_acknowledge = false;
+    bool is_disk_full = false;
     VoteScope vote_scope = VoteScope::kAllMembers;
     Candidacy candidacy = Candidacy::kIneligible;
     std::optional<DoViewChange> vote;
@@ -244,6 +251,7 @@ class Replica {
   bool reaches_voting_quorum() const;
   bool is_disk_stalled() const;
   bool can_acknowledge() const;
+  bool is_saving_space() const;
   const Peer* find_primary_peer() const;
   bool suspects_primary() const;
   bool requests_view_change() const;
@@ -278,6 +286,7 @@ class Replica {
 
   // replica_catch_up.cpp
   void fetch_entries();
+  void request_state_transfer(NodeId donor);
   std::optional<format::EntryId> find_missing_entry() const;
   NodeId choose_source(absl::FunctionRef<bool(const Peer&)> is_suitable) const;
   void request_entries(NodeId source, Op first_op, std::optional<format::EntryId> missing);
@@ -312,6 +321,7 @@ class Replica {
   // Consecutive views that did not start. Each doubles the next one's timeout.
   std::uint32_t failed_view_count_ = 0;
   bool is_willing_to_lead_ = true;
+  bool is_disk_full_ = false;
 
   // log_.get_base_op() <= applied_ <= commit_ <= log_.get_head().op.
   Log log_;

@@ -28,6 +28,10 @@ void Replica::fetch_entries() {
   if (const Peer* primary = is_backup() ? find_primary_peer() : nullptr;
       primary != nullptr && primary->is_connected_member() && primary->heartbeat.view <= view_) {
     const Op next_op = log_.get_head().op + 1;
+    if (is_saving_space()) {
+      if (current_.primary_commit >= next_op) request_state_transfer(primary->node);
+      return;
+    }
     if (primary->first_cached_op <= next_op) {
       fetch_.needs_state_transfer = false;
       if (current_.primary_head >= next_op) request_entries(primary->node, next_op, std::nullopt);
@@ -48,8 +52,15 @@ void Replica::fetch_entries() {
     hit_probe<"vsr.state_transfer_requested">();
     ++fetch_.failure_count;
     fetch_.retry_time = now_ + kHeartbeatInterval;
-    effects_.request_state_transfer(donor);
+    request_state_transfer(donor);
   }
+}
+
+// On a full disk the transfer imports nothing, but it deletes the records that have expired.
+void Replica::request_state_transfer(NodeId donor) {
+  if (is_disk_full_ && now_ < fetch_.full_disk_retry_time) return;
+  fetch_.full_disk_retry_time = now_ + (4 * options_.failure_timeout);
+  effects_.request_state_transfer(donor);
 }
 
 // Returns a connected peer that is suitable, or NodeId{}. Failures rotate the choice, which starts

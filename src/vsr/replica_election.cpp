@@ -145,6 +145,26 @@ void Replica::set_willing_to_lead(bool is_willing, MonotonicTime now) {
   advance_protocol();
 }
 
+void Replica::set_disk_full(bool is_full, MonotonicTime now) {
+  if (is_full == is_disk_full_) return;
+  advance_clock(now);
+  is_disk_full_ = is_full;
+  advance_protocol();
+}
+
+bool Replica::is_saving_space() const {
+  return is_disk_full_ && is_backup() &&
+         peers_.count_peers(is_eligible) >= membership_.get_majority_size();
+}
+
+bool Replica::depends_on_full_peer() const {
+  const auto is_full = [](const Peer& peer) {
+    return peer.heartbeat.is_disk_full && peer.is_connected_member();
+  };
+  return std::ranges::any_of(peers_, is_full) &&
+         1 + peers_.count_peers(is_eligible) < membership_.get_majority_size();
+}
+
 void Replica::review_leadership() {
   const Candidacy candidacy = get_candidacy();
   if (next_view_ > view_.view || candidacy == Candidacy::kEligible) return;

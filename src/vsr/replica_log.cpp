@@ -17,7 +17,7 @@ Op Replica::get_durable_op() const {
 bool Replica::is_backlogged() const {
   return log_.get_size_after(get_durable_op()) > 2 * options_.max_pipeline_size ||
          log_.get_position(commit_) - log_.get_position(applied_) > options_.max_pipeline_size ||
-         effects_.should_defer_entries();
+         is_saving_space() || effects_.should_defer_entries();
 }
 
 bool Replica::reserve_offsets(std::uint64_t offset_count, MonotonicTime now) {

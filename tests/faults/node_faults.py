@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from faults.cluster import FaultCluster
-from harness.commands import run_command, wait_until
+from harness.commands import run_command
 
 
 def send_signal(cluster: FaultCluster, node_ids: list[int], signal_number: int) -> None:
@@ -66,9 +66,8 @@ def fail_disks(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
     """Every write fails with EIO, so a node that writes must exit by itself."""
     for node_id in node_ids:
         cluster.disks[node_id].shut_down()
-    wait_until(lambda: not all(map(cluster.is_running, node_ids)), "an exit after EIO")
-    kill_and_remount(cluster, node_ids)
     yield
+    kill_and_remount(cluster, node_ids)
     cluster.start_nodes(node_ids)
 
 

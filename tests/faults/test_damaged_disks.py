@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from faults import damage, node_faults
+from faults.produce_connection import append_record
 from faults.workload import Workload
 from harness.commands import run_command, wait_until
 
@@ -93,3 +94,64 @@ def test_refused_boot_changes_no_byte(start_fault_cluster):
         shutil.rmtree(directory)
         check_refusal("does not exist")
         directory.mkdir()
+
+
+def test_running_node_repairs_its_segments(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=2, config={"segment.bytes": "256KiB"})
+    generator = random.Random(1)
+    with Workload(cluster, rate=500) as workload:
+        for kind in ("segment_bits", "segment_truncated", "segment_deleted"):
+            node_id = cluster.get_primary("events")
+            directory = cluster.get_data_directory(node_id)
+            wait_until(lambda: any(directory.glob(damage.SEGMENTS)), "a segment")
+            damage.damage_directory(directory, kind, generator)
+            workload.wait_for_progress()
+            cluster.run_admin("cluster", "verify")
+        with node_faults.kill_nodes(cluster, cluster.node_ids):
+            pass
+
+
+def test_every_wal_is_damaged_in_another_record(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, checkpoint_interval="1d")
+    lines = []
+    for round_index in range(5):
+        new_lines = [f"round {round_index} node {node_id}" for node_id in cluster.node_ids]
+        for line in new_lines:
+            cluster.produce_lines("events", [line])
+        lines += new_lines
+        cluster.run_admin("cluster", "verify")
+        with node_faults.kill_nodes(cluster, cluster.node_ids):
+            for node_id, line in zip(cluster.node_ids, new_lines):
+                (path, position), = [
+                    (path, position) for path in cluster.get_data_directory(node_id).glob("*/wal")
+                    if (position := path.read_bytes().find(line.encode())) >= 0]
+                damage.overwrite_bytes(path, position, b"R")
+        assert cluster.consume_lines("events") == lines
+        cluster.wait_until_recovered()
+
+
+def test_two_of_five_nodes_are_damaged_at_once(start_fault_cluster):
+    cluster = start_fault_cluster(5, 4, 5, checkpoint_interval="1s")
+    generator = random.Random(1)
+    with Workload(cluster) as workload:
+        for _ in range(8):
+            node_ids = generator.sample(cluster.node_ids, generator.choice([2, 3, 5]))
+            with node_faults.kill_nodes(cluster, node_ids):
+                for node_id, kind in zip(node_ids, generator.sample(KINDS, 2)):
+                    print(f"kind={kind} node_id={node_id}")
+                    damage.damage_directory(cluster.get_data_directory(node_id), kind, generator)
+            cluster.wait_until_recovered()
+            workload.wait_for_progress()
+            cluster.run_admin("cluster", "verify")
+
+
+def test_wiped_majority_founds_nothing(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, request_hold_timeout="1s")
+    cluster.produce_lines("events", ["first"])
+    with node_faults.kill_nodes(cluster, [1, 2]):
+        for node_id in (1, 2):
+            damage.damage_directory(cluster.get_data_directory(node_id), "wiped", None)
+    cluster.run_admin("cluster", "init", node_id=1, expected_status=1)
+    for node_id in cluster.node_ids:
+        assert append_record(cluster, node_id) != 0
+    assert not cluster.call_node(3, "cluster.status")["has_control_quorum"]

@@ -1,6 +1,7 @@
 """Disks that stall, fail or have no space."""
 
 import contextlib
+import shutil
 import time
 
 import pytest
@@ -10,7 +11,11 @@ from faults.loop_disk import DISK_SIZE
 from faults.network import drop_packets
 from faults.produce_connection import KAFKA_STORAGE_ERROR, ProduceConnection, append_record
 from faults.workload import Workload
-from harness.commands import wait_until
+from harness.commands import run_command, wait_until
+
+
+def get_min_free_space(cluster):
+    return min(shutil.disk_usage(disk.mount_point).free for disk in cluster.disks.values())
 
 
 def list_full_nodes(cluster):
@@ -28,6 +33,8 @@ def test_majority_serves_while_the_primary_has_a_disk_fault(start_fault_cluster,
         with inject_fault(cluster, [primary]):
             if inject_fault != node_faults.slow_disks:
                 wait_until(lambda: cluster.has_primary(backups, "events"), "a failover")
+            if inject_fault == node_faults.fail_disks:
+                wait_until(lambda: not cluster.is_running(primary), "an exit after EIO")
             for _ in range(10):
                 workload.wait_for_progress()
         cluster.wait_until_recovered()
@@ -74,7 +81,8 @@ def test_refused_batch_is_not_overtaken_when_space_returns(start_fault_cluster, 
         with drop_packets(cluster, [(primary, forwarder)], condition="tcp flags & psh == psh"):
             connection.send_record(b"", b"first")
             time.sleep(0.1)
-            fillers[successor].close()
+            for node_id in set(replica_ids) - {primary} | {successor}:
+                fillers[node_id].close()
             wait_until(lambda: append_record(cluster, successor) == 0, "free space")
             connection.send_record(b"", b"second")
             time.sleep(0.1)
@@ -83,3 +91,32 @@ def test_refused_batch_is_not_overtaken_when_space_returns(start_fault_cluster, 
             connection.read_result()
     lines = cluster.consume_lines("events")
     assert "first" in lines or "second" not in lines, f"first_error={first_error}"
+
+
+@pytest.mark.parametrize("full_node_ids", [[3], [2, 3]], ids=["minority", "majority"])
+@pytest.mark.parametrize("command", [["alter", "events", "--config=retention.bytes=1MiB"],
+                                     ["delete", "events"]], ids=["retention", "deletion"])
+def test_backups_that_the_log_has_filled_get_their_space_back(start_fault_cluster, full_node_ids,
+                                                              command):
+    """Node 1 has space. A backup that ran out of it could not commit the command."""
+    cluster = start_fault_cluster(partition_count=2, disk_size=DISK_SIZE)
+    cluster.create_topic("other", 2)
+    for node_id in full_node_ids:
+        directory = cluster.get_data_directory(node_id)
+        run_command("fallocate", "--length", shutil.disk_usage(directory).free - (70 << 20),
+                    directory / "filler")
+    # Without a refusal, this is twice the free space of the backups.
+    for _ in range(140):
+        if append_record(cluster, 1, bytes(1_000_000)) != 0:
+            time.sleep(0.02)
+        assert get_min_free_space(cluster) > 1 << 20
+    wait_until(lambda: list_full_nodes(cluster) == full_node_ids, "full disks")
+    expected_error = 0 if len(full_node_ids) == 1 else KAFKA_STORAGE_ERROR
+    wait_until(lambda: append_record(cluster, 1) == expected_error, f"error={expected_error}")
+    with node_faults.kill_nodes(cluster, full_node_ids):
+        pass
+    cluster.run_admin("topic", *command)
+    wait_until(lambda: get_min_free_space(cluster) > 48 << 20, "free space")
+    cluster.wait_until_recovered()
+    cluster.produce_lines("other", ["line"])
+    cluster.run_admin("cluster", "verify")

@@ -1,13 +1,13 @@
-"""A partition whose replicas are all cut off from the control group."""
+"""Nodes that are cut off from the control group."""
 
 import time
 
 import pytest
 
-from faults import node_faults
+from faults import damage, node_faults
 from faults.network import add_reverse_links, drop_packets, make_links
 from faults.produce_connection import POLICY_VIOLATION, append_record
-from harness.commands import wait_until
+from harness.commands import run_command, wait_until
 
 CONTROL_NODE_ID = 1
 REPLICA_IDS = [2, 3, 4]
@@ -53,3 +53,20 @@ def test_records_appended_before_a_seal_arrives_stay_readable(cluster):
         wait_until(lambda: append_record(cluster, 2, b"late") == 0, "an append")
     wait_until(lambda: append_record(cluster, 2) == POLICY_VIOLATION, "the seal")
     assert cluster.consume_lines("events")[:1] == ["late"]
+
+
+@pytest.mark.parametrize("kind", [None, "metadata_deleted", "wiped"])
+def test_node_without_current_metadata_calls_no_topic_unknown(cluster, kind):
+    """librdkafka would fail every record that it has queued for the topic."""
+    def describe_topic(name):
+        return run_command("kcat", "-L", "-m3", "-b", cluster.get_kafka_address(2), "-t", name,
+                           expected_status=None).stdout
+
+    with drop_packets(cluster, LINKS):
+        assert "topic_id" in cluster.call_node(CONTROL_NODE_ID, "topic.create", name="new")
+        with node_faults.kill_nodes(cluster, [2]):
+            if kind:
+                damage.damage_directory(cluster.get_data_directory(2), kind, None)
+        assert "Unknown topic" not in describe_topic("new")
+    wait_until(lambda: "with 1 partitions" in describe_topic("new"), "the topic")
+    wait_until(lambda: "Unknown topic" in describe_topic("missing"), "an unknown topic")

@@ -46,7 +46,12 @@ std::vector<MetadataTopic> describe_named_topics(const Call& call,
                                    ? call.access_topic(Right::kDescribe, query.topic_id)
                                    : call.access_topic(Right::kDescribe, query.name);
     if (access.topic == nullptr) {
-      topics.push_back({.error = access.error, .name = query.name, .topic_id = query.topic_id});
+      // librdkafka fails all queued records of a topic that any broker calls unknown.
+      const bool may_exist = access.error != kTopicAuthorizationFailed &&
+                             call.context.backend.get_metadata_state() != MetadataState::kCurrent;
+      topics.push_back({.error = may_exist ? kLeaderNotAvailable : access.error,
+                        .name = query.name,
+                        .topic_id = query.topic_id});
     } else if (described_topics.insert(access.topic->id).second) {
       topics.push_back(describe_topic(call.context, *access.topic));
     }
@@ -93,6 +98,10 @@ void handle_request(const CallPointer& call, const ApiVersionsRequest& /*request
 
 // A fleet of clients sends equal requests, so they share one encoded body.
 void handle_request(const CallPointer& call, const MetadataRequest& request) {
+  if (call->context.backend.get_metadata_state() == MetadataState::kLoading) {
+    call->is_repeatable = true;
+    return call->start_timer(2ms, [call, request] { handle_request(call, request); });
+  }
   const RequestFrame& frame = call->frame;
   std::string key =
       fmt::format("{} {} {}{}", frame.version, call->user_name.size(), call->user_name,

@@ -52,6 +52,10 @@ Result<> dispatch_call(const CallPointer& call) {
                       "request size={} exceeds the limit={} for api_key={}", size, kMaxCallSize,
                       frame.api_key);
   }
+  // Any answer would deny that the client's topics and its user exist.
+  if (frame.api_key != kApiVersionsKey && call->context.backend.get_cluster_id() == ClusterId{}) {
+    return make_error(ErrorCode::kUnavailable, "this node has no cluster metadata yet");
+  }
   if (call->get_connection().get_session().sasl.expects_bare_token) {
     handle_request(call, SaslAuthenticateRequest{frame.bytes.slice(kSizePrefixLength, size)});
     return {};

@@ -103,7 +103,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::size_t get_max_command_size() const override { return context_.max_command_size; }
   FormatVersion get_format_version() const override { return replica_.get_format_version(); }
   const format::Membership& get_membership() const override { return replica_.get_membership(); }
-  bool is_disk_full() const override { return context_.store.is_disk_full(); }
+  bool is_disk_full() const override {
+    return context_.store.is_disk_full() || replica_.depends_on_full_peer();
+  }
   bool has_current_settings() const override { return get_time() < context_.settings_deadline; }
   void refuse_requests_in_flight() override { publish_location(); }
   void report_fatal_error(const Error& error) override;

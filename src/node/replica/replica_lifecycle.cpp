@@ -49,6 +49,7 @@ void ReplicaSet::start_replica(Slot& slot) {
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.start_protocol(now);
     protocol.set_willing_to_lead(is_willing_to_lead_, now);
+    protocol.set_disk_full(slot.partition != nullptr && store_.is_disk_full(), now);
   });
 }
 

@@ -43,7 +43,15 @@ void ReplicaSet::handle_checkpoint_needed(GroupId group) {
     replica->get_checkpointer().request_checkpoint();
 }
 
-void ReplicaSet::handle_disk_full_changed(bool /*is_full*/) { update_willingness(); }
+void ReplicaSet::handle_disk_full_changed(bool is_full) {
+  update_willingness();
+  for_each_replica([is_full](HostedReplica& replica) {
+    if (replica.get_machine().get_record_store() == nullptr) return;
+    replica.send_event([is_full](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.set_disk_full(is_full, now);
+    });
+  });
+}
 
 void ReplicaSet::handle_backlog_cleared() {
   for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
