@@ -1,5 +1,7 @@
 #include <set>
 
+#include <thread>
+
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "format/version.h"
@@ -73,6 +75,15 @@ void print_status(const Json& status) {
   }
 }
 
+// Primaries report periodically, so a refusal can name a feature whose use has just ended.
+Result<Json> call_revert(AdminCall& call) {
+  constexpr Duration kReportDelay = 2s;
+  Result<Json> result = call_until_complete(call);
+  if (result || result.error().code != ErrorCode::kFailedPrecondition) return result;
+  std::this_thread::sleep_for(kReportDelay);
+  return call_until_complete(call);
+}
+
 void print_format_change(const Json& result) {
   make_line_printer(result.contains("topics")
                         ? "Format version {format_version} is active for {topics}."
@@ -97,7 +108,7 @@ Command make_upgrade_command() {
        {"upgrade.finalize", "Activate the highest format version that every node supports.", change,
         print_format_change, call_until_complete, "10m"},
        {"upgrade.revert", "Return to the previous format version, so that rollback works again.",
-        change, print_format_change, call_until_complete, "10m"},
+        change, print_format_change, call_revert, "10m"},
        {"upgrade.pause", "Grant no restart permits.", {}, print_status, fetch_status},
        {"upgrade.resume",
         "Grant restart permits again, also to builds that failed.",

@@ -50,9 +50,9 @@ void ProducerIdAllocator::serve_waiters() {
     waiters_.pop_front();
     on_done(static_cast<std::int64_t>((reservation_.block.value * kBlockSize) + next_index_++));
   }
-  // After a revert, the file must not stay in the newer format.
+  // The next build may read no other format than the cluster's.
   if (reservation_.reserved_count - next_index_ < kReservationSize / 2 ||
-      file_version_ > cache_.get_published()->formats.level) {
+      file_version_ != cache_.get_published()->formats.level) {
     reserve_ids();
   }
 }
