@@ -38,6 +38,7 @@ void LinuxStream::start_connected() {
   remote_address_ = get_peer_address(socket_.descriptor.get());
   state_ = State::kOpen;
   is_writable_ = true;
+  is_readable_ = socket_.tls && socket_.tls->has_ended();
   should_repeat_input_ = true;
   mark_ready();
   mark_unflushed();
@@ -195,7 +196,11 @@ void LinuxStream::read_input() {
     if (poller.find_target(token) == nullptr) return;
   }
   retain_input(std::move(buffer), consumed_size);
-  if (!result) {
+  if (!result && is_paused_) {
+    // The handler gets the input that precedes the end of the TLS session first.
+    is_readable_ = true;
+  } else if (!result) {
+    if (socket_.tls && socket_.tls->has_ended()) socket_.tls->request_close();
     flush_output();
     record_failure(std::move(result.error()));
   } else if (is_readable_ && !is_paused_) {
@@ -207,9 +212,10 @@ Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
   if (!socket_.tls) return receive_bytes(plaintext);
   BufferBuilder& records = network_.record_buffer_;
   records.truncate(0);
-  TRY(receive_bytes(records));
+  if (!socket_.tls->has_ended()) TRY(receive_bytes(records));
   Result<> result = socket_.tls->decrypt_input(records, plaintext);
-  if (socket_.tls->has_output()) mark_unflushed();
+  // A peer that requests key updates and reads nothing must not grow the backlog.
+  if (socket_.tls->has_output() && backlog_size_ == 0) mark_unflushed();
   return result;
 }
 

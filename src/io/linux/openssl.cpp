@@ -20,6 +20,13 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown OpenSSL error";
 }
 
+Buffer copy_secret(Bytes secret) {
+  const std::size_t size = secret.size();
+  auto* copy = static_cast<std::uint8_t*>(OPENSSL_memdup(secret.data(), size));
+  CHECK(copy != nullptr, "size={}", size);
+  return {{copy, [size](std::uint8_t* data) { OPENSSL_clear_free(data, size); }}, size};
+}
+
 std::string get_common_name(const X509& certificate) {
   std::array<char, 256> name{};
   const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName,

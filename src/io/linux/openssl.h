@@ -5,6 +5,8 @@
 #include <memory>
 #include <string>
 
+#include "base/buffer.h"
+
 namespace vrlog::io {
 
 struct OpenSslDeleter {
@@ -18,6 +20,9 @@ using OpenSslPointer = std::unique_ptr<Object, OpenSslDeleter>;
 
 // Returns the text of the calling thread's oldest OpenSSL error, and clears its error queue.
 std::string take_openssl_error();
+
+// Returns a copy that is erased when its last reference ends.
+Buffer copy_secret(Bytes secret);
 
 // Returns an empty string if the certificate has no common name.
 std::string get_common_name(const X509& certificate);

@@ -21,7 +21,8 @@ OSSL_PARAM make_bytes_parameter(const char* name, Bytes bytes) {
 
 }  // namespace
 
-Result<RecordCipher> RecordCipher::create_cipher(std::uint16_t cipher_suite, TrafficState state) {
+Result<RecordCipher> RecordCipher::create_cipher(std::uint16_t cipher_suite,
+                                                 const TrafficState& state) {
   RecordCipher result;
   result.digest_ = EVP_sha256();
   switch (cipher_suite) {
@@ -43,7 +44,7 @@ Result<RecordCipher> RecordCipher::create_cipher(std::uint16_t cipher_suite, Tra
     return make_error(ErrorCode::kInvalidArgument, "secret size={} does not fit cipher_suite={:#x}",
                       state.secret.size(), cipher_suite);
   }
-  result.state_ = std::move(state);
+  result.state_ = {.secret = copy_secret(state.secret), .sequence = state.sequence};
   result.context_.reset(EVP_CIPHER_CTX_new());
   result.derive_keys();
   return result;
@@ -65,12 +66,14 @@ void RecordCipher::seal_record(ContentType type, BufferBuilder& output, std::siz
   check_success(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, kTagSize, tag));
 }
 
-Result<ContentType> RecordCipher::open_record(Bytes record, BufferBuilder& output) {
+tl::expected<ContentType, Alert> RecordCipher::open_record(Bytes record, BufferBuilder& output) {
   const int body_size = static_cast<int>(record.size() - kRecordHeaderSize) - kTagSize;
-  if (record[0] != static_cast<std::uint8_t>(ContentType::kApplicationData) || body_size < 1 ||
-      std::cmp_greater(body_size, kMaxRecordContentSize + 1)) {
-    return make_error(ErrorCode::kCorruption, "invalid TLS record type={} size={}", record[0],
-                      record.size());
+  if (record[0] != static_cast<std::uint8_t>(ContentType::kApplicationData)) {
+    return tl::unexpected(Alert::kUnexpectedMessage);
+  }
+  if (body_size < 1) return tl::unexpected(Alert::kBadRecordMac);
+  if (std::cmp_greater(body_size, kMaxRecordContentSize + 1)) {
+    return tl::unexpected(Alert::kRecordOverflow);
   }
   start_record(record.first(kRecordHeaderSize), false);
   const std::size_t start = output.size();
@@ -82,8 +85,7 @@ Result<ContentType> RecordCipher::open_record(Bytes record, BufferBuilder& outpu
                                     const_cast<std::uint8_t*>(record.last(kTagSize).data())));
   if (EVP_CipherFinal_ex(context_.get(), output.end(), &size) != 1) {
     output.truncate(start);
-    return make_error(ErrorCode::kCorruption, "TLS record sequence={} is not authentic",
-                      state_.sequence - 1);
+    return tl::unexpected(Alert::kBadRecordMac);
   }
   // The content is followed by its type and then by zero padding.
   std::size_t content_size = body_size - 1;
@@ -125,11 +127,13 @@ Buffer RecordCipher::expand_secret(std::string_view label, std::size_t size) con
       make_bytes_parameter(OSSL_KDF_PARAM_PREFIX, to_bytes("tls13 ")),
       make_bytes_parameter(OSSL_KDF_PARAM_LABEL, to_bytes(label)),
       OSSL_PARAM_construct_end()};
-  BufferBuilder output(size);
+  std::array<std::uint8_t, EVP_MAX_MD_SIZE> output{};
   EVP_KDF_CTX* context = EVP_KDF_CTX_new(algorithm);
-  check_success(EVP_KDF_derive(context, output.extend(size), size, parameters.data()));
+  check_success(EVP_KDF_derive(context, output.data(), size, parameters.data()));
   EVP_KDF_CTX_free(context);
-  return output.finish();
+  Buffer secret = copy_secret(Bytes(output).first(size));
+  OPENSSL_cleanse(output.data(), output.size());
+  return secret;
 }
 
 }  // namespace vrlog::io

@@ -16,6 +16,15 @@ inline constexpr std::size_t kMaxRecordSize = kRecordHeaderSize + kMaxRecordCont
 
 enum class ContentType : std::uint8_t { kAlert = 21, kHandshake = 22, kApplicationData = 23 };
 
+enum class Alert : std::uint8_t {
+  kCloseNotify = 0,
+  kUnexpectedMessage = 10,
+  kBadRecordMac = 20,
+  kRecordOverflow = 22,
+  kIllegalParameter = 47,
+  kDecodeError = 50,
+};
+
 // All that one direction of a connection needs to continue.
 struct TrafficState {
   Buffer secret;
@@ -35,13 +44,13 @@ class RecordCipher {
       "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 
   // cipher_suite is the IANA number.
-  static Result<RecordCipher> create_cipher(std::uint16_t cipher_suite, TrafficState state);
+  static Result<RecordCipher> create_cipher(std::uint16_t cipher_suite, const TrafficState& state);
 
   // Turns the end of output into a record. From start, it holds kRecordHeaderSize reserved bytes
   // and then the content.
   void seal_record(ContentType type, BufferBuilder& output, std::size_t start);
   // Appends the content of one whole record to output, and nothing if it is not authentic.
-  Result<ContentType> open_record(Bytes record, BufferBuilder& output);
+  tl::expected<ContentType, Alert> open_record(Bytes record, BufferBuilder& output);
   // Moves to the next secret, after a KeyUpdate message.
   void update_secret();
 

@@ -3,7 +3,6 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include <absl/strings/escaping.h>
 #include <boost/endian/conversion.hpp>
 
 namespace vrlog::io {
@@ -15,8 +14,15 @@ constexpr std::size_t kMessageHeaderSize = 4;
 constexpr std::size_t kMaxMessageSize = std::size_t{128} << 10U;
 constexpr std::uint8_t kNewSessionTicket = 4;
 constexpr std::array<std::uint8_t, 5> kKeyUpdate{24, 0, 0, 1, 0};
-constexpr std::array<std::uint8_t, 5> kKeyUpdateWithRequest{24, 0, 0, 1, 1};
-constexpr std::array<std::uint8_t, 2> kCloseNotify{1, 0};
+// Each takes three key derivations, and one read can hold thousands.
+constexpr std::uint16_t kMaxKeyUpdatesPerInput = 32;
+
+// Returns the size of the first handshake message, or 0 if it is incomplete.
+std::size_t get_message_size(Bytes messages) {
+  if (messages.size() < kMessageHeaderSize) return 0;
+  const std::size_t size = kMessageHeaderSize + boost::endian::load_big_u24(&messages[1]);
+  return size <= messages.size() ? size : 0;
+}
 
 void move_bio_content(BIO* source, BufferBuilder& output) {
   if (const int size = BIO_pending(source); size > 0) BIO_read(source, output.extend(size), size);
@@ -42,22 +48,25 @@ void TlsSession::record_secret(const SSL* connection, const char* line) {
   if (!is_server_secret && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
   auto& session = *static_cast<TlsSession*>(SSL_get_app_data(connection));
   const bool is_sending = is_server_secret == (SSL_is_server(connection) == 1);
+  std::array<std::uint8_t, EVP_MAX_MD_SIZE> secret{};
+  std::size_t size = 0;
+  CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1,
+                              '\0') == 1);
   (is_sending ? session.sending_secret_ : session.receiving_secret_) =
-      Buffer::copy_from(to_bytes(absl::HexStringToBytes(line + text.rfind(' ') + 1)));
+      copy_secret(Bytes(secret).first(size));
+  OPENSSL_cleanse(secret.data(), secret.size());
 }
 
 Result<std::unique_ptr<TlsSession>> TlsSession::import_session(const TlsState& state) {
   auto session = std::make_unique<TlsSession>();
-  TRY(session->create_ciphers(state.cipher_suite, state.receiving, state.sending));
-  session->partial_record_.append(state.partial_record);
-  session->partial_message_.append(state.partial_message);
-  session->certificate_name_ = state.certificate_name;
+  TRY(session->establish_session(state));
   return session;
 }
 
 TlsState TlsSession::export_session(std::unique_ptr<TlsSession> session) {
   CHECK(session->can_export());
   return TlsState{.cipher_suite = session->cipher_suite_,
+                  .max_content_size = session->max_content_size_,
                   .receiving = session->receiving_->get_state(),
                   .sending = session->sending_->get_state(),
                   .partial_record = session->partial_record_.finish(),
@@ -65,16 +74,25 @@ TlsState TlsSession::export_session(std::unique_ptr<TlsSession> session) {
                   .certificate_name = session->certificate_name_};
 }
 
-TlsSession::TlsSession(OpenSslPointer<SSL> handshake) : handshake_(std::move(handshake)) {
+TlsSession::TlsSession(OpenSslPointer<SSL> handshake)
+    : handshake_(std::move(handshake)), is_server_(SSL_is_server(handshake_.get()) == 1) {
   SSL_set_app_data(handshake_.get(), this);
   SSL_set_bio(handshake_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  if (SSL_is_server(handshake_.get()) == 1) return;
+  if (is_server_) return;
   SSL_do_handshake(handshake_.get());
   move_bio_content(SSL_get_wbio(handshake_.get()), handshake_output_);
 }
 
 Result<> TlsSession::decrypt_input(Bytes input, BufferBuilder& plaintext) {
-  if (handshake_) return continue_handshake(input, plaintext);
+  key_update_count_ = 0;
+  if (status_) {
+    status_ =
+        handshake_ ? continue_handshake(input, plaintext) : reassemble_records(input, plaintext);
+  }
+  return status_;
+}
+
+Result<> TlsSession::reassemble_records(Bytes input, BufferBuilder& plaintext) {
   // Only the one record that spans two reads is copied.
   while (!partial_record_.empty() && !input.empty()) {
     std::size_t expected_size = kRecordHeaderSize;
@@ -105,12 +123,17 @@ Result<> TlsSession::continue_handshake(Bytes input, BufferBuilder& plaintext) {
     }
     return make_error(ErrorCode::kPermissionDenied, "TLS handshake failed: {}", reason);
   }
+  TlsState state{.cipher_suite = SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(connection)),
+                 .receiving = {.secret = std::move(receiving_secret_)},
+                 .sending = {.secret = std::move(sending_secret_)}};
   if (const X509* certificate = SSL_get0_peer_certificate(connection)) {
-    certificate_name_ = get_common_name(*certificate);
+    state.certificate_name = get_common_name(*certificate);
   }
-  TRY(create_ciphers(SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(connection)),
-                     {.secret = std::move(receiving_secret_)},
-                     {.secret = std::move(sending_secret_)}));
+  if (const unsigned mode = SSL_SESSION_get_max_fragment_length(SSL_get_session(connection));
+      mode >= TLSEXT_max_fragment_length_512 && mode <= TLSEXT_max_fragment_length_4096) {
+    state.max_content_size = 256U << mode;
+  }
+  TRY(establish_session(state));
   // libssl does not read ahead, so its input holds exactly what followed the handshake.
   BufferBuilder remainder;
   move_bio_content(SSL_get_rbio(connection), remainder);
@@ -118,11 +141,18 @@ Result<> TlsSession::continue_handshake(Bytes input, BufferBuilder& plaintext) {
   return open_records(remainder, plaintext);
 }
 
-Result<> TlsSession::create_ciphers(std::uint16_t cipher_suite, TrafficState receiving,
-                                    TrafficState sending) {
-  cipher_suite_ = cipher_suite;
-  receiving_ = TRY(RecordCipher::create_cipher(cipher_suite, std::move(receiving)));
-  sending_ = TRY(RecordCipher::create_cipher(cipher_suite, std::move(sending)));
+Result<> TlsSession::establish_session(const TlsState& state) {
+  if (state.max_content_size == 0 || state.max_content_size > kMaxRecordContentSize) {
+    return make_error(ErrorCode::kInvalidArgument, "TLS max_content_size={} is outside [1, {}]",
+                      state.max_content_size, kMaxRecordContentSize);
+  }
+  cipher_suite_ = state.cipher_suite;
+  max_content_size_ = state.max_content_size;
+  receiving_ = TRY(RecordCipher::create_cipher(cipher_suite_, state.receiving));
+  sending_ = TRY(RecordCipher::create_cipher(cipher_suite_, state.sending));
+  partial_record_.append(state.partial_record);
+  partial_message_.append(state.partial_message);
+  certificate_name_ = state.certificate_name;
   return {};
 }
 
@@ -130,50 +160,89 @@ Result<> TlsSession::open_records(Bytes input, BufferBuilder& plaintext) {
   while (input.size() >= kRecordHeaderSize) {
     const std::size_t size = kRecordHeaderSize + boost::endian::load_big_u16(&input[3]);
     if (size > kMaxRecordSize) {
-      return make_error(ErrorCode::kCorruption, "TLS record size={} exceeds {}", size,
-                        kMaxRecordSize);
+      return reject_input(Alert::kRecordOverflow, fmt::format("record size={}", size));
     }
     if (size > input.size()) break;
     const std::size_t start = plaintext.size();
-    const ContentType type = TRY(receiving_->open_record(input.first(size), plaintext));
+    const auto type = receiving_->open_record(input.first(size), plaintext);
+    if (!type) {
+      return reject_input(type.error(), fmt::format("record type={} size={}", input[0], size));
+    }
     input = input.subspan(size);
-    if (type == ContentType::kApplicationData) continue;
+    if (*type == ContentType::kApplicationData && partial_message_.empty()) continue;
     const Buffer content = Buffer::copy_from(Bytes(plaintext).subspan(start));
     plaintext.truncate(start);
-    TRY(handle_control_record(type, content));
+    TRY(handle_control_record(*type, content));
   }
   partial_record_.append(input);
   return {};
 }
 
 Result<> TlsSession::handle_control_record(ContentType type, Bytes content) {
-  if (type == ContentType::kAlert && content.size() == kCloseNotify.size()) {
-    return make_error(
-        content[1] == kCloseNotify[1] ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
-        "the other side sent the TLS alert: {}", SSL_alert_desc_string_long(content[1]));
-  }
-  if (type != ContentType::kHandshake || partial_message_.size() > kMaxMessageSize) {
-    return make_error(ErrorCode::kCorruption, "unexpected TLS content type={} size={}",
-                      static_cast<int>(type), content.size());
-  }
-  partial_message_.append(content);
-  while (partial_message_.size() >= kMessageHeaderSize) {
-    const std::size_t size =
-        kMessageHeaderSize + boost::endian::load_big_u24(partial_message_.data() + 1);
-    if (size > partial_message_.size()) break;
-    const Buffer messages = partial_message_.finish();
-    partial_message_.append(Bytes(messages).subspan(size));
-    if (*messages.data() == kNewSessionTicket) continue;
-    // A KeyUpdate must end its record.
-    const bool has_request = std::ranges::equal(messages, kKeyUpdateWithRequest);
-    if (!has_request && !std::ranges::equal(messages, kKeyUpdate)) {
-      return make_error(ErrorCode::kCorruption, "unexpected TLS handshake message type={}",
-                        *messages.data());
+  if (type == ContentType::kHandshake && !content.empty()) {
+    partial_message_.append(content);
+    if (partial_message_.size() > kMaxMessageSize) {
+      return reject_input(Alert::kDecodeError, "a handshake message is too large");
     }
-    should_update_key_ |= has_request;
-    receiving_->update_secret();
+    const std::uint8_t message_type = *partial_message_.data();
+    if (message_type == kNewSessionTicket && !is_server_ && get_message_size(partial_message_) == 0)
+      return {};
+    return handle_handshake_messages(partial_message_.finish());
   }
+  // No other record may interrupt a handshake message.
+  if (type != ContentType::kAlert || !partial_message_.empty()) {
+    return reject_input(
+        Alert::kUnexpectedMessage,
+        fmt::format("content type={} size={}", static_cast<int>(type), content.size()));
+  }
+  if (content.size() != 2) {
+    return reject_input(Alert::kDecodeError, fmt::format("alert size={}", content.size()));
+  }
+  const bool is_orderly = Alert{content[1]} == Alert::kCloseNotify;
+  // Nothing may be sent after an error alert.
+  if (!is_orderly) sending_.reset();
+  return make_error(is_orderly ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+                    "the other side sent the TLS alert: {}",
+                    SSL_alert_desc_string_long(content[1]));
+}
+
+Result<> TlsSession::handle_handshake_messages(Bytes messages) {
+  const auto starts_with_ticket = [&] {
+    return !is_server_ && !messages.empty() && messages[0] == kNewSessionTicket;
+  };
+  while (starts_with_ticket() && get_message_size(messages) != 0) {
+    messages = messages.subspan(get_message_size(messages));
+  }
+  // The only other valid message is a KeyUpdate that ends its record.
+  const std::size_t header_size = std::min(messages.size(), kMessageHeaderSize);
+  if (!starts_with_ticket() &&
+      (messages.size() > kKeyUpdate.size() ||
+       !std::ranges::equal(messages.first(header_size), Bytes(kKeyUpdate).first(header_size)))) {
+    return reject_input(Alert::kUnexpectedMessage,
+                        fmt::format("handshake message type={}", messages[0]));
+  }
+  if (get_message_size(messages) == 0) {
+    partial_message_.append(messages);
+    return {};
+  }
+  if (messages.back() > 1) {
+    return reject_input(Alert::kIllegalParameter,
+                        fmt::format("KeyUpdate request_update={}", messages.back()));
+  }
+  if (++key_update_count_ > kMaxKeyUpdatesPerInput) {
+    return reject_input(
+        Alert::kUnexpectedMessage,
+        fmt::format("more than {} KeyUpdate messages at once", kMaxKeyUpdatesPerInput));
+  }
+  should_update_key_ |= messages.back() == 1;
+  receiving_->update_secret();
   return {};
+}
+
+tl::unexpected<Error> TlsSession::reject_input(Alert alert, std::string_view cause) {
+  closing_alert_ = alert;
+  return make_error(ErrorCode::kCorruption, "invalid TLS input ({}): {}",
+                    SSL_alert_desc_string_long(static_cast<int>(alert)), cause);
 }
 
 bool TlsSession::has_output() const {
@@ -182,10 +251,10 @@ bool TlsSession::has_output() const {
 
 void TlsSession::encrypt_output(std::span<const Bytes> pieces, BufferBuilder& records) {
   if (!handshake_output_.empty()) records.append(handshake_output_.finish());
-  if (!sending_) {
+  if (handshake_) {
     for (const Bytes piece : pieces) early_plaintext_.append(piece);
-    return;
   }
+  if (!sending_) return;
   if (std::exchange(should_update_key_, false) ||
       sending_->get_state().sequence >= kMaxRecordsPerKey) {
     seal_control_record(ContentType::kHandshake, kKeyUpdate, records);
@@ -196,8 +265,12 @@ void TlsSession::encrypt_output(std::span<const Bytes> pieces, BufferBuilder& re
     seal_application_data(std::array{Bytes(plaintext)}, records);
   }
   seal_application_data(pieces, records);
-  if (std::exchange(should_close_, false)) {
-    seal_control_record(ContentType::kAlert, kCloseNotify, records);
+  if (should_close_) {
+    const std::uint8_t level =
+        closing_alert_ == Alert::kCloseNotify ? SSL3_AL_WARNING : SSL3_AL_FATAL;
+    seal_control_record(ContentType::kAlert,
+                        std::array{level, static_cast<std::uint8_t>(closing_alert_)}, records);
+    sending_.reset();
   }
 }
 
@@ -211,11 +284,11 @@ void TlsSession::seal_application_data(std::span<const Bytes> pieces, BufferBuil
   for (Bytes piece : pieces) {
     while (!piece.empty()) {
       if (content_size == 0) records.extend(kRecordHeaderSize);
-      const std::size_t size = std::min(piece.size(), kMaxRecordContentSize - content_size);
+      const std::size_t size = std::min(piece.size(), max_content_size_ - content_size);
       records.append(piece.first(size));
       piece = piece.subspan(size);
       content_size += size;
-      if (content_size == kMaxRecordContentSize) seal_content();
+      if (content_size == max_content_size_) seal_content();
     }
   }
   if (content_size > 0) seal_content();

@@ -6,9 +6,11 @@
 
 namespace vrlog::io {
 
-// An established session, as a process passes it to its successor. It holds secrets.
+// An established server session, as a process passes it to its successor. It holds secrets.
 struct TlsState {
   std::uint16_t cipher_suite = 0;
+  // A client may lower it with the max_fragment_length extension (RFC 6066).
+  std::uint16_t max_content_size = kMaxRecordContentSize;
   TrafficState receiving;
   TrafficState sending;
   Buffer partial_record;
@@ -17,6 +19,7 @@ struct TlsState {
 
   static void visit_fields(auto& self, auto& field) {
     field("cipher_suite", self.cipher_suite);
+    field("max_content_size", self.max_content_size);
     field("receiving", self.receiving);
     field("sending", self.sending);
     field("partial_record", self.partial_record);
@@ -38,16 +41,18 @@ class TlsSession {
   TlsSession() = default;
   explicit TlsSession(OpenSslPointer<SSL> handshake);
 
-  // Consumes all of input and appends its application data to plaintext. An error ends the session;
-  // kUnavailable is an orderly close.
+  // Consumes all of input and appends its application data to plaintext. An error ends the session,
+  // and later calls repeat it. kUnavailable is an orderly close.
   Result<> decrypt_input(Bytes input, BufferBuilder& plaintext);
   // Appends the session's own messages and the encrypted pieces to records. It holds pieces back
   // until the handshake has verified the other side.
   void encrypt_output(std::span<const Bytes> pieces, BufferBuilder& records);
   // Whether encrypt_output may produce records without any pieces.
   bool has_output() const;
-  bool can_export() const { return sending_ && !has_output(); }
-  // Makes the next encrypt_output end with close_notify.
+  bool can_export() const { return sending_ && !has_output() && !has_ended(); }
+  bool has_ended() const { return !status_; }
+  // Makes the next encrypt_output the last one. It ends with close_notify, or with the alert for
+  // the error of decrypt_input.
   void request_close() { should_close_ = true; }
 
   const std::optional<std::string>& get_certificate_name() const { return certificate_name_; }
@@ -56,9 +61,12 @@ class TlsSession {
   static void record_secret(const SSL* connection, const char* line);
 
   Result<> continue_handshake(Bytes input, BufferBuilder& plaintext);
-  Result<> create_ciphers(std::uint16_t cipher_suite, TrafficState receiving, TrafficState sending);
+  Result<> establish_session(const TlsState& state);
+  Result<> reassemble_records(Bytes input, BufferBuilder& plaintext);
   Result<> open_records(Bytes input, BufferBuilder& plaintext);
   Result<> handle_control_record(ContentType type, Bytes content);
+  Result<> handle_handshake_messages(Bytes messages);
+  tl::unexpected<Error> reject_input(Alert alert, std::string_view cause);
   void seal_application_data(std::span<const Bytes> pieces, BufferBuilder& records);
   void seal_control_record(ContentType type, Bytes content, BufferBuilder& records);
 
@@ -69,7 +77,13 @@ class TlsSession {
   BufferBuilder handshake_output_;
   BufferBuilder early_plaintext_;
 
+  Result<> status_;
+  Alert closing_alert_ = Alert::kCloseNotify;
+  bool is_server_ = true;
+  // In the current call of decrypt_input.
+  std::uint16_t key_update_count_ = 0;
   std::uint16_t cipher_suite_ = 0;
+  std::uint16_t max_content_size_ = 0;
   std::optional<RecordCipher> receiving_;
   std::optional<RecordCipher> sending_;
   BufferBuilder partial_record_;

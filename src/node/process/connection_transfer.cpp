@@ -17,9 +17,11 @@ struct RetainingHandler final : io::StreamHandler {
   void handle_close(const Error& /*reason*/) override {}
 };
 
-// Returns false, and leaves connection unchanged, during its TLS handshake.
+// Returns false, and leaves connection unchanged, during its TLS handshake. It skips a connection
+// whose TLS session has ended.
 Result<bool> send_connection(Channel& channel, const ExportedConnection& connection) {
   auto& socket = dynamic_cast<io::LinuxSocket&>(*connection.socket);
+  if (socket.tls && socket.tls->has_ended()) return true;
   if (socket.tls && !socket.tls->can_export()) return false;
   BufferBuilder output;
   for (const Buffer& buffer : socket.output) output.append(buffer);

@@ -45,6 +45,7 @@ class ReservedPort {
 struct RecordingHandler final : StreamHandler {
   std::unique_ptr<Stream> stream;
   std::size_t message_size = 1;
+  std::size_t read_limit = SIZE_MAX;
   std::string input;
   int drained_count = 0;
   std::optional<Error> close_reason;
@@ -56,6 +57,7 @@ struct RecordingHandler final : StreamHandler {
     input += to_string_view(bytes.first(size));
     return size;
   }
+  std::size_t get_read_limit() const override { return read_limit; }
   void handle_output_drained() override { ++drained_count; }
   void handle_close(const Error& reason) override { close_reason = reason; }
 };

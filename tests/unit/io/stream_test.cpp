@@ -30,6 +30,19 @@ TEST_F(StreamTest, PreservesOrderOfMixedWritesThroughBackPressure) {
   EXPECT_EQ(client.stream->get_queued_output_size(), 0);
 }
 
+TEST_F(StreamTest, ReadsAtMostReadLimitAndContinuesWithoutNewInput) {
+  connect_streams();
+  server.read_limit = 100;
+  server.on_input = [&] { server.stream->set_input_paused(true); };
+  const std::string expected = make_pattern(10'000);
+  client.stream->write_bytes(to_bytes(expected));
+  ASSERT_TRUE(run_until([&] { return !server.input.empty(); }));
+  EXPECT_EQ(server.input.size(), 100);
+  server.on_input = nullptr;
+  server.stream->set_input_paused(false);
+  EXPECT_TRUE(run_until([&] { return server.input == expected; }));
+}
+
 TEST_F(StreamTest, ResolvesHostName) {
   connect_streams({}, {}, "localhost");
   client.stream->write_bytes(to_bytes("hello"));

@@ -8,7 +8,16 @@
 namespace vrlog::io {
 namespace {
 
+using namespace std::string_view_literals;
 using testing::HasSubstr;
+
+Buffer seal_text(RecordCipher& cipher, ContentType type, std::string_view text) {
+  BufferBuilder record;
+  record.extend(kRecordHeaderSize);
+  record.append(to_bytes(text));
+  cipher.seal_record(type, record, 0);
+  return record.finish();
+}
 
 // Writes a key and a self-signed certificate, which is its own authority, to one file.
 std::string write_certificate(const std::string& path, const std::string& name) {
@@ -84,6 +93,43 @@ TEST_F(TlsStreamTest, RefusesUntrustedMissingAndMisnamedCertificates) {
   EXPECT_THAT(expect_refusal(), HasSubstr("IP address mismatch"));
 }
 
+TEST_F(TlsStreamTest, DeliversRetainedInputBeforeCloseNotify) {
+  connect_streams(make_options(client_file, server_file), make_options(server_file, client_file));
+  server.stream->write_bytes(to_bytes("ready"));
+  ASSERT_TRUE(run_until([&] { return client.input == "ready"; }));
+  server.message_size = 3;
+  server.on_input = [&] { server.stream->set_input_paused(server.input.empty()); };
+  client.stream->write_bytes(to_bytes("last"));
+  client.stream.reset();
+  ASSERT_TRUE(run_until([&] { return server.input == "las"; }));
+  server.message_size = 1;
+  server.stream->set_input_paused(false);
+  ASSERT_TRUE(run_until([&] { return server.close_reason.has_value(); }));
+  EXPECT_EQ(server.input, "last");
+}
+
+TEST_F(TlsStreamTest, KeyUpdateRequestsDoNotGrowBacklog) {
+  connect_streams();
+  const TrafficState traffic{.secret = Buffer::copy_from(std::array<std::uint8_t, 32>{})};
+  std::unique_ptr<Socket> socket = server.stream->detach_socket();
+  dynamic_cast<LinuxSocket&>(*socket).tls =
+      TlsSession::import_session({.cipher_suite = 0x1301, .receiving = traffic, .sending = traffic})
+          .value();
+  server.stream = server_loop->get_network().attach_socket(std::move(socket), server);
+  client.stream->set_input_paused(true);
+  server.stream->write_bytes(to_bytes(make_pattern(30'000'000)));
+  RecordCipher cipher = RecordCipher::create_cipher(0x1301, traffic).value();
+  std::size_t previous_size = SIZE_MAX;
+  for (std::size_t count = 1; count <= 100; ++count) {
+    client.stream->write_buffer(seal_text(cipher, ContentType::kHandshake, "\x18\0\0\1\1"sv));
+    cipher.update_secret();
+    client.stream->write_buffer(seal_text(cipher, ContentType::kApplicationData, "x"));
+    ASSERT_TRUE(run_until([&] { return server.input.size() == count; }));
+    const std::size_t size = server.stream->get_queued_output_size();
+    ASSERT_LE(size, std::exchange(previous_size, size));
+  }
+}
+
 TEST_F(TlsStreamTest, FailedReloadKeepsCertificate) {
   const auto context = make_options(server_file, client_file).client_tls;
   std::filesystem::resize_file(server_file, 10);
@@ -94,10 +140,35 @@ TEST_F(TlsStreamTest, FailedReloadKeepsCertificate) {
   EXPECT_EQ(context->get_certificate_name(), "renewed");
 }
 
+TEST_F(TlsStreamTest, ClientSkipsSessionTicketsOfLibssl) {
+  const auto session = make_options(client_file, server_file).client_tls->create_client_session("");
+  const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_server_method()));
+  const OpenSslPointer<SSL> peer(SSL_new(context.get()));
+  SSL_use_certificate_chain_file(peer.get(), server_file.c_str());
+  SSL_use_PrivateKey_file(peer.get(), server_file.c_str(), SSL_FILETYPE_PEM);
+  SSL_set_bio(peer.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_set_accept_state(peer.get());
+  ASSERT_GT(SSL_get_num_tickets(peer.get()), 0);
+  BufferBuilder plaintext;
+  for (int round_trip = 0; round_trip < 2; ++round_trip) {
+    BufferBuilder records;
+    session->encrypt_output({}, records);
+    BIO_write(SSL_get_rbio(peer.get()), records.data(), static_cast<int>(records.size()));
+    SSL_write(peer.get(), "data", 4);
+    for (std::uint8_t byte = 0; BIO_read(SSL_get_wbio(peer.get()), &byte, 1) == 1;) {
+      ASSERT_TRUE(session->decrypt_input({&byte, 1}, plaintext));
+    }
+  }
+  EXPECT_EQ(to_string_view(plaintext), "data");
+}
+
 // A TlsSession as the server of libssl's own record layer.
 class TlsInteroperabilityTest : public testing::TestWithParam<const char*> {
  protected:
-  void SetUp() override {
+  void SetUp() override { perform_handshake(); }
+
+  // The client's Finished message is left in its output.
+  void perform_handshake() {
     const std::string file = write_certificate(directory.get_path("server.pem"), "localhost");
     const auto context = TlsContext::load_context({file, file, file}, TlsVerification::kServerHost);
     server = context.value()->create_server_session();
@@ -174,6 +245,80 @@ TEST_P(TlsInteroperabilityTest, RejectsEveryChangedByteAndReplay) {
   EXPECT_TRUE(server->decrypt_input(record, server_input));
   EXPECT_FALSE(server->decrypt_input(record, server_input));
   EXPECT_EQ(to_string_view(server_input), "record");
+}
+
+TEST_P(TlsInteroperabilityTest, SendsAlertAndAcceptsNothingAfterChangedRecord) {
+  ASSERT_TRUE(server->decrypt_input(take_client_records(), server_input));
+  SSL_write(client.get(), "first", 5);
+  std::vector<std::uint8_t> record = take_client_records();
+  record.back() ^= 1U;
+  EXPECT_FALSE(server->decrypt_input(record, server_input));
+  SSL_write(client.get(), "second", 6);
+  EXPECT_FALSE(server->decrypt_input(take_client_records(), server_input));
+  EXPECT_EQ(server_input.size(), 0);
+  EXPECT_FALSE(server->can_export());
+  server->request_close();
+  send_to_client("");
+  EXPECT_THAT(take_openssl_error(), HasSubstr("alert bad record mac"));
+}
+
+TEST_P(TlsInteroperabilityTest, HonorsMaxFragmentLength) {
+  client.reset(SSL_new(client_context.get()));
+  SSL_set_tlsext_max_fragment_length(client.get(), TLSEXT_max_fragment_length_512);
+  perform_handshake();
+  ASSERT_TRUE(server->decrypt_input(take_client_records(), server_input));
+  server = TlsSession::import_session(TlsSession::export_session(std::move(server))).value();
+  const std::string expected = make_pattern(5000);
+  EXPECT_TRUE(send_to_client(expected) == expected);
+}
+
+TEST_P(TlsInteroperabilityTest, UpdatesKeyBeforeUsageLimit) {
+  ASSERT_TRUE(server->decrypt_input(take_client_records(), server_input));
+  TlsState state = TlsSession::export_session(std::move(server));
+  state.sending.sequence = (1U << 23U) - 1;
+  server = TlsSession::import_session(state).value();
+  std::swap(state.sending, state.receiving);
+  BufferBuilder records;
+  for (const char* text : {"a", "b", "c"})
+    server->encrypt_output(std::array{to_bytes(text)}, records);
+  BufferBuilder plaintext;
+  EXPECT_TRUE(TlsSession::import_session(state).value()->decrypt_input(records, plaintext));
+  EXPECT_EQ(to_string_view(plaintext), "abc");
+  EXPECT_EQ(TlsSession::export_session(std::move(server)).sending.sequence, 2);
+}
+
+TEST_P(TlsInteroperabilityTest, RejectsInvalidAuthenticRecords) {
+  using enum ContentType;
+  using Records = std::vector<std::pair<ContentType, std::string_view>>;
+  ASSERT_TRUE(server->decrypt_input(take_client_records(), server_input));
+  const TlsState state = TlsSession::export_session(std::move(server));
+  const auto key_update = "\x18\0\0\1\0"sv;
+  const auto get_error = [&](const Records& records) {
+    RecordCipher cipher = RecordCipher::create_cipher(state.cipher_suite, state.receiving).value();
+    BufferBuilder input;
+    for (const auto& [type, text] : records) {
+      input.append(seal_text(cipher, type, text));
+      if (text == key_update) cipher.update_secret();
+    }
+    const Result<> result =
+        TlsSession::import_session(state).value()->decrypt_input(input, server_input);
+    return result ? "" : result.error().message;
+  };
+  EXPECT_EQ(get_error({{kHandshake, key_update.substr(0, 2)}, {kHandshake, key_update.substr(2)}}),
+            "");
+  EXPECT_EQ(get_error(Records(32, {kHandshake, key_update})), "");
+  for (const Records& records :
+       {Records(33, {kHandshake, key_update}),
+        Records{{kHandshake, key_update.substr(0, 2)}, {kApplicationData, "interleaved"}},
+        Records{{kHandshake, "\x18\0\0\1\0\x18"sv}}, Records{{kHandshake, "\4\0\0\0"sv}},
+        Records{{kHandshake, ""}}, Records{{ContentType{}, "\0\0"sv}}}) {
+    EXPECT_THAT(get_error(records), HasSubstr("unexpected"));
+  }
+  EXPECT_THAT(get_error({{kHandshake, "\x18\0\0\1\2"sv}}), HasSubstr("illegal parameter"));
+  EXPECT_THAT(get_error({{kAlert, "\1"}}), HasSubstr("decode error"));
+  EXPECT_THAT(get_error({{kApplicationData, make_pattern(kMaxRecordContentSize + 1)}}),
+              HasSubstr("record overflow"));
+  EXPECT_EQ(server_input.size(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Suites, TlsInteroperabilityTest,
