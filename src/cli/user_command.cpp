@@ -10,15 +10,12 @@
 namespace vrlog::cli {
 namespace {
 
-// Kafka's default. Clients repeat the iterations for every connection.
-constexpr std::uint32_t kIterationCount = 4096;
-
 Json make_verifier(const std::string& mechanism, const std::string& password) {
-  std::array<std::uint8_t, 24> salt{};
+  std::array<std::uint8_t, kafka::kSaltSize> salt{};
   CHECK(RAND_bytes(salt.data(), salt.size()) == 1);
   const kafka::ScramKeys keys =
       kafka::derive_keys(kafka::get_scram_hash(mechanism), password,
-                         std::string(to_string_view(salt)), kIterationCount);
+                         std::string(to_string_view(salt)), kafka::kIterationCount);
   return {{"mechanism", mechanism},
           {"iteration_count", keys.iteration_count},
           {"salt", absl::Base64Escape(keys.salt)},

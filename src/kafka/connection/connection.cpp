@@ -95,6 +95,13 @@ bool Connection::dispatch_frame(Buffer bytes) {
 }
 
 Result<> Connection::start_request(Buffer bytes) {
+  // Connections survive upgrades, so nothing else would end the use of a leaked password.
+  if (const SaslState& sasl = session_.sasl;
+      sasl.stage == SaslStage::kAuthenticated &&
+      !context_.has_verifier(sasl.user_name, sasl.verifier_checksum)) {
+    return make_error(ErrorCode::kPermissionDenied, "user={} was deleted or has a new password",
+                      sasl.user_name);
+  }
   RequestFrame frame = session_.sasl.expects_bare_token
                            ? RequestFrame{{}, std::move(bytes)}
                            : TRY(parse_request_frame(std::move(bytes)));
@@ -174,7 +181,8 @@ std::size_t Connection::get_read_limit() const {
   const bool is_exhausted =
       std::max(statistics.incomplete_input_size, statistics.pending_append_size) >
       context_.options.input_budget;
-  return is_exhausted && reserved_input_size_ == 0 ? kSmallBufferSize : SIZE_MAX;
+  return !is_authenticated() || (is_exhausted && reserved_input_size_ == 0) ? kSmallBufferSize
+                                                                            : SIZE_MAX;
 }
 
 void Connection::retry_input() {

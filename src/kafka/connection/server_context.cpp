@@ -70,10 +70,15 @@ const ServerContext::Chunks& ServerContext::get_cached_body(
   return cached_bodies_[std::move(key)] = std::move(body);
 }
 
-const std::vector<Grant>& ServerContext::get_grants(const std::string& user_name) {
+const ServerContext::CachedUser& ServerContext::get_user(const std::string& user_name) {
   discard_stale_caches();
-  const auto [entry, is_new] = cached_grants_.try_emplace(user_name);
-  if (is_new) entry->second = backend.find_account(user_name).value_or(Account{}).grants;
+  const auto [entry, is_new] = cached_users_.try_emplace(user_name);
+  if (is_new) {
+    Account account = backend.find_account(user_name).value_or(Account{});
+    entry->second = {std::move(account.grants),
+                     {compute_checksum(to_bytes(account.sha256.stored_key)),
+                      compute_checksum(to_bytes(account.sha512.stored_key))}};
+  }
   return entry->second;
 }
 
@@ -81,7 +86,7 @@ void ServerContext::discard_stale_caches() {
   const std::uint64_t generation = backend.get_metadata_generation();
   if (generation == cache_generation_ && cached_body_size_ <= kMaxCachedBodySize) return;
   cache_generation_ = generation;
-  cached_grants_.clear();
+  cached_users_.clear();
   cached_bodies_.clear();
   cached_body_size_ = 0;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include "base/checksum.h"
 #include "base/lifetime.h"
 #include "kafka/protocol/produce.h"
 #include "kafka/security/password_checker.h"
@@ -39,7 +40,12 @@ class ServerContext {
   bool has_right(const std::string& user_name, Right right, ResourceKind kind,
                  std::string_view resource_name) {
     return !options.requires_authentication ||
-           is_granted(get_grants(user_name), right, kind, resource_name);
+           is_granted(get_user(user_name).grants, right, kind, resource_name);
+  }
+
+  // False once the user is deleted or has another password.
+  bool has_verifier(const std::string& user_name, Checksum checksum) {
+    return std::ranges::count(get_user(user_name).verifier_checksums, checksum) != 0;
   }
 
   // A user without the right does not learn whether the topic exists.
@@ -75,12 +81,17 @@ class ServerContext {
   protocol::ProduceResponse produce_response;
 
  private:
-  const std::vector<Grant>& get_grants(const std::string& user_name);
+  struct CachedUser {
+    std::vector<Grant> grants;
+    std::array<Checksum, 2> verifier_checksums;
+  };
+
+  const CachedUser& get_user(const std::string& user_name);
   void discard_stale_caches();
   MonotonicTime refresh_coarse_time();
 
   std::uint64_t cache_generation_ = 0;
-  absl::flat_hash_map<std::string, std::vector<Grant>> cached_grants_;
+  absl::flat_hash_map<std::string, CachedUser> cached_users_;
   absl::flat_hash_map<std::string, Chunks> cached_bodies_;
   std::size_t cached_body_size_ = 0;
   MonotonicTime log_interval_end_;

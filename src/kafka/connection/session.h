@@ -16,6 +16,8 @@ struct SaslState {
   bool expects_bare_token = false;
   // Verified only in kAuthenticated.
   std::string user_name;
+  // The checksum of the stored key that the password was checked against.
+  Checksum verifier_checksum;
   ScramExchange exchange;
 
   static void visit_fields(auto& self, auto& field) {
@@ -23,6 +25,7 @@ struct SaslState {
     field("mechanism", self.mechanism);
     field("expects_bare_token", self.expects_bare_token);
     field("user_name", self.user_name);
+    field("verifier_checksum", self.verifier_checksum);
     field("exchange", self.exchange);
   }
 };

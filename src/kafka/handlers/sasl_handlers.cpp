@@ -10,17 +10,18 @@ using namespace protocol;
 
 SaslState& get_state(const Call& call) { return call.get_connection().get_session().sasl; }
 
-// An unknown user gets a verifier that matches no password, so that the exchange fails at the same
-// step as with a wrong password.
-ScramVerifier find_verifier(const Call& call, ScramHash hash) {
+// Returns the verifier of the user, and records it in the session. An unknown user gets one that
+// matches no password, so that the exchange fails at the same step as with a wrong password.
+ScramVerifier select_verifier(const Call& call, ScramHash hash) {
   const Backend& backend = call.context.backend;
   const std::string& user_name = get_state(call).user_name;
   const Account account = backend.find_account(user_name).value_or(Account{});
   const ScramVerifier& verifier = hash == ScramHash::kSha256 ? account.sha256 : account.sha512;
+  get_state(call).verifier_checksum = compute_checksum(to_bytes(verifier.stored_key));
   if (verifier.iteration_count != 0) return verifier;
   const std::string salt =
       compute_hmac(hash, std::to_string(backend.get_cluster_id().value), user_name);
-  return {.salt = salt.substr(0, 16), .iteration_count = 4096};
+  return {.salt = salt.substr(0, kSaltSize), .iteration_count = kIterationCount};
 }
 
 void send_token(Call& call, std::string_view token, SaslStage next_stage) {
@@ -28,7 +29,9 @@ void send_token(Call& call, std::string_view token, SaslStage next_stage) {
   const bool is_bare = state.expects_bare_token;
   state.stage = next_stage;
   if (next_stage == SaslStage::kAuthenticated) {
-    state = {.stage = next_stage, .user_name = state.user_name};
+    state = {.stage = next_stage,
+             .user_name = state.user_name,
+             .verifier_checksum = state.verifier_checksum};
   }
   if (is_bare) return call.send_frame(to_bytes(token), {});
   call.send_response<SaslAuthenticateRequest>({.token = Buffer::copy_from(to_bytes(token))});
@@ -58,7 +61,7 @@ void handle_plain_token(const CallPointer& call, std::string_view token) {
   }
   get_state(*call).user_name = parts[1];
   call->context.password_checker.check_password(
-      parts[1], std::move(parts[2]), find_verifier(*call, ScramHash::kSha256), call,
+      parts[1], std::move(parts[2]), select_verifier(*call, ScramHash::kSha256), call,
       [requester = std::weak_ptr(call)](bool is_correct) {
         const CallPointer waiting_call = requester.lock();
         if (!waiting_call || !waiting_call->is_active()) return;
@@ -72,12 +75,12 @@ Result<> handle_scram_token(Call& call, std::string_view token) {
   const ScramHash hash = get_scram_hash(state.mechanism);
   if (state.stage == SaslStage::kFirstToken) {
     state.user_name = TRY(state.exchange.read_first_message(token));
-    const std::string challenge =
-        state.exchange.make_challenge(find_verifier(call, hash), generate_nonce(call.context.loop));
+    const std::string challenge = state.exchange.make_challenge(select_verifier(call, hash),
+                                                                generate_nonce(call.context.loop));
     send_token(call, challenge, SaslStage::kFinalToken);
   } else {
     const std::string signature =
-        TRY(state.exchange.verify_final_message(hash, find_verifier(call, hash), token));
+        TRY(state.exchange.verify_final_message(hash, select_verifier(call, hash), token));
     send_token(call, signature, SaslStage::kAuthenticated);
   }
   return {};

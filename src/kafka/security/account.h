@@ -7,6 +7,11 @@
 
 namespace vrlog::kafka {
 
+// Of the verifiers that `vrlog user set` creates, and of those that unknown users are shown. The
+// iteration count is Kafka's default; clients repeat the iterations for every connection.
+inline constexpr std::size_t kSaltSize = 24;
+inline constexpr std::uint32_t kIterationCount = 4096;
+
 // What a server stores of a password (RFC 5802). The strings hold raw bytes.
 struct ScramVerifier {
   std::string salt;

@@ -66,9 +66,26 @@ TEST_P(Security, GrantsOnlyListedRights) {
   EXPECT_EQ(client.call_broker(DeleteGroupsRequest{{"own-group"}}).groups.at(0).error,
             kGroupAuthorizationFailed);
 
-  backend.accounts.clear();
+  backend.accounts[kUser].grants.clear();
   ++backend.generation;
   EXPECT_EQ(append_record(), kTopicAuthorizationFailed);
+}
+
+TEST_P(Security, NewPasswordEndsEarlierSessions) {
+  ASSERT_EQ(authenticate_user(client, kUser, "password"), kNoError);
+  backend.accounts[kUser] = make_account("changed");
+  ++backend.generation;
+  TestClient other(*this);
+  ASSERT_EQ(authenticate_user(other, kUser, "changed"), kNoError);
+  client.send_request(make_produce(0, "value"));
+  EXPECT_TRUE(client.wait_until_closed());
+  EXPECT_EQ(other.get_end_offset(0), 0);
+
+  backend.accounts.clear();
+  ++backend.generation;
+  other.send_request(MetadataRequest{});
+  EXPECT_TRUE(other.wait_until_closed());
+  EXPECT_TRUE(client.frames.empty() && other.frames.empty());
 }
 
 TEST_P(Security, RefusesWrongPasswordAndUnknownUser) {
