@@ -64,7 +64,9 @@ class Cluster(ABC):
         return self.directory / f"node-{node_id}" / "data"
 
     def read_cpu_seconds(self) -> float:
-        return sum(map(read_cpu_seconds, self.list_pids()))
+        """Omits nodes that have been killed."""
+        return sum(read_cpu_seconds(pid) for pid in self.list_pids()
+                   if Path(f"/proc/{pid}").exists())
 
     def read_peak_resident_mib(self) -> float:
         return max(map(read_peak_resident_mib, self.list_pids()))
@@ -148,7 +150,7 @@ class VrlogCluster(Cluster):
 
     def create_topic(self, name: str, partition_count: int) -> None:
         self.run_admin("topic", "create", name, "--partitions", partition_count,
-                       "--replicas", len(NODE_IDS))
+                       "--replicas", len(NODE_IDS), "--timeout", "5m")
 
     def wipe_node(self, node_id: int) -> None:
         self.run_dev(self.generator_cpus, "stop", node_id)

@@ -13,22 +13,23 @@ from suite.processes import poll_until
 CONTROL_GROUP = "0-0"
 
 
-def list_views(cluster: VrlogCluster) -> list[tuple[float, str, int]]:
-    """Returns the Unix time, the group and the primary of each view that its primary started."""
-    return sorted((start_time, fields["group"], node_id) for node_id in cluster.node_ids
+def list_views(cluster: VrlogCluster) -> list[tuple[float, int, int]]:
+    """Returns the Unix time, partition and primary of each view that its primary started."""
+    return sorted((start_time, int(fields["group"].split("-")[1]), node_id)
+                  for node_id in cluster.node_ids
                   for start_time, fields in cluster.read_log_events(node_id, "view_started")
                   if fields["primary"] == str(node_id) and fields["group"] != CONTROL_GROUP)
 
 
-def list_led_groups(cluster: VrlogCluster, node_id: int) -> set[str]:
-    primaries = {group: primary for _, group, primary in list_views(cluster)}
-    return {group for group, primary in primaries.items() if primary == node_id}
+def list_led_groups(cluster: VrlogCluster, node_id: int) -> set[int]:
+    return {partition["partition"] for partition in cluster.list_partitions()
+            if partition["leader"] == node_id}
 
 
-def wait_for_views(cluster: VrlogCluster, groups: set[str], primaries: set[int],
+def wait_for_views(cluster: VrlogCluster, groups: set[int], primaries: set[int],
                    initial_time: float) -> float:
     """Returns the seconds from initial_time until each group has had a view of one of primaries."""
-    def find_first_views() -> dict[str, float]:
+    def find_first_views() -> dict[int, float]:
         return {group: start_time for start_time, group, primary in reversed(list_views(cluster))
                 if start_time > initial_time and group in groups and primary in primaries}
 
