@@ -1,6 +1,7 @@
 """Damaged, wiped and restored data directories under load."""
 
 import random
+import re
 import shutil
 
 import pytest
@@ -70,6 +71,37 @@ def test_running_peer_detects_block_level_rollback(start_fault_cluster):
         wait_until(lambda: all(replica["membership_epoch"] > 0
                                for replica in cluster.list_replicas(1, "events")),
                    "new incarnations on node 2")
+
+
+@pytest.mark.parametrize("witness", ["running", "paused"])
+def test_process_restarts_itself_after_a_witnessed_rollback(start_fault_cluster, witness):
+    """Overwriting the files in place keeps their inodes, so only a peer can detect the rollback."""
+    cluster = start_fault_cluster()
+    directory = cluster.get_data_directory(2)
+    backup_directory = cluster.directory / "backup"
+    with Workload(cluster) as workload:
+        with node_faults.kill_nodes(cluster, [2]):
+            shutil.copytree(directory, backup_directory)
+        cluster.wait_until_recovered()
+        workload.wait_for_progress()
+        cluster.run_dev("kill", 2)
+        for path in sorted(directory.rglob("*"), reverse=True):
+            if not (backup_directory / path.relative_to(directory)).exists():
+                damage.delete_path(path)
+        shutil.copytree(backup_directory, directory, dirs_exist_ok=True)
+        with node_faults.pause_nodes(cluster, [1, 3] if witness == "paused" else []):
+            cluster.start_node(2)
+        wait_until(lambda: re.search(r"pid=(\d+) event=process_restarting.*"
+                                     r"pid=\1 event=process_serving", cluster.read_log(2), re.S),
+                   "a restart with the same process ID")
+        wait_until(lambda: all(replica["membership_epoch"] > 0
+                               for replica in cluster.list_replicas(1, "events")),
+                   "new incarnations on node 2")
+        cluster.wait_until_recovered()
+        assert cluster.read_log(2).count("event=process_restarting") == 1
+        cluster.run_dev("roll", "--binary", cluster.get_running_binary(2), 2)
+        with node_faults.kill_nodes(cluster, [1]):
+            workload.wait_for_progress()
 
 
 def test_refused_boot_changes_no_byte(start_fault_cluster):
