@@ -39,6 +39,12 @@ Result<> serve_until_stopped(NodeProcess& process) {
            options.build_version, options.build_id);
   while (!process.signals.is_stop_requested()) {
     process.runtime.reload_certificates(process.signals.take_reload_request());
+    // Any local user can bind the abstract name first, which must not disable upgrades for good.
+    if (!process.upgrade_listener) {
+      if (auto listener = listen_for_upgrades(options.data_directory)) {
+        process.upgrade_listener = *std::move(listener);
+      }
+    }
     const int ready =
         wait_until_readable({process.signals.get_descriptor(), process.upgrade_listener.get()},
                             kCertificatePollInterval);
