@@ -11,7 +11,8 @@ ListOffsetReply find_record_by_time(const Result<Buffer>& batch, std::int64_t ti
     reply.timestamp = record.timestamp;
     reply.offset_epoch = BatchView(*batch).get_leader_epoch();
   };
-  if (!batch || !for_each_record(*batch, visit_record)) return {.status = Status::kStorageError};
+  if (!batch || !for_each_record(*batch, visit_record, false))
+    return {.status = Status::kStorageError};
   return reply;
 }
 
@@ -58,10 +59,32 @@ void OffsetHandler::run_query(std::uint64_t id, ListOffsetRequest request) {
         id, ListOffsetReply{.offset = offset, .offset_epoch = log.find_epoch_of_offset(offset)});
   }
   if (timestamp < 0) return finish_query(id, ListOffsetReply{.status = Status::kInvalidRequest});
-  context_.segments.find_batch_by_time(log.skip_to_timestamp(timestamp), timestamp,
-                                       [this, id, timestamp](const Result<Buffer>& batch) {
-                                         finish_query(id, find_record_by_time(batch, timestamp));
-                                       });
+  time_queries_.emplace_back(id, timestamp);
+  if (time_queries_.size() == 1) start_time_query();
+}
+
+void OffsetHandler::start_time_query() {
+  const auto [id, timestamp] = time_queries_.front();
+  if (!queries_.contains(id)) return finish_time_query({});
+  const auto search_batch = [this, timestamp](const Result<Buffer>& batch) {
+    if (!batch || !is_compressed(*batch))
+      return finish_time_query(find_record_by_time(batch, timestamp));
+    decompression_queue_ = context_.loop.create_disk_queue(io::DiskPriority::kDecompression);
+    decompression_queue_->submit_job(
+        [batch, timestamp](io::Disk& /*disk*/) { return find_record_by_time(batch, timestamp); },
+        [this](ListOffsetReply reply) { finish_time_query(reply); });
+  };
+  context_.segments.find_batch_by_time(context_.state.log.skip_to_timestamp(timestamp), timestamp,
+                                       search_batch);
+}
+
+void OffsetHandler::finish_time_query(ListOffsetReply reply) {
+  // A cached batch is searched without any I/O, so the next query waits for another iteration.
+  context_.loop.post_task(lifetime_.guard_callback([this] {
+    time_queries_.pop_front();
+    if (!time_queries_.empty()) start_time_query();
+  }));
+  finish_query(time_queries_.front().first, reply);
 }
 
 void OffsetHandler::run_query(std::uint64_t id, EpochEndRequest request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <variant>
 
@@ -29,6 +30,9 @@ class OffsetHandler {
 
   void run_query(std::uint64_t id, ListOffsetRequest request);
   void run_query(std::uint64_t id, EpochEndRequest request);
+  // Runs the first of time_queries_.
+  void start_time_query();
+  void finish_time_query(ListOffsetReply reply);
   template <typename Body>
   void finish_query(std::uint64_t id, Body reply);
 
@@ -36,6 +40,9 @@ class OffsetHandler {
   std::map<std::uint64_t, PendingQuery> queries_;
   std::uint64_t next_id_ = 0;
   std::uint64_t first_unflushed_id_ = 0;
+  // IDs and timestamps. They run one at a time, because each holds a whole batch in memory.
+  std::list<std::pair<std::uint64_t, std::int64_t>> time_queries_;
+  std::unique_ptr<io::DiskQueue> decompression_queue_;
   Lifetime lifetime_;
 };
 

@@ -98,11 +98,12 @@ bool parse_record(Bytes bytes, BatchView batch, std::int32_t index, bool should_
   return header_count == 0 && reader.is_complete();
 }
 
-Result<> visit_records(BatchView batch, bool should_keep_headers, const auto& visitor) {
+Result<> visit_records(BatchView batch, bool should_keep_headers, std::size_t max_size,
+                       const auto& visitor) {
   Bytes records = batch.get_bytes().subspan(kBatchHeaderSize);
   Buffer decompressed;
   if (get_compression(batch) != Compression::kNone) {
-    decompressed = TRY(decompress_bytes(get_compression(batch), records, kMaxDecompressedSize));
+    decompressed = TRY(decompress_bytes(get_compression(batch), records, max_size));
     records = decompressed;
   }
   RecordReader reader(records);
@@ -221,9 +222,9 @@ tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& 
   const BatchView view(batch);
   if (auto result = validate_header(view, limits); !result) return result;
   std::int64_t max_timestamp = INT64_MIN;
-  const Result<> result = visit_records(view, false, [&](const Record& record) {
-    max_timestamp = std::max(max_timestamp, record.timestamp);
-  });
+  const Result<> result = visit_records(
+      view, false, limits.max_decompressed_size,
+      [&](const Record& record) { max_timestamp = std::max(max_timestamp, record.timestamp); });
   if (!result) {
     // The CRC matched, so a retry would fail again: neither status is retriable.
     const bool is_too_large = result.error().code == ErrorCode::kNoSpace;
@@ -247,6 +248,11 @@ void stamp_append_time(MutableBytes batch, std::int64_t timestamp) {
 
 Compression get_compression(BatchView batch) {
   return static_cast<Compression>(batch.get_attributes() & kCompressionMask);
+}
+
+bool is_compressed(Bytes batch) {
+  return batch.size() >= kBatchHeaderSize &&
+         get_compression(BatchView(batch)) != Compression::kNone;
 }
 
 std::int64_t get_append_time(BatchView batch) {
@@ -275,7 +281,8 @@ Buffer build_batch(std::span<const Record> records, const BatchOptions& options)
   return batch.finish();
 }
 
-Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> visitor) {
+Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> visitor,
+                         bool should_keep_headers) {
   while (!batches.empty()) {
     const std::size_t remaining_size = batches.size();
     const std::optional<BatchView> batch = storage::take_batch(batches);
@@ -285,7 +292,7 @@ Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> v
                         "the batch at remaining_size={} has an invalid header or CRC",
                         remaining_size);
     }
-    TRY(visit_records(*batch, true, visitor));
+    TRY(visit_records(*batch, should_keep_headers, kMaxDecompressedSize, visitor));
   }
   return {};
 }

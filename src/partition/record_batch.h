@@ -26,6 +26,7 @@ struct BatchLimits {
   std::size_t max_batch_size = (std::size_t{1} << 20U) + 12;
   // False below Produce version 7.
   bool is_zstd_allowed = true;
+  std::size_t max_decompressed_size = kMaxDecompressedSize;
 };
 
 struct BatchError {
@@ -42,6 +43,8 @@ tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& 
 void stamp_append_time(MutableBytes batch, std::int64_t timestamp);
 
 Compression get_compression(BatchView batch);
+// Whether validate_batch may decompress batch, which need not be valid.
+bool is_compressed(Bytes batch);
 
 // Returns the batch's log-append timestamp, or -1 if its records have create times.
 std::int64_t get_append_time(BatchView batch);
@@ -77,6 +80,7 @@ Buffer build_batch(std::span<const Record> records, const BatchOptions& options 
 
 // Verifies the CRC of each of the whole batches in batches, and passes their records to visitor.
 // A record is valid only during the call.
-Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> visitor);
+Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> visitor,
+                         bool should_keep_headers = true);
 
 }  // namespace vrlog::partition

@@ -11,16 +11,20 @@ import time
 from pathlib import Path
 
 import pytest
-from kafka.protocol.produce import ProduceRequest, ProduceResponse
+from kafka.protocol.offset import OffsetRequest
+from kafka.protocol.produce import ProduceRequest
+from kafka.record.default_records import DefaultRecordBatchBuilder
 from kafka.record.util import calc_crc32c
 
 from harness.admin_http import read_metrics
 from harness.commands import wait_until
+from harness.kafka_requests import read_response, write_request
 
 MEBIBYTE = 1 << 20
 # Each test offers the node several times this much data.
 MEMORY_HEADROOM = 256 * MEBIBYTE
 MESSAGE_TOO_LARGE = 10
+INVALID_REQUEST = 42
 
 
 @pytest.fixture
@@ -87,17 +91,39 @@ def test_batch_that_decompresses_beyond_the_limit_is_refused(start_capped_node):
     records = gzip.compress(bytes(64 * MEBIBYTE)) * 12
     checked = struct.pack(">hiqqqhii", 1, 0, 0, 0, -1, -1, -1, 1) + records
     batch = struct.pack(">qiibI", 0, len(checked) + 9, 0, 2, calc_crc32c(checked)) + checked
-    message = ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])])
-    request = struct.pack(">hhih", 0, 7, 1, -1) + message.encode()
+    request = ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])])
     with open_connections(cluster, 8) as connections:
         for connection in connections:
-            connection.sendall(struct.pack(">I", len(request)) + request)
+            write_request(connection, request)
         for connection in connections:
-            with connection.makefile("rb") as stream:
-                stream.read(8)
-                [(_, [(_, error_code, *_)])] = ProduceResponse[7].decode(stream).topics
+            [(_, [(_, error_code, *_)])] = read_response(connection, request).topics
             assert error_code == MESSAGE_TOO_LARGE
     expect_service(cluster)
+
+
+def build_gzip_batch(value):
+    builder = DefaultRecordBatchBuilder(2, 1, False, -1, -1, -1, 32 * MEBIBYTE)
+    builder.append(0, 1000, None, value, [])
+    return bytes(builder.build())
+
+
+def test_decompression_blocks_no_other_client(start_capped_node):
+    cluster = start_capped_node()
+    large_batch = build_gzip_batch(bytes(31 * MEBIBYTE))
+    with open_connections(cluster, 2) as (busy_connection, connection):
+        write_request(busy_connection,
+                      ProduceRequest[7](None, -1, 30_000, [("events", [(0, large_batch)] * 900)]))
+        wait_until(lambda: read_metrics(cluster.admin)["vrlog_client_buffer_bytes"]
+                   >= 900 * len(large_batch), "the request to be read")
+        for expected_offset, batch in enumerate((large_batch, build_gzip_batch(bytes(100)))):
+            request = ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])])
+            write_request(connection, request)
+            [(_, [(_, error_code, offset, *_)])] = read_response(connection, request).topics
+            assert (error_code, offset) == (0, expected_offset)
+        request = OffsetRequest[1](-1, [("events", [(0, 1000)] * 2)])
+        write_request(connection, request)
+        [(_, [first, repeated])] = read_response(connection, request).topics
+        assert first == (0, 0, 1000, 0) and repeated[1] == INVALID_REQUEST
 
 
 def test_connections_beyond_the_limit_are_closed(start_capped_node):

@@ -5,9 +5,12 @@ import ssl
 import time
 
 import pytest
+from kafka.protocol.admin import SaslAuthenticateRequest, SaslHandShakeRequest
 
 from harness.admin_http import create_tls_context, read_metrics, send_request
 from harness.commands import VRLOG, run_command, wait_until
+from harness.kafka_requests import read_response, write_request
+from harness.upgrade import upgrade_node
 
 PASSWORD = "correct horse, battery=staple"
 EXPIRY_METRIC = 'vrlog_certificate_expiry_timestamp_seconds{certificate="node"}'
@@ -77,6 +80,36 @@ def test_renewed_certificate_is_served_without_a_restart(cluster):
     wait_until(lambda: all(map(is_name_served, ports)), "the new certificate")
     expiry_time = read_metrics(cluster.get_admin_address(1), context)[EXPIRY_METRIC]
     assert expiry_time - time.time() == pytest.approx(2 * 86400, abs=600)
+
+
+@pytest.mark.parametrize("mechanism", ["SCRAM-SHA-256", "SCRAM-SHA-512"])
+def test_challenge_does_not_show_whether_a_user_exists(start_cluster, mechanism):
+    def request_challenge():
+        with socket.create_connection(("127.0.0.1", cluster.get_kafka_port(1))) as connection:
+            for request in (SaslHandShakeRequest[1](mechanism),
+                            SaslAuthenticateRequest[0](b"n,,n=ann,r=nonce")):
+                write_request(connection, request)
+                response = read_response(connection, request)
+        _, salt, iteration_count = response.sasl_auth_bytes.split(b",")
+        return salt, len(salt), iteration_count
+
+    cluster = start_cluster(1, kafka_security_protocol="SASL_PLAINTEXT")
+    unknown_challenge = request_challenge()
+    assert request_challenge() == unknown_challenge
+    cluster.run_admin("user", "set", "ann", "--password-file=/dev/stdin", input_text=PASSWORD)
+    wait_until(lambda: request_challenge() != unknown_challenge, "the new user")
+    assert request_challenge()[1:] == unknown_challenge[1:]
+
+
+def test_upgrade_works_once_the_socket_name_is_released(start_cluster, second_binary):
+    cluster = start_cluster()
+    cluster.run_dev("stop", 1)
+    status = (cluster.get_node_directory(1) / "data").stat()
+    with socket.socket(socket.AF_UNIX) as other_socket:
+        other_socket.bind(f"\0vrlog-upgrade-{status.st_dev}-{status.st_ino}")
+        cluster.run_dev("start", 1)
+        assert "event=upgrades_unavailable" in cluster.read_log(1)
+    upgrade_node(cluster, 1, second_binary)
 
 
 def test_user_has_only_granted_rights_also_after_a_roll(cluster, tmp_path, second_binary):

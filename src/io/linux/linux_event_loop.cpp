@@ -162,8 +162,8 @@ class EpollEventLoop final : public LinuxEventLoop {
   // Last, because their threads post tasks until they are joined.
   WorkerPool resolver_pool_{"vrlog-resolve", 4};
   WorkerPool write_pool_{"vrlog-wal", 8};
-  std::array<WorkerPool, 3> disk_pools_{
-      {{"vrlog-durable", 16}, {"vrlog-read", 4}, {"vrlog-bulk", 4}}};
+  std::array<WorkerPool, 4> disk_pools_{
+      {{"vrlog-durable", 16}, {"vrlog-read", 4}, {"vrlog-bulk", 4}, {"vrlog-codec", 2}}};
 };
 
 }  // namespace

@@ -45,7 +45,7 @@ bool Connection::is_authenticated() const {
 }
 
 bool Connection::can_dispatch() const {
-  return !call_ && !is_exporting_ &&
+  return !call_ && !pipeline_.is_validating() && !is_exporting_ &&
          stream_->get_queued_output_size() + pipeline_.get_unsent_size() <= kMaxUnsentOutputSize;
 }
 
@@ -108,7 +108,9 @@ Result<> Connection::start_request(Buffer bytes) {
   if (frame.api_key == ProduceRequest::kApi.key && is_authenticated() &&
       !session_.sasl.expects_bare_token) {
     TRY(check_version(ProduceRequest::kApi, frame));
-    return pipeline_.dispatch_produce(frame);
+    TRY(pipeline_.dispatch_produce(frame));
+    if (pipeline_.is_validating()) schedule_timeout_check();
+    return {};
   }
   const auto call = std::make_shared<Call>(context_, *this, std::move(frame));
   call_ = call;
@@ -142,7 +144,7 @@ void Connection::close_after_responses(std::string_view reason) {
 
 void Connection::update_state() {
   if (is_dispatching_ || is_removal_scheduled_) return;
-  const bool is_idle = !call_ && !pipeline_.has_pending_appends();
+  const bool is_idle = !call_ && !pipeline_.is_validating() && !pipeline_.has_pending_appends();
   measure_output();
   if (is_closing_ && is_idle && (queued_output_size_ == 0 || is_exporting_)) close_stream();
   if (!stream_ || (is_exporting_ && is_idle)) {
@@ -237,6 +239,9 @@ std::string_view Connection::find_expired_timeout() const {
       now - incomplete_since_ >= input_timeout) {
     return "the client did not complete its request in time";
   }
+  if (pipeline_.is_validating() && now - incomplete_since_ >= input_timeout) {
+    return "the batches of one request took too long to decompress";
+  }
   const Duration output_timeout = is_closing_ || statistics.output_size > options.output_budget / 2
                                       ? kEvictionTimeout
                                       : kUnreadOutputTimeout;
@@ -253,7 +258,8 @@ void Connection::check_timeouts() {
   if (const std::string_view reason = find_expired_timeout(); !reason.empty()) {
     close_after_responses(reason);
     handle_close({});
-  } else if (!is_authenticated() || incomplete_frame_size_ != 0 || queued_output_size_ != 0) {
+  } else if (!is_authenticated() || incomplete_frame_size_ != 0 || queued_output_size_ != 0 ||
+             pipeline_.is_validating()) {
     schedule_timeout_check();
   }
 }
@@ -266,6 +272,7 @@ void Connection::handle_close(const Error& /*reason*/) {
 void Connection::close_stream() {
   stream_.reset();
   if (call_) std::exchange(call_, nullptr)->deactivate_call();
+  if (pipeline_.is_validating()) pipeline_.cancel_validation();
   set_buffered_input_size(0);
   release_input_reservation();
   measure_output();
@@ -273,6 +280,7 @@ void Connection::close_stream() {
 
 void Connection::start_export() {
   is_exporting_ = true;
+  if (pipeline_.is_validating()) session_.unanswered_request = pipeline_.cancel_validation();
   if (call_ && call_->is_repeatable) {
     hit_probe<"kafka.waiting_request_exported">();
     session_.unanswered_request = call_->frame.bytes;

@@ -17,11 +17,19 @@ constexpr std::size_t kMaxRefusalCount = 16384;
 constexpr std::size_t kIdleAppendCapacity = 16;
 constexpr std::size_t kIdleResponseSize = 1024;
 constexpr ApiVersion kFirstRecordBatchVersion = 3;
-constexpr ApiVersion kFirstZstdVersion = 7;
+
+bool has_compressed_batch(const ProduceRequest& request) {
+  return std::ranges::any_of(request.topics, [](const auto& topic) {
+    return std::ranges::any_of(topic.partitions, [](const auto& entry) {
+      return partition::is_compressed(entry.records);
+    });
+  });
+}
 
 // Sets result.error if the request or the batch in records is invalid.
 void validate_records(const ProduceRequest& request, ApiVersion version, const TopicInfo& topic,
-                      Buffer& records, ProducePartitionResponse& result) {
+                      BatchValidator* validator, Buffer& records,
+                      ProducePartitionResponse& result) {
   if (version < kFirstRecordBatchVersion) {
     result.error = kUnsupportedVersion;
   } else if (request.acks < -1 || request.acks > 1) {
@@ -29,9 +37,10 @@ void validate_records(const ProduceRequest& request, ApiVersion version, const T
   } else if (request.transactional_id && !request.transactional_id->empty()) {
     result.error = kTransactionalIdAuthorizationFailed;
     result.error_message = "vrlog does not support transactions";
-  } else if (auto validity = partition::validate_batch(
-                 records, {.max_batch_size = topic.max_batch_size,
-                           .is_zstd_allowed = version >= kFirstZstdVersion});
+  } else if (auto validity =
+                 validator != nullptr && partition::is_compressed(records)
+                     ? validator->take_result(records)
+                     : partition::validate_batch(records, get_batch_limits(topic, version));
              !validity) {
     result.error = KafkaError(static_cast<std::int16_t>(validity.error().status));
     result.error_message = std::move(validity.error().message);
@@ -80,6 +89,10 @@ bool ResponsePipeline::is_full() const {
     request = {};
     return decoded;
   }
+  if (!validator_ && has_compressed_batch(request) && !start_validation(frame)) {
+    request = {};
+    return {};
+  }
   const std::size_t first_append_index = appends_.size();
   response.node_endpoints.clear();
   response.topics.resize(request.topics.size());
@@ -90,25 +103,34 @@ bool ResponsePipeline::is_full() const {
     topic_result->partitions.resize(topic.partitions.size());
     for (auto result = topic_result->partitions.begin(); auto& partition : topic.partitions) {
       result->index = partition.index;
-      // A slice would keep the whole request in memory, while only its own size is accounted.
-      if (frame.bytes.size() > (2 * partition.records.size()) + 512) {
-        partition.records = Buffer::copy_from(partition.records);
-      }
-      dispatch_batch(frame.version, access, std::move(partition.records), *result++);
+      dispatch_batch(frame, access, std::move(partition.records), *result++);
     }
     ++topic_result;
   }
   if (request.acks != 0) encode_response(frame, first_append_index);
+  validator_.reset();
   return {};
 }
 
-void ResponsePipeline::dispatch_batch(ApiVersion version, const TopicAccess& access, Buffer records,
-                                      ProducePartitionResponse& result) {
+[[gnu::noinline]] bool ResponsePipeline::start_validation(const RequestFrame& frame) {
+  validator_ = std::make_unique<BatchValidator>(context_, session_.sasl.user_name, frame,
+                                                context_.produce_request);
+  return validator_->validate_batches([this] {
+    const Result<> result = dispatch_produce(RequestFrame(validator_->get_frame()));
+    CHECK(result, "{}", result.error().message);
+    connection_.update_state();
+  });
+}
+
+void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAccess& access,
+                                      Buffer records, ProducePartitionResponse& result) {
   const ProduceRequest& request = context_.produce_request;
+  const ApiVersion version = frame.version;
   result.error_message.reset();
   result.current_leader.reset();
   result.error = access.check_partition(result.index);
-  if (result.error == kNoError) validate_records(request, version, *access.topic, records, result);
+  if (result.error == kNoError)
+    validate_records(request, version, *access.topic, validator_.get(), records, result);
 
   BatchIdentity batch;
   if (result.error == kNoError) {
@@ -118,6 +140,8 @@ void ResponsePipeline::dispatch_batch(ApiVersion version, const TopicAccess& acc
   if (result.error == kNoError) {
     const bool can_follow_hint = version >= 10;
     if (!connection_.is_closing() && context_.backend.should_serve(batch.group, can_follow_hint)) {
+      // A slice would keep the whole request in memory, while only its own size is accounted.
+      if (frame.bytes.size() > (2 * records.size()) + 512) records = Buffer::copy_from(records);
       return submit_batch(version, batch, std::move(records));
     }
     result.error = kNotLeaderOrFollower;

@@ -2,7 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "kafka/connection/server_context.h"
+#include "kafka/connection/batch_validator.h"
 #include "kafka/connection/session.h"
 #include "kafka/protocol/frame.h"
 
@@ -28,6 +28,10 @@ class ResponsePipeline {
 
   // The pipeline must not be destroyed while the router can still call back.
   bool has_pending_appends() const { return !appends_.empty(); }
+  // A request is waiting for its batches to be decompressed, and no other may be dispatched.
+  bool is_validating() const { return validator_ != nullptr; }
+  // Returns the frame of that request, which has had no effect.
+  Buffer cancel_validation() { return std::exchange(validator_, nullptr)->get_frame().bytes; }
   bool is_full() const;
   std::size_t get_unsent_size() const { return responses_.size() - sent_size_; }
 
@@ -44,9 +48,11 @@ class ResponsePipeline {
     bool is_complete = false;
   };
 
+  // Returns true if validator_ has its results at once. Otherwise it dispatches frame later.
+  bool start_validation(const protocol::RequestFrame& frame);
   // Submits the batch, or sets result.error.
-  void dispatch_batch(protocol::ApiVersion version, const TopicAccess& access, Buffer records,
-                      protocol::ProducePartitionResponse& result);
+  void dispatch_batch(const protocol::RequestFrame& frame, const TopicAccess& access,
+                      Buffer records, protocol::ProducePartitionResponse& result);
   void submit_batch(protocol::ApiVersion version, const BatchIdentity& batch, Buffer records);
   void encode_response(const protocol::RequestFrame& frame, std::size_t first_append_index);
   void complete_append(std::uint64_t append_number, const vsr::Reply& reply);
@@ -58,6 +64,7 @@ class ResponsePipeline {
   ServerContext& context_;
   Session& session_;
   Connection& connection_;
+  std::unique_ptr<BatchValidator> validator_;
   boost::circular_buffer<PendingAppend> appends_;
   // The number of appends that have left appends_.
   std::uint64_t first_append_number_ = 0;

@@ -93,6 +93,7 @@ void ServerContext::discard_stale_caches() {
 
 MonotonicTime ServerContext::refresh_coarse_time() {
   loop.defer_task(lifetime_.guard_callback([this] { coarse_time_.reset(); }));
+  inline_batch_count_ = 0;
   return coarse_time_.emplace(loop.get_monotonic_time());
 }
 

@@ -65,6 +65,12 @@ class ServerContext {
   // Returns a time of this event-loop iteration. Appends share it to save clock reads.
   MonotonicTime get_coarse_time() { return coarse_time_ ? *coarse_time_ : refresh_coarse_time(); }
 
+  // Counts the batches that were decompressed on the event loop in this iteration.
+  std::uint32_t& get_inline_batch_count() {
+    if (!coarse_time_) refresh_coarse_time();
+    return inline_batch_count_;
+  }
+
   // Logs why a client was refused. It omits lines above 10 a second.
   void log_refusal(const io::Address& client, std::string_view reason);
 
@@ -97,6 +103,7 @@ class ServerContext {
   MonotonicTime log_interval_end_;
   std::uint32_t log_line_count_ = 0;
   std::optional<MonotonicTime> coarse_time_;
+  std::uint32_t inline_batch_count_ = 0;
   Lifetime lifetime_;
 };
 

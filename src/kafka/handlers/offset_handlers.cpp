@@ -1,3 +1,5 @@
+#include <set>
+
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
 
@@ -32,6 +34,8 @@ void query_partitions(const CallPointer& call, const Request& request) {
   const auto response = std::make_shared<PartialResponse<Request>>(call);
   // Callbacks refer to the elements, so the vectors must not grow.
   response->message.topics.reserve(request.topics.size());
+  // Repeating a partition must not multiply the work.
+  std::set<GroupId> queried_groups;
   for (const auto& topic : request.topics) {
     const TopicAccess access = call->access_topic(Right::kDescribe, topic.name);
     auto& topic_result = response->message.topics.emplace_back();
@@ -41,6 +45,10 @@ void query_partitions(const CallPointer& call, const Request& request) {
       auto& result = topic_result.partitions.emplace_back();
       result.index = query.index;
       result.error = call->context.check_serving(access, query.index);
+      if (result.error == kNoError &&
+          !queried_groups.insert(access.get_group(query.index)).second) {
+        result.error = kInvalidRequest;
+      }
       if (result.error != kNoError) continue;
       using Body = typename decltype(make_query(query))::Reply;
       response->start_part();

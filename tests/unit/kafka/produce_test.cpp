@@ -162,6 +162,53 @@ TEST_F(Produce, CompletesAppendsOfClosedConnection) {
   EXPECT_EQ(server->get_statistics().connection_count, 0);
 }
 
+// Each batch decompresses to 100 kB.
+ProduceRequest make_compressed(std::size_t batch_count) {
+  ProduceRequest request =
+      make_produce(0, std::string(100'000, 'x'), {.compression = partition::Compression::kZstd});
+  auto& partitions = request.topics[0].partitions;
+  partitions = std::vector(batch_count, partitions[0]);
+  return request;
+}
+
+TEST_F(Produce, DecompressionKeepsOrderAndDelaysNoOtherConnection) {
+  client.send_request(make_compressed(300));
+  client.send_request(make_produce(0, "last"));
+  ASSERT_TRUE(world.run_until([&] { return server->get_statistics().request_count > 0; }));
+  TestClient other(*this);
+  EXPECT_EQ(get_first_partition(other.call_broker(make_compressed(1))).base_offset, 0);
+  run_takeover();
+  EXPECT_EQ(previous_server->get_statistics().incomplete_input_size, 0);
+  EXPECT_EQ(receive_result().base_offset, 1);
+  EXPECT_EQ(receive_result().base_offset, 301);
+  EXPECT_EQ(server->get_statistics().appended_batch_count, 301);
+}
+
+TEST(Decompression, TimeoutClosesConnectionAndStoresNothing) {
+  TestBroker broker({.incomplete_request_timeout = 100ms});
+  TestClient client(broker);
+  client.send_request(make_compressed(40'000));
+  EXPECT_TRUE(client.wait_until_closed(3s));
+  EXPECT_EQ(broker.server->get_statistics().incomplete_input_size, 0);
+  EXPECT_EQ(TestClient(broker).get_end_offset(0), 0);
+}
+
+TEST_F(Produce, ReportsEachCompressedBatchOfMixedRequest) {
+  ProduceRequest request = make_compressed(5);
+  auto& partitions = request.topics[0].partitions;
+  partitions[0].index = kPartitionCount;
+  partitions[1] = get_first_partition(make_produce(0, "plain"));
+  partitions[2] = get_first_partition(make_produce(0, "small", {partition::Compression::kGzip}));
+  partitions[4].records = partitions[4].records.slice(0, partitions[4].records.size() - 1);
+  // A retriable refusal of a batch without a producer ID refuses all later ones.
+  std::ranges::rotate(partitions, partitions.begin() + 1);
+  std::vector<KafkaError> errors;
+  const ProduceResponse response = client.call_broker(request);
+  for (const auto& result : response.topics.at(0).partitions) errors.push_back(result.error);
+  EXPECT_EQ(errors,
+            (std::vector{kNoError, kNoError, kNoError, kCorruptMessage, kUnknownTopicOrPartition}));
+}
+
 TEST_F(Produce, ExportsConnectionOnlyAfterItsAppends) {
   router.held_groups = {get_partition(0)};
   client.send_request(make_produce(0, "first"));

@@ -1,0 +1,81 @@
+#include "kafka/connection/batch_validator.h"
+
+namespace vrlog::kafka {
+namespace {
+
+constexpr protocol::ApiVersion kFirstZstdVersion = 7;
+// The limits on decompression on the event loop.
+constexpr std::size_t kMaxInlineBatchSize = 4096;
+constexpr std::size_t kMaxInlineDecompressedSize = 32 * 1024;
+constexpr std::uint32_t kMaxInlineBatchCount = 32;
+
+}  // namespace
+
+partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version) {
+  return {.max_batch_size = topic.max_batch_size, .is_zstd_allowed = version >= kFirstZstdVersion};
+}
+
+BatchValidator::BatchValidator(ServerContext& context, const std::string& user_name,
+                               protocol::RequestFrame frame,
+                               const protocol::ProduceRequest& request)
+    : context_(context), frame_(std::move(frame)) {
+  context_.statistics.incomplete_input_size += frame_.bytes.size();
+  for (const auto& topic : request.topics) {
+    const TopicAccess access = context_.access_topic(user_name, Right::kWrite, topic.name);
+    for (const auto& entry : topic.partitions) {
+      if (!partition::is_compressed(entry.records)) continue;
+      auto batch = std::make_shared<Batch>(Batch{.records = entry.records});
+      if (access.topic != nullptr) {
+        batch->limits = get_batch_limits(*access.topic, frame_.version);
+        validate_if_small(*batch);
+      } else {
+        batch->validity = tl::unexpected(
+            partition::BatchError{static_cast<partition::Status>(access.error.value)});
+      }
+      batches_[entry.records.data() - frame_.bytes.data()] = std::move(batch);
+    }
+  }
+}
+
+BatchValidator::~BatchValidator() {
+  context_.statistics.incomplete_input_size -= frame_.bytes.size();
+}
+
+void BatchValidator::validate_if_small(Batch& batch) {
+  std::uint32_t& batch_count = context_.get_inline_batch_count();
+  if (batch.records.size() > kMaxInlineBatchSize || batch_count >= kMaxInlineBatchCount) return;
+  ++batch_count;
+  partition::BatchLimits limits = batch.limits;
+  limits.max_decompressed_size = kMaxInlineDecompressedSize;
+  BatchValidity validity = partition::validate_batch(batch.records, limits);
+  if (validity || validity.error().status != partition::Status::kMessageTooLarge) {
+    batch.validity = std::move(validity);
+  } else {
+    // The codec may have decoded a whole block beyond the limit.
+    batch_count = kMaxInlineBatchCount;
+  }
+}
+
+bool BatchValidator::validate_batches(Task on_done) {
+  for (const auto& [position, batch] : batches_) {
+    if (batch->validity) continue;
+    if (!queue_) queue_ = context_.loop.create_disk_queue(io::DiskPriority::kDecompression);
+    queue_->enqueue_job([batch](io::Disk& /*disk*/) -> Task {
+      batch->validity = partition::validate_batch(batch->records, batch->limits);
+      return nullptr;
+    });
+  }
+  if (!queue_) return true;
+  queue_->enqueue_job(
+      [on_done = std::move(on_done)](io::Disk& /*disk*/) mutable { return std::move(on_done); });
+  return false;
+}
+
+BatchValidity BatchValidator::take_result(Buffer& records) {
+  Batch& batch = *batches_.at(records.data() - frame_.bytes.data());
+  CHECK(batch.validity.has_value());
+  records = std::move(batch.records);
+  return *std::move(batch.validity);
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "kafka/connection/server_context.h"
+#include "kafka/protocol/frame.h"
+#include "partition/record_batch.h"
+
+namespace vrlog::kafka {
+
+using BatchValidity = tl::expected<void, partition::BatchError>;
+
+partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version);
+
+// Validates the compressed batches of one Produce request. A few bytes can take many milliseconds
+// to decompress, so only a few small batches in each iteration are handled on the event loop. Each
+// other one is a job for a worker thread, and the jobs of different requests alternate.
+class BatchValidator {
+ public:
+  // request is the decoded frame.
+  BatchValidator(ServerContext& context, const std::string& user_name, protocol::RequestFrame frame,
+                 const protocol::ProduceRequest& request);
+  ~BatchValidator();
+
+  // Returns true if all results are available at once. Otherwise on_done reports them later.
+  bool validate_batches(Task on_done);
+  // Like partition::validate_batch, for a compressed batch that is a slice of the frame.
+  BatchValidity take_result(Buffer& records);
+
+  const protocol::RequestFrame& get_frame() const { return frame_; }
+
+ private:
+  struct Batch {
+    Buffer records;
+    partition::BatchLimits limits;
+    std::optional<BatchValidity> validity;
+  };
+
+  void validate_if_small(Batch& batch);
+
+  ServerContext& context_;
+  const protocol::RequestFrame frame_;
+  // By position in the frame. Jobs share them.
+  std::map<std::ptrdiff_t, std::shared_ptr<Batch>> batches_;
+  std::unique_ptr<io::DiskQueue> queue_;
+};
+
+}  // namespace vrlog::kafka
