@@ -40,3 +40,10 @@ the three nodes, and the load that followed 1,038 handovers. Two rules explain t
 - A slow write of the durable record counted as a stalled disk even if it only named a checkpoint,
   while an idle backup on an equally slow disk looked healthy. It now counts only if the replica
   waits for it.
+
+With both, creation logged 8,946 view changes: founders that had been heard still timed out in the
+middle of the exchange of nonces. Giving a founding group 10 s for that too brought it to 0. The
+load of 7,500 appends/s then caused 0 handovers in one run and 30 in another.
+
+That did not make the case fast on this machine: the median append took 13.6 s. The remaining delay
+is not caused by view changes, and its cause is not established.

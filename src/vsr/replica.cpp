@@ -88,9 +88,9 @@ void Replica::detect_failed_peers() {
     const bool is_learner = peer.has_heartbeat() && !peer.is_member();
     const Duration timeout = is_learner ? options_.failure_timeout : get_replica_timeout();
     // A node that creates many replicas at once is silent until it has finished.
-    const bool is_founding = is_confirmed_ && commit_ == Op{} && !peer.has_heartbeat();
+    const bool is_awaited = is_founding() && !peer.has_heartbeat();
     peer.has_failed |=
-        (effects_.has_node_failed(peer.node) && !is_founding) || now_ - peer.receive_time > timeout;
+        (effects_.has_node_failed(peer.node) && !is_awaited) || now_ - peer.receive_time > timeout;
   }
 }
 

@@ -209,6 +209,10 @@ class Replica {
   bool is_view_primary() const { return get_view_primary() == identity_; }
   bool is_primary() const { return current_.is_normal && is_view_primary(); }
   bool is_backup() const { return current_.is_normal && !is_view_primary(); }
+  // The group is new and has served nobody. Its nodes may be busy creating thousands of others.
+  bool is_founding() const {
+    return is_confirmed_ && commit_ == Op{} && view_ == format::EpochView{};
+  }
   bool is_recovering() const { return is_head_unknown_ || is_restored_; }
   bool has_holes() const { return recorded_head_ || lost_head_; }
   bool is_view_durable() const { return writes_.get_durable_view() == view_; }

@@ -35,7 +35,8 @@ void Replica::enter_view(format::EpochView view) {
 
 void Replica::restart_view_deadline() {
   const std::uint32_t factor = 1U << std::min(failed_view_count_, kMaxTimeoutDoublings);
-  current_.deadline = now_ + (options_.failure_timeout * factor);
+  current_.deadline =
+      now_ + (is_founding() ? get_replica_timeout() : options_.failure_timeout * factor);
 }
 
 // The log holds only committed entries here, up to or beyond the one that opened the epoch.
