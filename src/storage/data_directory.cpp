@@ -139,7 +139,7 @@ Result<> write_node_record(DataDirectory& directory) {
 
 // Returns the path of the format marker.
 Result<std::string> replace_files_with_marker(io::Disk& disk, const std::string& path) {
-  const std::string marker_path = fmt::format("{}/{}", path, kFormatMarkerName);
+  std::string marker_path = fmt::format("{}/{}", path, kFormatMarkerName);
   TRY(disk.open_file(marker_path, {.is_writable = true, .should_create = true}));
   TRY(disk.sync_directory(path));
   for (const std::string& name : TRY(disk.list_directory(path))) {
