@@ -45,6 +45,8 @@ void DiskObserver::observe_record_slots(const environment::DiskOperation& operat
                           .and_then(format::decode_frame<storage::RecordSlot>);
     const auto* record = slot ? std::get_if<storage::ReplicaRecord>(&slot->content) : nullptr;
     if (record != nullptr) observe_state(record->state);
+    const auto* tombstone = slot ? std::get_if<storage::ReplicaTombstone>(&slot->content) : nullptr;
+    if (tombstone != nullptr && is_intact_) logs_.record_removal(node_, tombstone->group);
   }
 }
 

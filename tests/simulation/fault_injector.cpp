@@ -66,11 +66,20 @@ void FaultInjector::crash_node(SimulatedNode& node, bool is_power_loss) {
   node.set_downtime(choose_duration());
 }
 
+// A link stays blocked until every fault that blocked it has ended.
+void FaultInjector::set_link_blocked(const environment::Machine& source,
+                                     const environment::Machine& destination, bool is_blocked) {
+  int& count = block_counts_[{source.get_host(), destination.get_host()}];
+  count += is_blocked ? 1 : -1;
+  world_.get_fabric().set_link_blocked(source, destination, count > 0);
+}
+
 // Clients still reach an isolated node, and so can reach a deposed primary.
 void FaultInjector::set_isolated(const SimulatedNode& node, bool is_isolated) {
   for (const SimulatedNode& other : cluster_.get_nodes()) {
     if (&other == &node) continue;
-    world_.get_fabric().set_partitioned(node.get_machine(), other.get_machine(), is_isolated);
+    set_link_blocked(node.get_machine(), other.get_machine(), is_isolated);
+    set_link_blocked(other.get_machine(), node.get_machine(), is_isolated);
   }
 }
 
@@ -161,20 +170,22 @@ void FaultInjector::add_process_faults() {
   });
 }
 
+void FaultInjector::block_links() {
+  for (std::uint64_t count = random_.generate_between(1, plan_.node_count); count > 0; --count) {
+    const environment::Machine& source = cluster_.choose_node().get_machine();
+    const environment::Machine& destination = cluster_.choose_node().get_machine();
+    if (&source == &destination) continue;
+    log_info("event=simulator_blocks source={} destination={}", source.get_host(),
+             destination.get_host());
+    set_link_blocked(source, destination, true);
+    schedule_repair([&] { set_link_blocked(source, destination, false); });
+  }
+}
+
 void FaultInjector::add_network_faults() {
   environment::Fabric& fabric = world_.get_fabric();
   add_fault("isolation", 3, [this](SimulatedNode& node) { isolate_node(node); });
-  add_fault("blocked_links", 3, [this, &fabric](SimulatedNode&) {
-    for (std::uint64_t count = random_.generate_between(1, plan_.node_count); count > 0; --count) {
-      const environment::Machine& source = cluster_.choose_node().get_machine();
-      const environment::Machine& destination = cluster_.choose_node().get_machine();
-      if (&source == &destination) continue;
-      log_info("event=simulator_blocks source={} destination={}", source.get_host(),
-               destination.get_host());
-      fabric.set_link_blocked(source, destination, true);
-      schedule_repair([&] { fabric.set_link_blocked(source, destination, false); });
-    }
-  });
+  add_fault("blocked_links", 3, [this](SimulatedNode&) { block_links(); });
   add_fault("connection_reset", 2, [this, &fabric](SimulatedNode&) {
     for (const std::uint64_t connection : fabric.list_open_connections()) {
       if (random_.generate_bool(0.3)) fabric.reset_connection(connection);
@@ -234,12 +245,31 @@ std::vector<std::uint32_t> FaultInjector::choose_node_ids(std::size_t count) {
   return ids;
 }
 
+void FaultInjector::move_partition(std::uint64_t partition) {
+  cluster_.post_admin_call("partition.move", {{"topic", kTopicName},
+                                              {"partition", partition},
+                                              {"nodes", choose_node_ids(replica_count_)}});
+}
+
+// Only some nodes learn of the new targets, and then some learn nothing for several seconds.
+void FaultInjector::retarget_move(std::uint64_t partition) {
+  world_.run_for(random_.generate_duration({}, 80ms));
+  block_links();
+  block_links();
+  move_partition(partition);
+  world_.run_for(random_.generate_duration({}, 40ms));
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (!random_.generate_bool(0.4)) continue;
+    set_isolated(node, true);
+    world_.schedule_event(extend_faults(4s), [this, &node] { set_isolated(node, false); });
+  }
+}
+
 void FaultInjector::add_admin_operations() {
   add_fault("partition_move", 5, [this](SimulatedNode&) {
-    cluster_.post_admin_call("partition.move",
-                             {{"topic", kTopicName},
-                              {"partition", random_.generate_below(plan_.partition_count)},
-                              {"nodes", choose_node_ids(replica_count_)}});
+    const std::uint64_t partition = random_.generate_below(plan_.partition_count);
+    move_partition(partition);
+    if (plan_.node_count > replica_count_ && random_.generate_bool()) retarget_move(partition);
   });
   add_fault("other_topic", 1, [this](SimulatedNode&) {
     if (random_.generate_bool()) {

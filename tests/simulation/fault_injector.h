@@ -28,10 +28,15 @@ class FaultInjector {
   Duration choose_duration();
   // Makes end_faults wait for duration from now, and returns duration.
   Duration extend_faults(Duration duration);
+  void set_link_blocked(const environment::Machine& source, const environment::Machine& destination,
+                        bool is_blocked);
+  void block_links();
   void set_isolated(const SimulatedNode& node, bool is_isolated);
   void isolate_node(const SimulatedNode& node);
   void damage_only_witness(absl::FunctionRef<void()> inject);
   void schedule_repair(Task repair);
+  void move_partition(std::uint64_t partition);
+  void retarget_move(std::uint64_t partition);
   void schedule_quorum_review();
   void crash_node(SimulatedNode& node, bool is_power_loss);
   std::vector<std::uint32_t> choose_node_ids(std::size_t count);
@@ -50,6 +55,7 @@ class FaultInjector {
   std::deque<Fault> faults_;
   // A fault appears as often as its weight.
   std::vector<Fault*> choices_;
+  std::map<std::pair<std::string, std::string>, int> block_counts_;
   // When the last temporary fault ends.
   Duration end_time_{};
   std::uint32_t replica_count_;

@@ -31,9 +31,26 @@ void LogChecker::record_durable_state(NodeId node, const format::DurableState& s
   const auto known = log.memberships.try_emplace(state.membership.epoch, state.membership).first;
   CHECK(known->second == state.membership, "group={} has two memberships of epoch={}, on node={}",
         state.group, state.membership.epoch, node);
+  log.check_members_exist(state.group);
   log.states[node] = state;
   log.offset_limits[node] = std::max(log.offset_limits[node], state.offset_limit);
   record_commit(state.group, state.checkpoint.entry, "a checkpoint");
+}
+
+void LogChecker::record_removal(NodeId node, GroupId group) {
+  const format::DurableState* state = find_state(node, group);
+  // Only later topics are ever deleted.
+  if (state == nullptr || group.topic > kFirstUserTopic) return;
+  logs_[group].removed_replicas.insert(state->identity);
+  logs_[group].check_members_exist(group);
+}
+
+void LogChecker::GroupLog::check_members_exist(GroupId group) const {
+  const auto& [epoch, membership] = *memberships.rbegin();
+  for (const format::Member& member : membership.members) {
+    CHECK(!removed_replicas.contains(member), "node={} deleted a member of epoch={} of group={}",
+          member.node, epoch, group);
+  }
 }
 
 void LogChecker::record_commit(GroupId group, format::EntryId id, std::string_view source) {

@@ -14,6 +14,8 @@ class LogChecker {
  public:
   void record_durable_entry(NodeId node, const format::Entry& entry);
   void record_durable_state(NodeId node, const format::DurableState& state);
+  // An intact disk deletes a replica. Unless its topic is deleted, it must never be a member again.
+  void record_removal(NodeId node, GroupId group);
   // source names the evidence, for the message.
   void record_commit(GroupId group, format::EntryId id, std::string_view source);
   // A client has learned that the record containing text is at offset.
@@ -40,7 +42,9 @@ class LogChecker {
     std::map<MembershipEpoch, format::Membership> memberships;
     std::map<NodeId, format::DurableState> states;
     std::map<NodeId, Offset> offset_limits;
+    std::set<format::Member> removed_replicas;
 
+    void check_members_exist(GroupId group) const;
     bool is_on_majority(const StoredEntry& stored) const;
   };
 

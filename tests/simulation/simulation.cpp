@@ -140,6 +140,12 @@ class Simulation {
     cluster_.repeat_admin_call("cluster.status", json::object(), [](const Result<json>& status) {
       return status && status->at("is_healthy") == true && status->at("moving_group_count") == 0;
     });
+    // A replica that its group no longer needs is deleted. This samples one node.
+    cluster_.repeat_admin_call("node.status", json::object(), [](const Result<json>& status) {
+      return status && std::ranges::none_of(status->at("replicas"), [](const json& replica) {
+               return replica.at("role") == "learner";
+             });
+    });
     // A replica with damaged records differs until it has repaired them.
     cluster_.repeat_admin_call("cluster.verify", json::object(), [](const Result<json>& result) {
       return result && result->at("is_consistent") == true;

@@ -59,6 +59,19 @@ void HostedReplica::send_frame(NodeId node, const Buffer& frame) {
   context_.network.send_frame(node, net::Lane::kReplication, frame);
 }
 
+void HostedReplica::collect_heartbeats(
+    MonotonicTime now, absl::FunctionRef<void(NodeId, const vsr::Heartbeat&)> add_heartbeat) {
+  if (!is_suspended_) {
+    replica_.collect_heartbeats(now, add_heartbeat);
+    return;
+  }
+  replica_.collect_heartbeats(now, [&](NodeId node, vsr::Heartbeat heartbeat) {
+    heartbeat.hears_receiver = false;
+    heartbeat.view_message.reset();
+    add_heartbeat(node, heartbeat);
+  });
+}
+
 void HostedReplica::write_entry(const format::Entry& entry) {
   if (is_closed_) return;
   if (const std::size_t limit = context_.store.get_max_entry_size(); entry.frame.size() > limit) {
@@ -120,7 +133,7 @@ Result<> HostedReplica::load_snapshot(const ReplicaSnapshot& snapshot) {
 void HostedReplica::pin_entry_cache() { cache_pin_deadline_ = get_time() + kCachePinDuration; }
 
 void HostedReplica::request_state_transfer(NodeId donor) {
-  if (is_closed_ || transfer_) return;
+  if (is_closed_ || is_suspended_ || transfer_) return;
   transfer_ = std::make_unique<StateTransfer>(
       context_, group_, donor, machine_->get_record_store(),
       [this](Offset end) {

@@ -47,8 +47,10 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void schedule_advance();
   // A primary that reaches no majority serves nothing, so that its clients look for another one.
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
-  // A suspended replica sends and applies nothing, and keeps its state.
+  // A suspended replica applies nothing and keeps its state. It sends only heartbeats that say that
+  // it hears no peer, so that its peers keep sending theirs but count it for nothing.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  bool is_suspended() const { return is_suspended_; }
   // Answers every request. The replica then does no more I/O, and can only be destroyed.
   void close_replica();
 
@@ -80,9 +82,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Checkpointer& get_checkpointer() { return checkpointer_; }
 
   void collect_heartbeats(MonotonicTime now,
-                          absl::FunctionRef<void(NodeId, const vsr::Heartbeat&)> add_heartbeat) {
-    if (!is_suspended_) replica_.collect_heartbeats(now, add_heartbeat);
-  }
+                          absl::FunctionRef<void(NodeId, const vsr::Heartbeat&)> add_heartbeat);
 
  private:
   HostedReplica(ReplicaContext& context, vsr::BootState boot);

@@ -111,6 +111,20 @@ void ReplicaSet::reconcile_replica(GroupId group) {
   }
 }
 
+constexpr int kRemovalTimeoutCount = 6;
+
+void ReplicaSet::observe_departed_group(const vsr::Heartbeat& heartbeat) {
+  Slot& slot = slots_.at(heartbeat.group);
+  if (!slot.removal_time) return;
+  slot.heard_epoch = std::max(slot.heard_epoch, heartbeat.view.epoch);
+  const auto* start_view = heartbeat.find_message<vsr::StartView>();
+  if (start_view == nullptr || !start_view->is_serving) return;
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  const Duration timeout = context_.options.replica.failure_timeout;
+  if (now - std::exchange(slot.served_time, now) > timeout)
+    slot.removal_time = now + (kRemovalTimeoutCount * timeout);
+}
+
 void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignment) {
   configure_partition(slot);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
@@ -123,17 +137,19 @@ void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignm
   const NodeId node_id = context_.options.node_id;
   const format::Membership& membership = slot.replica->get_protocol().get_membership();
   const bool is_needed =
-      assignment.includes_node(node_id) || (membership.epoch > assignment.membership.epoch &&
-                                            membership.find_member(node_id) != nullptr);
-  // A primary that still takes the replica for caught up could make it a member again, so it is
-  // silent for several failure timeouts before its files are deleted.
+      assignment.includes_node(node_id) ||
+      slot.heard_epoch > std::max(assignment.membership.epoch, membership.epoch) ||
+      (membership.epoch > assignment.membership.epoch &&
+       membership.find_member(node_id) != nullptr);
+  // A reconfiguration to earlier targets can still make it a member. Its files are deleted only
+  // after a primary has served without that for several failure timeouts.
   slot.replica->set_suspended(!is_needed);
   const MonotonicTime now = context_.loop.get_monotonic_time();
   if (is_needed) {
     slot.removal_time.reset();
   } else if (!slot.removal_time) {
-    slot.removal_time = now + (6 * context_.options.replica.failure_timeout);
-  } else if (*slot.removal_time <= now) {
+    slot.removal_time = now + (kRemovalTimeoutCount * context_.options.replica.failure_timeout);
+  } else if (*slot.removal_time <= slot.served_time) {
     remove_replica(slot.replica->get_group());
   }
 }

@@ -61,6 +61,7 @@ void ReplicaSet::handle_fatal_error(const Error& error) { dependencies_.node.sto
 
 void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
   if (HostedReplica* replica = find_replica(heartbeat.group)) {
+    if (replica->is_suspended()) observe_departed_group(heartbeat);
     replica->handle_heartbeat(sender, heartbeat);
     return;
   }

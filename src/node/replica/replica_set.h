@@ -97,6 +97,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::size_t cache_size = 0;
     // Set while the metadata does not name this node for the group.
     std::optional<MonotonicTime> removal_time;
+    // While removal_time is set: the last heartbeat of a serving primary, and the highest epoch.
+    MonotonicTime served_time;
+    MembershipEpoch heard_epoch;
   };
 
   // storage::ShardListener
@@ -125,6 +128,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
                         const std::optional<storage::VersionedContent>& checkpoint);
   void start_replica(Slot& slot);
   void reconcile_replica(GroupId group);
+  void observe_departed_group(const vsr::Heartbeat& heartbeat);
   void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
   void create_learner(GroupId group);
