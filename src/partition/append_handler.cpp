@@ -153,7 +153,7 @@ void AppendHandler::propose_entry() {
 }
 
 AppendReply AppendHandler::resolve_batch(BatchView batch) {
-  const ProducerTable& producers = context_.state.producers;
+  ProducerTable& producers = context_.state.producers;
   const Offset start_offset = context_.state.log.start_offset;
   if (const ProducerBatch* original = producers.find_original(batch)) {
     hit_probe<"partition.duplicate_batch">();
@@ -163,7 +163,7 @@ AppendReply AppendHandler::resolve_batch(BatchView batch) {
             .start_offset = start_offset};
   }
   ++context_.statistics.refused_batches;
-  const Status status = producers.classify_error(batch);
+  const Status status = producers.classify_error(batch, context_.get_log_time());
   return {.status = status == Status::kRetry ? get_refusal_status() : status,
           .start_offset = start_offset};
 }

@@ -18,6 +18,12 @@ bool ProducerTable::Slot::is_next_position(Position position) const {
   return position == expected || (position.epoch > expected.epoch && position.sequence == 0);
 }
 
+bool ProducerTable::Slot::is_later_position(Position position) const {
+  const Position expected = get_expected_position();
+  return position.epoch > expected.epoch ||
+         advance_sequence(position.sequence, -expected.sequence) <= INT32_MAX / 2;
+}
+
 void ProducerTable::apply_batch(BatchView batch, LogTime log_time) {
   Slot& slot = slots_[batch.get_producer_id()];
   if (slot.proposed_count > 0) --slot.proposed_count;
@@ -74,6 +80,7 @@ ProducerTable::Verdict ProducerTable::admit_batch(BatchView batch, bool can_appe
     slot.proposed_end = {position.epoch,
                          advance_sequence(position.sequence, batch.get_record_count())};
     slot.refused.reset();
+    slot.gap_time.reset();
     return Verdict::kAppend;
   }
   if (is_next || !slot.is_known()) {
@@ -97,21 +104,26 @@ const ProducerBatch* ProducerTable::find_original(BatchView batch) const {
   return nullptr;
 }
 
-Status ProducerTable::classify_error(BatchView batch) const {
+Status ProducerTable::classify_error(BatchView batch, LogTime log_time) {
   const auto found = slots_.find(batch.get_producer_id());
   if (found == slots_.end() || found->second.state.window.empty()) return Status::kRetry;
-  const Slot& slot = found->second;
+  Slot& slot = found->second;
   if (batch.get_producer_epoch() < slot.state.epoch) return Status::kInvalidProducerEpoch;
   // The gap is not the client's fault if a predecessor was refused, or has arrived since.
   const bool may_close_gap =
       slot.refused || slot.proposed_count > 0 || slot.is_next_position(get_position(batch));
-  return may_close_gap ? Status::kRetry : Status::kOutOfOrderSequence;
+  if (may_close_gap) return Status::kRetry;
+  if (!slot.is_later_position(get_position(batch))) return Status::kOutOfOrderSequence;
+  if (!slot.gap_time) slot.gap_time = log_time;
+  return log_time - *slot.gap_time < kSequenceGapTimeoutMs ? Status::kRetry
+                                                           : Status::kOutOfOrderSequence;
 }
 
 void ProducerTable::discard_proposals() {
   for (auto& [producer_id, slot] : slots_) {
     slot.proposed_count = 0;
     slot.refused.reset();
+    slot.gap_time.reset();
   }
   erase_unknown_producers();
 }

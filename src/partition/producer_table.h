@@ -16,6 +16,10 @@ inline constexpr std::size_t kProducerWindowSize = 5;
 // A primary refuses new producers at this count, because evicting one would admit its duplicates.
 inline constexpr std::size_t kMaxProducerCount = 100'000;
 
+// How long a gap in a producer's sequences gets a retriable error. When librdkafka changes leaders,
+// a batch can reach the new one before the retry of its predecessor.
+inline constexpr std::int64_t kSequenceGapTimeoutMs = 30'000;
+
 // Returns the sequence after record_count records, modulo 2^31.
 constexpr std::int32_t advance_sequence(std::int32_t sequence, std::int32_t record_count) {
   return static_cast<std::int32_t>((std::int64_t{sequence} + record_count) & INT32_MAX);
@@ -80,7 +84,7 @@ class ProducerTable {
   Verdict admit_batch(BatchView batch, bool can_append);
   const ProducerBatch* find_original(BatchView batch) const;
   // Returns the error of a deferred batch that has no original.
-  Status classify_error(BatchView batch) const;
+  Status classify_error(BatchView batch, LogTime log_time);
   // Forgets the proposed and the refused batches.
   void discard_proposals();
 
@@ -100,11 +104,14 @@ class ProducerTable {
     Position proposed_end;
     // The lowest batch that got a retriable error since the producer's last accepted batch.
     std::optional<Position> refused;
+    // When a batch first left a gap since then.
+    std::optional<LogTime> gap_time;
 
     bool is_known() const { return proposed_count > 0 || !state.window.empty(); }
     // Returns the start of a known producer's next batch.
     Position get_expected_position() const;
     bool is_next_position(Position position) const;
+    bool is_later_position(Position position) const;
   };
 
   static Position get_position(BatchView batch) {

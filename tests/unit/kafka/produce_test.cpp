@@ -114,6 +114,8 @@ TEST_F(Produce, AcceptsProducerThatRetriedOnAnotherConnection) {
   EXPECT_EQ(append_batch(make_idempotent(2)).error, kNotLeaderOrFollower);
   other.call_broker(make_idempotent(1));
   EXPECT_EQ(append_batch(make_idempotent(2)).base_offset, 2);
+  EXPECT_EQ(append_batch(make_idempotent(7)).error, kNotLeaderOrFollower);
+  world.run_for(30s);
   EXPECT_EQ(append_batch(make_idempotent(7)).error, kOutOfOrderSequenceNumber);
 }
 

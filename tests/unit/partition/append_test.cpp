@@ -76,12 +76,27 @@ TEST_F(Append, ChecksSequenceAndEpoch) {
   const auto get_status = [&](std::int32_t sequence, std::int16_t epoch) {
     return primary.append_batch(make_sequenced_batch(sequence, 1, epoch)).status;
   };
+  EXPECT_EQ(get_status(3, 1), Status::kRetry);
+  world.run_for(30s);
   EXPECT_EQ(get_status(3, 1), Status::kOutOfOrderSequence);
   EXPECT_EQ(get_status(0, 1), Status::kOutOfOrderSequence);
   EXPECT_EQ(get_status(2, 0), Status::kInvalidProducerEpoch);
   EXPECT_EQ(get_status(2, 2), Status::kOutOfOrderSequence);
   EXPECT_EQ(primary.append_batch(make_sequenced_batch(0, 2, 2)).base_offset, Offset{2});
   EXPECT_EQ(get_status(2, 1), Status::kInvalidProducerEpoch);
+}
+
+TEST_F(Append, BatchThatOvertakesRetryGetsNoSequenceError) {
+  primary.append_batch(make_sequenced_batch(0));
+  primary.submit_batch(make_sequenced_batch(1));
+  primary.start_view();
+  for (const int sequence : {2, 4}) {
+    EXPECT_EQ(primary.append_batch(make_sequenced_batch(sequence)).status, Status::kRetry);
+    world.run_for(29s);
+    EXPECT_EQ(primary.append_batch(make_sequenced_batch(sequence)).status, Status::kRetry);
+    EXPECT_EQ(primary.append_batch(make_sequenced_batch(sequence - 1)).status, Status::kOk);
+    EXPECT_EQ(primary.append_batch(make_sequenced_batch(sequence)).base_offset, Offset{sequence});
+  }
 }
 
 TEST_F(Append, SecondBatchDoesNotOvertakeLostFirstBatch) {
