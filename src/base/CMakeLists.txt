@@ -1,5 +1,4 @@
 vrlog_add_library(base Boost::headers Threads::Threads third_party::abseil ${isal_library})
-target_compile_definitions(vrlog_base PUBLIC FMT_HEADER_ONLY)
 
 # GCC unrolls the loops of XXH3 only at -O3 (journal/append-path.md).
 set_source_files_properties(checksum.cpp PROPERTIES COMPILE_OPTIONS -O3)
