@@ -88,11 +88,14 @@ std::vector<std::string> list_warnings(const ClusterView& view) {
   return warnings;
 }
 
-void add_node_blocker(std::span<const NodeId> nodes, std::string_view singular, std::string_view plural, std::vector<std::string>& blockers) {
-if (nodes.size() == 1) blockers.push_back(fmt::format("node {} {}", nodes.front(), singular));
-if (nodes.size() <= 1) return;
-const auto listed = nodes.first(std::min(nodes.size(), kMaxListedNodeCount));
-blockers.push_back(fmt::format("{} nodes {}: {}{}", nodes.size(), plural, join_values(listed, ", "), listed.size() < nodes.size() ? ", ..." : ""));
+void add_node_blocker(std::span<const NodeId> nodes, std::string_view singular,
+                      std::string_view plural, std::vector<std::string>& blockers) {
+  if (nodes.size() == 1) blockers.push_back(fmt::format("node {} {}", nodes.front(), singular));
+  if (nodes.size() <= 1) return;
+  const auto listed = nodes.first(std::min(nodes.size(), kMaxListedNodeCount));
+  blockers.push_back(fmt::format("{} nodes {}: {}{}", nodes.size(), plural,
+                                 join_values(listed, ", "),
+                                 listed.size() < nodes.size() ? ", ..." : ""));
 }
 
 // Each adds its fields to status, and its reasons against a restart to blockers.

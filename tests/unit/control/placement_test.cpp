@@ -68,8 +68,10 @@ TEST(Placement, IsWithinOneOfEvenForEveryShapeWithEqualRacks) {
           const Distribution distribution(cluster);
           EXPECT_LE(get_spread(distribution.replicas), 1);
           // Even replica counts can leave a small topic no node that lacks a primary.
-EXPECT_LE(get_spread(distribution.primaries), partition_count * replica_count < node_count ? 2 : 1);
-          EXPECT_TRUE(distribution.shared_rack_count == 0 || rack_count < replica_count); }
+          EXPECT_LE(get_spread(distribution.primaries),
+                    partition_count * replica_count < node_count ? 2 : 1);
+          EXPECT_TRUE(distribution.shared_rack_count == 0 || rack_count < replica_count);
+        }
       }
     }
   }
