@@ -20,6 +20,7 @@ constexpr int kGzipWindowBits = MAX_WBITS + 16;
 constexpr std::string_view kXerialMagic{"\x82SNAPPY\0", 8};
 // The magic, and two 4-byte version numbers.
 constexpr std::size_t kXerialHeaderSize = 16;
+constexpr std::size_t kMaxDoubledSize = std::size_t{2} << 20U;
 
 auto make_size_error(std::size_t max_size) {
   return make_error(ErrorCode::kNoSpace, "decompressed records exceed max_size={}", max_size);
@@ -27,6 +28,12 @@ auto make_size_error(std::size_t max_size) {
 
 auto make_codec_error(std::string_view codec, std::string_view cause) {
   return make_error(ErrorCode::kCorruption, "invalid {} data: {}", codec, cause);
+}
+
+// Doubling would take up to three times max_size. The unused part of a reservation is not resident.
+std::uint8_t* extend_output(BufferBuilder& output, std::size_t size, std::size_t max_size) {
+  if (output.size() > kMaxDoubledSize) output.reserve(max_size + 1);
+  return output.extend(size);
 }
 
 struct StreamProgress {
@@ -42,7 +49,8 @@ Result<Buffer> decompress_stream(std::string_view codec, Bytes input, std::size_
   while (true) {
     const std::size_t size = output.size();
     const std::size_t space = std::min(size + (4 * input.size()) + 256, max_size + 1 - size);
-    const StreamProgress progress = TRY(decode(input, MutableBytes(output.extend(space), space)));
+    const StreamProgress progress =
+        TRY(decode(input, MutableBytes(extend_output(output, space, max_size), space)));
     input = input.subspan(progress.consumed_size);
     output.truncate(size + progress.produced_size);
     if (output.size() > max_size) return make_size_error(max_size);
@@ -118,7 +126,7 @@ Result<> append_snappy_block(Bytes block, std::size_t max_size, BufferBuilder& o
     return make_codec_error("snappy", "malformed length");
   }
   if (size > max_size - output.size()) return make_size_error(max_size);
-  auto* destination = reinterpret_cast<char*>(output.extend(size));
+  auto* destination = reinterpret_cast<char*>(extend_output(output, size, max_size));
   if (!snappy::RawUncompress(input.data(), input.size(), destination)) {
     return make_codec_error("snappy", "malformed block");
   }
