@@ -120,3 +120,12 @@ def test_backups_that_the_log_has_filled_get_their_space_back(start_fault_cluste
     cluster.wait_until_recovered()
     cluster.produce_lines("other", ["line"])
     cluster.run_admin("cluster", "verify")
+
+
+def test_nothing_is_acknowledged_while_a_majority_of_disks_is_stalled(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE,
+                                  request_hold_timeout="500ms")
+    for node_id in cluster.node_ids:
+        wait_until(lambda: append_record(cluster, node_id) == 0, "an append")
+        with node_faults.stall_disks(cluster, list(set(cluster.node_ids) - {node_id})):
+            assert append_record(cluster, node_id) != 0

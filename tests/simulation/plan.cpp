@@ -56,7 +56,7 @@ Plan generate_plan(Random& random) {
   plan.fault_count = random.generate_between(2, 20);
   plan.max_fault_interval = choose_value<Duration>(random, {20ms, 300ms, 1500ms});
   plan.append_interval = plan.max_fault_interval / choose_value(random, {1, 2, 6});
-  plan.fast_batch_count = random.generate_bool(0.1) ? 500 : 25;
+  plan.fast_batch_count = random.generate_bool(0.1) ? INT32_MAX : 25;
   plan.network.latency = {.min = 20us,
                           .max = choose_value<Duration>(random, {100us, 1ms, 10ms}),
                           .spike_probability = choose_value(random, {0.0, 0.01}),

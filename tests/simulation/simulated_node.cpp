@@ -110,7 +110,8 @@ void SimulatedNode::pause_process(Duration duration) {
 
 void SimulatedNode::release_storage(bool has_successor, Function<void(node::Node&)> on_released) {
   if (!is_accepting_ || std::exchange(is_stopping_, true)) return;
-  scheduler_.schedule_event(kStopTimeout, [process = process_] { process->kill_process(); });
+  if (options_.replica.cold_start_quorum == vsr::ColdStartQuorum::kStrict)
+    scheduler_.schedule_event(kStopTimeout, [process = process_] { process->kill_process(); });
   post_call([has_successor, on_released = std::move(on_released)](node::Node& node) mutable {
     node.drain_primaries(
         1s, [&node, has_successor, on_released = std::move(on_released)](const Result<>&) mutable {
