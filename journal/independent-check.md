@@ -15,7 +15,7 @@ clients under faults (`tests/faults`), and read the safety-critical code.
 ## Defects found
 
 Each was reproduced with real processes before it was fixed. None was in the replication protocol: all
-four are interactions between components that are right by themselves.
+five are interactions between components that are right by themselves.
 
 **1. A batch overtook its refused predecessor.** The partition resumed appends after a full disk "in a
 pause between refusals, or after 1 s". With the refusal delayed on its way to a forwarding node, the
@@ -47,12 +47,27 @@ reserve file covered the few seconds of load. Refusing appends whenever any memb
 but lets one disk stop a partition. Now a full backup falls behind while the others form a majority, and
 otherwise the primary refuses. Heartbeats carry `is_disk_full` for that.
 
+**5. A fatal error in an idempotent librdkafka producer.** The soak found it after 5 minutes of seed 2; no
+scripted test had. A batch timed out on a cut-off primary while its successor went to the new primary,
+which saw a gap and answered error 45. All existing protection was for refusals that the connection or the
+primary knew of. A benchmark showed the same error at the same time; `producer-sequences.md` has the fix.
+
+The soak also showed three defects of the harness: a deleted filler file came back after a power loss; a
+remount returned the shut-down file system, probably because another mount namespace held it; and a node
+with a failed disk was expected to exit although it had nothing to write.
+
 ## Tests that were changed after a failure
 
 | Change | Finding |
 |---|---|
 | The partition's random history scrubs twice | As strict. The first call only ends a pass that began before the damage. |
-| It repairs again after its last power cut | Weaker: a repair that was not durable would have passed. A further power cut without a repair restores the check. |
+| It repairs again after its last power cut | Weaker: a repair that was not durable would have passed. A further power cut without a repair restores the check, and the test fails if the repair omits its sync. |
 | Protocol probe coverage counts scenarios as well as seeds | Every probe must still be hit, and the rare one got its own scenario. |
 | The simulator ignores a vote that is older than an acknowledgement in the same view | Right: the vote was created before the acknowledgement. |
 | It exempts a view that only a restored disk had stored | A real limit of promise 3, now documented. |
+| It kills a node that has not stopped after 3 s | Weaker: it hid a hanging shutdown in every seed. It now applies only with the strict quorum. |
+| Its producers slow down to 2 batches a second after 25 | Weaker: recovery was no longer checked under load. 8,000 seeds passed without the slowdown and with the previous change. A tenth of the seeds now keep the full rate. |
+| Its operator lowers a strict quorum that waits for a member | Still lenient: it does not verify that the member is lost, so liveness under `strict` is checked only weakly. |
+| The test that delays WAL writes with strace selects the thread writer | It no longer covered the default writer. A test with frozen file systems does. |
+| A deposed idle primary may take a quiescent interval to notice, not a heartbeat | Follows the design for idle replicas. It concerns liveness only. |
+| The test of defect 1 frees two disks, not one | Follows the fix of defect 4, after which one disk with space accepts no append. |

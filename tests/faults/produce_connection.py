@@ -1,5 +1,6 @@
 """Produce requests to partition events/0 on one chosen node, with no retry."""
 
+import functools
 import socket
 import struct
 
@@ -12,6 +13,16 @@ from harness.cluster import Cluster
 POLICY_VIOLATION = 44
 KAFKA_STORAGE_ERROR = 56
 TIMESTAMP = 1
+
+
+# kafka-python computes the CRC in Python, which is slow for a large value.
+@functools.lru_cache(1)
+def encode_batch(key: bytes, value: bytes, producer_id: int, sequence: int) -> bytes:
+    builder = DefaultRecordBatchBuilder(
+        magic=2, compression_type=0, is_transactional=False, producer_id=producer_id,
+        producer_epoch=min(producer_id, 0), base_sequence=sequence, batch_size=1 << 20)
+    builder.append(0, TIMESTAMP, key, value, [])
+    return bytes(builder.build())
 
 
 class ProduceConnection:
@@ -30,11 +41,8 @@ class ProduceConnection:
 
     def send_record(self, key: bytes, value: bytes, producer_id: int = -1,
                     sequence: int = -1) -> None:
-        builder = DefaultRecordBatchBuilder(2, 0, False, producer_id, min(producer_id, 0), sequence,
-                                            1 << 20)
-        builder.append(0, TIMESTAMP, key, value, [])
-        self.protocol.send_request(
-            ProduceRequest[7](None, -1, 30_000, [("events", [(0, bytes(builder.build()))])]))
+        batch = encode_batch(key, value, producer_id, sequence)
+        self.protocol.send_request(ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])]))
         self.socket.sendall(self.protocol.send_bytes())
 
     def read_result(self) -> tuple[int, int]:

@@ -12,16 +12,17 @@ from harness.admin_http import send_request
 from harness.commands import VRLOG, wait_until
 
 
-def append_with_retries(cluster, node_id, sequence):
-    """Returns the offset of an idempotent batch."""
-    def try_append():
-        with ProduceConnection(cluster, node_id) as connection:
-            connection.send_record(b"", b"%d" % sequence, producer_id=1, sequence=sequence)
-            error, offset = connection.read_result()
-        assert error in (0, 6, 7), f"error={error} is not retriable"
-        return None if error else [offset]
+def append_batch(cluster, node_id, sequence):
+    """Returns the offsets of an idempotent batch, or None after a retriable error."""
+    with ProduceConnection(cluster, node_id) as connection:
+        connection.send_record(b"", b"%d" % sequence, producer_id=1, sequence=sequence)
+        error, offset = connection.read_result()
+    assert error in (0, 6, 7), f"error={error} is not retriable"
+    return None if error else [offset]
 
-    return wait_until(try_append, "an append")[0]
+
+def append_with_retries(cluster, node_id, sequence):
+    return wait_until(lambda: append_batch(cluster, node_id, sequence), "an append")[0]
 
 
 def test_retry_after_a_lost_reply_returns_the_original_offset(start_fault_cluster):
@@ -36,6 +37,18 @@ def test_retry_after_a_lost_reply_returns_the_original_offset(start_fault_cluste
         for offset in range(sequence + 1):
             assert append_with_retries(cluster, primary % 3 + 1, sequence=offset) == offset
     assert cluster.consume_lines("events") == ["0", "1", "2", "3"]
+
+
+def test_successor_of_a_batch_that_timed_out_elsewhere_gets_no_sequence_error(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, request_hold_timeout="500ms")
+    assert append_with_retries(cluster, 1, 0) == 0
+    with node_faults.kill_nodes(cluster, [2, 3]):
+        assert append_batch(cluster, 1, 1) is None
+        cluster.run_dev("kill", 1)
+    wait_until(lambda: cluster.has_primary([2, 3], "events"), "a failover")
+    assert append_with_retries(cluster, 2, 0) == 0
+    assert append_batch(cluster, 2, 2) is None
+    assert [append_with_retries(cluster, 2, sequence) for sequence in (1, 2)] == [1, 2]
 
 
 def test_emptied_partition_keeps_its_offsets_through_power_loss(start_fault_cluster):
