@@ -101,11 +101,14 @@ void ReplicaSet::reconcile_replica(GroupId group) {
   if (slot.state == SlotState::kChanging) return;
   if (metadata_->is_topic_deleted(group.topic)) {
     remove_replica(group);
-  } else if (assignment != nullptr && slot.replica) {
+    return;
+  }
+  if (assignment == nullptr) return;
+  if (slot.replica) {
     apply_assignment(slot, *assignment);
-  } else if (assignment != nullptr && !assignment->includes_node(node_id)) {
+  } else if (!assignment->includes_node(node_id)) {
     remove_replica(group);
-  } else if (assignment != nullptr && assignment->membership.find_member(node_id) == nullptr) {
+  } else if (assignment->membership.find_member(node_id) == nullptr) {
     // An unusable replica waits for a primary's heartbeat, which only members receive.
     create_learner(group);
   }
