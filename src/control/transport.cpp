@@ -72,8 +72,9 @@ void Transport::start_call(NodeId node, RequestBody request, Duration timeout,
   });
   timer->start_timer(timeout);
   calls_[call_id] = {.node = node, .timer = std::move(timer), .on_reply = std::move(on_reply)};
-  const Call call{.call_id = call_id, .body = std::move(request)};
-  send_request(node, call);
+  Message message = Call{.call_id = call_id};
+  std::get<Call>(message).body = std::move(request);
+  send_request(node, message);
 }
 
 void Transport::deliver_locally(const Buffer& frame) {
