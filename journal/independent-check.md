@@ -69,5 +69,7 @@ with a failed disk was expected to exit although it had nothing to write.
 | Its producers slow down to 2 batches a second after 25 | Weaker: recovery was no longer checked under load. 8,000 seeds passed without the slowdown and with the previous change. A tenth of the seeds now keep the full rate. |
 | Its operator lowers a strict quorum that waits for a member | Still lenient: it does not verify that the member is lost, so liveness under `strict` is checked only weakly. |
 | The test that delays WAL writes with strace selects the thread writer | It no longer covered the default writer. A test with frozen file systems does. |
-| A deposed idle primary may take a quiescent interval to notice, not a heartbeat | Follows the design for idle replicas. It concerns liveness only. |
+| A deposed idle primary may take a quiescent interval to notice, not a heartbeat | Follows the design for idle replicas. A second test holds a primary that has a request to the old bound. |
+| Placement allows a spread of two primaries for any small topic | Too wide: one shape needs it. Only that shape is now exempt. |
+| The limit on buffered input rose from 128 to 138 MiB | Right: it follows from the budget, two completing requests and one read a connection. The cap on address space is unchanged. |
 | The test of defect 1 frees two disks, not one | Follows the fix of defect 4, after which one disk with space accepts no append. |

@@ -190,19 +190,39 @@ TEST_F(Reconfiguration, RefusesMembersThatCannotFormAMajority) {
   EXPECT_EQ(get_error({self, {.node = kNode4}, {.node = kNode5}}), ErrorCode::kFailedPrecondition);
 }
 
-TEST_F(Reconfiguration, PrimaryThatMissedAnEpochStopsLeadingAtTheFirstHeartbeat) {
-  SimulatedGroup& group = start_group({.spare_count = 1});
-  group.isolate_node(kNode1);
-  group.get_node(kNode1).pause_process(3s);
-  group.target_nodes = {kNode2, kNode3, kNode4};
-  group.run_for(2s);
-  group.target_nodes = {kNode1, kNode2, kNode3};
-  group.blocked_links.clear();
-  ASSERT_TRUE(group.get_replica(kNode1).get_leading_view());
-  EXPECT_TRUE(
-      group.run_until([&] { return !group.get_replica(kNode1).get_leading_view(); },
-                      1s + (kQuiescentIntervalFactor * group.options.replica.failure_timeout)));
-  expect_convergence();
+class MissedEpoch : public Reconfiguration {
+ protected:
+  // Node 1 is paused while it is removed from the group, and resumes a second after the return.
+  SimulatedGroup& remove_paused_primary() {
+    SimulatedGroup& group = start_group({.spare_count = 1});
+    group.isolate_node(kNode1);
+    group.get_node(kNode1).pause_process(3s);
+    group.target_nodes = {kNode2, kNode3, kNode4};
+    group.run_for(2s);
+    group.target_nodes = {kNode1, kNode2, kNode3};
+    group.blocked_links.clear();
+    EXPECT_TRUE(group.get_replica(kNode1).get_leading_view());
+    return group;
+  }
+
+  void expect_end_of_leadership(SimulatedGroup& group, Duration timeout) {
+    EXPECT_TRUE(
+        group.run_until([&] { return !group.get_replica(kNode1).get_leading_view(); }, timeout));
+    expect_convergence();
+  }
+};
+
+TEST_F(MissedEpoch, IdlePrimaryStopsLeadingWithinAQuiescentInterval) {
+  SimulatedGroup& group = remove_paused_primary();
+  expect_end_of_leadership(group,
+                           1s + (kQuiescentIntervalFactor * group.options.replica.failure_timeout));
+}
+
+TEST_F(MissedEpoch, PrimaryWithARequestStopsLeadingAtTheFirstHeartbeat) {
+  SimulatedGroup& group = remove_paused_primary();
+  group.run_for(1001ms);
+  group.propose_command(kNode1);
+  expect_end_of_leadership(group, kHeartbeatInterval);
 }
 
 TEST_F(Reconfiguration, NextPrimaryCommitsAnInheritedEntry) {
