@@ -144,14 +144,15 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   }
   // Clients refresh their metadata when a leader's connection breaks, which is before the view
   // change ends, and then not for a second. Any replica can hold and forward their requests
-  // meanwhile.
+  // meanwhile. It is the one least likely to lead next: librdkafka can stay with the dead node
+  // until the named leader changes again (journal/metadata-after-leader-exit.md).
   if (has_just_exited(info.leader)) {
     std::vector<NodeId> successors = info.replicas;
     std::ranges::rotate(successors, std::ranges::find(successors, info.leader));
     std::erase_if(successors, [this](NodeId node) {
       return has_just_exited(node) || view_.down_nodes.contains(node);
     });
-    if (!successors.empty()) info.leader = successors.front();
+    if (!successors.empty()) info.leader = successors.back();
   }
   return info;
 }

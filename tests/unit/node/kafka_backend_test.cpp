@@ -15,7 +15,7 @@ struct UnusedServices : NodeServices {
   void report_disk_rollback(std::string /*reason*/) override {}
 };
 
-TEST(KafkaBackend, NamesNextReplicaWhileLeaderHasJustExited) {
+TEST(KafkaBackend, NamesLastSuccessorWhileLeaderHasJustExited) {
   const GroupId group{kFirstUserTopic, 0};
   const auto assignment = std::make_shared<control::Assignment>();
   assignment->membership.members = {{NodeId(1)}, {NodeId(2)}, {NodeId(3)}};
@@ -33,9 +33,9 @@ TEST(KafkaBackend, NamesNextReplicaWhileLeaderHasJustExited) {
   KafkaBackend backend(options, loop, view, services);
 
   view.reset_times[NodeId(2)] = loop.get_monotonic_time();
-  EXPECT_EQ(backend.describe_partition(group).leader, NodeId(3));
-  view.down_nodes = {NodeId(3)};
   EXPECT_EQ(backend.describe_partition(group).leader, NodeId(1));
+  view.down_nodes = {NodeId(1)};
+  EXPECT_EQ(backend.describe_partition(group).leader, NodeId(3));
   world.run_for(3s);
   EXPECT_EQ(backend.describe_partition(group).leader, NodeId(2));
 }
