@@ -27,6 +27,7 @@ run: build
 test: test-packages build/tools/promtool
 	$(call build_targets,release,all)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
+	$(PYTHON) scripts/build_releases.py $(JOBS) --patches tests/compatibility/releases/patches
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
 build-sanitizers: test-packages
