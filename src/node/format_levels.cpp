@@ -59,7 +59,9 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
     }
     report_.is_disk_full = std::ranges::any_of(reports, &ShardReport::is_disk_full);
     const bool is_converted = std::ranges::all_of(reports, &ShardReport::is_converted);
-    if (is_converted) report_.converted_version = metadata->version;
+    if (is_converted && !(has_older_writes_ && report_.format_level == report_.format_floor) &&
+        metadata->formats.level == report_.format_level)
+      report_.converted_version = metadata->version;
 
     const control::FormatState& formats = metadata->formats;
     // A rollback can race with finalize and leave this build metadata with a floor above its range.
@@ -73,7 +75,9 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
     if (can_follow && (floor > report_.format_floor || formats.level != report_.format_level)) {
       set_levels(formats.level, floor);
     } else if (can_follow && formats.floor < report_.format_floor && is_converted) {
-      lower_floor(formats.floor);
+      purge_shards(formats.floor);
+    } else if (has_older_writes_ && is_converted && report_.format_level == report_.format_floor) {
+      purge_shards(report_.format_floor);
     } else {
       is_busy_ = false;
     }
@@ -86,13 +90,14 @@ void FormatLevels::set_levels(FormatVersion level, FormatVersion floor) {
   store_.set_format_levels(level, floor, [=, this] {
     log_info("event=format_levels_changed level={} floor={}", level, floor);
     all_shards_.post_to_all([level](Shard& shard) { shard.set_format_level(level); });
+    has_older_writes_ |= level > report_.format_level;
     report_.format_level = level;
     report_.format_floor = floor;
     is_busy_ = false;
   });
 }
 
-void FormatLevels::lower_floor(FormatVersion floor) {
+void FormatLevels::purge_shards(FormatVersion floor) {
   const auto purged_count = std::make_shared<std::atomic<std::size_t>>();
   const auto purge = [floor, purged_count](Shard& shard, Task on_done) {
     if (shard.get_replicas() == nullptr) return;
@@ -104,7 +109,9 @@ void FormatLevels::lower_floor(FormatVersion floor) {
   };
   shards_.run_on_all(purge, lifetime_.guard_callback([=, this] {
     is_busy_ = *purged_count == shards_.shards.size();
-    if (is_busy_) set_levels(report_.format_level, floor);
+    if (!is_busy_) return;
+    has_older_writes_ = false;
+    set_levels(report_.format_level, floor);
   }));
 }
 

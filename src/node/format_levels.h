@@ -19,7 +19,8 @@ class FormatLevels {
 
  private:
   void set_levels(FormatVersion level, FormatVersion floor);
-  void lower_floor(FormatVersion floor);
+  // Clears the WAL of every shard, and then sets the floor.
+  void purge_shards(FormatVersion floor);
 
   const ShardSet& shards_;
   // Includes the frontends.
@@ -27,6 +28,8 @@ class FormatLevels {
   storage::NodeStore& store_;
   control::NodeReport report_;
   bool is_busy_ = false;
+  // The level has risen since the last purge. A release without the old version refuses such a WAL.
+  bool has_older_writes_ = false;
   Lifetime lifetime_;
 };
 
