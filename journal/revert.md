@@ -25,6 +25,24 @@ The fourth was also reproduced with releases 1.0 and 1.1.
   its refusal. Refusals are now encoded in the receiver's range.
 - An old binary never reached the message that names `upgrade revert`, because the node record's own
   envelope was already too new. The envelope's error now gives that step.
+- Finalize left older bytes behind, which a release without format 1 refused: the producer ID file, and
+  the WAL of an idle shard. Both are now converted. With the WAL purge 3 of 3 rolls passed, and without
+  it 0 of 3. A crash during finalize can skip the purge; a clean restart then moves the WAL's tail.
+- A revert right after its obstacle was removed saw the primary's previous report. The command now tries
+  once more after 2 s.
+
+## Measurements
+
+The machine had 32 vCPUs and a load average of 70 to 230 from other work.
+
+| Run | Result |
+|---|---|
+| Random plans of 8 steps on releases 1.0 to 1.2 | 100 of 100 and 175 of 175 passed, on two revisions that both precede the WAL purge at finalize |
+| Simulator seeds with the real formats 1 to 3, on four revisions | 8,600 of 8,600 passed |
+| Longest stall at 22,500 appends/s during revert, two runs | 73 and 91 ms; 33 and 77 ms outside it |
+| The same during finalize | 61 and 76 ms; 36 and 54 ms outside it |
+
+The stalls miss the target of 25 ms, but so does the steady state at that load. They need an idle machine.
 
 ## DeleteRecords
 
