@@ -47,3 +47,35 @@ client which does not ask again has its requests forwarded until its next refres
 
 Each run killed 3 of 9 nodes under 16 producers. The load average was about 200 for the first row and 150 for the second.
 The same sequence of answers remains possible while the true primary is known to some nodes only.
+
+## The remaining stalls
+
+Stalls of 0.5 to 3 s remained. The debug log of librdkafka 2.0.2 showed two causes. The idempotent producer's drain
+and the dead broker's presence in the broker list, both suspected, played no part in it.
+
+**The client sees the exit first.** Its connection closed at .020 s, a response at .035 s still named the dead node,
+and its next request came at .979 s. Metadata now waits for one round trip to each peer (`LivenessChecker`), which a
+dying process answers with a reset. A fixed delay was rejected, because it would hold the connection's appends at
+every refresh.
+
+**The client backs off from a node that is up again.** Each refused attempt multiplies its reconnect delay by four
+(590 ms, 2,191 ms, about 7 s). If another node exits before that delay ends and its partitions move to the restarted
+one, they stall for the rest: 3,408 ms in one trace. The first cause provokes the extra attempt, but consumers also
+make it without. Never naming a recently restarted node was rejected from the source, not measured: of three nodes the
+client would keep one connection, and after losing that it refreshes only on its one-second timer. Instead, a client
+that polls Metadata is told to use the answering node. In two traces that replaced waits of 1,638 and 1,449 ms with
+855 and 788 ms.
+
+Longest stall in ms of each of 12 events: four 3-node clusters, each node down for 3 s in turn, 2,000 appends/s, at a
+load average of 150 to 200 on 32 vCPUs. The two changes were not measured separately, and both builds
+named the next member, not the last.
+
+| Event | Before | After |
+|---|---|---|
+| SIGKILL, producers | 197 to 868 | 125 to 270 |
+| SIGKILL, consumer | 84 to 1,180 | 73 to 901 |
+| SIGTERM, producers | 95 to 573 | 145 to 295 |
+| SIGTERM, consumer | 74 to 356 | 60 to 188 |
+
+A consumer stall of 3,113 ms after SIGTERM, seen once in `make bench`, did not recur in 15 events before the change.
+The second cause fits it.

@@ -39,10 +39,18 @@ The first model had 643,246 states with one entry and did not finish with two (o
 Merging steps that nothing can observe between, and exploring only the start of the last view,
 brought two entries to 519,957.
 
+## A sole member
+
+A disk restored from a one-member epoch has no peer to ask, and resumed that epoch even if the group
+had grown. The protocol simulator found this in 3 of about 15,000 seeds; it still excludes such
+restores. The replica now waits for the control group. No new message was needed: metadata that
+contains this process's registration is newer than the boot, and a primary ends an epoch only while
+the assignment shows a move. `test_restored_sole_member.py` checks it; the model does not.
+
 ## Not solved
 
-- A disk restored from a one-member epoch has no peer to ask, and resumes that epoch even if the
-  group has grown since. The simulator found this in 3 of about 15,000 seeds before such restores
-  were excluded from it.
+- A restored sole member of the control group can only wait for peers, for 5 s. When they do connect,
+  it stays recovering, but it did not catch up in 60 s. The likely cause, not verified, is that its old
+  metadata has no address for them. An empty directory recovers the node.
 - A restored replica that becomes a new incarnation is, until the reconfiguration commits, a lost
   member. If a second member of three finds an undecidable tail in that window, the group waits.

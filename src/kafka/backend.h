@@ -37,6 +37,8 @@ struct PartitionInfo {
   LeaderEpoch leader_epoch;
   std::vector<NodeId> replicas;
   std::vector<NodeId> in_sync_replicas;
+  // leader refused connections so recently that a client may still be backing off from it.
+  bool was_leader_down = false;
 };
 
 struct TopicSetting {
@@ -95,6 +97,8 @@ class Backend {
   // Returns every supported key with its effective value.
   virtual std::vector<TopicSetting> list_topic_settings(TopicId id) const = 0;
 
+  // Runs on_done once describe_partition reflects the exit of any peer that preceded this call.
+  virtual void check_peers(Task on_done) { on_done(); }
   // group is a partition of a visible topic or of kConsumerGroupTopic.
   virtual PartitionInfo describe_partition(GroupId group) = 0;
   // Returns whether to pass requests for group to the router, which may forward them. Otherwise the

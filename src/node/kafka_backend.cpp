@@ -17,6 +17,8 @@ constexpr Duration kMetadataCacheLifetime = 200ms;
 constexpr Duration kMetadataLoadTimeout = 1s;
 // Long enough for a view change and for the report of its result.
 constexpr Duration kResetLifetime = 2s;
+// librdkafka's default reconnect.backoff.max.ms.
+constexpr Duration kMaxClientReconnectBackoff = 10s;
 
 kafka::BrokerInfo to_broker(const control::NodeInfo& node) {
   return {.node = node.id, .address = node.kafka_address, .rack = node.rack};
@@ -154,6 +156,9 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
     });
     if (!successors.empty()) info.leader = successors.back();
   }
+  const auto refusal = view_.refusal_times.find(info.leader);
+  info.was_leader_down = !is_redirecting_ && refusal != view_.refusal_times.end() &&
+                         loop_.get_monotonic_time() < refusal->second + kMaxClientReconnectBackoff;
   return info;
 }
 

@@ -12,8 +12,12 @@ namespace vrlog::node {
 class KafkaBackend final : public kafka::Backend {
  public:
   KafkaBackend(const NodeOptions& options, io::EventLoop& loop, const ClusterView& view,
-               NodeServices& node)
-      : options_(options), loop_(loop), view_(view), node_(node) {}
+               NodeServices& node, Function<void(Task)> peer_check)
+      : options_(options),
+        loop_(loop),
+        view_(view),
+        node_(node),
+        peer_check_(std::move(peer_check)) {}
 
   // Follows each change of the view's metadata. No batch may exceed max_command_size once packed.
   void index_topics(std::size_t max_command_size);
@@ -22,6 +26,8 @@ class KafkaBackend final : public kafka::Backend {
 
   // The control group has confirmed the metadata, which counts as current until deadline.
   void confirm_metadata(MonotonicTime deadline) { confirmation_deadline_ = deadline; }
+
+  bool has_just_exited(NodeId node) const;
 
   kafka::MetadataState get_metadata_state() const override;
   ClusterId get_cluster_id() const override { return view_.metadata->cluster_id; }
@@ -33,6 +39,7 @@ class KafkaBackend final : public kafka::Backend {
   const kafka::TopicInfo* find_topic(std::string_view name) const override;
   const kafka::TopicInfo* find_topic_by_id(TopicId id) const override;
   std::vector<kafka::TopicSetting> list_topic_settings(TopicId id) const override;
+  void check_peers(Task on_done) override { peer_check_(std::move(on_done)); }
   kafka::PartitionInfo describe_partition(GroupId group) override;
   bool should_serve(GroupId group, bool can_follow_hint) override;
   std::uint32_t get_coordinator_partition_count() override;
@@ -41,12 +48,11 @@ class KafkaBackend final : public kafka::Backend {
   std::optional<kafka::Account> find_account(std::string_view user_name) const override;
 
  private:
-  bool has_just_exited(NodeId node) const;
-
   const NodeOptions& options_;
   io::EventLoop& loop_;
   const ClusterView& view_;
   NodeServices& node_;
+  Function<void(Task)> peer_check_;
   std::map<TopicId, kafka::TopicInfo> topics_;
   // The keys are the names in topics_.
   absl::flat_hash_map<std::string_view, const kafka::TopicInfo*> topics_by_name_;

@@ -29,7 +29,7 @@ Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
                .exchange = exchange_,
                .list_candidates = std::bind_front(&Shard::list_candidates, this)}),
       caller_(options.node_id, loop, peers_, std::bind_front(&Shard::call_local_replica, this)),
-      backend_(options, loop, view_, node),
+      backend_(options, loop, view_, node, std::bind_front(&Shard::check_peers, this)),
       server_(kafka::create_server(options.kafka, loop, router_, backend_)) {}
 
 Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
@@ -149,6 +149,29 @@ std::vector<NodeId> Shard::list_candidates(GroupId group) {
   return candidates;
 }
 
+void Shard::check_peers(Task on_done) {
+  // In a larger cluster, only the nodes that share a group with this shard are checked.
+  constexpr std::size_t kMaxFullyCheckedNodeCount = 16;
+  const bool checks_all = view_.metadata->nodes.size() <= kMaxFullyCheckedNodeCount;
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : view_.metadata->nodes) {
+    if (id != options_.node_id &&
+        (checks_all || network_->is_connected(id, net::Lane::kReplication)) &&
+        !view_.down_nodes.contains(id) && !backend_.has_just_exited(id)) {
+      nodes.push_back(id);
+    }
+  }
+  router_.get_liveness_checker().check_nodes(nodes, std::move(on_done));
+}
+
+void Shard::record_reset(const net::Disconnection& disconnection) {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  view_.reset_times[disconnection.node] = now;
+  if (disconnection.lane == net::Lane::kReplication && !disconnection.was_connected)
+    view_.refusal_times[disconnection.node] = now;
+  ++view_.generation;
+}
+
 void Shard::execute_request(RoutedRequest& request, ReplyAddress reply_address) {
   if (HostedReplica* replica = find_replica(request.group)) {
     replica->handle_request(request, std::move(reply_address));
@@ -193,15 +216,15 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
 void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   if (position_.index == 0) node_.get_agent().handle_disconnected(disconnection);
   if (disconnection.lane == net::Lane::kRequest) {
+    if (disconnection.was_reset && router_.get_liveness_checker().is_probing(disconnection.node))
+      record_reset(disconnection);
     router_.handle_disconnection(disconnection);
   } else if (disconnection.lane == net::Lane::kBulk) {
     caller_.handle_disconnection(disconnection.node);
   } else if (disconnection.was_reset && storage_) {
     for (std::uint32_t index = 0; index < position_.count + options_.frontend_count; ++index) {
-      node_.get_shard(index).post_task([node = disconnection.node](Shard& shard) {
-        shard.view_.reset_times[node] = shard.loop_.get_monotonic_time();
-        ++shard.view_.generation;
-      });
+      node_.get_shard(index).post_task(
+          [disconnection](Shard& shard) { shard.record_reset(disconnection); });
     }
     storage_->replicas.broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_reset(disconnection.node, now);

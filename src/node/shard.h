@@ -85,6 +85,8 @@ class Shard final : net::PeerHost, RequestHandler {
   HostedReplica* find_replica(GroupId group) const;
   void call_local_replica(GroupId group, const CallArguments& arguments, CallCallback on_done);
   std::vector<NodeId> list_candidates(GroupId group);
+  void check_peers(Task on_done);
+  void record_reset(const net::Disconnection& disconnection);
   void handle_tick();
 
   const NodeOptions& options_;

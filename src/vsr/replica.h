@@ -123,6 +123,11 @@ class Replica {
   void add_membership_hint(const format::Membership& membership, MonotonicTime now);
   // A peer has proved that this disk is an old copy.
   void mark_restored(MonotonicTime now);
+  // The disk is restored and this replica is its epoch's only member, so no other member can tell
+  // it that the epoch has ended. It stays recovering until the host calls confirm_epoch.
+  bool needs_epoch_confirmation() const;
+  // Since this boot, the host has learned that the group never left the replica's present epoch.
+  void confirm_epoch(MonotonicTime now);
   // The disk is restored and the group serves without this replica. The host replaces it with a
   // Replica built from make_reincarnated_state.
   bool needs_new_incarnation() const;
@@ -345,6 +350,7 @@ class Replica {
   const Op recorded_commit_;
   bool is_head_unknown_;
   bool is_restored_;
+  std::optional<MembershipEpoch> confirmed_epoch_;
   // The replica is new, or has joined a view since it booted.
   bool is_confirmed_;
   bool is_diverged_ = false;

@@ -70,7 +70,26 @@ std::size_t Replica::count_reported_members() const {
 // If true, every member rejects the votes of this replica's earlier boots, and none had reached
 // the current view before it did so.
 bool Replica::is_above_view_floor() const {
-  return view_ > view_floor_ && count_reported_members() == membership_.members.size();
+  return view_ > view_floor_ && count_reported_members() == membership_.members.size() &&
+         !needs_epoch_confirmation();
+}
+
+bool Replica::needs_epoch_confirmation() const {
+  return is_restored_ && membership_.members.size() == 1 && is_member() &&
+         confirmed_epoch_ != membership_.epoch;
+}
+
+void Replica::confirm_epoch(MonotonicTime now) {
+  advance_clock(now);
+  const auto is_in_later_epoch = [this](const Peer& peer) {
+    return peer.heartbeat.view.epoch > membership_.epoch;
+  };
+  if (membership_hint_.epoch > membership_.epoch || peers_.count_peers(is_in_later_epoch) > 0)
+    return;
+  hit_probe<"vsr.restored_epoch_confirmed">();
+  log_info("event=epoch_confirmed group={} epoch={}", group_, membership_.epoch);
+  confirmed_epoch_ = membership_.epoch;
+  advance_protocol();
 }
 
 bool Replica::may_join_view() const {
@@ -86,6 +105,7 @@ void Replica::mark_restored(MonotonicTime now) {
   if (is_restored_) return;
   log_warning("event=replica_restored group={} view={}", group_, view_);
   is_restored_ = true;
+  confirmed_epoch_.reset();
   view_floor_ = std::max(view_floor_, view_);
   writes_.mark_state_changed();
   leave_normal_status("the disk is an old copy");

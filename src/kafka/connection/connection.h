@@ -35,6 +35,10 @@ class Connection final : public io::StreamHandler {
   io::Address get_remote_address() const { return stream_->get_remote_address(); }
   Session& get_session() { return session_; }
   bool is_authenticated() const;
+  // Records a Metadata response, and returns the time of the previous one.
+  std::optional<MonotonicTime> exchange_metadata_time(MonotonicTime now) {
+    return std::exchange(metadata_time_, now);
+  }
 
   // Sends the response to the current Call.
   void finish_call(const Buffer& header, const std::vector<Buffer>& body);
@@ -91,6 +95,7 @@ class Connection final : public io::StreamHandler {
   MonotonicTime accept_time_;
   MonotonicTime incomplete_since_;
   MonotonicTime output_queued_since_;
+  std::optional<MonotonicTime> metadata_time_;
 
   bool has_new_output_ = false;
   bool is_dispatching_ = false;

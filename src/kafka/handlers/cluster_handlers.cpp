@@ -1,5 +1,6 @@
 #include <set>
 
+#include "kafka/connection/connection.h"
 #include "kafka/handlers/authorized_operations.h"
 #include "kafka/handlers/handlers.h"
 
@@ -7,6 +8,9 @@ namespace vrlog::kafka {
 namespace {
 
 using namespace protocol;
+
+constexpr Duration kMinPollingInterval = 50ms;
+constexpr Duration kMaxPollingInterval = 3500ms;
 
 std::string format_cluster_id(const Backend& backend) {
   return fmt::format("{:016x}", backend.get_cluster_id());
@@ -18,7 +22,7 @@ std::vector<std::int32_t> to_broker_ids(const std::vector<NodeId>& nodes) {
   return ids;
 }
 
-MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic) {
+MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic, bool is_polling) {
   MetadataTopic result{.name = topic.name, .topic_id = context.make_topic_uuid(topic.id)};
   for (std::uint32_t index = 0; index < topic.partition_count; ++index) {
     const PartitionInfo partition = context.backend.describe_partition({topic.id, index});
@@ -29,7 +33,9 @@ MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic) {
     if (partition.leader == NodeId{}) {
       entry.error = kLeaderNotAvailable;
     } else {
-      entry.leader_id = partition.leader.value;
+      // This node forwards for a client that is probably waiting to reconnect to the leader.
+      const bool should_forward = is_polling && partition.was_leader_down;
+      entry.leader_id = (should_forward ? context.options.node_id : partition.leader).value;
       entry.leader_epoch = partition.leader_epoch.value;
     }
   }
@@ -37,7 +43,8 @@ MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic) {
 }
 
 std::vector<MetadataTopic> describe_named_topics(const Call& call,
-                                                 const std::vector<MetadataRequestTopic>& queries) {
+                                                 const std::vector<MetadataRequestTopic>& queries,
+                                                 bool is_polling) {
   std::vector<MetadataTopic> topics;
   // Repeating a name must not multiply the size of the response.
   std::set<TopicId> described_topics;
@@ -53,13 +60,13 @@ std::vector<MetadataTopic> describe_named_topics(const Call& call,
                         .name = query.name,
                         .topic_id = query.topic_id});
     } else if (described_topics.insert(access.topic->id).second) {
-      topics.push_back(describe_topic(call.context, *access.topic));
+      topics.push_back(describe_topic(call.context, *access.topic, is_polling));
     }
   }
   return topics;
 }
 
-MetadataResponse build_metadata(const Call& call, const MetadataRequest& request) {
+MetadataResponse build_metadata(const Call& call, const MetadataRequest& request, bool is_polling) {
   const Backend& backend = call.context.backend;
   // Every node accepts admin requests, so each names itself as the controller.
   MetadataResponse response{.cluster_id = format_cluster_id(backend)};
@@ -68,11 +75,11 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
     response.brokers.push_back(to_protocol_broker(broker));
   }
   if (request.topics && (call.frame.version > 0 || !request.topics->empty())) {
-    response.topics = describe_named_topics(call, *request.topics);
+    response.topics = describe_named_topics(call, *request.topics, is_polling);
   } else {
     for (const TopicInfo* topic : backend.list_topics()) {
       if (!call.has_right(Right::kDescribe, ResourceKind::kTopic, topic->name)) continue;
-      response.topics.push_back(describe_topic(call.context, *topic));
+      response.topics.push_back(describe_topic(call.context, *topic, is_polling));
     }
   }
   if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;
@@ -83,6 +90,22 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
     }
   }
   return response;
+}
+
+// A fleet of clients sends equal requests, so they share one encoded body.
+void send_metadata(const CallPointer& call, const MetadataRequest& request) {
+  // librdkafka repeats its request every second while it has no connection to a leader. Requests
+  // in quicker succession come from one disconnection.
+  const MonotonicTime now = call->context.loop.get_monotonic_time();
+  const Duration interval = now - call->get_connection().exchange_metadata_time(now).value_or(now);
+  const bool is_polling = interval >= kMinPollingInterval && interval <= kMaxPollingInterval;
+  const RequestFrame& frame = call->frame;
+  std::string key =
+      fmt::format("{} {} {} {}{}", frame.version, is_polling, call->user_name.size(),
+                  call->user_name, to_string_view(frame.bytes).substr(frame.header_size));
+  call->send_body<MetadataRequest>(call->context.get_cached_body(std::move(key), [&] {
+    return call->encode_body<MetadataRequest>(build_metadata(*call, request, is_polling));
+  }));
 }
 
 }  // namespace
@@ -96,19 +119,15 @@ void handle_request(const CallPointer& call, const ApiVersionsRequest& /*request
   call->send_response<ApiVersionsRequest>(response);
 }
 
-// A fleet of clients sends equal requests, so they share one encoded body.
 void handle_request(const CallPointer& call, const MetadataRequest& request) {
+  call->is_repeatable = true;
   if (call->context.backend.get_metadata_state() == MetadataState::kLoading) {
-    call->is_repeatable = true;
     return call->start_timer(2ms, [call, request] { handle_request(call, request); });
   }
-  const RequestFrame& frame = call->frame;
-  std::string key =
-      fmt::format("{} {} {}{}", frame.version, call->user_name.size(), call->user_name,
-                  to_string_view(frame.bytes).substr(frame.header_size));
-  call->send_body<MetadataRequest>(call->context.get_cached_body(std::move(key), [&] {
-    return call->encode_body<MetadataRequest>(build_metadata(*call, request));
-  }));
+  // A client can see a leader's exit before this node does, and does not ask again for a second.
+  call->context.backend.check_peers([call, request] {
+    if (call->is_active()) send_metadata(call, request);
+  });
 }
 
 void handle_request(const CallPointer& call, const DescribeClusterRequest& request) {

@@ -172,6 +172,26 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
                               .is_sealed = assignment->is_sealed});
 }
 
+// Exceeds the time in which a peer closes a silent connection and opens another.
+constexpr Duration kControlRestoreWait = 5s;
+
+// Returns whether the group of replica, a sole member, cannot have entered a later epoch.
+bool ReplicaSet::is_epoch_current(const HostedReplica& replica) const {
+  const NodeOptions& options = context_.options;
+  // The control group has no other group to ask. It waits for a later epoch's members to connect.
+  if (replica.get_group() == kControlGroup)
+    return tick_count_ * options.tick_interval >= kControlRestoreWait;
+  // Only metadata with this process's registration includes every change from before the boot.
+  const control::NodeInfo* node = metadata_->find_node(options.node_id);
+  const control::Assignment* assignment = metadata_->find_assignment(replica.get_group());
+  if (node == nullptr || node->process_id != dependencies_.process_id || assignment == nullptr)
+    return false;
+  // A primary ends an epoch only while the assignment has that epoch and other target nodes.
+  const MembershipEpoch epoch = replica.get_protocol().get_membership().epoch;
+  return assignment->membership.epoch < epoch ||
+         (assignment->membership.epoch == epoch && !assignment->is_moving());
+}
+
 void ReplicaSet::create_learner(GroupId group) {
   const control::Assignment* assignment = metadata_->find_assignment(group);
   const NodeId node_id = context_.options.node_id;

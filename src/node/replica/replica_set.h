@@ -131,6 +131,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void observe_departed_group(const vsr::Heartbeat& heartbeat);
   void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
+  bool is_epoch_current(const HostedReplica& replica) const;
   void create_learner(GroupId group);
   void reincarnate_replica(HostedReplica& replica);
   void create_replica(const format::DurableState& state,

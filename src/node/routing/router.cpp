@@ -18,7 +18,11 @@ void Router::forget_primary(NodeId node) {
 void Router::handle_replies(std::vector<RoutedReply>& replies) {
   for (RoutedReply& reply : replies) {
     const std::size_t index = reply.id >> Route::kLocalIdBits;
-    if (index < routes_.size()) routes_[index]->handle_reply(reply);
+    if (index < routes_.size()) {
+      routes_[index]->handle_reply(reply);
+    } else {
+      liveness_checker_.handle_reply(reply.id);
+    }
   }
 }
 
@@ -32,6 +36,7 @@ void Router::handle_disconnection(const net::Disconnection& disconnection) {
   for (std::size_t index = 0, count = routes_.size(); index < count; ++index) {
     routes_[index]->handle_disconnection(disconnection);
   }
+  liveness_checker_.finish_probe(disconnection.node);
 }
 
 }  // namespace vrlog::node

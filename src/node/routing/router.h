@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "node/routing/liveness_checker.h"
 #include "node/routing/route.h"
 
 namespace vrlog::node {
@@ -21,10 +22,12 @@ class Router final : public vsr::RequestRouter {
   void handle_primary_hint(GroupId group, NodeId node);
   void handle_disconnection(const net::Disconnection& disconnection);
 
+  LivenessChecker& get_liveness_checker() { return liveness_checker_; }
   const RouterStatistics& get_statistics() const { return context_.statistics; }
 
  private:
   RouteContext context_;
+  LivenessChecker liveness_checker_{context_.loop, context_.exchange};
   // The high bits of a request ID are an index into routes_.
   std::vector<std::unique_ptr<Route>> routes_;
   absl::flat_hash_map<GroupId, Route*> routes_by_group_;

@@ -30,7 +30,7 @@ TEST(KafkaBackend, NamesLastSuccessorWhileLeaderHasJustExited) {
   io::EventLoop& loop = world.add_machine("node-1").start_process().get_loop();
   const NodeOptions options{.node_id = NodeId(1)};
   UnusedServices services;
-  KafkaBackend backend(options, loop, view, services);
+  KafkaBackend backend(options, loop, view, services, [](Task on_done) { on_done(); });
 
   view.reset_times[NodeId(2)] = loop.get_monotonic_time();
   EXPECT_EQ(backend.describe_partition(group).leader, NodeId(1));

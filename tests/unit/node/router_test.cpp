@@ -113,6 +113,44 @@ struct RoutingCluster {
   std::vector<Outcome> outcomes;
 };
 
+struct LivenessCheck : testing::Test {
+  LivenessCheck() {
+    cluster.elect_primary(2);
+    check_nodes();
+    cluster.world.run_for(50ms);
+    EXPECT_EQ(std::exchange(completed_count, 0), 1);
+  }
+
+  void check_nodes() {
+    cluster.nodes[0].router.get_liveness_checker().check_nodes({NodeId{2}, NodeId{3}},
+                                                               [this] { ++completed_count; });
+  }
+
+  RoutingCluster cluster;
+  int completed_count = 0;
+};
+
+TEST_F(LivenessCheck, WaitsForEveryNode) {
+  cluster.nodes[2].process.set_paused(true);
+  check_nodes();
+  check_nodes();
+  cluster.world.run_for(40ms);
+  EXPECT_EQ(completed_count, 0);
+  cluster.nodes[2].process.set_paused(false);
+  cluster.world.run_for(40ms);
+  EXPECT_EQ(completed_count, 2);
+}
+
+TEST_F(LivenessCheck, WaitsOnlyOnceForASilentNode) {
+  cluster.nodes[2].process.set_paused(true);
+  check_nodes();
+  cluster.world.run_for(150ms);
+  EXPECT_EQ(completed_count, 1);
+  check_nodes();
+  cluster.world.run_for(40ms);
+  EXPECT_EQ(completed_count, 2);
+}
+
 TEST(Router, FailsCancelledRequestsAndTheirSuccessorsInsteadOfResubmitting) {
   RoutingCluster cluster;
   cluster.elect_primary(2);

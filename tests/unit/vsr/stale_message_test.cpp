@@ -124,6 +124,25 @@ TEST_F(StaleMessages, BootedReplicaLeadsNoViewThatBeganBeforeItsBoot) {
   EXPECT_TRUE(sent_heartbeats.at(kNode1).requests_view_change);
 }
 
+TEST_F(StaleMessages, RestoredSoleMemberLeadsOnlyAConfirmedEpoch) {
+  boot.durable.membership.members = {boot.durable.identity};
+  boot.durable.damage.is_restored = true;
+  start_replica();
+  EXPECT_TRUE(replica->needs_epoch_confirmation());
+  EXPECT_TRUE(replica->get_durable_state().damage.is_restored);
+  replica->confirm_epoch({});
+  EXPECT_FALSE(replica->needs_epoch_confirmation());
+}
+
+TEST_F(StaleMessages, RestoredSoleMemberRefusesConfirmationOfAnEndedEpoch) {
+  boot.durable.membership.members = {boot.durable.identity};
+  boot.durable.damage.is_restored = true;
+  start_replica();
+  replica->add_membership_hint(make_membership(1), {});
+  replica->confirm_epoch({});
+  EXPECT_TRUE(replica->needs_epoch_confirmation());
+}
+
 TEST_F(StaleMessages, RestoredReplicaVotesOnlyAboveEveryReportedView) {
   boot.durable.damage.is_restored = true;
   start_replica();

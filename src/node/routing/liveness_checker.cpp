@@ -1,0 +1,52 @@
+#include "node/routing/liveness_checker.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr Duration kRoundTimeout = 100ms;
+// A probe's ID is this prefix and the node ID. No route has this prefix.
+constexpr std::uint64_t kIdPrefix = std::uint64_t{UINT32_MAX} << 32U;
+// The control topic has one partition, so every node answers a probe of this group at once.
+constexpr GroupId kAbsentGroup{.topic = kControlGroup.topic, .partition = 1};
+
+}  // namespace
+
+LivenessChecker::LivenessChecker(io::EventLoop& loop, RequestExchange& exchange)
+    : exchange_(exchange), timer_(loop.create_timer([this] { finish_round(); })) {}
+
+void LivenessChecker::check_nodes(const std::vector<NodeId>& nodes, Task on_done) {
+  next_round_.pending_nodes.insert(nodes.begin(), nodes.end());
+  next_round_.callbacks.push_back(std::move(on_done));
+  start_round();
+}
+
+void LivenessChecker::handle_reply(std::uint64_t reply_id) {
+  if (reply_id >= kIdPrefix) finish_probe(NodeId(static_cast<std::uint32_t>(reply_id)));
+}
+
+void LivenessChecker::finish_probe(NodeId node) {
+  probed_nodes_.erase(node);
+  std::set<NodeId>& pending_nodes = current_round_.pending_nodes;
+  if (pending_nodes.erase(node) > 0 && pending_nodes.empty()) finish_round();
+}
+
+void LivenessChecker::start_round() {
+  if (!current_round_.callbacks.empty() || next_round_.callbacks.empty()) return;
+  current_round_ = std::exchange(next_round_, {});
+  std::erase_if(current_round_.pending_nodes, [this](NodeId node) { return is_probing(node); });
+  if (current_round_.pending_nodes.empty()) return finish_round();
+  timer_->start_timer(kRoundTimeout);
+  for (const NodeId node : current_round_.pending_nodes) {
+    probed_nodes_.insert(node);
+    exchange_.send_request(node, {.id = kIdPrefix | node.value, .group = kAbsentGroup});
+  }
+}
+
+void LivenessChecker::finish_round() {
+  timer_->cancel_timer();
+  Round round = std::exchange(current_round_, {});
+  for (Task& callback : round.callbacks) callback();
+  start_round();
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "node/routing/request_exchange.h"
+
+namespace vrlog::node {
+
+// Makes one round trip to each of a set of nodes, so that this shard notices a process that has
+// just exited. Concurrent callers share a round, and a node has at most one unanswered probe.
+class LivenessChecker {
+ public:
+  LivenessChecker(io::EventLoop& loop, RequestExchange& exchange);
+
+  // Runs on_done once each of nodes has answered a probe that was sent after this call, or has
+  // disconnected, or at a timeout. A node that has timed out is skipped until it answers. on_done
+  // may run inside the call.
+  void check_nodes(const std::vector<NodeId>& nodes, Task on_done);
+
+  bool is_probing(NodeId node) const { return probed_nodes_.contains(node); }
+  // Ignores a reply_id that belongs to no probe.
+  void handle_reply(std::uint64_t reply_id);
+  void finish_probe(NodeId node);
+
+ private:
+  struct Round {
+    std::set<NodeId> pending_nodes;
+    std::vector<Task> callbacks;
+  };
+
+  void start_round();
+  void finish_round();
+
+  RequestExchange& exchange_;
+  std::unique_ptr<io::Timer> timer_;
+  std::set<NodeId> probed_nodes_;
+  Round current_round_;
+  Round next_round_;
+};
+
+}  // namespace vrlog::node
