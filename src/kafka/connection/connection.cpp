@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "kafka/connection/call.h"
+#include "kafka/connection/fetch_waits.h"
 #include "kafka/handlers/dispatch.h"
 
 namespace vrlog::kafka {
@@ -37,6 +38,11 @@ Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner
 
 Connection::~Connection() {
   if (call_) call_->deactivate_call();
+}
+
+FetchWaits& Connection::get_fetch_waits() {
+  if (!fetch_waits_) fetch_waits_ = std::make_unique<FetchWaits>(context_.router);
+  return *fetch_waits_;
 }
 
 bool Connection::is_authenticated() const {

@@ -6,6 +6,7 @@
 namespace vrlog::kafka {
 
 class Call;
+class FetchWaits;
 
 // A Connection's requests to its Server. None of them calls back before it returns.
 class ConnectionOwner {
@@ -34,6 +35,7 @@ class Connection final : public io::StreamHandler {
 
   io::Address get_remote_address() const { return stream_->get_remote_address(); }
   Session& get_session() { return session_; }
+  FetchWaits& get_fetch_waits();
   bool is_authenticated() const;
   // Records a Metadata response, and returns the time of the previous one.
   std::optional<MonotonicTime> exchange_metadata_time(MonotonicTime now) {
@@ -84,6 +86,8 @@ class Connection final : public io::StreamHandler {
   ResponsePipeline pipeline_{context_, session_, *this};
   std::unique_ptr<io::Stream> stream_;
   std::shared_ptr<Call> call_;
+  // Null until the first Fetch.
+  std::unique_ptr<FetchWaits> fetch_waits_;
 
   // This connection's parts of the shard's gauges.
   std::size_t buffered_input_size_ = 0;

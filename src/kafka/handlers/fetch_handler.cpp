@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "kafka/connection/connection.h"
+#include "kafka/connection/fetch_waits.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
 
@@ -11,8 +12,8 @@ namespace {
 using namespace protocol;
 
 constexpr std::int32_t kMaxWaitMs = 60'000;
-// Partitions wait this much longer than the client asked, so that they still deliver while the
-// response is held for a partition without a primary. The connection's next Fetch ends the waits.
+// Partitions wait this much longer than the client asked, so that the connection's later Fetch
+// requests can adopt the waits. It also bounds the age of a reported log start offset.
 constexpr std::uint32_t kWaitExtensionMs = 10'000;
 // How long records are held back for partitions that have not reported their offsets.
 constexpr Duration kQueryTimeout = 20ms;
@@ -21,27 +22,44 @@ constexpr Duration kBudgetRetryInterval = 5ms;
 constexpr std::int64_t kAssumedRecordSize = 4096;
 // The size of a response while more than half of the shard's output budget is in use.
 constexpr std::int64_t kReducedFetchSize = 128 * 1024;
+// A partition that returned more gets no wait until the next Fetch: its records would probably
+// arrive before that Fetch and be read twice.
+constexpr std::int64_t kMaxTailingSize = 16 * 1024;
 
-// One Fetch request. Each partition is first asked for its offsets, which takes no memory. If it
-// has records, they are read within the budgets; otherwise a wait is registered with it.
-class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
+// One Fetch request. A partition without a wait to adopt is first asked for its offsets, which
+// takes no memory. If it has records, they are read within the budgets; otherwise a wait is
+// started.
+class FetchOperation final : public FetchWaits::Listener,
+                             public std::enable_shared_from_this<FetchOperation> {
  public:
   FetchOperation(const CallPointer& call, const FetchRequest& request)
       : call_(call),
         context_(call->context),
+        waits_(call->get_connection().get_fetch_waits()),
         wait_token_(call->get_connection().get_session().nonce),
         max_wait_ms_(std::clamp(request.max_wait_ms, 0, kMaxWaitMs)),
         min_size_(request.min_bytes),
         max_size_(std::clamp<std::int64_t>(request.max_bytes, 1, context_.options.max_fetch_size)) {
     // Cursors point to the elements, so the vectors must not grow.
     response_.topics.reserve(request.topics.size());
+    std::size_t partition_count = 0;
+    for (const FetchTopic& topic : request.topics) partition_count += topic.partitions.size();
+    cursors_.reserve(partition_count);
     for (const FetchTopic& topic : request.topics) add_topic(topic);
   }
 
   void start_queries() {
-    query_count_ = cursors_.size();
-    for (Cursor& cursor : cursors_) submit_fetch(cursor, Step::kQuery, 0);
+    waits_.set_listener(weak_from_this());
+    for (Cursor& cursor : cursors_) {
+      if (is_long_poll() && adopt_wait(cursor)) continue;
+      ++query_count_;
+      submit_fetch(cursor, Step::kQuery, 0);
+    }
     advance_operation();
+  }
+
+  void handle_wait_reply(std::size_t cursor_index, vsr::Reply reply) override {
+    handle_reply(cursors_[cursor_index], Step::kWait, std::move(reply));
   }
 
  private:
@@ -55,8 +73,13 @@ class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
     std::int64_t remaining_size = 0;
     FetchPartitionResponse* result = nullptr;
     std::int64_t reserved_size = 0;
+    // From the partition's latest successful reply.
+    partition::FetchReply offsets;
     absl::InlinedVector<Buffer, 1> chunks;
   };
+
+  // Any other request is answered at once, so it could overtake the reply to an adopted wait.
+  bool is_long_poll() const { return max_wait_ms_ > 0 && min_size_ > 0; }
 
   void add_topic(const FetchTopic& topic) {
     const TopicAccess access = call_->frame.version >= 13
@@ -87,12 +110,32 @@ class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
     should_stop_waiting_ = true;
   }
 
+  static void set_offsets(Cursor& cursor, const partition::FetchReply& offsets) {
+    cursor.offsets = offsets;
+    cursor.result->high_watermark = cursor.result->last_stable_offset = offsets.end_offset.value;
+    cursor.result->log_start_offset = offsets.start_offset.value;
+  }
+
+  bool adopt_wait(Cursor& cursor) {
+    const auto offsets = waits_.adopt_wait(cursor.group, cursor.offset, cursor.client_epoch,
+                                           &cursor - cursors_.data(), start_time_);
+    if (offsets) set_offsets(cursor, *offsets);
+    return offsets.has_value();
+  }
+
+  void start_wait(const Cursor& cursor, std::int64_t max_size) {
+    waits_.start_wait(cursor.group,
+                      {.offset = cursor.offset,
+                       .max_size = static_cast<std::uint32_t>(max_size),
+                       .max_wait_ms = max_wait_ms_ + kWaitExtensionMs,
+                       .wait_token = wait_token_},
+                      cursor.offsets, &cursor - cursors_.data(), context_.get_coarse_time());
+  }
+
   void submit_fetch(Cursor& cursor, Step step, std::int64_t max_size) {
-    const partition::FetchRequest request{
-        .offset = cursor.offset,
-        .max_size = static_cast<std::uint32_t>(max_size),
-        .max_wait_ms = step == Step::kWait ? max_wait_ms_ + kWaitExtensionMs : 0,
-        .wait_token = wait_token_};
+    const partition::FetchRequest request{.offset = cursor.offset,
+                                          .max_size = static_cast<std::uint32_t>(max_size),
+                                          .wait_token = wait_token_};
     context_.router.submit_request(cursor.group, partition::make_request(request),
                                    [self = shared_from_this(), &cursor, step](vsr::Reply reply) {
                                      self->handle_reply(cursor, step, std::move(reply));
@@ -109,12 +152,12 @@ class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
     partition::FetchReply body;
     const KafkaError error = parse_read_reply(reply, cursor.client_epoch, body);
     FetchPartitionResponse& result = *cursor.result;
-    if (error == kNoError || error == kOffsetOutOfRange) {
-      result.high_watermark = result.last_stable_offset = body.end_offset.value;
-      result.log_start_offset = body.start_offset.value;
-    }
+    if (error == kNoError || error == kOffsetOutOfRange) set_offsets(cursor, body);
     if (error != kNoError && cursor.chunks.empty()) return set_error(cursor.group, error, result);
-    if (step == Step::kQuery) {
+    // An adopted wait has the deadline and the size limit of an earlier request.
+    const auto size = static_cast<std::int64_t>(reply.data.size());
+    const bool has_usable_records = size > 0 && size <= std::min(cursor.remaining_size, max_size_);
+    if (step == Step::kQuery || (step == Step::kWait && error == kNoError && !has_usable_records)) {
       (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);
       return;
     }
@@ -198,8 +241,7 @@ class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
     }
     if (is_due && has_result) return schedule_advance_after(kQueryTimeout - age);
     for (Cursor* cursor : std::exchange(idle_cursors_, {})) {
-      submit_fetch(*cursor, Step::kWait,
-                   std::min(cursor->remaining_size, max_size_ - record_size_));
+      start_wait(*cursor, std::min(cursor->remaining_size, max_size_ - record_size_));
     }
     if (!is_due) schedule_advance_after(max_wait - age);
   }
@@ -211,18 +253,35 @@ class FetchOperation : public std::enable_shared_from_this<FetchOperation> {
     return output.finish();
   }
 
+  // Starts a wait at the offset that the next Fetch will name, if that is the end of the log.
+  void start_next_wait(Cursor& cursor) {
+    Bytes batches = cursor.result->records;
+    const auto size = static_cast<std::int64_t>(batches.size());
+    if (!is_long_poll() || size > kMaxTailingSize) return;
+    while (const auto batch = storage::take_batch(batches)) cursor.offset = batch->get_end_offset();
+    if (cursor.offset != cursor.offsets.end_offset) return;
+    start_wait(cursor, std::min(cursor.remaining_size + size, max_size_));
+  }
+
   void send_response() {
+    for (Cursor* cursor : idle_cursors_) {
+      if (cursor->chunks.empty()) start_next_wait(*cursor);
+    }
     for (Cursor& cursor : cursors_) {
+      if (cursor.chunks.empty()) continue;
       cursor.result->records = join_chunks(cursor.chunks);
       cursor.chunks.clear();
+      start_next_wait(cursor);
     }
     context_.statistics.fetched_byte_count += record_size_;
-    // Waits that are still registered keep this object alive, so it must not keep the records.
+    // Unanswered queries keep this object alive, so it must not keep the records.
     call_->send_response<FetchRequest>(std::exchange(response_, {}));
   }
 
   const CallPointer call_;
   ServerContext& context_;
+  // Valid only while call_ is active.
+  FetchWaits& waits_;
   const std::uint64_t wait_token_;
   const MonotonicTime start_time_ = context_.loop.get_monotonic_time();
   const std::uint32_t max_wait_ms_;

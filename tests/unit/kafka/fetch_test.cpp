@@ -29,6 +29,11 @@ class Fetch : public testing::Test, public TestBroker {
  protected:
   Fetch() : TestBroker({.output_budget = kOutputBudget}) {}
 
+  // Leaves a wait at offset 0 of each partition.
+  void start_waits() {
+    EXPECT_THAT(get_values(consumer.call_broker(make_fetch(10))), ElementsAre());
+  }
+
   TestClient producer{*this};
   TestClient consumer{*this};
 };
@@ -97,6 +102,82 @@ TEST_F(Fetch, ServesStaleLeaderEpochAndReportsErrors) {
   EXPECT_EQ(results.at(2).error, kOffsetOutOfRange);
   EXPECT_EQ(results.at(3).current_leader.value().leader_id, 2);
   EXPECT_EQ(results.at(4).error, kUnknownTopicOrPartition);
+}
+
+TEST_F(Fetch, SubmitsNoRequestForUnchangedPartitions) {
+  producer.call_broker(make_produce(1, "value"));
+  FetchRequest request = make_fetch(100);
+  EXPECT_THAT(get_values(consumer.call_broker(request)), ElementsAre("value"));
+  router.held_groups = {get_partition(0), get_partition(1), get_partition(2), get_partition(3)};
+  request.topics[0].partitions[1].fetch_offset = 1;
+  const FetchResponse response = consumer.call_broker(request);
+  EXPECT_THAT(get_values(response), ElementsAre());
+  EXPECT_EQ(response.topics[0].partitions[0].high_watermark, 0);
+  EXPECT_EQ(response.topics[0].partitions[1].high_watermark, 1);
+  EXPECT_EQ(response.topics[0].partitions[1].log_start_offset, 0);
+  EXPECT_TRUE(router.held_requests.empty());
+}
+
+TEST_F(Fetch, DeliversBeforeAndAfterExpiryOfAdoptedWait) {
+  FetchRequest request = make_fetch(30'000);
+  start_waits();
+  for (const auto& [index, delay] : {std::pair(0, 1s), std::pair(1, 15s)}) {
+    consumer.send_request(request);
+    world.run_for(delay);
+    EXPECT_TRUE(consumer.frames.empty());
+    producer.call_broker(make_produce(index, "value"));
+    world.run_for(5ms);
+    ASSERT_FALSE(consumer.frames.empty());
+    EXPECT_THAT(get_values(consumer.receive_response<FetchRequest>()), ElementsAre("value"));
+    request.topics[0].partitions[index].fetch_offset = 1;
+  }
+}
+
+TEST_F(Fetch, ReturnsRecordsAppendedBetweenRequestsAndAfterSeek) {
+  start_waits();
+  producer.call_broker(make_produce(2, "first"));
+  producer.call_broker(make_produce(2, "second"));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(get_values(consumer.call_broker(make_fetch(100))), ElementsAre("first", "second"));
+  }
+}
+
+TEST_F(Fetch, IgnoresWaitOfPartitionThatIsNoLongerRequested) {
+  start_waits();
+  FetchRequest request = make_fetch(1000);
+  request.topics[0].partitions = {{3}};
+  consumer.send_request(request);
+  world.run_for(10ms);
+  producer.call_broker(make_produce(0, "omitted"));
+  producer.call_broker(make_produce(3, "requested"));
+  EXPECT_THAT(get_values(consumer.receive_response<FetchRequest>()), ElementsAre("requested"));
+}
+
+TEST_F(Fetch, AppliesCurrentSizeLimitToAdoptedWait) {
+  producer.call_broker(make_produce(0, "first"));
+  FetchRequest request = make_fetch(1000);
+  request.topics[0].partitions = {{.fetch_offset = 1}};
+  consumer.send_request(request);
+  world.run_for(10ms);
+  producer.call_broker(make_produce(0, "second"));
+  EXPECT_THAT(get_values(consumer.receive_response<FetchRequest>()), ElementsAre("second"));
+  request.topics[0].partitions = {{.fetch_offset = 2, .max_bytes = 10}};
+  consumer.send_request(request);
+  world.run_for(10ms);
+  // Both batches commit in one event-loop iteration, so the wait returns both.
+  router.held_groups = {get_partition(0)};
+  producer.send_request(make_produce(0, "third"));
+  producer.send_request(make_produce(0, "fourth"));
+  world.run_for(10ms);
+  router.release_requests();
+  EXPECT_THAT(get_values(consumer.receive_response<FetchRequest>()), ElementsAre("third"));
+}
+
+TEST_F(Fetch, ReportsUnknownLeaderEpochDespiteWait) {
+  start_waits();
+  FetchRequest request = make_fetch(100);
+  request.topics[0].partitions[0].current_leader_epoch = 9;
+  EXPECT_EQ(get_first_partition(consumer.call_broker(request)).error, kUnknownLeaderEpoch);
 }
 
 TEST_F(Fetch, ContinuesWaitAfterTakeover) {

@@ -1,0 +1,53 @@
+#include "kafka/connection/fetch_waits.h"
+
+namespace vrlog::kafka {
+
+void FetchWaits::set_listener(std::weak_ptr<Listener> listener) {
+  listener_ = std::move(listener);
+  ++listener_id_;
+}
+
+void FetchWaits::start_wait(GroupId group, const partition::FetchRequest& request,
+                            const partition::FetchReply& offsets, std::size_t cursor_index,
+                            MonotonicTime now) {
+  const std::uint64_t wait_id = ++last_wait_id_;
+  waits_[group] = {.offsets = offsets,
+                   .deadline = now + (request.max_wait_ms * 1ms),
+                   .wait_id = wait_id,
+                   .listener_id = listener_id_,
+                   .cursor_index = cursor_index};
+  router_.submit_request(group, partition::make_request(request),
+                         lifetime_.guard_callback([this, group, wait_id](vsr::Reply reply) {
+                           handle_reply(group, wait_id, std::move(reply));
+                         }));
+}
+
+std::optional<partition::FetchReply> FetchWaits::adopt_wait(GroupId group, Offset offset,
+                                                            std::int32_t client_epoch,
+                                                            std::size_t cursor_index,
+                                                            MonotonicTime now) {
+  const auto found = waits_.find(group);
+  if (found == waits_.end()) return std::nullopt;
+  Wait& wait = found->second;
+  if (wait.offsets.end_offset != offset || wait.offsets.leader_epoch.value < client_epoch ||
+      wait.deadline <= now) {
+    waits_.erase(found);
+    return std::nullopt;
+  }
+  wait.listener_id = listener_id_;
+  wait.cursor_index = cursor_index;
+  return wait.offsets;
+}
+
+void FetchWaits::handle_reply(GroupId group, std::uint64_t wait_id, vsr::Reply reply) {
+  const auto found = waits_.find(group);
+  if (found == waits_.end() || found->second.wait_id != wait_id) return;
+  const Wait wait = waits_.extract(found).mapped();
+  // Releases the table of a connection that has stopped fetching.
+  if (waits_.empty()) waits_.rehash(0);
+  if (const auto listener = listener_.lock(); listener && wait.listener_id == listener_id_) {
+    listener->handle_wait_reply(wait.cursor_index, std::move(reply));
+  }
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/lifetime.h"
+#include "io/event_loop.h"
+#include "partition/requests.h"
+
+namespace vrlog::kafka {
+
+// The requests of one connection that wait for records at the end of a partition. A wait outlives
+// the Fetch that started it, so a later Fetch needs no request for a partition that is unchanged.
+// It holds no records: a reply that no active Fetch listens for is discarded.
+class FetchWaits {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void handle_wait_reply(std::size_t cursor_index, vsr::Reply reply) = 0;
+  };
+
+  explicit FetchWaits(vsr::RequestRouter& router) : router_(router) {}
+
+  // listener gets the replies to the waits that are started or adopted from now on.
+  void set_listener(std::weak_ptr<Listener> listener);
+
+  // Replaces any wait for group. offsets is the partition's latest reply, and request.offset must
+  // be its end_offset.
+  void start_wait(GroupId group, const partition::FetchRequest& request,
+                  const partition::FetchReply& offsets, std::size_t cursor_index,
+                  MonotonicTime now);
+
+  // Returns the partition's offsets if a wait at offset is in progress, and was started at
+  // client_epoch or later. Otherwise it forgets any wait for group.
+  std::optional<partition::FetchReply> adopt_wait(GroupId group, Offset offset,
+                                                  std::int32_t client_epoch,
+                                                  std::size_t cursor_index, MonotonicTime now);
+
+ private:
+  struct Wait {
+    partition::FetchReply offsets;
+    MonotonicTime deadline;
+    std::uint64_t wait_id = 0;
+    // cursor_index is valid only for this listener.
+    std::uint64_t listener_id = 0;
+    std::size_t cursor_index = 0;
+  };
+
+  void handle_reply(GroupId group, std::uint64_t wait_id, vsr::Reply reply);
+
+  vsr::RequestRouter& router_;
+  absl::flat_hash_map<GroupId, Wait> waits_;
+  std::weak_ptr<Listener> listener_;
+  std::uint64_t listener_id_ = 0;
+  std::uint64_t last_wait_id_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::kafka
