@@ -28,7 +28,7 @@ std::uint64_t Route::make_id(IdKind kind, std::uint32_t sequence) const {
 }
 
 void Route::submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply) {
-  if (!is_check_scheduled_) schedule_check(kCheckInterval);
+  resume_checks();
   const bool is_ordered = request.is_ordered;
   const std::uint32_t sequence =
       is_ordered ? first_ordered_sequence_ + ordered_.size() : next_unordered_sequence_++;
@@ -135,6 +135,7 @@ void Route::handle_unordered_reply(std::uint32_t sequence, vsr::Reply& reply) {
 }
 
 void Route::requeue_request(PendingRequest& pending) {
+  resume_checks();
   if (pending.token == primary_.token) primary_ = {};
   pending.node = {};
   if (!pending.request.is_ordered) pending.deadline.reset();
@@ -186,6 +187,7 @@ void Route::handle_primary_hint(NodeId node) {
 }
 
 void Route::send_probe(NodeId node) {
+  resume_checks();
   probed_node_ = node;
   probe_deadline_ = context_.loop.get_monotonic_time() + kProbeTimeout;
   context_.exchange.send_request(
@@ -208,6 +210,7 @@ void Route::handle_location(PrimaryLocation location) {
   if (location.token != AdmissionToken{}) {
     failed_probe_count_ = 0;
     candidate_index_ = 0;
+    resume_checks();
     if (location.leader_epoch >= primary_.leader_epoch) primary_ = location;
   } else if (has_primary()) {
     return;
@@ -225,6 +228,17 @@ void Route::handle_location(PrimaryLocation location) {
 void Route::schedule_check(Duration delay) {
   is_check_scheduled_ = true;
   timer_->start_timer(delay);
+}
+
+void Route::resume_checks() {
+  if (!is_check_scheduled_) schedule_check(kCheckInterval);
+}
+
+bool Route::has_only_long_polls() const {
+  return ordered_.empty() && !has_waiting_requests_ && probed_node_ == NodeId{} &&
+         std::ranges::all_of(unordered_, [](const auto& entry) {
+           return entry.second.deadline == MonotonicTime::max();
+         });
 }
 
 void Route::check_deadlines() {
@@ -260,6 +274,7 @@ void Route::check_deadlines() {
     probe_deadline_ = now;
     return;
   }
+  if (has_only_long_polls()) return;
   schedule_check(kCheckInterval);
   if (probed_node_ != NodeId{} && probe_deadline_ <= now) handle_location({});
   send_waiting_requests();

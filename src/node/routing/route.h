@@ -77,6 +77,9 @@ class Route {
   void handle_location(PrimaryLocation location);
 
   void schedule_check(Duration delay);
+  // Checks stop while has_only_long_polls(). Whatever can set a deadline must resume them.
+  void resume_checks();
+  bool has_only_long_polls() const;
   void check_deadlines();
 
   GroupId group_;
