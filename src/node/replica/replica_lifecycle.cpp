@@ -44,7 +44,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
 
 void ReplicaSet::start_replica(Slot& slot) {
   slot.state = SlotState::kRunning;
-  running_[slot.replica->get_group()] = slot.replica.get();
+  running_[slot.replica->get_group()] = {slot.replica.get(), &slot};
   configure_partition(slot);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.start_protocol(now);
@@ -246,6 +246,7 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
     return;
   }
   running_.erase(group);
+  cache_sizes_.erase(group);
   slot.replica->close_replica();
   closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());
   Task destroy = [this, &slot, on_closed = std::move(on_closed)]() mutable {

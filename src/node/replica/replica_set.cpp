@@ -89,14 +89,14 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
       if (!slots_.contains(group)) active_groups_.erase(group);
       continue;
     }
+    Slot& slot = *running_.at(group).slot;
     replica->handle_tick(now);
-    if (should_reconcile) reconcile_slot(group, slots_.at(group), now);
+    if (should_reconcile) reconcile_slot(group, slot, now);
     if (!should_send || find_replica(group) != replica) continue;
     replica->collect_heartbeats(now, [&](NodeId node, const vsr::Heartbeat& heartbeat) {
       heartbeats[node].push_back(heartbeat);
     });
     // The state machines of the internal topics have timeouts of their own.
-    const Slot& slot = slots_.at(group);
     if (ends_period && slot.partition != nullptr &&
         !(slot.duties && slot.duties->has_running_timer()) && replica->deactivate_replica()) {
       active_groups_.erase(group);
@@ -127,7 +127,8 @@ void ReplicaSet::activate_next_replicas() {
 
 void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   slot.replica->run_periodic_tasks(now);
-  slot.cache_size = slot.replica->get_protocol().get_cache_size();
+  cache_sizes_[group] = slot.replica->get_protocol().get_cache_size();
+  has_nonvoting_replica_ |= !slot.replica->is_voting();
   update_duties(slot);
   if (slot.duties) {
     report_group(slot);
@@ -148,8 +149,8 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
 void ReplicaSet::update_cache_share() {
   std::size_t remaining_size = context_.options.entry_cache_size;
   std::size_t busy_count = 0;
-  for (const auto& [group, slot] : slots_) {
-    const std::size_t size = slot.cache_size;
+  // The result does not depend on the order of iteration.
+  for (const auto& [group, size] : cache_sizes_) {
     if (size >= context_.entry_cache_share / 2) {
       ++busy_count;
     } else {
@@ -227,6 +228,10 @@ std::map<GroupId, std::string> ReplicaSet::list_problems() const {
 }
 
 void ReplicaSet::report_problems() {
+  if (!std::exchange(has_nonvoting_replica_, false) && reported_problems_.empty() &&
+      running_.size() == slots_.size()) {
+    return;
+  }
   std::map<GroupId, std::string> changes = list_problems();
   if (changes == reported_problems_) return;
   // A problem that has ended is reported with an empty reason.

@@ -1,11 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <list>
 #include <map>
-#include <set>
 
 #include "node/node_services.h"
 #include "node/replica/hosted_replica.h"
@@ -47,7 +47,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Returns a running replica, or null.
   HostedReplica* find_replica(GroupId group) const {
     const auto found = running_.find(group);
-    return found == running_.end() ? nullptr : found->second;
+    return found == running_.end() ? nullptr : found->second.replica;
   }
 
   void for_each_replica(auto callback) const {
@@ -93,13 +93,16 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::optional<PrimaryDuties> duties;
     std::optional<format::EpochView> duties_view;
     bool is_reported = false;
-    // As of the last reconciliation.
-    std::size_t cache_size = 0;
     // Set while the metadata does not name this node for the group.
     std::optional<MonotonicTime> removal_time;
     // While removal_time is set: the last heartbeat of a serving primary, and the highest epoch.
     MonotonicTime served_time;
     MembershipEpoch heard_epoch;
+  };
+
+  struct RunningReplica {
+    HostedReplica* replica = nullptr;
+    Slot* slot = nullptr;
   };
 
   // storage::ShardListener
@@ -148,10 +151,13 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /
                                                        context_.options.tick_interval)};
   std::map<GroupId, Slot> slots_;
-  std::set<GroupId> active_groups_;
+  absl::btree_set<GroupId> active_groups_;
   // Where activate_next_replicas continues.
   GroupId last_activated_group_;
-  absl::flat_hash_map<GroupId, HostedReplica*> running_;
+  absl::flat_hash_map<GroupId, RunningReplica> running_;
+  // As of each replica's last reconciliation. A scan of slots_ would miss the CPU cache at each
+  // slot.
+  absl::flat_hash_map<GroupId, std::size_t> cache_sizes_;
   std::deque<std::pair<storage::WalSequence, GroupId>> wal_sequences_;
   std::map<GroupId, std::string> reported_problems_;
   // The counters of replicas that no longer exist.
@@ -159,6 +165,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // A vector would copy the logs when it grows.
   std::list<vsr::Log> closed_logs_;
   std::uint32_t tick_count_ = 0;
+  // Whether a reconciliation has found one since the last report of problems.
+  bool has_nonvoting_replica_ = false;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;
   bool is_closing_ = false;
