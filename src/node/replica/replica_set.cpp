@@ -7,6 +7,10 @@ namespace {
 constexpr std::size_t kEntryOverhead = 256;
 constexpr std::uint32_t kTicksPerReconciliation = 2;
 constexpr std::uint32_t kTicksPerProblemReport = 10;
+// A period is one reconciliation and one heartbeat. With more active replicas than this, each
+// period visits only this many, or a tenth of them if that is more.
+constexpr std::size_t kVisitsPerPeriod = 1000;
+constexpr std::size_t kMaxPeriodsPerVisit = 10;
 
 }  // namespace
 
@@ -83,7 +87,7 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   if (monitor_.handle_tick()) for_each_replica(std::mem_fn(&HostedReplica::activate_replica));
   if (should_reconcile) activate_next_replicas();
   HeartbeatsByNode heartbeats;
-  for (const GroupId group : std::vector(active_groups_.begin(), active_groups_.end())) {
+  for (const GroupId group : select_groups(ends_period)) {
     HostedReplica* replica = find_replica(group);
     if (replica == nullptr) {
       if (!slots_.contains(group)) active_groups_.erase(group);
@@ -110,6 +114,23 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   return heartbeats;
 }
 
+// Returns the active groups that this tick visits, in rotation. Without a limit, an overloaded
+// shard keeps all replicas active, and their ticks and heartbeats then sustain the overload.
+std::vector<GroupId> ReplicaSet::select_groups(bool ends_period) {
+  std::vector groups(active_groups_.begin(), active_groups_.end());
+  const auto visit_count =
+      static_cast<std::ptrdiff_t>(std::max(kVisitsPerPeriod, groups.size() / kMaxPeriodsPerVisit));
+  if (std::ssize(groups) <= visit_count) return groups;
+  std::ranges::rotate(groups, std::ranges::upper_bound(groups, last_selected_group_));
+  if (ends_period) last_selected_group_ = groups[visit_count - 1];
+  const auto can_skip = [this](GroupId group) {
+    const auto found = running_.find(group);
+    return found != running_.end() && !found->second.needs_every_tick;
+  };
+  groups.erase(std::remove_if(groups.begin() + visit_count, groups.end(), can_skip), groups.end());
+  return groups;
+}
+
 // Activates every replica once in each quiescent interval, an equal number at each call.
 void ReplicaSet::activate_next_replicas() {
   const NodeOptions& options = context_.options;
@@ -126,6 +147,8 @@ void ReplicaSet::activate_next_replicas() {
 }
 
 void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
+  running_.at(group).needs_every_tick =
+      slot.partition == nullptr || slot.replica->get_protocol().get_role() == vsr::Role::kLearner;
   slot.replica->run_periodic_tasks(now);
   cache_sizes_[group] = slot.replica->get_protocol().get_cache_size();
   has_nonvoting_replica_ |= !slot.replica->is_voting();

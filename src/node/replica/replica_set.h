@@ -103,6 +103,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   struct RunningReplica {
     HostedReplica* replica = nullptr;
     Slot* slot = nullptr;
+    // Set for a replica that is new, a learner or of an internal topic: those have short timeouts.
+    bool needs_every_tick = true;
   };
 
   // storage::ShardListener
@@ -118,6 +120,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void activate_replica(GroupId group) override { active_groups_.insert(group); }
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
+  std::vector<GroupId> select_groups(bool ends_period);
   void activate_next_replicas();
   void reconcile_slot(GroupId group, Slot& slot, MonotonicTime now);
   void update_willingness();
@@ -154,6 +157,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   absl::btree_set<GroupId> active_groups_;
   // Where activate_next_replicas continues.
   GroupId last_activated_group_;
+  // Where select_groups continues.
+  GroupId last_selected_group_;
   absl::flat_hash_map<GroupId, RunningReplica> running_;
   // As of each replica's last reconciliation. A scan of slots_ would miss the CPU cache at each
   // slot.
