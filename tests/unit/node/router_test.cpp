@@ -167,6 +167,18 @@ TEST(Router, FailsCancelledRequestsAndTheirSuccessorsInsteadOfResubmitting) {
   EXPECT_THAT(cluster.executed, ElementsAre(2));
 }
 
+TEST(Router, TimesOutLongPollOnlyAfterItLosesItsPrimary) {
+  RoutingCluster cluster;
+  cluster.elect_primary(2);
+  cluster.nodes[0].router.submit_request(
+      kGroup, {}, [&](const vsr::Reply& reply) { cluster.outcomes.push_back(reply.outcome); });
+  cluster.world.run_for(10s);
+  EXPECT_THAT(cluster.outcomes, ElementsAre());
+  for (RoutingNode& node : cluster.nodes) node.admission.set_location({});
+  cluster.world.run_for(6s);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown));
+}
+
 TEST(Router, ExecutesEachRequestOnceAndInOrderThroughHandovers) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     RoutingCluster cluster(seed);
