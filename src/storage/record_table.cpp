@@ -120,6 +120,12 @@ std::size_t RecordTable::count_damaged_copies() const {
   return std::ranges::count_if(damaged_blocks_, [](const auto& blocks) { return !blocks.empty(); });
 }
 
+void RecordTable::ignore_slots_from(std::uint32_t slot_count) {
+  for (std::set<std::uint32_t>& blocks : damaged_blocks_) {
+    blocks.erase(blocks.lower_bound(slot_count / kSlotsPerBlock), blocks.end());
+  }
+}
+
 Result<> RecordTable::repair_copies(io::Disk& disk) {
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     files_.push_back(TRY(disk.open_file(get_copy_path(copy), kDirectWriteOptions)));

@@ -47,6 +47,9 @@ class RecordTable {
   Result<std::vector<OpenedSlot>> read_slots(io::Disk& disk, format::VersionRange versions);
   // The number of copies in which read_slots found a damaged slot.
   std::size_t count_damaged_copies() const;
+  // Excludes the slots from slot_count onwards from repair. An interrupted growth leaves them in
+  // only some copies, and completing it would need disk space.
+  void ignore_slots_from(std::uint32_t slot_count);
   // Opens or creates the files, and makes all copies of each opened slot equal.
   Result<> repair_copies(io::Disk& disk);
 

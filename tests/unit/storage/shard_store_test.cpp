@@ -134,6 +134,16 @@ TEST_F(ShardStoreTest, FullDiskStillBootsChangesViewsAndWritesCheckpoints) {
   EXPECT_TRUE(get_files().has_path("/data/shard-0/reserve"));
 }
 
+TEST_F(ShardStoreTest, FullDiskBootsAfterAnInterruptedTableGrowth) {
+  create_groups(7);
+  machine.inject_fault_after(2, environment::DiskFault::kKill);
+  host->create_replica(make_group(7));
+  wait_until_idle();
+  get_files().set_capacity(get_files().get_used_bytes());
+  verify_restart();
+  EXPECT_THAT(directory.findings, testing::IsEmpty());
+}
+
 TEST_F(ShardStoreTest, CreationWaitsForSpace) {
   create_groups(7);
   get_files().set_capacity(get_files().get_used_bytes());
