@@ -43,7 +43,7 @@ struct NodeReport {
   FormatVersion format_level = format::kFormat1;
   FormatVersion format_floor = format::kFormat1;
   // The latest metadata version for which the durable state of every local replica was found at its
-  // topic's format_version.
+  // topic's format_version, and a decommissioning node held no replica that it does not assign.
   MetadataVersion converted_version;
   bool is_disk_full = false;
   // The recent load, for the status page. Both are 0 when there was no append.

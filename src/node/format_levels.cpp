@@ -37,6 +37,12 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
         has_unapplied_format_change(replica.get_protocol())) {
       report.is_converted = false;
     }
+    const control::NodeInfo* node = metadata.find_node(state.identity.node);
+    const control::Assignment* assignment = metadata.find_assignment(state.group);
+    if (node != nullptr && node->state == control::NodeState::kDecommissioning &&
+        assignment != nullptr && !assignment->includes_node(node->id)) {
+      report.is_converted = false;
+    }
   });
   return report;
 }

@@ -80,10 +80,14 @@ Result<Json> decommission_node(ClusterView& view, const Arguments& arguments) {
                             get_group_health(view, group).reason);
     }
   }
-  Json json =
-      make_progress_json(remaining_count == 0 ? ""
-                                              : fmt::format("node {} still holds {} replicas{}",
-                                                            node->id, remaining_count, problem));
+  std::string waiting_for;
+  if (remaining_count > 0) {
+    waiting_for =
+        fmt::format("node {} still holds {} replicas{}", node->id, remaining_count, problem);
+  } else if (view.get_metadata().find_node(node->id)->state != NodeState::kDecommissioned) {
+    waiting_for = fmt::format("node {} has not deleted its former replicas", node->id);
+  }
+  Json json = make_progress_json(waiting_for);
   json["remaining_replica_count"] = remaining_count;
   return json;
 }

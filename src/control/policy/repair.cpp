@@ -113,6 +113,11 @@ void finish_decommissions(ClusterView& view) {
     if (node->state != NodeState::kDecommissioning ||
         !std::ranges::all_of(view.list_groups(node->id), is_sealed))
       continue;
+    // A reconfiguration that no primary has reported yet can name a replica that the node holds.
+    const NodeObservation& observation = view.get_observation(node->id);
+    if (observation.liveness != Liveness::kDown &&
+        observation.report.converted_version < view.get_metadata().version)
+      continue;
     log_info("event=node_decommissioned node={}", node->id);
     view.change_node(node->id, [](NodeInfo& info) {
       info.state = NodeState::kDecommissioned;
