@@ -37,7 +37,7 @@ The machine had 32 vCPUs and a load average of 70 to 230 from other work.
 
 | Run | Result |
 |---|---|
-| Random plans of 8 steps on releases 1.0 to 1.2 | 100 of 100 and 175 of 175 passed, on two revisions that both precede the WAL purge at finalize |
+| Random plans of 8 steps on releases 1.0 to 1.2 | 100 of 100 and 274 of 274 passed, on two revisions that both precede the WAL purge at finalize |
 | Simulator seeds with the real formats 1 to 3, on four revisions | 8,600 of 8,600 passed |
 | Longest stall at 22,500 appends/s during revert, two runs | 73 and 91 ms; 33 and 77 ms outside it |
 | The same during finalize | 61 and 76 ms; 36 and 54 ms outside it |
