@@ -73,3 +73,28 @@ with a failed disk was expected to exit although it had nothing to write.
 | Placement allows a spread of two primaries for any small topic | Too wide: one shape needs it. Only that shape is now exempt. |
 | The limit on buffered input rose from 128 to 138 MiB | Right: it follows from the budget, two completing requests and one read a connection. The cap on address space is unchanged. |
 | The test of defect 1 frees two disks, not one | Follows the fix of defect 4, after which one disk with space accepts no append. |
+| The ListOffsets client sends two queries instead of calling `get_watermark_offsets` | The checks are unchanged; see the soak of seed 6 below. |
+
+## Soak runs
+
+Six nodes on one machine at a load average of 100 to 200, with disk images in tmpfs. Memory is the
+anonymous resident set of the node that is never restarted. No run reached an hour.
+
+| Seed | Minutes | Rounds | Acknowledged | Result | Median memory by quarter, MB |
+|---|---|---|---|---|---|
+| 1 | 8 | 49 | 205,310 | Ended by the harness's remount | |
+| 2 | 3 | 23 | | Ended by the harness's wait for an exit | |
+| 3 | 30 | 217 | 1,045,022 | The same. The partial history has no violation. | |
+| 2 | 5 | 36 | | Defect 5 | |
+| 2 | 33 | 220 | 1,037,028 | Passed | 22, 29, 32, 31 |
+| 6 | 33 | 238 | | One false report | |
+| 7 | 12 | 95 | 417,348 | Passed | 13, 20, 22, 24 |
+| 8, with candidates of three releases at format 1 | 7 | 48 | 244,724 | Passed | 13, 18, 22, 23 |
+
+Memory levels off after about 20 minutes. In the passing runs, the medians of descriptors stayed between
+73 and 78, and those of disk use between 189 and 226 MB.
+
+In seed 6, one listing had the end offset as its start, and the next had the right start 30 ms later.
+It took 5.5 s, just over `request_hold_timeout`. librdkafka's `rd_kafka_query_watermark_offsets` sends two
+requests, lets the second one's success overwrite the first one's error, and then sets `low = high`.
+That cause was inferred from its source, not from a packet capture.

@@ -13,6 +13,9 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Producer
 from faults.client_context import ClientContext, ReadRecorder, Record, split_partition
 from faults.history import IDEMPOTENT_PRODUCER, ListOffsets, OffsetCommit, OffsetFetch
 
+EARLIEST_TIMESTAMP = -2
+LATEST_TIMESTAMP = -1
+
 
 def make_config(context: ClientContext, client: str) -> dict[str, Any]:
     return {"bootstrap.servers": context.bootstrap, "client.id": client,
@@ -63,10 +66,14 @@ def run_tailing_consumer(context: ClientContext, client: str) -> None:
 
 def list_offsets(context: ClientContext, client: str, consumer: Any,
                  partition: str) -> ListOffsets | None:
+    topic, index = split_partition(partition)
     start_time = time.monotonic()
     with contextlib.suppress(KafkaException):
-        offsets = consumer.get_watermark_offsets(TopicPartition(*split_partition(partition)), 2)
-        if offsets:
+        # get_watermark_offsets reports the end as the start if only its first request fails.
+        results = [consumer.offsets_for_times([TopicPartition(topic, index, timestamp)], 2)[0]
+                   for timestamp in (EARLIEST_TIMESTAMP, LATEST_TIMESTAMP)]
+        if not any(result.error for result in results):
+            offsets = [result.offset for result in results]
             listing = ListOffsets(partition, client, start_time, time.monotonic(), *offsets)
             context.history.write_event(listing)
             return listing
