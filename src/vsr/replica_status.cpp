@@ -40,9 +40,12 @@ ReplicaStatus Replica::get_status() const {
 std::string Replica::describe_wait() const {
   if (is_diverged_) return "its committed log differs from a peer's, so it has stopped";
   if (is_disk_stalled()) return "a disk write has not completed";
-  if (fetch_.needs_state_transfer) return "it needs a state transfer";
-  if (const std::optional<format::EntryId> missing = find_missing_entry()) {
-    return fmt::format("it needs the entry at op={} from a peer", missing->op);
+  // The log of a failed primary is no longer needed: the replica then waits for the next view.
+  if (has_holes() || !suspects_primary()) {
+    if (fetch_.needs_state_transfer) return "it needs a state transfer";
+    if (const std::optional<format::EntryId> missing = find_missing_entry()) {
+      return fmt::format("it needs the entry at op={} from a peer", missing->op);
+    }
   }
   if (is_primary()) return announced_.is_serving ? "" : "a majority has not acknowledged its view";
   if (current_.is_normal && !suspects_primary()) return "";
