@@ -195,6 +195,14 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
                                                        commit.metadata};
     }
   }
+  // A client can abandon this request and repeat it on another node. If the router sent it after
+  // that, it would overwrite the client's later commits.
+  constexpr Duration kCommitHoldTimeout = 500ms;
+  if (const auto partition = locate_group(*call, Right::kRead, query.group_id)) {
+    call->start_timer(kCommitHoldTimeout, [&router = call->context.router, group = *partition] {
+      router.cancel_resubmissions(group);
+    });
+  }
   query_group(*call, Right::kRead, std::move(query),
               [call, response = std::move(response)](ErrorResponse result) mutable {
                 for (auto& topic : response.topics) {
