@@ -141,6 +141,8 @@ void add_client_options(CLI::App& command, Arguments& arguments,
                        "Reconnect and retry after this long without a response");
     group.add_duration("--retry-backoff", client.retry_backoff,
                        "The delay of a retry, unless a new leader is known");
+    group.add_duration("--metadata-max-age", client.metadata_max_age,
+                       "The interval of metadata requests while no request fails");
   }
   group.add_duration("--startup-timeout", arguments.run.startup_timeout,
                      "The limit for finding the topic and connecting");

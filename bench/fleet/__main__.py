@@ -68,6 +68,7 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "threads": {"type": parse_positive, "default": 1, "help": "producer threads"},
     "background": {"action": "store_true", "default": False, "help": "repeat until `stop-load`"},
     "every": {"type": parse_positive, "default": 1, "help": "only multiples of this node_id"},
+    "rack_interval": {"type": float, "default": 0, "help": "seconds from one rack to the next"},
     "rack": {"type": str},
     "windows": {"help": "the output of `list-windows`"},
     "results_directory": {"help": "holds the result files of the machines, at any depth"},

@@ -16,6 +16,8 @@ from suite.processes import BenchmarkError, poll_until
 # The reference fleet has 40,000 producers for 600 servers.
 PRODUCERS_PER_SERVER = 40_000 / 600
 KEY_COUNT = 100_000
+# The default of librdkafka's topic.metadata.refresh.interval.ms.
+METADATA_MAX_AGE = "5m"
 # The start of each step of the load is checked, but not measured.
 WARMUP_FRACTION = 0.25
 SAMPLE_INTERVAL_MS = 100
@@ -31,6 +33,7 @@ def list_client_options(machine: Machine) -> list[object]:
     return ["--bootstrap", bootstrap, "--topic", get_topic(machine), "--user", USER,
             "--password-file", machine.plan_directory / "password",
             "--tls-ca-file", machine.plan_directory / "ca.crt", "--startup-timeout", "100s",
+            "--metadata-max-age", METADATA_MAX_AGE,
             "--history", machine.work_directory / f"{time.time_ns()}.history"]
 
 

@@ -43,10 +43,10 @@ def sum_field(rows: list[Any], key: str) -> Any:
 def list_windows(servers: list[Any]) -> list[Any]:
     windows = list_events(servers, "phase")
     for server in servers:
-        for kind in ("roll", "freeze", "restart"):
+        for kind in ("preflight", "roll", "freeze", "restart"):
             for event in list_events([server], kind):
                 return_times = [time for time, _, primary in server["views"]
-                                if primary == server["node_id"] and kind != "freeze"
+                                if primary == server["node_id"] and kind in ("roll", "restart")
                                 and time < event["end"] + PRIMARY_RETURN_TIMEOUT_S]
                 # An append that a view change delayed completes shortly after it.
                 windows.append({"label": event["label"], "node_id": server["node_id"],

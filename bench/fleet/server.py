@@ -78,18 +78,23 @@ def start_node(machine: Machine, volume: Path) -> None:
 
 
 def roll_node(machine: Machine, target_binary: Path, label: str, every: int,
-              start_time: float) -> None:
+              start_time: float, rack_interval: float) -> None:
     """Run `node upgrade`, unless the node already runs the target binary."""
     if (machine.plan.get_node_id(machine.host) % every != 0
             or target_binary.samefile(machine.work_directory / "vrlog")):
         return
-    sleep_until(start_time)
+    racks = list(dict.fromkeys(machine.plan.servers.values()))
+    rack_index = racks.index(machine.plan.servers[machine.host])
+    sleep_until((start_time or time.time()) + rack_index * rack_interval)
     request_time = time.time()
     capture_output(machine.binary, "node", "upgrade", "--binary", target_binary,
                    "--config", machine.work_directory / "node.toml", "--timeout", "10m")
     end_time = time.time()
-    drain_time = max(entry["time"] for entry in read_log(machine)
-                     if entry.get("step") == '"handing over primaries"')
+    steps = [entry for entry in read_log(machine)
+             if entry["event"] == "upgrade_progress" and entry["time"] >= request_time]
+    drain_time = min(step["time"] for step in steps if step["step"] == '"handing over primaries"')
+    # The wait for a permit disturbs no client, so it belongs to neither window.
+    machine.record_event("preflight", label=label, start=request_time, end=steps[1]["time"])
     machine.record_event("roll", label=label, request=request_time, start=drain_time, end=end_time)
 
 

@@ -26,6 +26,8 @@ struct ClientOptions {
   std::string topic;
   Duration request_timeout = 10s;
   Duration retry_backoff = 10ms;
+  // A broker may forward requests for a partition that it no longer leads, without an error.
+  Duration metadata_max_age = 2s;
   std::string tls_ca_file;
   std::string tls_certificate_file;
   std::string tls_key_file;

@@ -59,7 +59,8 @@ def test_roll_and_rack_failure_give_a_merged_report(fleet, second_binary):
                        "--start-time", start_time, "--background")
     fleet.run_on_hosts("roll", "--label", "roll", "--target-binary", second_binary,
                        "--start-time", time.time() + 2)
-    fleet.run_on_hosts("roll", "--label", "rollback", "--target-binary", VRLOG, "--every", 2)
+    fleet.run_on_hosts("roll", "--label", "rollback", "--target-binary", VRLOG, "--every", 2,
+                       "--rack-interval", 0.5)
     fleet.run_on_hosts("freeze", "--rack", "a")
     rack_hosts = list(SERVERS)[:2]
     refusals = fleet.run_on_hosts("tear", "--rack", "a", hosts=rack_hosts, expected_status=1)

@@ -86,9 +86,12 @@ Result<> BrokerConnection::start_sasl_exchange(const Buffer& frame) {
                       options_.sasl_mechanism, protocol::get_error_name(response.error));
   }
   io::EventLoop& loop = recorder_.get_loop();
+  // One thread runs hundreds of producers, and PBKDF2 for each that reconnects would stall them
+  // all.
+  thread_local const auto key_cache = std::make_shared<kafka::ScramKeyCache>();
   sasl_client_ = std::make_unique<kafka::SaslClient>(
       options_.sasl_mechanism, options_.sasl_username, options_.sasl_password,
-      fmt::format("{:016x}{:016x}", loop.generate_random(), loop.generate_random()));
+      fmt::format("{:016x}{:016x}", loop.generate_random(), loop.generate_random()), key_cache);
   phase_ = Phase::kSaslExchange;
   send_request(make_sasl_request(sasl_client_->make_first_token()));
   return {};

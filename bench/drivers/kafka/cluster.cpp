@@ -5,8 +5,6 @@
 namespace vrlog::bench {
 namespace {
 
-// A broker may forward requests for a partition that it no longer leads, without an error.
-constexpr Duration kMetadataMaxAge = 2s;
 constexpr std::size_t kMaxDiscoveredSourceCount = 8;
 
 }  // namespace
@@ -52,7 +50,7 @@ void Cluster::request_metadata() {
 void Cluster::send_metadata_request() {
   is_metadata_requested_ = false;
   last_request_time_ = recorder_.get_time();
-  metadata_timer_->start_timer(kMetadataMaxAge);
+  metadata_timer_->start_timer(options_.metadata_max_age);
   const io::Address address = metadata_sources_[next_source_index_++ % metadata_sources_.size()];
   if (!busy_sources_.insert(address).second) return request_metadata();
   protocol::MetadataRequest request;

@@ -37,7 +37,8 @@ Result<std::optional<std::string>> SaslClient::make_next_token(std::string_view 
                       mechanism_);
   }
   const ScramHash hash = get_scram_hash(mechanism_);
-  const ScramKeys keys = derive_keys(hash, password_, salt, iteration_count);
+  ScramKeys& keys = (*key_cache_)[{hash, password_, salt, iteration_count}];
+  if (keys.client_key.empty()) keys = derive_keys(hash, password_, salt, iteration_count);
   const std::string message =
       fmt::format("c={},{}", absl::Base64Escape(std::string(kHeader)), attributes[0]);
   const std::string transcript =

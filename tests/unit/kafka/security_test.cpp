@@ -25,7 +25,7 @@ class Security : public testing::TestWithParam<const char*>, public TestBroker {
 
   // A takeover precedes each token, so every stage of the exchange is exported.
   KafkaError authenticate_user(TestClient& target, const char* user_name, const char* password) {
-    SaslClient sasl(GetParam(), user_name, password, "nonce");
+    SaslClient sasl(GetParam(), user_name, password, "nonce", key_cache);
     EXPECT_EQ(target.call_broker(SaslHandshakeRequest{GetParam()}).error, kNoError);
     for (std::optional token = sasl.make_first_token(); token;) {
       run_takeover();
@@ -42,6 +42,7 @@ class Security : public testing::TestWithParam<const char*>, public TestBroker {
   }
 
   TestClient client{*this};
+  std::shared_ptr<ScramKeyCache> key_cache = std::make_shared<ScramKeyCache>();
 };
 
 INSTANTIATE_TEST_SUITE_P(Mechanisms, Security, testing::Values(kPlain, kScramSha256, kScramSha512));
@@ -94,6 +95,16 @@ TEST_P(Security, RefusesWrongPasswordAndUnknownUser) {
     EXPECT_EQ(authenticate_user(other, user_name, ""), kSaslAuthenticationFailed);
     EXPECT_TRUE(other.wait_until_closed());
   }
+}
+
+TEST_P(Security, ClientsShareOnlyTheKeysOfTheSamePassword) {
+  for (const auto& [password, expected_error] : {std::pair{"password", kNoError},
+                                                 {"other", kSaslAuthenticationFailed},
+                                                 {"password", kNoError}}) {
+    TestClient other(*this);
+    EXPECT_EQ(authenticate_user(other, kUser, password), expected_error);
+  }
+  EXPECT_EQ(key_cache->size(), std::string_view(GetParam()) == kPlain ? 0 : 2);
 }
 
 TEST_P(Security, AcceptsBareTokensAfterHandshakeVersionZero) {
