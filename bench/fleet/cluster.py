@@ -53,6 +53,12 @@ def finalize_upgrade(machine: Machine, start_time: float) -> None:
         machine.record_event(kind, label="finalize", start=start_time, end=time.time())
 
 
+def mark_phase(machine: Machine, label: str, start_time: float, excluded_nodes: list[int]) -> None:
+    """Report the latency from the start time until now, to measure any other disruption."""
+    machine.record_event("phase", label=label, start=start_time or time.time(), end=time.time(),
+                         excluded_nodes=excluded_nodes)
+
+
 def verify_cluster(machine: Machine) -> None:
     """Run `cluster verify`, and record the final state of the cluster."""
     wait_until_healthy(machine)

@@ -88,13 +88,14 @@ def merge_intervals(windows: list[Any]) -> list[tuple[int, int]]:
 
 
 def build_bench_events(windows: list[Any], partitions: list[Any]) -> list[dict[str, object]]:
-    """A window with a node_id covers the partitions that have a replica on that node, and any
-    other window covers all. No sample belongs to two events of one label."""
+    """A window covers the partitions that have a replica on its node_id, if it has one, and none
+    on its excluded_nodes. No sample belongs to two events of one label."""
     events: list[dict[str, object]] = []
     for label in dict.fromkeys(window["label"] for window in windows):
         for partition in partitions:
             selected = [window for window in windows if window["label"] == label
-                        and window.get("node_id") in [None, *partition["replicas"]]]
+                        and window.get("node_id") in [None, *partition["replicas"]]
+                        and set(window.get("excluded_nodes", [])).isdisjoint(partition["replicas"])]
             events += [{"label": label, "start_ms": start_ms, "end_ms": end_ms - 1,
                         "partitions": [partition["partition"]]}
                        for start_ms, end_ms in merge_intervals(selected)]

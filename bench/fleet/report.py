@@ -52,6 +52,10 @@ def list_windows(servers: list[Any]) -> list[Any]:
                 windows.append({"label": event["label"], "node_id": server["node_id"],
                                 "start": event["start"],
                                 "end": max([event["end"], *return_times]) + 0.1})
+    if frozen_nodes := [server["node_id"] for server in servers if list_events([server], "freeze")]:
+        first_freeze = min(list_events(servers, "freeze"), key=lambda event: float(event["start"]))
+        windows.append({"label": "power cut, other partitions", "excluded_nodes": frozen_nodes,
+                        "start": first_freeze["start"], "end": first_freeze["end"]})
     return windows
 
 
@@ -106,8 +110,9 @@ def summarize_phases(servers: list[Any], generators: list[Any]) -> dict[str, Any
             "servers": summarize_usage(servers, start, end),
             "generators": summarize_usage(generators, start, end)}
     for label, windows in group_rows(list_windows(servers)).items():
-        phases[label] |= {"start": min(window["start"] for window in windows),
-                          "end": max(window["end"] for window in windows)}
+        if label in phases:
+            phases[label] |= {"start": min(window["start"] for window in windows),
+                              "end": max(window["end"] for window in windows)}
     for label, rolls in group_rows(list_events(servers, "roll")).items():
         duration_s = max(roll["end"] for roll in rolls) - min(roll["request"] for roll in rolls)
         phases[label] |= {"node_count": len(rolls), "duration_s": round(duration_s, 1)}

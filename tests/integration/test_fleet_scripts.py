@@ -69,6 +69,11 @@ def test_roll_and_rack_failure_give_a_merged_report(fleet, second_binary):
     fleet.run_on_hosts("tear", "--rack", "a")
     fleet.run_on_hosts("start")
     fleet.run_on_hosts("roll", "--label", "completion", "--target-binary", second_binary)
+    burst_time = time.time()
+    assert "client_count=20 " in fleet.run_script("connect-clients", "--client-count", 20).stdout
+    fleet.run_on_hosts("mark", "--label", "burst", "--start-time", burst_time)
+    # Every partition has a replica on node 3, the only one in its rack.
+    fleet.run_on_hosts("mark", "--label", "none", "--start-time", burst_time, "--excluded-nodes", 3)
     for command in ("finalize", "stop-load", "verify", "read", "collect"):
         fleet.run_on_hosts(command)
     fleet.run_script("list-windows")
@@ -90,6 +95,7 @@ def test_roll_and_rack_failure_give_a_merged_report(fleet, second_binary):
     node_counts = [phases[label]["node_count"] for label in ("roll", "rollback", "completion")]
     assert node_counts == [4, 2, 2]
     assert 0 < phases["roll"]["p50_ms"] <= phases["roll"]["max_ms"] <= report["total"]["max_ms"]
+    assert "burst" in phases and "none" not in phases
     assert report["rooflines"]["idle"]["p99_ms"] > 0
     power_cut = report["power_cut"]
     assert power_cut["build_count"] == power_cut["restart_count"] == 2

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kUnjoinedSearchInterval = 100ms;
 constexpr Duration kJoinedSearchInterval = 2s;
 constexpr Duration kCandidateLifetime = 3s;
+constexpr Duration kSeedIdentityLifetime = 30s;
 
 }  // namespace
 
@@ -105,7 +106,7 @@ void Discovery::search_cluster() {
   const auto& nodes = cache_.get_latest().nodes;
   next_search_time_ =
       context_.get_time() + (nodes.empty() ? kUnjoinedSearchInterval : kJoinedSearchInterval);
-  for (const io::Address& seed : context_.options.seeds) query_seed(seed, nullptr);
+  for (const io::Address& seed : context_.options.seeds) search_seed(seed);
   // The seeds may be gone, or be this node itself.
   if (joined_peer_ != NodeId{}) {
     query_node(nodes.empty() ? joined_peer_ : std::exchange(joined_peer_, {}), nullptr);
@@ -115,8 +116,24 @@ void Discovery::search_cluster() {
   }
 }
 
-void Discovery::query_seed(const io::Address& address, SeedCallback on_done) {
-  auto on_probed = [this, address,
+void Discovery::search_seed(const io::Address& address) {
+  SeedSearch& search = seed_searches_[address];
+  if (std::exchange(search.is_pending, true)) return;
+  const auto on_done = [&search](const Result<std::pair<NodeId, DiscoverReply>>& reply) {
+    search.is_pending = false;
+    search.node = reply ? reply->first : NodeId{};
+  };
+  if (search.node != NodeId{} && context_.get_time() < search.next_probe_time) {
+    query_node(search.node, on_done, /*includes_candidates=*/false);
+    return;
+  }
+  search.next_probe_time = context_.get_time() + kSeedIdentityLifetime;
+  query_seed(address, on_done, /*includes_candidates=*/false);
+}
+
+void Discovery::query_seed(const io::Address& address, SeedCallback on_done,
+                           bool includes_candidates) {
+  auto on_probed = [this, address, includes_candidates,
                     on_done = std::move(on_done)](Result<net::PeerIdentity> peer) mutable {
     const NodeRegistration& local = context_.options.node;
     if (peer && peer->node_id == local.id && peer->disk_id != local.disk_id) {
@@ -124,7 +141,7 @@ void Discovery::query_seed(const io::Address& address, SeedCallback on_done) {
     }
     if (peer) {
       learn_peer(*peer);
-      query_node(peer->node_id, std::move(on_done));
+      query_node(peer->node_id, std::move(on_done), includes_candidates);
       return;
     }
     const ErrorCode code = peer.error().code;
@@ -140,9 +157,9 @@ void Discovery::query_seed(const io::Address& address, SeedCallback on_done) {
   context_.network.probe_address(address, lifetime_.guard_callback(std::move(on_probed)));
 }
 
-void Discovery::query_node(NodeId node, SeedCallback on_done) {
+void Discovery::query_node(NodeId node, SeedCallback on_done, bool includes_candidates) {
   const DiscoverRequest request{.node = context_.options.node,
-                                .includes_candidates = on_done != nullptr};
+                                .includes_candidates = includes_candidates && on_done != nullptr};
   context_.transport.call_node<DiscoverReply>(
       node, request, context_.options.control.session_timeout,
       [this, node, on_done = std::move(on_done)](const Result<DiscoverReply>& reply) mutable {

@@ -26,10 +26,11 @@ class Discovery {
 
   // Asks the seeds and one other node for contacts, unless it has done so recently.
   void search_cluster();
-  // Each learns from the answer. If on_done is not null, it receives the answer with its
-  // candidates.
-  void query_seed(const io::Address& address, SeedCallback on_done);
-  void query_node(NodeId node, SeedCallback on_done);
+  // Each learns from the answer, and passes it to on_done unless that is null. query_seed opens a
+  // new connection to identify the seed.
+  void query_seed(const io::Address& address, SeedCallback on_done,
+                  bool includes_candidates = true);
+  void query_node(NodeId node, SeedCallback on_done, bool includes_candidates = true);
   // Lets a node that has lost its metadata take version 1 from a peer. Call it only when no later
   // version can exist.
   void accept_founding_snapshot() { accepts_founding_snapshot_ = true; }
@@ -46,6 +47,16 @@ class Discovery {
     MonotonicTime last_heard_time;
   };
 
+  struct SeedSearch {
+    bool is_pending = false;
+    // The node that answered the last query. It is trusted until next_probe_time.
+    NodeId node;
+    MonotonicTime next_probe_time;
+  };
+
+  // Every node searches at once before `cluster init` and during a control outage. A TLS handshake
+  // for each query would then overload the seeds.
+  void search_seed(const io::Address& address);
   void learn_reply(const DiscoverReply& reply);
 
   AgentContext& context_;
@@ -57,6 +68,7 @@ class Discovery {
   // The last connected peer that belongs to a cluster.
   NodeId joined_peer_;
   MonotonicTime next_search_time_;
+  std::map<io::Address, SeedSearch> seed_searches_;
   bool accepts_founding_snapshot_ = false;
   // The nodes that wait for `cluster init`.
   std::map<NodeId, Candidate> candidates_;

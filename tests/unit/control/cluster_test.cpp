@@ -35,6 +35,20 @@ TEST(Cluster, NodesLeaveAControlPrimaryThatIsCutOffFromItsBackups) {
   EXPECT_EQ(cluster.wait_until_healthy()["topic_count"], 2);
 }
 
+TEST(Cluster, NodesThatWaitForInitReuseTheirConnectionsToTheSeeds) {
+  NodeCluster cluster(12);
+  std::set<std::uint64_t> connection_ids;
+  cluster.world.get_fabric().set_tap([&](const environment::Transmission& transmission) {
+    connection_ids.insert(transmission.connection_id);
+  });
+  cluster.world.run_for(5s);
+  const std::size_t initial_count = connection_ids.size();
+  cluster.world.run_for(10s);
+  cluster.world.get_fabric().set_tap(nullptr);
+  EXPECT_EQ(connection_ids.size(), initial_count);
+  cluster.initialize_cluster();
+}
+
 TEST(Cluster, WorksOverASlowNetworkAndSlowDisks) {
   node::NodeOptions options;
   options.replica.failure_timeout = 3s;
