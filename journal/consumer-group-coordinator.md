@@ -25,3 +25,16 @@ schema fingerprint covers them without a second declaration.
 
 librdkafka (eager and cooperative), kafka-python, kafkajs and sarama each go through a roll of all three nodes with
 no rebalance, error or duplicate (`test_roll_causes_no_error_or_rebalance`).
+
+## Open: an outdated commit overwrote a later one
+
+`test_connected_majority_serves_during_partition[5]` failed once: commits of offsets 8 and 29 were
+acknowledged in that order, and a later fetch returned 8. Other partitions kept their commits, so the
+commit of 8 was probably applied twice. The logs do not show the path of the second copy. Two are possible:
+
+1. A node that was cut off held the commit while the client repeated it elsewhere, and sent it after the
+   partition healed. A commit is now not sent once it has been held for 500 ms. No test isolates this yet.
+2. A forwarded commit waited in a TCP connection to a primary whose admission token stayed valid. This is
+   not fixed. It needs fencing at the coordinator, and probably a schema change.
+
+The test is unchanged, and can fail again until the second path is closed.
