@@ -32,7 +32,14 @@ Json capture_report(const std::string& line) {
 // librdkafka's mock cluster shares no code with vrlog. It listens on free loopback ports.
 struct MockClusterTest : testing::Test {
   MockClusterTest() {
-    rd_kafka_mock_topic_create(cluster, "topic", 3, 3);
+    rd_kafka_mock_topic_create(cluster, "topic", 4, 3);
+    // One broker leads three partitions, so that a request covers several.
+    for (const int partition : {0, 1, 2, 3}) {
+      rd_kafka_mock_partition_set_leader(cluster, "topic", partition, 1 + (partition / 3));
+    }
+    // From ListOffsets version 4, the mock of librdkafka 2.0.2 encodes leader_epoch in 8 bytes
+    // instead of 4, which displaces every later partition of a response.
+    rd_kafka_mock_set_apiversion(cluster, /*ApiKey=*/2, /*MinVersion=*/0, /*MaxVersion=*/3);
     std::filesystem::create_directory(directory);
   }
 
