@@ -139,6 +139,8 @@ void add_client_options(CLI::App& command, Arguments& arguments,
   } else {
     group.add_duration("--request-timeout", client.request_timeout,
                        "Reconnect and retry after this long without a response");
+    group.add_duration("--former-leader-timeout", client.former_leader_timeout,
+                       "The request timeout once metadata names another leader");
     group.add_duration("--retry-backoff", client.retry_backoff,
                        "The delay of a retry, unless a new leader is known");
     group.add_duration("--metadata-max-age", client.metadata_max_age,

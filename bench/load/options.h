@@ -25,6 +25,7 @@ struct ClientOptions {
   std::vector<io::Address> bootstrap;
   std::string topic;
   Duration request_timeout = 10s;
+  Duration former_leader_timeout = 200ms;
   Duration retry_backoff = 10ms;
   // A broker may forward requests for a partition that it no longer leads, without an error.
   Duration metadata_max_age = 2s;

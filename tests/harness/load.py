@@ -9,6 +9,10 @@ from typing import Any
 from harness.cluster import Cluster
 from harness.commands import VRLOG_BENCH, run_command, wait_until
 
+# Flags for a test that counts client errors. Stock clients have no shorter timeout for a former
+# leader, and that of vrlog-bench would count a busy machine as an error.
+STOCK_TIMEOUTS = {"request_timeout": "10s", "former_leader_timeout": "10s"}
+
 
 class Load:
     """Appends and tails from __enter__ until finish_and_check:

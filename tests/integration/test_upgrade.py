@@ -9,15 +9,19 @@ import sys
 
 import pytest
 
-from harness.commands import VRLOG, run_command, wait_until
-from harness.load import Load
+from harness.commands import VRLOG, VRLOG_BENCH, run_command, wait_until
+from harness.load import STOCK_TIMEOUTS, Load
 from harness.upgrade import (get_linked_binary, get_running_binary, start_upgrade, upgrade_node,
                              wait_until_healthy)
 
 
-def test_roll_and_rollback_cause_no_client_error(cluster, second_binary):
+@pytest.mark.parametrize("load_flags", [
+    pytest.param(STOCK_TIMEOUTS, id="native"),
+    pytest.param({"binary": VRLOG_BENCH.with_name("vrlog-bench-rdkafka")}, id="librdkafka"),
+])
+def test_roll_and_rollback_cause_no_client_error(cluster, second_binary, load_flags):
     cluster.create_topic("events", partition_count=6)
-    with Load(cluster, "events") as load:
+    with Load(cluster, "events", **load_flags) as load:
         for binary in (second_binary, VRLOG):
             cluster.run_dev("roll", "--binary", binary)
             for node_id in cluster.node_ids:
@@ -30,7 +34,7 @@ def test_roll_and_rollback_cause_no_client_error(cluster, second_binary):
 def test_single_node_keeps_its_clients(start_cluster, second_binary):
     cluster = start_cluster(1)
     cluster.create_topic("events", partition_count=2, replica_count=1)
-    with Load(cluster, "events") as load:
+    with Load(cluster, "events", **STOCK_TIMEOUTS) as load:
         upgrade_node(cluster, 1, second_binary)
         load.wait_for_progress()
         total = load.finish_and_check()["total"]

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from harness.commands import VRLOG, copy_as_new_build, wait_until
-from harness.load import Load
+from harness.load import STOCK_TIMEOUTS, Load
 from harness.upgrade import (get_linked_binary, get_running_binary, upgrade_node,
                              wait_until_healthy)
 
@@ -35,7 +35,7 @@ def test_failed_successor_returns_node_and_blocks_build(cluster, second_binary, 
     cluster.create_topic("events", partition_count=6)
     binary = make_faulty_binary(cluster, second_binary, system_call, call_index, fault)
     arguments = ["--catch-up-timeout=3s"] if fault == "signal=STOP" else []
-    with Load(cluster, "events") as load:
+    with Load(cluster, "events", **STOCK_TIMEOUTS) as load:
         result = upgrade_node(cluster, 1, binary, *arguments, expected_status=1)
         assert "returned to its previous binary" in result.stderr
         assert get_running_binary(cluster, 1) == get_linked_binary(cluster, 1) == VRLOG

@@ -137,7 +137,7 @@ void BrokerConnection::handle_stall_timer() {
   const Duration silence = kStallPeriod * silent_period_count_++;
   if (silence >= options_.request_timeout) {
     fail_connection(kRequestTimeout, fmt::format("no response for {} ms", silence / 1ms));
-  } else if (silence > 0s) {
+  } else if (silence > 0s && silence >= options_.former_leader_timeout) {
     handle_stall();
   }
 }
