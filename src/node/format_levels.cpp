@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "control/policy/formats.h"
 
 namespace vrlog::node {
 namespace {
@@ -13,6 +14,8 @@ struct ShardReport {
   // Every replica's durable record and checkpoint are at its topic's format version.
   bool is_converted = false;
   FormatVersion newest_version;
+  // The WAL holds a version below all active ones. A release that has dropped it refuses the disk.
+  bool has_older_writes = false;
 };
 
 bool has_unapplied_format_change(const vsr::Replica& protocol) {
@@ -28,7 +31,8 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
   if (replicas == nullptr) return {};
   const storage::ShardStore& store = replicas->get_context().store;
   ShardReport report{store.get_wal_position(), store.is_disk_full(), true,
-                     store.get_newest_version()};
+                     store.get_newest_version(),
+                     store.has_writes_below(control::get_active_versions(metadata).min)};
   replicas->for_each_replica([&](HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
@@ -57,6 +61,7 @@ FormatLevels::FormatLevels(const ShardSet& shards, const ShardSet& all_shards,
 }
 
 void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> metadata) {
+  latest_metadata_ = metadata;
   if (std::exchange(is_busy_, true)) return;
   const auto handle_reports = [this, metadata](const std::vector<ShardReport>& reports) {
     for (std::size_t index = 0; index < reports.size(); ++index) {
@@ -65,10 +70,6 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
     }
     report_.is_disk_full = std::ranges::any_of(reports, &ShardReport::is_disk_full);
     const bool is_converted = std::ranges::all_of(reports, &ShardReport::is_converted);
-    if (is_converted && !(has_older_writes_ && report_.format_level == report_.format_floor) &&
-        metadata->formats.level == report_.format_level)
-      report_.converted_version = metadata->version;
-
     const control::FormatState& formats = metadata->formats;
     // A rollback can race with finalize and leave this build metadata with a floor above its range.
     // The control group resolves that when the node registers.
@@ -82,9 +83,12 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
       set_levels(formats.level, floor);
     } else if (can_follow && formats.floor < report_.format_floor && is_converted) {
       purge_shards(formats.floor);
-    } else if (has_older_writes_ && is_converted && report_.format_level == report_.format_floor) {
+    } else if (is_converted && std::ranges::any_of(reports, &ShardReport::has_older_writes)) {
       purge_shards(report_.format_floor);
     } else {
+      if (is_converted && formats.level == report_.format_level) {
+        report_.converted_version = metadata->version;
+      }
       is_busy_ = false;
     }
   };
@@ -96,14 +100,15 @@ void FormatLevels::set_levels(FormatVersion level, FormatVersion floor) {
   store_.set_format_levels(level, floor, [=, this] {
     log_info("event=format_levels_changed level={} floor={}", level, floor);
     all_shards_.post_to_all([level](Shard& shard) { shard.set_format_level(level); });
-    has_older_writes_ |= level > report_.format_level;
     report_.format_level = level;
     report_.format_floor = floor;
     is_busy_ = false;
+    poll_shards(latest_metadata_);
   });
 }
 
 void FormatLevels::purge_shards(FormatVersion floor) {
+  report_.converted_version = {};
   const auto purged_count = std::make_shared<std::atomic<std::size_t>>();
   const auto purge = [floor, purged_count](Shard& shard, Task on_done) {
     if (shard.get_replicas() == nullptr) return;
@@ -114,10 +119,8 @@ void FormatLevels::purge_shards(FormatVersion floor) {
         });
   };
   shards_.run_on_all(purge, lifetime_.guard_callback([=, this] {
-    is_busy_ = *purged_count == shards_.shards.size();
-    if (!is_busy_) return;
-    has_older_writes_ = false;
-    set_levels(report_.format_level, floor);
+    is_busy_ = *purged_count == shards_.shards.size() && floor < report_.format_floor;
+    if (is_busy_) set_levels(report_.format_level, floor);
   }));
 }
 

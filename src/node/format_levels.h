@@ -19,7 +19,7 @@ class FormatLevels {
 
  private:
   void set_levels(FormatVersion level, FormatVersion floor);
-  // Clears the WAL of every shard, and then sets the floor.
+  // Clears the WAL of every shard, and then lowers the floor to floor.
   void purge_shards(FormatVersion floor);
 
   const ShardSet& shards_;
@@ -27,9 +27,8 @@ class FormatLevels {
   const ShardSet& all_shards_;
   storage::NodeStore& store_;
   control::NodeReport report_;
+  std::shared_ptr<const control::ClusterMetadata> latest_metadata_;
   bool is_busy_ = false;
-  // The level has risen since the last purge. A release without the old version refuses such a WAL.
-  bool has_older_writes_ = false;
   Lifetime lifetime_;
 };
 

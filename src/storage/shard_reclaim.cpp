@@ -117,7 +117,7 @@ void ShardStore::advance_tail() {
 }
 
 void ShardStore::purge_newer_formats(FormatVersion level, Function<void(Result<>)> on_done) {
-  set_format_level(level);
+  set_format_level(std::min(level_, level));
   write_shard_record([this, level, on_done = std::move(on_done)]() mutable {
     purges_.push_back({level, wal_.get_head(), std::move(on_done)});
     schedule_reclaim();
@@ -156,7 +156,7 @@ Result<> ShardStore::check_format_versions(FormatVersion level) const {
     return make_error(ErrorCode::kFailedPrecondition, "group={} has a {} above format version={}",
                       group, item, level);
   }
-  if (wal_.has_version_above(level)) {
+  if (wal_.has_version_outside({.max = level})) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "an entry above format version={} was appended during the purge", level);
   }

@@ -14,7 +14,8 @@ OpenWal take_wal(ShardImage& image) {
           .geometry = {.size = record.size, .salt = record.salt},
           .tail = record.tail,
           .head = image.scan.head,
-          .last_write = std::move(image.scan.last_write)};
+          .last_write = std::move(image.scan.last_write),
+          .versions = image.scan.versions};
 }
 
 }  // namespace
@@ -38,7 +39,6 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
       path_(image->path),
       lock_(image->lock),
       level_(image->format_level),
-      newest_version_(image->scan.newest_version),
       record_(image->record),
       records_(loop, image->table, statistics_,
                [this](const Error& error) { handle_fatal_error(error); }),
@@ -49,6 +49,7 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
              [this](bool is_full) { listener_.handle_disk_full_changed(is_full); }),
       table_growth_(loop, [this](const Error& error) { handle_file_error(error); }),
       free_slots_(std::move(image->free_slots)) {
+  if (!image->scan.versions.empty()) newest_version_ = *image->scan.versions.rbegin();
   wal_.set_format_level(level_);
   max_entry_size_ = wal_.get_max_entry_size();
   for (const auto& [group, replica] : image->replicas) {

@@ -71,11 +71,15 @@ class ShardStore {
 
   // Sets the version of WAL summaries and of records that belong to no group.
   void set_format_level(FormatVersion level);
-  // Sets the level, and clears all that boot would read of versions above it. Fails with
+  // Limits the store's level to level, and moves the WAL's tail past all present writes. Fails with
   // kFailedPrecondition, naming the group, if a record, checkpoint or unapplied entry is newer.
   void purge_newer_formats(FormatVersion level, Function<void(Result<>)> on_done);
   // No entry, replica record or checkpoint that boot would read is above this version.
   FormatVersion get_newest_version() const { return newest_version_; }
+  // Whether boot would read a WAL summary or entry below version. A purge clears those too.
+  bool has_writes_below(FormatVersion version) const {
+    return wal_.has_version_outside({.min = version});
+  }
   // After NodeStore::mark_restored: every replica's durable state now reflects that restore.
   void confirm_restore(std::uint32_t restore_count);
 

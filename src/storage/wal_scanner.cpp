@@ -166,7 +166,7 @@ class WalScanner {
     }
     if (!summary) is_intact = false;
     if (summary) {
-      scan_.newest_version = std::max(scan_.newest_version, envelope.version);
+      scan_.versions.insert(envelope.version);
       write.heads = summary->current.heads;
       TRY(read_entries(write, payload, envelope.get_frame_size(), is_intact));
       apply_summary(*std::move(summary), range, is_intact);
@@ -217,6 +217,7 @@ class WalScanner {
       Result<format::Entry> entry = format::parse_entry(rest, options_.readable_versions);
       if (!entry && entry.error().code == ErrorCode::kCorruption) continue;
       if (!entry) return make_version_error(options_.path, entry.error());
+      scan_.versions.insert(entry->version);
       write.readable_entries.push_back(make_head(*entry));
       keep_entry({*std::move(entry), write.range.start});
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/function.h"
 #include "storage/wal_format.h"
 
@@ -33,8 +35,8 @@ struct WalScan {
   WalWriteHeads last_write;
   // The highest WalSummary::record_sequence.
   std::uint64_t record_sequence = 0;
-  // The highest version of any write from the tail on.
-  FormatVersion newest_version;
+  // The versions of the summaries and entries from the tail on.
+  std::set<FormatVersion> versions;
   bool has_incomplete_write = false;
   // The ring has overwritten the recorded tail, so the record is out of date.
   bool is_tail_overwritten = false;

@@ -25,6 +25,9 @@ WalWriter::WalWriter(io::EventLoop& loop, OpenWal wal, const StorageOptions& opt
       durable_position_(wal_.head),
       marker_timer_(loop.create_timer([this] { handle_marker_timeout(); })) {
   statistics_.wal_used_bytes = wal_.head - wal_.tail;
+  for (const FormatVersion version : wal_.versions) {
+    last_position_by_version_[version] = wal_.head - 1;
+  }
   start_marker_timer();
 }
 
@@ -78,11 +81,12 @@ std::size_t WalWriter::get_max_entry_size() const {
          get_summary_size(get_max_entry_count() + 1);
 }
 
-bool WalWriter::has_version_above(FormatVersion level) const {
-  return std::any_of(last_position_by_version_.upper_bound(level), last_position_by_version_.end(),
-                     [&](const auto& item) { return item.second >= wal_.tail; }) ||
-         std::ranges::any_of(entries_,
-                             [&](const auto& queued) { return queued.entry.version > level; });
+bool WalWriter::has_version_outside(format::VersionRange range) const {
+  for (const auto& [version, position] : last_position_by_version_) {
+    if (!range.contains(version) && position >= wal_.tail) return true;
+  }
+  return std::ranges::any_of(
+      entries_, [&](const QueuedEntry& queued) { return !range.contains(queued.entry.version); });
 }
 
 bool WalWriter::is_idle() const {
@@ -178,11 +182,14 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
 
   std::size_t entry_size = 0;
   FormatVersion version = level_;
-  for (std::size_t index = 0; index < count; ++index) {
-    entry_size += queue[index].entry.frame.size();
-    version = std::max(version, queue[index].entry.version);
-  }
   last_position_by_version_[version] = position;
+  for (std::size_t index = 0; index < count; ++index) {
+    const WalEntry& entry = queue[index].entry;
+    entry_size += entry.frame.size();
+    if (std::exchange(version, entry.version) != entry.version) {
+      last_position_by_version_[version] = position;
+    }
+  }
   const std::size_t size = get_write_size(summary_frame_.size() + entry_size);
   const AlignedBuffer buffer = take_buffer(size);
   SectorEncoder encoder(buffer.get_bytes().first(size));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "storage/options.h"
 #include "storage/record_writer.h"
@@ -19,6 +20,8 @@ struct OpenWal {
   WalPosition tail = 0;
   WalPosition head = 0;
   WalWriteHeads last_write;
+  // The format versions between tail and head.
+  std::set<FormatVersion> versions;
 };
 
 // Group commit into the ring: the entries of one event-loop iteration share a write. A write counts
@@ -55,8 +58,8 @@ class WalWriter {
   std::uint64_t get_queued_size() const { return queued_size_; }
   std::size_t get_max_entry_size() const;
   bool has_queued_relocations() const { return !relocations_.empty(); }
-  // Whether an entry appended since boot with a version above level is queued or above the tail.
-  bool has_version_above(FormatVersion level) const;
+  // Whether a summary or entry with a version outside range is queued, or stored from the tail on.
+  bool has_version_outside(format::VersionRange range) const;
   // A write waits for the tail to advance.
   bool is_full() const { return is_full_; }
   // Nothing will be written until an entry is appended or the tail advances.
@@ -108,7 +111,7 @@ class WalWriter {
   std::uint64_t queued_size_ = 0;
   std::deque<StartedWrite> writes_;
   std::vector<AlignedBuffer> spare_buffers_;
-  // For each version, the last write whose newest entry has it.
+  // For each version, the last write whose summary or entries may have it.
   std::map<FormatVersion, WalPosition> last_position_by_version_;
   WalSummary summary_;
   BufferBuilder summary_frame_;

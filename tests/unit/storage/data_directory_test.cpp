@@ -141,6 +141,20 @@ TEST_F(DataDirectoryTest, OlderBuildBootsAfterAPurge) {
   EXPECT_THAT(get_recovered_ops(1), ElementsAre(1));
 }
 
+TEST_F(DataDirectoryTest, NewerWalEntryIsReportedAfterACrash) {
+  host->version = kNextFormat;
+  write_entries({1});
+  restart_node();
+  EXPECT_EQ(host->get_store().get_newest_version(), kNextFormat);
+}
+
+TEST_F(DataDirectoryTest, OlderWalWritesAreReportedAfterACrash) {
+  set_format_levels(kNextFormat, kNextFormat);
+  restart_node();
+  EXPECT_TRUE(host->get_store().has_writes_below(kNextFormat));
+  EXPECT_FALSE(host->get_store().has_writes_below(kFormat1));
+}
+
 TEST_F(DataDirectoryTest, CopiedDirectoryStaysRestoredAcrossCrashesAtEveryMutation) {
   const DiskId original_disk_id = directory.node.disk_id;
   machine.power_off();
