@@ -26,6 +26,8 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
 
 void SimulatedNode::install_build(Build build) {
   options_.build_id = build == Build::kOld ? "old" : "new";
+  options_.format_versions.min =
+      build == Build::kNext ? kNewestFormat : format::kSupportedVersions.min;
   options_.format_versions.max = kNewestFormat - (build == Build::kOld ? 1 : 0);
   options_.replica.readable_versions = options_.format_versions;
 }

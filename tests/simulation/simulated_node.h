@@ -6,8 +6,8 @@
 
 namespace vrlog::simulation {
 
-// The old build lacks kNewestFormat.
-enum class Build : std::uint8_t { kOld, kNew };
+// The old build lacks kNewestFormat, and the next build has no other format.
+enum class Build : std::uint8_t { kOld, kNew, kNext };
 
 // A build with one format version simulates a second one that has the same schemas.
 inline const FormatVersion kNewestFormat =

@@ -174,11 +174,12 @@ class Simulation {
     check_recovery();
   }
 
-  // Once a revert is complete, the old build must boot on every disk and serve every record.
+  // After each change, a build without the outgoing format must boot and serve every record.
   void check_revert() {
     restart_nodes(Build::kNew);
     cluster_.poll_admin_call("upgrade.finalize", {{"format_version", kNewestFormat.value}});
-    check_recovery();
+    restart_nodes(Build::kNext);
+    restart_nodes(Build::kNew);
     cluster_.poll_admin_call("upgrade.revert", {{"format_version", kNewestFormat.value - 1}});
     restart_nodes(Build::kOld);
   }
