@@ -9,8 +9,8 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 
 from faults.history import (FINAL_READER, IDEMPOTENT_PRODUCER, NO_RETRY_PRODUCER, ORDERED_PRODUCER,
-                            Append, Event, ListOffsets, OffsetCommit, OffsetFetch, Read,
-                            ReplicaView)
+                            Append, Event, GroupJoin, ListOffsets, MemberCommit, OffsetCommit,
+                            OffsetFetch, Read, ReplicaView)
 
 MAX_VIOLATIONS_PER_CHECK = 3
 
@@ -153,6 +153,16 @@ def find_lost_commits(history: PartitionHistory) -> Iterator[str]:
             yield f"{event} differs from committed_offset={committed_offset}"
 
 
+def find_unfenced_members(history: PartitionHistory) -> Iterator[str]:
+    """One client joins and commits in turn."""
+    generation = 0
+    for event in history.events:
+        if isinstance(event, GroupJoin | MemberCommit):
+            if event.generation < generation + isinstance(event, GroupJoin):
+                yield f"{event} follows generation={generation}"
+            generation = max(generation, event.generation)
+
+
 def find_view_violations(history: PartitionHistory) -> Iterator[str]:
     last_views: dict[int, tuple[int, int]] = {}
     primaries: dict[tuple[int, int], int] = {}
@@ -170,7 +180,7 @@ CHECKS: list[Callable[[PartitionHistory], Iterator[str]]] = [
     find_lost_records, find_reused_offsets, find_changed_records, find_read_gaps, find_duplicates,
     find_producer_reordering, find_real_time_reordering, find_stored_refusals,
     find_idempotent_failures, find_stale_listings, find_early_deletions, find_lost_commits,
-    find_view_violations]
+    find_unfenced_members, find_view_violations]
 
 
 def find_violations(history: PartitionHistory) -> list[str]:

@@ -10,7 +10,7 @@ import threading
 import traceback
 from collections.abc import Callable
 
-from faults import confluent_clients, history, python_clients
+from faults import confluent_clients, group_client, history, python_clients
 from faults.client_context import ClientContext
 from faults.cluster import call_operation
 
@@ -74,6 +74,7 @@ def main() -> None:
         "replay": confluent_clients.run_replaying_consumer,
         "lister": confluent_clients.run_offset_lister,
         "committer": confluent_clients.run_offset_committer,
+        "member": group_client.run_group_member,
         "sampler": run_view_sampler})
     sys.stdin.read()
     # SIGALRM ends the process if the cluster no longer answers.

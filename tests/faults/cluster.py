@@ -11,7 +11,7 @@ from faults import namespaces, network
 from faults.loop_disk import LoopDisk
 from harness.admin_http import send_request
 from harness.cluster import Cluster, destroy_cluster
-from harness.commands import wait_until
+from harness.commands import VRLOG, wait_until
 from harness.ports import reserve_ports
 
 # With these values, seconds of load wrap the WAL, write checkpoints, reserve offsets, scrub
@@ -37,6 +37,9 @@ class FaultCluster(Cluster):
 
     def call_node(self, node_id: int, operation: str, **arguments: object) -> Any:
         return call_operation(self.get_admin_address(node_id), operation, **arguments)
+
+    def get_format_floor(self) -> int:
+        return int(self.query_admin("upgrade", "status")["format_floor"])
 
     def list_replicas(self, node_id: int, topic: str) -> list[Any]:
         return [replica for replica in self.call_node(node_id, "node.status")["replicas"]
@@ -92,7 +95,7 @@ class FaultCluster(Cluster):
 
 @contextlib.contextmanager
 def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = None,
-                has_private_network: bool = False, disk_size: int = 0,
+                has_private_network: bool = False, disk_size: int = 0, binary: Path = VRLOG,
                 **settings: object) -> Iterator[FaultCluster]:
     """A disk_size above 0 mounts a LoopDisk on each data directory."""
     with contextlib.ExitStack() as cleanup:
@@ -106,7 +109,7 @@ def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = N
             disk.mount()
         cleanup.callback(destroy_cluster, cluster)
         cluster.run_dev("up", "--nodes", node_count, "--racks", rack_count or node_count,
-                        "--base-port", cluster.base_port,
+                        "--base-port", cluster.base_port, "--binary", binary,
                         *(f"--set={key}={value}" for key, value in (SETTINGS | settings).items()))
         if has_private_network:
             cluster.run_dev("kill", *cluster.node_ids)

@@ -57,6 +57,20 @@ class OffsetFetch(NamedTuple):
     offset: int | None
 
 
+class GroupJoin(NamedTuple):
+    """A new member has joined the consumer group that is named after the client."""
+    partition: str
+    client: str
+    generation: int
+
+
+class MemberCommit(NamedTuple):
+    """The coordinator accepted an offset commit from a member of that group."""
+    partition: str
+    client: str
+    generation: int
+
+
 class ReplicaView(NamedTuple):
     """A node reported that it is the primary or a backup of a view."""
     partition: str
@@ -67,7 +81,8 @@ class ReplicaView(NamedTuple):
     is_primary: bool
 
 
-Event = Append | Read | ListOffsets | OffsetCommit | OffsetFetch | ReplicaView
+Event = (Append | Read | ListOffsets | OffsetCommit | OffsetFetch | GroupJoin | MemberCommit
+         | ReplicaView)
 EVENT_TYPES = {event_type.__name__: event_type for event_type in get_args(Event)}
 
 IDEMPOTENT_PRODUCER = "confluent-idempotent"

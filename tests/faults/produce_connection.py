@@ -1,8 +1,8 @@
-"""Produce requests to partition events/0 on one chosen node, with no retry."""
+"""Kafka requests to one chosen node, with no retry."""
 
 import functools
 import socket
-import struct
+from typing import Any, Self
 
 from kafka.protocol.parser import KafkaProtocol
 from kafka.protocol.produce import ProduceRequest
@@ -25,34 +25,46 @@ def encode_batch(key: bytes, value: bytes, producer_id: int, sequence: int) -> b
     return bytes(builder.build())
 
 
-class ProduceConnection:
-    def __init__(self, cluster: Cluster, node_id: int) -> None:
-        self.socket = socket.create_connection(("127.0.0.1", cluster.get_kafka_port(node_id)), 120)
+class KafkaConnection:
+    def __init__(self, address: str, timeout: float) -> None:
+        host, port = address.rsplit(":", 1)
+        self.socket = socket.create_connection((host, int(port)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.reader = self.socket.makefile("rb")
         self.protocol = KafkaProtocol()
 
-    def __enter__(self) -> "ProduceConnection":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.reader.close()
         self.socket.close()
 
+    def send_request(self, request: Any) -> None:
+        self.protocol.send_request(request)
+        self.socket.sendall(self.protocol.send_bytes())
+
+    def read_response(self) -> Any:
+        while content := self.reader.read1(1):
+            if responses := self.protocol.receive_bytes(content):
+                return responses[0][1]
+        raise ConnectionResetError("the node closed the connection")
+
+
+class ProduceConnection(KafkaConnection):
+    """Appends to partition events/0."""
+
+    def __init__(self, cluster: Cluster, node_id: int) -> None:
+        super().__init__(cluster.get_kafka_address(node_id), 120)
+
     def send_record(self, key: bytes, value: bytes, producer_id: int = -1,
                     sequence: int = -1) -> None:
         batch = encode_batch(key, value, producer_id, sequence)
-        self.protocol.send_request(ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])]))
-        self.socket.sendall(self.protocol.send_bytes())
+        self.send_request(ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])]))
 
     def read_result(self) -> tuple[int, int]:
         """Returns the error code and the offset of the next response."""
-        prefix = self.reader.read(4)
-        if not prefix:
-            raise ConnectionResetError("the node closed the connection")
-        (_, response), = self.protocol.receive_bytes(
-            prefix + self.reader.read(*struct.unpack(">i", prefix)))
-        _, error, offset, *_ = response.topics[0][1][0]
+        _, error, offset, *_ = self.read_response().topics[0][1][0]
         return error, offset
 
 

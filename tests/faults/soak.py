@@ -7,17 +7,19 @@ import argparse
 import contextlib
 import json
 import random
-import shutil
 import signal
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
-from faults import damage, network, node_faults, resources
+from faults import damage, data_loss, network, node_faults, resources
 from faults.cluster import FaultCluster, run_cluster
-from faults.history import Append, read_events
+from faults.release_changes import ReleaseChanger, list_formats
+from faults.topic_changes import TopicChanger
 from faults.workload import Workload
-from harness.commands import VRLOG, copy_as_new_build, run_command
+from harness.admin_http import read_metrics
+from harness.commands import VRLOG, copy_as_new_build, wait_until
 
 # This node is never restarted, so a leak accumulates in its process.
 MEASURED_NODE_ID = 6
@@ -27,6 +29,7 @@ RESTARTING_FAULTS = [node_faults.kill_nodes, node_faults.stop_nodes, node_faults
 OTHER_FAULTS = [node_faults.pause_nodes, node_faults.stall_disks, node_faults.slow_disks,
                 node_faults.fill_disks]
 MIN_ROUND_COUNT = 8
+WAL_SIZE = 12 << 20
 
 
 class FaultInjector:
@@ -34,25 +37,34 @@ class FaultInjector:
 
     def __init__(self, cluster: FaultCluster, binaries: list[Path], seed: int) -> None:
         self.cluster = cluster
-        self.binaries = binaries
         self.generator = random.Random(seed)
         self.fault_counts: Counter[str] = Counter()
+        self.releases = ReleaseChanger(cluster, RESTARTABLE_NODE_IDS, binaries, seed,
+                                       self.log_fault, self.interrupt_command)
+        self.topics = TopicChanger(cluster, seed)
 
     def log_fault(self, name: str, *details: object) -> None:
         self.fault_counts[name] += 1
         print(time.strftime("%T"), name, *details, flush=True)
 
-    def run_round(self) -> None:
+    def run_round(self, progress: float) -> None:
+        """progress is the completed fraction of the run."""
+        has_several_formats = self.releases.first_format < self.releases.last_format
+        if has_several_formats and self.generator.random() < 0.3:
+            self.releases.change_format(progress)
         first_step = self.generator.choice([self.roll_nodes, self.damage_node, self.damage_node,
                                             self.restore_node, self.change_membership, None])
         if first_step:
             first_step()
         for _ in range(self.generator.randint(1, 2)):
-            self.overlap_faults()
+            self.overlap_faults(self.cluster.node_ids)
 
-    def overlap_faults(self) -> None:
-        unaffected_ids = self.cluster.node_ids
-        with contextlib.ExitStack() as faults:
+    def interrupt_command(self, undisturbed_ids: list[int]) -> None:
+        time.sleep(self.generator.uniform(0, 0.6))
+        self.overlap_faults(sorted(set(self.cluster.node_ids) - set(undisturbed_ids)))
+
+    def overlap_faults(self, unaffected_ids: list[int]) -> None:
+        with self.topics.run_in_background(), contextlib.ExitStack() as faults:
             if self.generator.random() < 0.5:
                 faults.enter_context(self.choose_network_fault())
                 time.sleep(self.generator.uniform(0, 3))
@@ -82,33 +94,23 @@ class FaultInjector:
 
     def roll_nodes(self) -> None:
         node_ids = self.generator.sample(RESTARTABLE_NODE_IDS, self.generator.randint(1, 5))
-        binary = self.generator.choice(self.binaries)
+        binary = self.generator.choice(
+            self.releases.list_binaries(self.cluster.get_format_floor()))
         self.log_fault("roll", node_ids, binary)
         self.cluster.run_dev("roll", "--binary", binary, *node_ids)
 
     def damage_node(self) -> None:
         node_id = self.generator.choice(RESTARTABLE_NODE_IDS)
         kind = self.generator.choice(list(damage.DAMAGE_KINDS))
-        data_directory = self.cluster.get_data_directory(node_id)
         self.log_fault("damage", node_id, kind)
-        with node_faults.kill_nodes(self.cluster, [node_id]):
-            damage.damage_directory(data_directory, kind, random.Random(self.generator.random()))
-            run_command("sync", "--file-system", data_directory)
+        data_loss.damage_node(self.cluster, node_id, kind, random.Random(self.generator.random()))
 
     def restore_node(self) -> None:
         """Restores a node's previous backup, if it has one. Otherwise takes a backup."""
         node_id = self.generator.choice(RESTARTABLE_NODE_IDS)
-        data_directory = self.cluster.get_data_directory(node_id)
-        backup_directory = data_directory.with_name("backup")
-        with node_faults.kill_nodes(self.cluster, [node_id]):
-            if backup_directory.exists():
-                self.log_fault("restore", node_id)
-                damage.restore_directory(backup_directory, data_directory)
-                run_command("sync", "--file-system", data_directory)
-                shutil.rmtree(backup_directory)
-            else:
-                self.log_fault("backup", node_id)
-                shutil.copytree(data_directory, backup_directory)
+        has_backup = bool(data_loss.list_backup_formats(self.cluster, node_id))
+        self.log_fault("restore" if has_backup else "backup", node_id)
+        (data_loss.restore_node if has_backup else data_loss.back_up_node)(self.cluster, node_id)
 
     def change_membership(self) -> None:
         """Only starts the change, so that the next faults interrupt it."""
@@ -123,36 +125,58 @@ class FaultInjector:
         self.log_fault(operation, changes[operation], response.get("error", ""))
 
 
-def run_soak(directory: Path, duration: float, seed: int,
-             binaries: list[Path]) -> dict[str, object]:
+def create_topics(cluster: FaultCluster, retention_seconds: int) -> None:
+    cluster.create_topic("expiring", 6, 3, {"retention.ms": retention_seconds * 1000})
+    cluster.create_topic("permanent", 2, 5)
+
+
+def count_background_work(cluster: FaultCluster) -> dict[str, int]:
+    """Returns how often the measured node has wrapped a WAL, scrubbed and applied retention."""
+    metrics = read_metrics(cluster.get_admin_address(MEASURED_NODE_ID))
+
+    def sum_metric(name: str) -> int:
+        return int(sum(value for key, value in metrics.items() if key.startswith(f"vrlog_{name}")))
+
+    return {"wal_wraps": sum_metric("wal_written_bytes") // WAL_SIZE,
+            "scrub_passes": sum_metric("scrub_passes"),
+            "segment_deletions": cluster.read_log(MEASURED_NODE_ID).count("event=segments_deleted")}
+
+
+def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
+             **settings: Any) -> dict[str, object]:
     directory.mkdir(parents=True)
-    binaries = binaries or [VRLOG, copy_as_new_build(VRLOG, directory / "vrlog")]
+    binaries = [VRLOG, *(binaries or [copy_as_new_build(VRLOG, directory / "vrlog")])]
+    oldest_binary = min(binaries, key=lambda binary: list_formats(binary)[-1])
     retention_seconds = min(max(int(duration / 8), 10), 90)
     samples: list[resources.Sample] = []
-    with run_cluster(directory, 6, has_private_network=True, disk_size=1 << 30) as cluster:
-        cluster.create_topic("expiring", 6, 3, {"retention.ms": retention_seconds * 1000})
-        cluster.create_topic("permanent", 2, 5)
+    with run_cluster(directory, 6, has_private_network=True, disk_size=1 << 30,
+                     binary=oldest_binary, wal_size=WAL_SIZE, **settings) as cluster:
+        if oldest_binary != VRLOG:
+            cluster.run_dev("roll", "--binary", VRLOG, MEASURED_NODE_ID)
+        create_topics(cluster, retention_seconds)
         topic_id = cluster.query_admin("topic", "describe", "permanent")["topic_id"]
         injector = FaultInjector(cluster, binaries, seed)
         with Workload(cluster, seed=seed) as workload:
-            deadline = time.monotonic() + duration
-            while time.monotonic() < deadline or len(samples) < MIN_ROUND_COUNT:
-                injector.run_round()
+            start_time = time.monotonic()
+            while (progress := min((time.monotonic() - start_time) / max(duration, 1),
+                                   len(samples) / MIN_ROUND_COUNT)) < 1:
+                injector.run_round(progress)
                 cluster.wait_until_recovered()
                 workload.wait_for_progress()
                 cluster.run_admin("cluster", "verify")
+                injector.topics.check_topics()
                 samples.append(resources.measure_process(cluster.get_pid(MEASURED_NODE_ID)))
                 samples[-1]["disk_bytes"] = sum(
                     resources.measure_directory(cluster.get_data_directory(node_id), topic_id)
                     for node_id in cluster.node_ids)
                 print(time.strftime("%T"), f"round={len(samples)}", samples[-1], flush=True)
+        wait_until(lambda: not injector.topics.list_leaked_replicas(), "deletion of replicas")
+        background_work = count_background_work(cluster)
     medians = {name: resources.compute_quarter_medians(samples, name) for name in samples[0]}
     assert not resources.find_growing_resources(samples), f"quarter_medians={medians}"
-    event_counts = Counter(
-        f"{event.client}: {event.error or 'acknowledged'}" if isinstance(event, Append)
-        else type(event).__name__ for event in read_events(workload.history_path))
     return {"seed": seed, "round_count": len(samples), "fault_counts": injector.fault_counts,
-            "event_counts": event_counts, "quarter_medians": medians}
+            "event_counts": workload.count_events(), "quarter_medians": medians,
+            "background_work": background_work}
 
 
 def main() -> None:
@@ -161,11 +185,14 @@ def main() -> None:
     parser.add_argument("--minutes", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--binary", type=Path, action="append", default=[],
-                        help="a build that nodes are rolled to; repeat it to mix releases")
+                        help="a release to mix with the current build; repeatable")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
+                        help="a setting of every node; repeatable")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     report = run_soak(arguments.directory.resolve(), arguments.minutes * 60, arguments.seed,
-                      [binary.resolve() for binary in arguments.binary])
+                      [binary.resolve() for binary in arguments.binary],
+                      **dict(setting.split("=", 1) for setting in arguments.set))
     print(json.dumps(report, indent=2, sort_keys=True))
 
 

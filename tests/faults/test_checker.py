@@ -4,8 +4,8 @@ import pytest
 
 from faults import checker, resources
 from faults.history import (FINAL_READER, IDEMPOTENT_PRODUCER, NO_RETRY_PRODUCER, ORDERED_PRODUCER,
-                            PLAIN_PRODUCER, Append, ListOffsets, OffsetCommit, OffsetFetch, Read,
-                            ReplicaView)
+                            PLAIN_PRODUCER, Append, GroupJoin, ListOffsets, MemberCommit,
+                            OffsetCommit, OffsetFetch, Read, ReplicaView)
 
 PARTITION = "events/0"
 
@@ -81,6 +81,8 @@ DEFECTS = [
     ("find_lost_commits", [make_commit(1), make_commit(2), make_fetch(1), *LOG]),
     ("find_lost_commits", [make_commit(1, "TIMEOUT"), make_fetch(1), make_fetch(None), *LOG]),
     ("find_lost_commits", [make_fetch(1), *LOG]),
+    ("find_unfenced_members", [GroupJoin("", "", 2), MemberCommit("", "", 1), *LOG]),
+    ("find_unfenced_members", [MemberCommit("", "", 2), GroupJoin("", "", 2), *LOG]),
     ("find_view_violations", [make_view(1, 0, 5), make_view(1, 0, 4), *LOG]),
     ("find_view_violations", [make_view(1, 1, 0), make_view(1, 0, 9), *LOG]),
     ("find_view_violations", [make_view(1, 0, 1, True), make_view(2, 0, 1, True), *LOG]),
@@ -101,6 +103,7 @@ def test_every_check_has_a_defect():
     make_log(FIRST, UNACKNOWLEDGED, UNACKNOWLEDGED),
     make_log(FIRST, SECOND, start_offset=1),
     [make_commit(1), make_commit(2, "TIMEOUT"), make_fetch(1), make_fetch(2), *LOG],
+    [GroupJoin("", "", 1), MemberCommit("", "", 1), GroupJoin("", "", 3), *LOG],
     [make_view(1, 0, 9, True), make_view(1, 1, 0), make_view(2, 1, 0, True), *LOG],
 ])
 def test_valid_history_is_accepted(events):

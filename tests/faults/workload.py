@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import time
+from collections import Counter
 
 from faults.checker import PartitionHistory, find_violations
 from faults.client_context import Record
@@ -15,7 +16,8 @@ from faults.produce_connection import TIMESTAMP, ProduceConnection
 from harness.commands import SOURCE_DIRECTORY, wait_until
 
 # A history that lacks the events of one of these clients would pass some checks trivially.
-CLIENTS = (*PRODUCERS, "confluent-tail", "python-tail", "replay", "lister", "committer", "sampler")
+CLIENTS = (*PRODUCERS, "confluent-tail", "python-tail", "replay", "lister", "committer", "member",
+           "sampler")
 
 
 class Workload:
@@ -103,6 +105,11 @@ class Workload:
         assert self.process.returncode == 0, self.log_path.read_text()[-4000:]
         self.check_history()
         self.cluster.run_admin("cluster", "verify")
+
+    def count_events(self) -> Counter[str]:
+        return Counter(
+            f"{event.client}: {event.error or 'acknowledged'}" if isinstance(event, Append)
+            else type(event).__name__ for event in read_events(self.history_path))
 
     def check_history(self) -> None:
         violations = [

@@ -32,18 +32,21 @@ class Cluster:
     def admin(self) -> str:
         return ",".join(map(self.get_admin_address, self.node_ids))
 
+    def get_host(self, node_id: int) -> str:
+        return "127.0.0.1"
+
     def get_kafka_port(self, node_id: int) -> int:
         """The peer and admin ports are the next two."""
         return self.base_port + 3 * (node_id - 1)
 
     def get_kafka_address(self, node_id: int) -> str:
-        return f"127.0.0.1:{self.get_kafka_port(node_id)}"
+        return f"{self.get_host(node_id)}:{self.get_kafka_port(node_id)}"
 
     def get_peer_address(self, node_id: int) -> str:
-        return f"127.0.0.1:{self.get_kafka_port(node_id) + 1}"
+        return f"{self.get_host(node_id)}:{self.get_kafka_port(node_id) + 1}"
 
     def get_admin_address(self, node_id: int) -> str:
-        return f"127.0.0.1:{self.get_kafka_port(node_id) + 2}"
+        return f"{self.get_host(node_id)}:{self.get_kafka_port(node_id) + 2}"
 
     def get_node_directory(self, node_id: int) -> Path:
         """It holds node.toml, node.log, pid, data/ and the link vrlog."""
