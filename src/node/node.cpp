@@ -75,6 +75,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       TRY(shard->open_storage(directory.shards[shard->get_index()]));
     }
     for (Shard* shard : all_shards_.shards) {
+      if (shard->get_replicas() == nullptr) shard->set_max_command_size(get_max_command_size());
       shard->get_exchange().connect_shards(exchanges, shard_count);
       shard->set_format_level(directory.node.format_level);
     }

@@ -42,8 +42,9 @@ class Shard final : net::PeerHost, RequestHandler {
   KafkaBackend& get_backend() { return backend_; }
   kafka::Server& get_server() { return *server_; }
   ShardStatistics get_statistics() const;
-  // The limit of this shard's own WAL.
+  // The limit of this shard's own WAL. A frontend has none, and is given that of a shard.
   std::size_t get_max_command_size() const { return max_command_size_; }
+  void set_max_command_size(std::size_t size) { max_command_size_ = size; }
 
  private:
   // The parts that need the data directory.

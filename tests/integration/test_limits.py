@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import random
 import re
 import resource
 import select
@@ -144,3 +145,17 @@ def test_unauthenticated_connections_are_closed(start_capped_node):
             expect_close(connection)
             assert time.monotonic() - start_time >= 0.9
     wait_until(lambda: read_metrics(cluster.admin)["vrlog_client_connections"] == 0, "the metric")
+
+
+def test_batch_above_the_wal_limit_is_refused_on_shards_and_frontends(start_cluster):
+    cluster = start_cluster(1, wal_size="1MiB", shard_count=1, frontend_count=1)
+    cluster.create_topic("events", replica_count=1)
+    batch = build_gzip_batch(random.Random(1).randbytes(MEBIBYTE // 4))
+    request = ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])])
+    # A shard passes the connections beyond its first 64 to the frontend.
+    with open_connections(cluster, 80) as connections:
+        for connection in connections:
+            write_request(connection, request)
+            [(_, [(_, error_code, *_)])] = read_response(connection, request).topics
+            assert error_code == MESSAGE_TOO_LARGE
+    expect_service(cluster)
