@@ -133,6 +133,7 @@ void ConnectionManager::fail_link(Link& link, bool was_reset, const Error& reaso
                              : std::clamp(2 * link.reconnect_delay, options_.min_reconnect_delay,
                                           options_.max_reconnect_delay);
   link.next_attempt_time = loop_.get_monotonic_time() + link.reconnect_delay;
+  if (disconnection.was_connected) ++statistics_.disconnection_count;
   link.connection = nullptr;
   link.pending_frames.clear();
   link.pending_size = 0;

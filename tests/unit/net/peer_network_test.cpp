@@ -166,6 +166,8 @@ TEST_F(PeerNetworkTest, BoundsQueueToUnresponsivePeer) {
   }
   ASSERT_GT(first.disconnections.size(), 2);
   EXPECT_EQ(first.network->get_statistics().queue_overflow_count, first.disconnections.size());
+  // Only the first overflow ends an established connection.
+  EXPECT_EQ(first.network->get_statistics().disconnection_count, 1);
 }
 
 TEST_F(PeerNetworkTest, NeverSendsToSecondProcessThatClaimsNodeId) {
