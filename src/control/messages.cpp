@@ -4,9 +4,9 @@ namespace vrlog::control {
 
 std::string describe_duplicate_node(NodeId node, const io::Address& address) {
   return fmt::format(
-      "node_id={} is in use by the running process at {}:{}; stop that process or choose another "
+      "node_id={} is in use by the running process at {}; stop that process or choose another "
       "node_id",
-      node, address.host, address.port);
+      node, address);
 }
 
 Buffer encode_message(const Message& message, FormatVersion version) {

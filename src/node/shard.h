@@ -37,7 +37,6 @@ class Shard final : net::PeerHost, RequestHandler {
   const ClusterView& get_view() const { return view_; }
   net::PeerNetwork& get_network() { return *network_; }
   RequestExchange& get_exchange() { return exchange_; }
-  Router& get_router() { return router_; }
   ReplicaCaller& get_caller() { return caller_; }
   KafkaBackend& get_backend() { return backend_; }
   kafka::Server& get_server() { return *server_; }

@@ -28,7 +28,7 @@ class NodeStore {
   // node file and complete ShardStore::purge_newer_formats on every shard.
   void set_format_levels(FormatVersion level, FormatVersion floor, Task on_durable);
   // For a rollback that a peer detected. Assigns a new DiskId; the next boot sets
-  // LogDamage::is_restored in all replicas of each shard that has not called confirm_restore.
+  // LogDamage::is_restored in all replicas.
   void mark_restored(Task on_durable);
 
   // Replaces a file atomically. name is a constant of the program, such as "metadata". While the

@@ -216,11 +216,6 @@ void ShardStore::set_format_level(FormatVersion level) {
   write_shard_record(nullptr);
 }
 
-void ShardStore::confirm_restore(std::uint32_t restore_count) {
-  record_.restore_count = restore_count;
-  write_shard_record(nullptr);
-}
-
 void ShardStore::write_shard_record(Task on_durable) {
   record_.wal.durable_position = wal_.get_durable_position();
   records_.write_slot(0, record_, level_, std::move(on_durable));

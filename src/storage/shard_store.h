@@ -80,8 +80,6 @@ class ShardStore {
   bool has_writes_below(FormatVersion version) const {
     return wal_.has_version_outside({.min = version});
   }
-  // After NodeStore::mark_restored: every replica's durable state now reflects that restore.
-  void confirm_restore(std::uint32_t restore_count);
 
   // Completes the started writes and records a clean stop, which shortens the next boot. Later
   // entries and states are dropped. Optional: destroying the store at any time is safe.

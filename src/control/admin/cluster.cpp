@@ -12,12 +12,6 @@ constexpr std::array kHealthNames{"healthy", "unknown", "degraded", "unavailable
 constexpr std::array kLivenessNames{"unknown", "up", "down"};
 constexpr std::size_t kMaxListedNodeCount = 10;
 
-std::string format_address(const io::Address& address) {
-  const bool is_ipv6 = address.host.find(':') != std::string::npos;
-  return is_ipv6 ? fmt::format("[{}]:{}", address.host, address.port)
-                 : fmt::format("{}:{}", address.host, address.port);
-}
-
 Json make_node_json(const ClusterView& view, const NodeInfo& node) {
   const NodeObservation& observation = view.get_observation(node.id);
   std::uint64_t stored_size = 0;
@@ -39,9 +33,9 @@ Json make_node_json(const ClusterView& view, const NodeInfo& node) {
   json["build_id"] = node.build_id;
   json["min_format_version"] = node.format_versions.min;
   json["max_format_version"] = node.format_versions.max;
-  json["kafka_address"] = format_address(node.kafka_address);
-  json["peer_address"] = format_address(node.peer_address);
-  json["admin_address"] = format_address(node.admin_address);
+  json["kafka_address"] = fmt::format("{}", node.kafka_address);
+  json["peer_address"] = fmt::format("{}", node.peer_address);
+  json["admin_address"] = fmt::format("{}", node.admin_address);
   json["replica_count"] = view.list_groups(node.id).size();
   json["lagging_replica_count"] = count_lagging_replicas(view, node.id);
   json["primary_count"] = observation.led_groups.size();

@@ -145,8 +145,7 @@ void Discovery::query_seed(const io::Address& address, SeedCallback on_done,
       return;
     }
     const ErrorCode code = peer.error().code;
-    const Error error{
-        code, fmt::format("seed {}:{}: {}", address.host, address.port, peer.error().message)};
+    const Error error{code, fmt::format("seed {}: {}", address, peer.error().message)};
     // A node that has joined outlasts a seed that is wrong.
     if (cache_.get_cluster_id() == ClusterId{} &&
         (code == ErrorCode::kRefused || code == ErrorCode::kUnsupportedVersion)) {

@@ -1,5 +1,6 @@
 #include <absl/container/inlined_vector.h>
 
+#include "base/concatenate.h"
 #include "base/probe.h"
 #include "kafka/connection/connection.h"
 #include "kafka/connection/fetch_waits.h"
@@ -246,13 +247,6 @@ class FetchOperation final : public FetchWaits::Listener,
     if (!is_due) schedule_advance_after(max_wait - age);
   }
 
-  static Buffer join_chunks(std::span<const Buffer> chunks) {
-    if (chunks.size() == 1) return chunks.front();
-    BufferBuilder output;
-    for (const Buffer& chunk : chunks) output.append(chunk);
-    return output.finish();
-  }
-
   // Starts a wait at the offset that the next Fetch will name, if that is the end of the log.
   void start_next_wait(Cursor& cursor) {
     Bytes batches = cursor.result->records;
@@ -269,7 +263,7 @@ class FetchOperation final : public FetchWaits::Listener,
     }
     for (Cursor& cursor : cursors_) {
       if (cursor.chunks.empty()) continue;
-      cursor.result->records = join_chunks(cursor.chunks);
+      cursor.result->records = concatenate_buffers(cursor.chunks);
       cursor.chunks.clear();
       start_next_wait(cursor);
     }

@@ -1,5 +1,6 @@
 #include "storage/segment/segment_log.h"
 
+#include "base/concatenate.h"
 #include "base/log.h"
 #include "base/probe.h"
 

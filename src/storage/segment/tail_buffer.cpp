@@ -1,6 +1,7 @@
 #include "storage/segment/tail_buffer.h"
 
 #include <absl/container/inlined_vector.h>
+#include "base/concatenate.h"
 
 namespace vrlog::storage {
 namespace {
@@ -105,15 +106,6 @@ Cursor TailBuffer::find_batch(const Block& block, Offset offset) const {
   const std::size_t skipped_size = measure_batches_before(batches, offset);
   return {.offset = BatchView(Bytes(batches).subspan(skipped_size)).get_base_offset(),
           .position = cursor.position + skipped_size};
-}
-
-Buffer concatenate_buffers(std::span<const Buffer> pieces) {
-  if (pieces.size() == 1) return pieces.front();
-  std::size_t size = 0;
-  for (const Buffer& piece : pieces) size += piece.size();
-  BufferBuilder output(size);
-  for (const Buffer& piece : pieces) output.append(piece);
-  return output.finish();
 }
 
 }  // namespace vrlog::storage

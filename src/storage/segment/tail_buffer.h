@@ -74,7 +74,4 @@ class TailBuffer {
   std::array<Cursor, 2> hints_{};
 };
 
-// Returns pieces as one Buffer, with no copy if there is only one.
-Buffer concatenate_buffers(std::span<const Buffer> pieces);
-
 }  // namespace vrlog::storage

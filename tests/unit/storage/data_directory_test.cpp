@@ -192,11 +192,7 @@ TEST_F(DataDirectoryTest, DetectsRecordsThatAreOlderThanTheWal) {
   }
 }
 
-TEST_F(DataDirectoryTest, RollbackReportedByAPeerMarksReplicasUntilConfirmed) {
-  host->get_node_store().mark_restored(nullptr);
-  world.run_for(1s);
-  host->get_store().confirm_restore(host->get_node_store().get_record().restore_count);
-  world.run_for(1s);
+TEST_F(DataDirectoryTest, RollbackReportedByAPeerMarksReplicas) {
   restart_node();
   EXPECT_FALSE(get_damage(0).is_restored);
   host->get_node_store().mark_restored(nullptr);
