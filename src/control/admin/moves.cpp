@@ -128,6 +128,14 @@ Result<Json> set_control_nodes(ClusterView& view, const Arguments& arguments) {
   TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
   if (std::exchange(topic.replica_count, nodes.size()) != nodes.size())
     view.change_metadata({.topics = {topic}});
+  // Committed offsets survive as many failures as the metadata does.
+  const Topic* offsets = view.get_metadata().find_topic(kConsumerGroupTopic);
+  if (offsets != nullptr && offsets->replica_count < nodes.size()) {
+    topic = *offsets;
+    topic.replica_count = nodes.size();
+    view.change_metadata({.topics = {topic}});
+    repair_assignments(view);
+  }
   return json;
 }
 

@@ -117,6 +117,17 @@ TEST(Registration, FindsAControlGroupThatMovedWhileTheNodeWasDown) {
                      {{"has_control_quorum", true}, {"live_node_count", 4}});
 }
 
+TEST(ControlGroup, GrowsTheConsumerOffsetsWithItself) {
+  NodeCluster cluster(5);
+  cluster.initialize_cluster();
+  EXPECT_EQ(cluster.call_admin(1, "topic.create_consumer_offsets")["replica_count"], 3);
+  cluster.wait_until_healthy();
+  cluster.poll_admin(1, "cluster.set_control_nodes", {{"control_nodes", {1, 2, 3, 4, 5}}});
+  cluster.poll_admin(1, "cluster.status", {}, {{"moving_group_count", 0}});
+  const Json topic = cluster.call_admin(1, "topic.describe", {{"name", "__consumer_offsets"}});
+  EXPECT_EQ(topic["partitions"][0]["replicas"].size(), 5);
+}
+
 TEST(Registration, RefusesTheDiskOfADecommissionedControlPrimary) {
   NodeCluster cluster(4);
   cluster.initialize_cluster();
