@@ -25,7 +25,7 @@ class EpollEventLoop final : public LinuxEventLoop {
         wakeup_(std::move(wakeup)),
         // Each write to an eventfd is an edge, so the counter is never read.
         wakeup_watch_(poller_.watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET, [] {})),
-        network_(*this, poller_, resolver_pool_, std::move(options)) {}
+        network_(*this, poller_, network_workers_, std::move(options)) {}
 
   MonotonicTime get_monotonic_time() const override { return std::chrono::steady_clock::now(); }
 
@@ -160,7 +160,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   bool is_sleeping_ = false;
 
   // Last, because their threads post tasks until they are joined.
-  WorkerPool resolver_pool_{"vrlog-resolve", 4};
+  NetworkWorkers network_workers_;
   WorkerPool write_pool_{"vrlog-wal", 8};
   std::array<WorkerPool, 4> disk_pools_{
       {{"vrlog-durable", 16}, {"vrlog-read", 4}, {"vrlog-bulk", 4}, {"vrlog-codec", 2}}};

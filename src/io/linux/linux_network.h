@@ -4,16 +4,22 @@
 #include <deque>
 
 #include "io/linux/poller.h"
+#include "io/linux/worker_pool.h"
 
 namespace vrlog::io {
 
-class WorkerPool;
+struct NetworkWorkers {
+  WorkerPool resolver{"vrlog-resolve", 4};
+  // Separate, so that a burst of clients takes at most one core and delays no peer.
+  WorkerPool client_handshakes{"vrlog-tls", 1};
+  WorkerPool peer_handshakes{"vrlog-peer-tls", 2};
+};
 
 // The streams and listeners of one loop, and the buffers that they share.
 class LinuxNetwork final : public Network {
  public:
-  LinuxNetwork(EventLoop& loop, Poller& poller, WorkerPool& resolver_pool, LoopOptions options)
-      : loop_(loop), poller_(poller), resolver_pool_(resolver_pool), options_(std::move(options)) {}
+  LinuxNetwork(EventLoop& loop, Poller& poller, NetworkWorkers& workers, LoopOptions options)
+      : loop_(loop), poller_(poller), workers_(workers), options_(std::move(options)) {}
 
   Result<std::unique_ptr<Listener>> listen_on(const Address& address, StreamKind kind,
                                               AcceptCallback on_accept) override;
@@ -49,7 +55,7 @@ class LinuxNetwork final : public Network {
 
   EventLoop& loop_;
   Poller& poller_;
-  WorkerPool& resolver_pool_;
+  NetworkWorkers& workers_;
   LoopOptions options_;
   WorkLists peers_;
   WorkLists clients_;

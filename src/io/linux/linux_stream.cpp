@@ -5,8 +5,6 @@
 #include <climits>
 #include <cstring>
 
-#include "io/linux/worker_pool.h"
-
 namespace vrlog::io {
 namespace {
 
@@ -52,7 +50,7 @@ void LinuxStream::start_connecting(const Address& address) {
   if (auto candidates = resolve_address(address, Resolution::kNumericOnly)) {
     return connect_to_candidates(std::move(candidates));
   }
-  network_.resolver_pool_.enqueue_task([&network = network_, token = get_token(), address] {
+  network_.workers_.resolver.enqueue_task([&network = network_, token = get_token(), address] {
     network.loop_.post_task(
         [&network, token, candidates = resolve_address(address, Resolution::kBlocking)] {
           if (EventTarget* target = network.poller_.find_target(token)) {
@@ -134,6 +132,9 @@ std::optional<std::string> LinuxStream::get_certificate_name() const {
 }
 
 std::unique_ptr<Socket> LinuxStream::detach_socket() {
+  // The session keeps an error for the next owner.
+  if (handshake_step_ != HandshakeStep::kNone)
+    std::ignore = socket_.tls->decrypt_input({}, socket_.input);
   flush_output();
   unsubscribe_events(socket_.descriptor.get());
   // The next owner must see the failure too.
@@ -171,7 +172,8 @@ void LinuxStream::run_callbacks() {
     handler_.handle_output_drained();
     if (poller.find_target(token) == nullptr || state_ != State::kOpen) return;
   }
-  if (!is_paused_ && (is_readable_ || should_repeat_input_)) read_input();
+  if (is_paused_ || handshake_step_ == HandshakeStep::kRunning) return;
+  if (is_readable_ || should_repeat_input_) read_input();
 }
 
 void LinuxStream::read_input() {
@@ -212,11 +214,38 @@ Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
   if (!socket_.tls) return receive_bytes(plaintext);
   BufferBuilder& records = network_.record_buffer_;
   records.truncate(0);
-  if (!socket_.tls->has_ended()) TRY(receive_bytes(records));
+  if (handshake_step_ == HandshakeStep::kDone) {
+    handshake_step_ = HandshakeStep::kNone;
+  } else if (!socket_.tls->has_ended()) {
+    TRY(receive_bytes(records));
+    if (socket_.tls->get_handshake() && !records.empty()) {
+      start_handshake_step(records);
+      return {};
+    }
+  }
   Result<> result = socket_.tls->decrypt_input(records, plaintext);
   // A peer that requests key updates and reads nothing must not grow the backlog.
   if (socket_.tls->has_output() && backlog_size_ == 0) mark_unflushed();
   return result;
+}
+
+void LinuxStream::start_handshake_step(Bytes records) {
+  handshake_step_ = HandshakeStep::kRunning;
+  socket_.tls->get_handshake()->add_input(records);
+  const auto resume_input = [&poller = network_.poller_, token = get_token()] {
+    if (auto* stream = static_cast<LinuxStream*>(poller.find_target(token))) {
+      stream->handshake_step_ = HandshakeStep::kDone;
+      stream->handle_events(EPOLLIN);
+    }
+  };
+  WorkerPool& pool = socket_.kind == StreamKind::kPeer ? network_.workers_.peer_handshakes
+                                                       : network_.workers_.client_handshakes;
+  // A connection that is closed while it waits costs nothing more.
+  pool.enqueue_task([&loop = network_.loop_, resume_input,
+                     weak_handshake = std::weak_ptr(socket_.tls->get_handshake())] {
+    if (const auto handshake = weak_handshake.lock()) handshake->process_input();
+    loop.post_task(resume_input);
+  });
 }
 
 Result<> LinuxStream::receive_bytes(BufferBuilder& output) {

@@ -35,6 +35,8 @@ class LinuxStream final : public Stream, public EventTarget {
   using Pieces = absl::InlinedVector<Bytes, 64>;
 
   enum class State : std::uint8_t { kConnecting, kOpen, kFailed, kClosed };
+  // A worker processes the input of a TLS handshake. The stream reads nothing meanwhile.
+  enum class HandshakeStep : std::uint8_t { kNone, kRunning, kDone };
 
   // Output of this iteration: buffer, or if that is empty, a range of the shared write buffer.
   struct Chunk {
@@ -49,6 +51,7 @@ class LinuxStream final : public Stream, public EventTarget {
 
   void read_input();
   Result<> receive_plaintext(BufferBuilder& plaintext);
+  void start_handshake_step(Bytes records);
   Result<> receive_bytes(BufferBuilder& output);
   void retain_input(BufferBuilder buffer, std::size_t consumed_size);
 
@@ -67,6 +70,7 @@ class LinuxStream final : public Stream, public EventTarget {
   LinuxNetwork& network_;
   StreamHandler& handler_;
   State state_ = State::kConnecting;
+  HandshakeStep handshake_step_ = HandshakeStep::kNone;
   bool is_in_ready_list_ = false;
   bool is_in_unflushed_list_ = false;
   bool is_readable_ = false;

@@ -29,7 +29,7 @@ Result<> TlsContext::reload_files() {
   OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
   CHECK(context != nullptr, "{}", take_openssl_error());
-  TlsSession::configure_context(*context);
+  TlsHandshake::configure_context(*context);
   if (files_.ca_file.empty()) {
     SSL_CTX_set_default_verify_paths(context);
   } else {

@@ -1,6 +1,5 @@
 #include "io/linux/tls_session.h"
 
-#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include <boost/endian/conversion.hpp>
@@ -24,38 +23,7 @@ std::size_t get_message_size(Bytes messages) {
   return size <= messages.size() ? size : 0;
 }
 
-void move_bio_content(BIO* source, BufferBuilder& output) {
-  if (const int size = BIO_pending(source); size > 0) BIO_read(source, output.extend(size), size);
-}
-
 }  // namespace
-
-void TlsSession::configure_context(SSL_CTX& context) {
-  SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION);
-  SSL_CTX_set_max_proto_version(&context, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(&context, RecordCipher::kCipherSuites);
-  SSL_CTX_set_options(&context, SSL_OP_CIPHER_SERVER_PREFERENCE);
-  // Without tickets libssl seals no record with the application keys, so both sequences start at 0.
-  SSL_CTX_set_num_tickets(&context, 0);
-  SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_keylog_callback(&context, record_secret);
-}
-
-// line is "<label> <client random> <secret>", in hexadecimal.
-void TlsSession::record_secret(const SSL* connection, const char* line) {
-  const std::string_view text = line;
-  const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-  if (!is_server_secret && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-  auto& session = *static_cast<TlsSession*>(SSL_get_app_data(connection));
-  const bool is_sending = is_server_secret == (SSL_is_server(connection) == 1);
-  std::array<std::uint8_t, EVP_MAX_MD_SIZE> secret{};
-  std::size_t size = 0;
-  CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1,
-                              '\0') == 1);
-  (is_sending ? session.sending_secret_ : session.receiving_secret_) =
-      copy_secret(Bytes(secret).first(size));
-  OPENSSL_cleanse(secret.data(), secret.size());
-}
 
 Result<std::unique_ptr<TlsSession>> TlsSession::import_session(const TlsState& state) {
   auto session = std::make_unique<TlsSession>();
@@ -74,13 +42,11 @@ TlsState TlsSession::export_session(std::unique_ptr<TlsSession> session) {
                   .certificate_name = session->certificate_name_};
 }
 
-TlsSession::TlsSession(OpenSslPointer<SSL> handshake)
-    : handshake_(std::move(handshake)), is_server_(SSL_is_server(handshake_.get()) == 1) {
-  SSL_set_app_data(handshake_.get(), this);
-  SSL_set_bio(handshake_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  if (is_server_) return;
-  SSL_do_handshake(handshake_.get());
-  move_bio_content(SSL_get_wbio(handshake_.get()), handshake_output_);
+TlsSession::TlsSession(OpenSslPointer<SSL> connection)
+    : is_server_(SSL_is_server(connection.get()) == 1) {
+  handshake_ = std::make_shared<TlsHandshake>(std::move(connection));
+  BufferBuilder plaintext;
+  status_ = continue_handshake({}, plaintext);
 }
 
 Result<> TlsSession::decrypt_input(Bytes input, BufferBuilder& plaintext) {
@@ -109,34 +75,11 @@ Result<> TlsSession::reassemble_records(Bytes input, BufferBuilder& plaintext) {
 }
 
 Result<> TlsSession::continue_handshake(Bytes input, BufferBuilder& plaintext) {
-  SSL* connection = handshake_.get();
-  BIO_write(SSL_get_rbio(connection), input.data(), static_cast<int>(input.size()));
-  ERR_clear_error();
-  const int status = SSL_do_handshake(connection);
-  const int error = SSL_get_error(connection, status);
-  move_bio_content(SSL_get_wbio(connection), handshake_output_);
-  if (error == SSL_ERROR_WANT_READ) return {};
-  if (status != 1) {
-    std::string reason = take_openssl_error();
-    if (const long result = SSL_get_verify_result(connection); result != X509_V_OK) {
-      reason += fmt::format(" ({})", X509_verify_cert_error_string(result));
-    }
-    return make_error(ErrorCode::kPermissionDenied, "TLS handshake failed: {}", reason);
-  }
-  TlsState state{.cipher_suite = SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(connection)),
-                 .receiving = {.secret = std::move(receiving_secret_)},
-                 .sending = {.secret = std::move(sending_secret_)}};
-  if (const X509* certificate = SSL_get0_peer_certificate(connection)) {
-    state.certificate_name = get_common_name(*certificate);
-  }
-  if (const unsigned mode = SSL_SESSION_get_max_fragment_length(SSL_get_session(connection));
-      mode >= TLSEXT_max_fragment_length_512 && mode <= TLSEXT_max_fragment_length_4096) {
-    state.max_content_size = 256U << mode;
-  }
-  TRY(establish_session(state));
-  // libssl does not read ahead, so its input holds exactly what followed the handshake.
-  BufferBuilder remainder;
-  move_bio_content(SSL_get_rbio(connection), remainder);
+  handshake_->add_input(input);
+  std::optional<TlsState> state = TRY(handshake_->take_progress(handshake_output_));
+  if (!state) return {};
+  const Buffer remainder = std::exchange(state->partial_record, {});
+  TRY(establish_session(*state));
   handshake_.reset();
   return open_records(remainder, plaintext);
 }

@@ -2,45 +2,24 @@
 
 #include <optional>
 
-#include "io/linux/tls_record_cipher.h"
+#include "io/linux/tls_handshake.h"
 
 namespace vrlog::io {
-
-// An established server session, as a process passes it to its successor. It holds secrets.
-struct TlsState {
-  std::uint16_t cipher_suite = 0;
-  // A client may lower it with the max_fragment_length extension (RFC 6066).
-  std::uint16_t max_content_size = kMaxRecordContentSize;
-  TrafficState receiving;
-  TrafficState sending;
-  Buffer partial_record;
-  Buffer partial_message;
-  std::optional<std::string> certificate_name;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("cipher_suite", self.cipher_suite);
-    field("max_content_size", self.max_content_size);
-    field("receiving", self.receiving);
-    field("sending", self.sending);
-    field("partial_record", self.partial_record);
-    field("partial_message", self.partial_message);
-    field("certificate_name", self.certificate_name);
-  }
-};
 
 // One TLS 1.3 connection, without I/O. libssl performs the handshake and is then freed: it cannot
 // export a live connection, and a RecordCipher can (journal/tls-takeover.md).
 class TlsSession {
  public:
-  // Applies the settings that sessions depend on.
-  static void configure_context(SSL_CTX& context);
   static Result<std::unique_ptr<TlsSession>> import_session(const TlsState& state);
   // Consumes the session, so that no nonce is used twice. Requires can_export.
   static TlsState export_session(std::unique_ptr<TlsSession> session);
 
   TlsSession() = default;
-  explicit TlsSession(OpenSslPointer<SSL> handshake);
+  explicit TlsSession(OpenSslPointer<SSL> connection);
 
+  // Null once the session is established. The next decrypt_input takes over the progress that
+  // another thread has made.
+  const std::shared_ptr<TlsHandshake>& get_handshake() const { return handshake_; }
   // Consumes all of input and appends its application data to plaintext. An error ends the session,
   // and later calls repeat it. kUnavailable is an orderly close.
   Result<> decrypt_input(Bytes input, BufferBuilder& plaintext);
@@ -58,8 +37,6 @@ class TlsSession {
   const std::optional<std::string>& get_certificate_name() const { return certificate_name_; }
 
  private:
-  static void record_secret(const SSL* connection, const char* line);
-
   Result<> continue_handshake(Bytes input, BufferBuilder& plaintext);
   Result<> establish_session(const TlsState& state);
   Result<> reassemble_records(Bytes input, BufferBuilder& plaintext);
@@ -71,9 +48,7 @@ class TlsSession {
   void seal_control_record(ContentType type, Bytes content, BufferBuilder& records);
 
   // Until the handshake ends.
-  OpenSslPointer<SSL> handshake_;
-  Buffer receiving_secret_;
-  Buffer sending_secret_;
+  std::shared_ptr<TlsHandshake> handshake_;
   BufferBuilder handshake_output_;
   BufferBuilder early_plaintext_;
 

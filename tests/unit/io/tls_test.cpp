@@ -81,6 +81,18 @@ TEST_F(TlsStreamTest, ContinuesAfterEachExportUnderLoad) {
   EXPECT_EQ(client.stream->get_certificate_name(), "localhost");
 }
 
+TEST_F(TlsStreamTest, CompletesHandshakeThatIsDetachedAfterEachIteration) {
+  connect_streams(make_options(client_file, server_file), make_options(server_file, client_file));
+  client.stream->write_bytes(to_bytes("request"));
+  server.stream->write_bytes(to_bytes("response"));
+  ASSERT_TRUE(run_until([&] {
+    server.stream =
+        server_loop->get_network().attach_socket(server.stream->detach_socket(), server);
+    return server.input == "request" && client.input == "response";
+  }));
+  EXPECT_EQ(server.stream->get_certificate_name(), "node-1");
+}
+
 TEST_F(TlsStreamTest, RefusesUntrustedMissingAndMisnamedCertificates) {
   const LoopOptions host_verifier = make_options("", server_file, TlsVerification::kServerHost);
   connect_streams(make_options(client_file, client_file), make_options(server_file, client_file));
