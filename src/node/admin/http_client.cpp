@@ -38,6 +38,8 @@ class HttpExchange {
         asio::ip::tcp::resolver(context_).resolve(address_.host, std::to_string(address_.port));
     stream_.expires_after(std::min(timeout_, kConnectTimeout));
     co_await stream_.async_connect(endpoints, asio::use_awaitable);
+    // Otherwise, the request waits 40 ms for the delayed ACK of the last handshake message.
+    stream_.socket().set_option(asio::ip::tcp::no_delay(true));
     if (tls_context == nullptr) co_return co_await send_request(stream_);
     TlsStream stream(stream_, *tls_context);
     stream.set_verify_callback(asio::ssl::host_name_verification(address_.host));

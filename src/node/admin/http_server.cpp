@@ -139,6 +139,7 @@ class BeastServer final : public HttpServer {
       auto [error, socket] = co_await acceptor_.async_accept(kAwaitErrorCode);
       if (!error && reserve_connection()) {
         fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+        std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), error);
         const auto connection = std::make_shared<Connection>(std::move(socket));
         connections_.push_back(connection);
         asio::co_spawn(*context_, serve_connection(connection), asio::detached);
