@@ -19,6 +19,7 @@ class ConnectionManager final : public PeerNetwork, private ConnectionOwner {
   Result<> start_listening(const io::Address& address) override;
   void adopt_socket(std::unique_ptr<io::Socket> socket) override;
   void send_frame(NodeId node, Lane lane, Buffer frames) override;
+  void prepare_connection(NodeId node, Lane lane) override;
   void send_reply(ConnectionId connection, Buffer frames) override;
   bool is_connected(NodeId node, Lane lane) const override;
   std::size_t get_queued_size(NodeId node, Lane lane) const override;

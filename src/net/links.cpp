@@ -22,6 +22,10 @@ void ConnectionManager::send_frame(NodeId node, Lane lane, Buffer frames) {
   }
 }
 
+void ConnectionManager::prepare_connection(NodeId node, Lane lane) {
+  send_frame(node, lane, format::encode_frame(Keepalive{}, kHandshakeVersion));
+}
+
 bool ConnectionManager::is_connected(NodeId node, Lane lane) const {
   const auto found = links_.find({node, lane});
   return found != links_.end() && found->second.is_established();

@@ -88,6 +88,8 @@ class PeerNetwork {
   // frames holds one or more whole frames. After stop_serving, the local node ID reaches the
   // successor process.
   virtual void send_frame(NodeId node, Lane lane, Buffer frames) = 0;
+  // Connects unless connected, and restarts idle_timeout, so that a later frame needs no handshake.
+  virtual void prepare_connection(NodeId node, Lane lane) = 0;
   // Sends on the connection that a frame arrived on, if it is still open.
   virtual void send_reply(ConnectionId connection, Buffer frames) = 0;
 

@@ -5,10 +5,13 @@
 namespace vrlog::control {
 namespace {
 
-constexpr Duration kUnjoinedSearchInterval = 100ms;
+// The interval is a tenth of the time since the start, within these bounds.
+constexpr Duration kMinUnjoinedSearchInterval = 100ms;
+constexpr Duration kMaxUnjoinedSearchInterval = 800ms;
 constexpr Duration kJoinedSearchInterval = 2s;
 constexpr Duration kCandidateLifetime = 3s;
 constexpr Duration kSeedIdentityLifetime = 30s;
+constexpr Duration kConnectionPeriodPerNode = 10ms;
 
 }  // namespace
 
@@ -101,11 +104,18 @@ Contacts Discovery::make_contacts(NodeId primary) const {
   return contacts;
 }
 
+Duration Discovery::get_connection_period() const {
+  return kConnectionPeriodPerNode * std::ssize(cache_.get_latest().nodes);
+}
+
 void Discovery::search_cluster() {
-  if (context_.get_time() < next_search_time_) return;
+  const MonotonicTime now = context_.get_time();
+  if (now < next_search_time_) return;
   const auto& nodes = cache_.get_latest().nodes;
   next_search_time_ =
-      context_.get_time() + (nodes.empty() ? kUnjoinedSearchInterval : kJoinedSearchInterval);
+      now + (nodes.empty() ? std::clamp((now - start_time_) / 10, kMinUnjoinedSearchInterval,
+                                        kMaxUnjoinedSearchInterval)
+                           : std::max(kJoinedSearchInterval, get_connection_period()));
   for (const io::Address& seed : context_.options.seeds) search_seed(seed);
   // The seeds may be gone, or be this node itself.
   if (joined_peer_ != NodeId{}) {

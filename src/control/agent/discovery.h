@@ -26,6 +26,8 @@ class Discovery {
 
   // Asks the seeds and one other node for contacts, unless it has done so recently.
   void search_cluster();
+  // Returns the time over which one node can accept a connection from every node without harm.
+  Duration get_connection_period() const;
   // Each learns from the answer, and passes it to on_done unless that is null. query_seed opens a
   // new connection to identify the seed.
   void query_seed(const io::Address& address, SeedCallback on_done,
@@ -67,6 +69,7 @@ class Discovery {
   std::uint64_t attempt_count_ = 0;
   // The last connected peer that belongs to a cluster.
   NodeId joined_peer_;
+  const MonotonicTime start_time_ = context_.get_time();
   MonotonicTime next_search_time_;
   std::map<io::Address, SeedSearch> seed_searches_;
   bool accepts_founding_snapshot_ = false;

@@ -10,6 +10,7 @@ constexpr Duration kRetryDelayStep = 20ms;
 constexpr Duration kMaxRetryDelay = 400ms;
 // A node asks its seeds only after the control nodes that it knows have failed this often.
 constexpr std::uint32_t kFailureCountBeforeSearch = 8;
+constexpr Duration kMinStandbyInterval = 2s;
 
 }  // namespace
 
@@ -20,8 +21,10 @@ Session::Session(AgentContext& context, MetadataCache& cache, Discovery& discove
       discovery_(discovery),
       leaders_(leaders),
       last_update_time_(context.get_time()),
-      timer_(context.loop.create_timer([this] { handle_timer(); })) {
+      timer_(context.loop.create_timer([this] { handle_timer(); })),
+      standby_timer_(context.loop.create_timer([this] { prepare_standby_connections(); })) {
   timer_->start_timer({});
+  prepare_standby_connections();
 }
 
 Duration Session::get_outage_duration() const {
@@ -143,11 +146,26 @@ void Session::handle_timer() {
   }
 }
 
+// Otherwise, a failover would begin with one handshake for each node at each control node.
+void Session::prepare_standby_connections() {
+  if (context_.is_stopped) return;
+  standby_timer_->start_timer(
+      context_.add_jitter(std::max(kMinStandbyInterval, discovery_.get_connection_period())));
+  if (!is_established_) return;
+  for (const auto& [node, address] : discovery_.make_contacts({}).control_nodes) {
+    if (node != target_ && node != context_.get_node_id())
+      context_.network.prepare_connection(node, net::Lane::kRequest);
+  }
+}
+
 void Session::send_register() {
   cache_.flush_changes();
   target_ = discovery_.choose_control_node();
-  if (target_ == NodeId{} || failure_count_ >= kFailureCountBeforeSearch)
+  // Stale hints during an ordinary failover also add up to that many failures.
+  if (target_ == NodeId{} || (failure_count_ >= kFailureCountBeforeSearch &&
+                              get_outage_duration() >= discovery_.get_connection_period())) {
     discovery_.search_cluster();
+  }
   if (target_ == NodeId{}) {
     end_session();
     return;

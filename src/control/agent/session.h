@@ -31,6 +31,7 @@ class Session {
 
  private:
   void handle_timer();
+  void prepare_standby_connections();
   void send_register();
   void send_heartbeat();
   void schedule_heartbeat();
@@ -54,6 +55,7 @@ class Session {
   MonotonicTime last_heartbeat_time_;
   std::set<NodeId> down_nodes_;
   std::unique_ptr<io::Timer> timer_;
+  std::unique_ptr<io::Timer> standby_timer_;
 
   std::map<GroupId, GroupReport> groups_;
   std::map<GroupId, std::string> problems_;

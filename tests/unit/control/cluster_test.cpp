@@ -49,6 +49,27 @@ TEST(Cluster, NodesThatWaitForInitReuseTheirConnectionsToTheSeeds) {
   cluster.initialize_cluster();
 }
 
+TEST(Cluster, AControlFailoverNeedsNoNewConnection) {
+  NodeCluster cluster(60, 6);
+  cluster.initialize_cluster(6);
+  cluster.world.run_for(5s);
+  std::set<std::uint64_t> connection_ids;
+  cluster.world.get_fabric().set_tap([&](const environment::Transmission& transmission) {
+    // Attempts to reach the killed node are refused.
+    if (transmission.destination.host != "host-1")
+      connection_ids.insert(transmission.connection_id);
+  });
+  cluster.world.run_for(5s);
+  const std::size_t initial_count = connection_ids.size();
+  const std::uint64_t session_count = cluster.get_statistics(60).agent.session_count;
+  cluster.get_node(1).kill_process();
+  cluster.poll_admin(60, "cluster.status", {},
+                     {{"live_node_count", 59}, {"has_control_quorum", true}});
+  cluster.world.get_fabric().set_tap(nullptr);
+  EXPECT_GT(cluster.get_statistics(60).agent.session_count, session_count);
+  EXPECT_EQ(connection_ids.size(), initial_count);
+}
+
 TEST(Cluster, WorksOverASlowNetworkAndSlowDisks) {
   node::NodeOptions options;
   options.replica.failure_timeout = 3s;
