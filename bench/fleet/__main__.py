@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import fleet
-from fleet import background, clients, cluster, faults, generator, plan, report, roofline, server
+from fleet import background, cluster, faults, generator, plan, report, roofline, server
 from suite.processes import BenchmarkError
 
 # A command does nothing on a machine without its role, so it can be sent to all machines.
@@ -24,7 +24,7 @@ COMMANDS: dict[str, tuple[str, Callable[..., None]]] = {
     "freeze": ("servers", faults.freeze_node),
     "tear": ("servers", faults.tear_records),
     "finalize": ("last server", cluster.finalize_upgrade),
-    "connect-clients": ("workstation", clients.connect_clients),
+    "connect-clients": ("generators", generator.connect_clients),
     "mark": ("last server", cluster.mark_phase),
     "stop-load": ("generators", generator.stop_load),
     "verify": ("last server", cluster.verify_cluster),
@@ -70,7 +70,6 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "threads": {"type": parse_positive, "default": 1, "help": "producer threads"},
     "background": {"action": "store_true", "default": False, "help": "repeat until `stop-load`"},
     "every": {"type": parse_positive, "default": 1, "help": "only multiples of this node_id"},
-    "client_count": {"type": parse_positive},
     "excluded_nodes": {"type": parse_positive, "nargs": "*", "default": [],
                        "help": "omit the partitions that have a replica on these nodes"},
     "rack_interval": {"type": float, "default": 0, "help": "seconds from one rack to the next"},

@@ -3,6 +3,7 @@ complete and are checked where they were recorded."""
 
 import json
 import math
+import random
 import subprocess
 import time
 from pathlib import Path
@@ -10,7 +11,8 @@ from typing import Any
 
 from fleet.background import find_process, spawn_process, start_monitor, stop_process
 from fleet.histogram import widen_buckets
-from fleet.plan import KAFKA_PORT_OFFSET, TOPIC_PREFIX, USER, Machine
+from fleet.plan import KAFKA_PORT_OFFSET, TOPIC_PREFIX, USER, Machine, sleep_until
+from suite.metadata_clients import Credentials, run_client_burst
 from suite.processes import BenchmarkError, poll_until
 
 # The reference fleet has 40,000 producers for 600 servers.
@@ -74,6 +76,25 @@ def stop_load(machine: Machine) -> None:
     stop_process(machine, "load")
 
 
+def list_partitions(machine: Machine) -> list[Any]:
+    return list(machine.call_admin("topic", "describe", get_topic(machine))["partitions"])
+
+
+def connect_clients(machine: Machine, label: str, start_time: float) -> None:
+    """Connect as many new clients as there are producers, all at once, and request metadata."""
+    hosts = list(machine.plan.servers)
+    addresses = [(hosts[node_id - 1], machine.plan.base_port + KAFKA_PORT_OFFSET)
+                 for partition in list_partitions(machine) for node_id in partition["replicas"]]
+    credentials = Credentials(machine.plan_directory / "ca.crt", USER,
+                              (machine.plan_directory / "password").read_bytes())
+    client_count = round(PRODUCERS_PER_SERVER * len(hosts) / len(machine.plan.generators))
+    sleep_until(start_time)
+    start_time = time.time()
+    run_client_burst(random.choices(addresses, k=client_count), credentials, get_topic(machine))
+    machine.record_event("step", label=label, start=start_time, end=time.time())
+    print(f"client_count={client_count} seconds={time.time() - start_time:.1f}")
+
+
 def merge_intervals(windows: list[Any]) -> list[tuple[int, int]]:
     """Returns disjoint ranges of milliseconds, extended to whole sample intervals."""
     intervals: list[tuple[int, int]] = []
@@ -120,7 +141,7 @@ def read_topic(machine: Machine, bench_binary: Path) -> None:
 def check_histories(machine: Machine, bench_binary: Path, windows: Path,
                     output_directory: Path) -> None:
     """Check all of the generator's histories together, and write the results to one file."""
-    partitions = machine.call_admin("topic", "describe", get_topic(machine))["partitions"]
+    partitions = list_partitions(machine)
     steps = [event for event in machine.read_events() if event["kind"] == "step"]
     events = build_bench_events(steps + json.loads(windows.read_text()), partitions)
     events_path = machine.work_directory / "bench-events.jsonl"

@@ -1,28 +1,31 @@
 """Measures the control plane with hundreds of nodes on this machine. See docs/control-plane.md."""
 
 import argparse
-import contextlib
+import asyncio
 import json
 import os
+import secrets
 import signal
-import socket
 import statistics
-import struct
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
+from multiprocessing import Pool
 from pathlib import Path
 from typing import Any
 
+from suite.cluster import CA_FILE, PASSWORD_FILE, USER
+from suite.metadata_clients import Credentials, MetadataClient, run_client_burst
 from suite.processes import (BenchmarkError, capture_output, measure_seconds, poll_until,
                              read_cpu_seconds, read_peak_resident_mib)
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 REPLICA_COUNTS = {"three": 3, "five": 5}
 IDLE_SECONDS = 5
-CONCURRENT_CLIENT_COUNT = 1000
+# With more, the process itself can take longer than authentication_timeout.
+CLIENTS_PER_PROCESS = 1000
 
 
 def print_figure(name: str, value: object) -> None:
@@ -39,10 +42,28 @@ class Fleet:
         self.arguments = arguments
         self.directory = directory
         self.node_ids = range(1, arguments.nodes + 1)
+        self.credentials: Credentials | None = None
+        self.admin_options: list[str] = []
+        self.client_options: list[str] = []
 
-    def get_address(self, port_offset: int) -> str:
+    def get_address(self, node_id: int, port_offset: int = 0) -> tuple[str, int]:
+        return "127.0.0.1", self.arguments.base_port + 3 * (node_id - 1) + port_offset
+
+    def format_address(self, port_offset: int) -> str:
         """Returns an address of the last original node."""
-        return f"127.0.0.1:{self.arguments.base_port + 3 * (self.node_ids[-1] - 1) + port_offset}"
+        return "{}:{}".format(*self.get_address(self.node_ids[-1], port_offset))
+
+    def create_user(self) -> None:
+        ca_file, password_file = self.directory / CA_FILE, self.directory / PASSWORD_FILE
+        password_file.write_text(secrets.token_hex())
+        self.credentials = Credentials(ca_file, USER, password_file.read_bytes())
+        self.admin_options = [f"--tls-ca-file={ca_file}",
+                              f"--tls-certificate-file={ca_file.with_name('admin.crt')}"]
+        self.client_options = [f"--tls-ca-file={ca_file}", f"--user={USER}",
+                               f"--password-file={password_file}"]
+        self.query_admin("user", "set", USER, "--password-file", password_file)
+        for topic in (*REPLICA_COUNTS, "probe"):
+            self.query_admin("user", "grant", USER, "read", "write", "--prefix", topic)
 
     def get_pid(self, node_id: int) -> int:
         return int((self.directory / f"node-{node_id}" / "pid").read_text())
@@ -52,7 +73,7 @@ class Fleet:
 
     def query_admin(self, *arguments: object) -> Any:
         return json.loads(capture_output(self.arguments.vrlog, *arguments, "--json",
-                                         "--admin", self.get_address(2)))
+                                         "--admin", self.format_address(2), *self.admin_options))
 
     def wait_for_status(self, **expected: object) -> None:
         poll_until(lambda: expected.items() <= self.query_admin("cluster", "status").items(),
@@ -71,23 +92,11 @@ class Fleet:
         return [partition for name in REPLICA_COUNTS
                 for partition in self.query_admin("topic", "describe", name)["partitions"]]
 
-    def request_metadata(self, node_ids: Sequence[int], topic: bytes) -> list[bytes]:
-        """Sends Kafka's Metadata v1 on one new connection for each of node_ids, concurrently."""
-        body = struct.pack(">hhihih", 3, 1, 0, -1, 1, len(topic)) + topic
-        with contextlib.ExitStack() as stack:
-            streams = []
-            for node_id in node_ids:
-                connection = stack.enter_context(socket.create_connection(
-                    ("127.0.0.1", self.arguments.base_port + 3 * (node_id - 1)), timeout=30))
-                connection.sendall(struct.pack(">i", len(body)) + body)
-                streams.append(stack.enter_context(connection.makefile("rb")))
-            responses = [stream.read(int.from_bytes(stream.read(4), "big")) for stream in streams]
-        return responses
-
     def run_under_load(self, name: str, action: Callable[[], None]) -> None:
         """Fails if the history of the load has a violation."""
         log_path = self.directory / "load.log"
-        command = [self.arguments.vrlog_bench, "run", "--bootstrap", self.get_address(0), "--json",
+        command = [self.arguments.vrlog_bench, "run", "--bootstrap", self.format_address(0),
+                   *self.client_options, "--json", "--metadata-max-age=5m", "--warmup=2s",
                    "--topic=three", f"--rate={self.arguments.rate}", "--duration=0s",
                    f"--producers={self.arguments.partitions // 2}", "--partitions-per-producer=1"]
         with log_path.open("w") as log, subprocess.Popen(command, stdout=subprocess.PIPE,
@@ -136,28 +145,44 @@ def measure_control_failover(fleet: Fleet) -> None:
     fleet.wait_until_healthy()
 
 
-def request_metadata_from_all_clients(fleet: Fleet) -> None:
-    node_ids = [1 + index % len(fleet.node_ids) for index in range(fleet.arguments.clients)]
-    for start in range(0, fleet.arguments.clients, CONCURRENT_CLIENT_COUNT):
-        fleet.request_metadata(node_ids[start:start + CONCURRENT_CLIENT_COUNT], b"three")
+def measure_client_burst(fleet: Fleet) -> None:
+    addresses = [fleet.get_address(1 + index % len(fleet.node_ids))
+                 for index in range(fleet.arguments.clients)]
+    bursts = [(addresses[start:start + CLIENTS_PER_PROCESS], fleet.credentials, "three")
+              for start in range(0, len(addresses), CLIENTS_PER_PROCESS)]
+    # Real clients have their own CPUs, so these run at the lowest priority.
+    with Pool(len(bursts), os.nice, [19]) as pool:
+        print_figure(f"Until {len(addresses)} new clients have the metadata, s",
+                     measure_seconds(lambda: pool.starmap(run_client_burst, bursts)))
+        pool.close()
+        pool.join()
 
 
-def measure_leader_change(fleet: Fleet) -> None:
+async def measure_leader_change(fleet: Fleet) -> None:
     replicas = fleet.node_ids[-4:-1]
-    observers = fleet.node_ids[:-4:max(1, len(fleet.node_ids) // 30)]
     fleet.query_admin("topic", "create", "probe")
     fleet.query_admin("partition", "move", "probe", 0, "--nodes", ",".join(map(str, replicas)))
+    clients = {node_id: MetadataClient() for node_id in fleet.node_ids if node_id != replicas[0]}
+    for node_id, client in clients.items():
+        await client.connect_to(fleet.get_address(node_id), fleet.credentials)
 
-    def list_leaders() -> set[int]:
-        return {struct.unpack_from(">11xi", response.rpartition(b"probe")[2])[0]
-                for response in fleet.request_metadata(observers, b"probe")}
+    async def wait_for_leader(client: MetadataClient, expected_leaders: range) -> None:
+        while await client.request_leader("probe") not in expected_leaders:
+            await asyncio.sleep(0.002)
 
-    poll_until(lambda: list_leaders() == {replicas[0]}, "the preferred primary")
+    async def wait_on_all_nodes(expected_leaders: range) -> None:
+        async with asyncio.timeout(30):
+            # Polling all nodes from the start would slow them down.
+            await wait_for_leader(clients[fleet.node_ids[-1]], expected_leaders)
+            await asyncio.gather(*(wait_for_leader(client, expected_leaders)
+                                   for client in clients.values()))
+
+    await wait_on_all_nodes(replicas[:1])
+    fleet.wait_until_healthy()
     start_time = time.monotonic()
     os.kill(fleet.get_pid(replicas[0]), signal.SIGKILL)
-    while replicas[0] in list_leaders() and time.monotonic() < start_time + 30:
-        time.sleep(0.002)
-    print_figure(f"SIGKILL of a primary until {len(observers)} nodes name its successor, ms",
+    await wait_on_all_nodes(replicas[1:])
+    print_figure("SIGKILL of a primary until every node names its successor, ms",
                  1000 * (time.monotonic() - start_time))
     fleet.query_admin("topic", "delete", "probe")
 
@@ -195,15 +220,17 @@ def measure_fleet(fleet: Fleet) -> None:
     print(f"| {arguments.nodes} nodes, {arguments.partitions} partitions | |\n|---|---|")
     print_figure("`dev up`, s", measure_seconds(lambda: fleet.run_dev(
         "up", "--nodes", arguments.nodes, "--racks", arguments.racks,
-        "--base-port", arguments.base_port, "--set=profile=small")))
+        "--base-port", arguments.base_port, "--set=profile=small",
+        *["--secure"] * arguments.secure)))
+    if arguments.secure:
+        fleet.create_user()
     print_figure("Create all partitions until all replicas are in sync, s",
                  measure_seconds(fleet.create_topics))
     measure_idle_nodes(fleet)
     fleet.run_under_load("no event", lambda: time.sleep(IDLE_SECONDS))
     fleet.run_under_load("the control failover", lambda: measure_control_failover(fleet))
-    fleet.run_under_load(f"{arguments.clients} metadata requests",
-                         lambda: request_metadata_from_all_clients(fleet))
-    measure_leader_change(fleet)
+    fleet.run_under_load("the burst of clients", lambda: measure_client_burst(fleet))
+    asyncio.run(measure_leader_change(fleet))
     measure_cold_start(fleet)
     measure_growth(fleet)
     fleet.query_admin("cluster", "verify")
@@ -217,6 +244,7 @@ def main() -> None:
     for name in ("vrlog", "vrlog-bench"):
         parser.add_argument(f"--{name}", type=Path, default=BUILD_DIRECTORY / "release" / name)
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY)
+    parser.add_argument("--secure", action="store_true", help="use TLS and SCRAM")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="fleet-", dir=arguments.data_directory) as directory:

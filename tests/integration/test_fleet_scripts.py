@@ -70,7 +70,7 @@ def test_roll_and_rack_failure_give_a_merged_report(fleet, second_binary):
     fleet.run_on_hosts("start")
     fleet.run_on_hosts("roll", "--label", "completion", "--target-binary", second_binary)
     burst_time = time.time()
-    assert "client_count=20 " in fleet.run_script("connect-clients", "--client-count", 20).stdout
+    assert "client_count=133 " in fleet.run_on_hosts("connect-clients", "--label", "new")[-1].stdout
     fleet.run_on_hosts("mark", "--label", "burst", "--start-time", burst_time)
     # Every partition has a replica on node 3, the only one in its rack.
     fleet.run_on_hosts("mark", "--label", "none", "--start-time", burst_time, "--excluded-nodes", 3)
