@@ -18,7 +18,9 @@ Option make_password_option() {
 
 Result<std::string> read_password(const Arguments& arguments) {
   if (arguments.has_value("--password-file")) {
-    const std::string text = TRY(read_file(arguments.get_text("--password-file")));
+    constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+    std::string text = TRY(read_file(arguments.get_text("--password-file")));
+    if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
     return text.substr(0, text.find_first_of("\r\n"));
   }
   std::array<char, 1024> password{};

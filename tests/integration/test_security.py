@@ -124,7 +124,7 @@ def test_user_has_only_granted_rights_also_after_a_roll(cluster, tmp_path, secon
             return result.returncode == 0 and result
         return wait_until(get_result, f"{command} to end with error={expected_error}")
 
-    (tmp_path / "password").write_text(PASSWORD + "\r\n")
+    (tmp_path / "password").write_text(PASSWORD + "\r\n", encoding="utf-8-sig")
     (tmp_path / "incorrect").write_text("incorrect")
     cluster.create_topic("orders.eu")
     cluster.run_admin("user", "set", "ann", "--password-file=/dev/stdin", input_text=PASSWORD)
