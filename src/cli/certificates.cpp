@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "net/identity.h"
 #include "node/config/values.h"
 
 namespace vrlog::cli {
@@ -150,7 +151,7 @@ Result<Path> issue_node_certificate(const Path& directory, NodeId node,
     if (!is_ip_address) TRY(validate_name(host));
     host.insert(0, is_ip_address ? "IP:" : "DNS:");
   }
-  const std::string name = fmt::format("node-{}", node);
+  const std::string name = net::make_certificate_name(node);
   return issue_certificate(
       directory, {.file_stem = name,
                   .common_name = name,

@@ -3,15 +3,15 @@
 #include "io/linux/linux_event_loop.h"
 #include "node/directory_check.h"
 #include "node/process/preflight.h"
-#include "node/schemas.h"
 #include "storage/report.h"
 
 namespace vrlog::cli {
 namespace {
 
-Result<Json> read_directory(const Arguments& arguments, decltype(storage::check_directory) read) {
-  return read(io::get_linux_disk(), arguments.get_text("DIRECTORY"),
-              node::make_format_support(format::kSupportedVersions));
+Result<storage::DataDirectory> read_directory(const Arguments& arguments) {
+  return storage::inspect_directory(
+      io::get_linux_disk(),
+      node::make_inspection_options({.data_directory = arguments.get_text("DIRECTORY")}));
 }
 
 void print_check_report(Json report) {
@@ -23,17 +23,14 @@ void print_check_report(Json report) {
 }
 
 Result<> run_check(const Arguments& arguments) {
-  const auto options =
-      node::make_inspection_options({.data_directory = arguments.get_text("DIRECTORY")});
-  io::Disk& disk = io::get_linux_disk();
-  TRY(node::check_replicas(disk, TRY(storage::inspect_directory(disk, options))));
-  print_result(arguments, TRY(read_directory(arguments, storage::check_directory)),
-               print_check_report);
+  const storage::DataDirectory directory = TRY(read_directory(arguments));
+  TRY(node::check_replicas(io::get_linux_disk(), directory));
+  print_result(arguments, storage::summarize_directory(directory), print_check_report);
   return {};
 }
 
 Result<> run_dump(const Arguments& arguments) {
-  print_json(TRY(read_directory(arguments, storage::dump_directory)));
+  print_json(storage::dump_directory(TRY(read_directory(arguments))));
   return {};
 }
 

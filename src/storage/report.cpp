@@ -9,22 +9,6 @@ namespace {
 using format::dump_json;
 using nlohmann::json;
 
-Result<DataDirectory> inspect_unlocked(io::Disk& disk, const std::string& path,
-                                       const format::FormatSupport& support) {
-  return inspect_directory(disk, {.path = path, .support = support, .should_lock = false});
-}
-
-json summarize_directory(const DataDirectory& directory) {
-  std::size_t replica_count = 0;
-  for (const RecoveredShard& shard : directory.shards) replica_count += shard.replicas.size();
-  const NodeRecord& node = directory.node;
-  return {{"path", directory.options.path},          {"is_empty", directory.is_empty},
-          {"is_restored", directory.is_restored},    {"node_id", node.node_id.value},
-          {"cluster_id", node.cluster_id.value},     {"format_level", node.format_level.value},
-          {"format_floor", node.format_floor.value}, {"shard_count", node.shard_count},
-          {"replica_count", replica_count},          {"findings", directory.findings}};
-}
-
 json dump_content(const VersionedContent& content) {
   return {{"format_version", content.version.value}, {"size", content.content.size()}};
 }
@@ -62,14 +46,18 @@ json dump_shard(const RecoveredShard& shard) {
 
 }  // namespace
 
-Result<json> check_directory(io::Disk& disk, const std::string& path,
-                             const format::FormatSupport& support) {
-  return inspect_unlocked(disk, path, support).map(summarize_directory);
+json summarize_directory(const DataDirectory& directory) {
+  std::size_t replica_count = 0;
+  for (const RecoveredShard& shard : directory.shards) replica_count += shard.replicas.size();
+  const NodeRecord& node = directory.node;
+  return {{"path", directory.options.path},          {"is_empty", directory.is_empty},
+          {"is_restored", directory.is_restored},    {"node_id", node.node_id.value},
+          {"cluster_id", node.cluster_id.value},     {"format_level", node.format_level.value},
+          {"format_floor", node.format_floor.value}, {"shard_count", node.shard_count},
+          {"replica_count", replica_count},          {"findings", directory.findings}};
 }
 
-Result<json> dump_directory(io::Disk& disk, const std::string& path,
-                            const format::FormatSupport& support) {
-  const DataDirectory directory = TRY(inspect_unlocked(disk, path, support));
+json dump_directory(const DataDirectory& directory) {
   json result = summarize_directory(directory);
   result["node"] = dump_json(directory.node);
   result["files"] = json::object();

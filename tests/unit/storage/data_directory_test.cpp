@@ -261,10 +261,12 @@ TEST_F(DataDirectoryTest, ReportsOnARunningNodeWithoutChangingIt) {
   get_files().flip_bit("/data/node-1", 40);
   const Checksum before = get_files().compute_content_checksum();
   io::Disk& disk = machine.start_process().get_loop().get_disk();
-  const nlohmann::json check = check_directory(disk, options.path, options.support).value();
+  options.should_lock = false;
+  const DataDirectory directory = inspect_directory(disk, options).value();
+  const nlohmann::json check = summarize_directory(directory);
   EXPECT_EQ(check["replica_count"], 2);
   EXPECT_EQ(check["findings"].size(), 1);
-  const nlohmann::json dump = dump_directory(disk, options.path, options.support).value();
+  const nlohmann::json dump = dump_directory(directory);
   EXPECT_EQ(dump["shards"][0]["replicas"][0]["entries"][0]["op"], 2);
   EXPECT_EQ(get_files().compute_content_checksum(), before);
 }
