@@ -23,6 +23,8 @@ struct OpenOptions {
   bool is_direct = false;
   // O_DSYNC: each write is durable when it returns.
   bool is_synchronous = false;
+  // If false, a buffered read fetches only the requested bytes from the device.
+  bool should_read_ahead = true;
 };
 
 // Differs between a file and any copy of it.
@@ -41,6 +43,9 @@ class File {
   virtual Result<std::size_t> read_at(std::uint64_t position, MutableBytes output) = 0;
   virtual Result<> write_at(std::uint64_t position, Bytes bytes) = 0;
   virtual Result<> sync_data() = 0;
+  // Sends the cached bytes of the range to the device and waits for it. This shortens a later
+  // sync_data and makes nothing durable. sync_data does not repeat an error that this reports.
+  virtual Result<> write_back(std::uint64_t /*position*/, std::uint64_t /*size*/) { return {}; }
   // Advises that the synced bytes below end_position will not be read soon.
   virtual void release_cache(std::uint64_t /*end_position*/) {}
   virtual Result<> set_size(std::uint64_t size) = 0;

@@ -50,6 +50,7 @@ class LinuxDisk final : public Disk {
                       (options.is_synchronous ? O_DSYNC : 0);
     Descriptor file = TRY(own_descriptor(::open(path.c_str(), flags, kFileMode), "open", path));
     if (options.is_writable && options.is_direct) TRY(wait_for_earlier_writes(file, path));
+    if (!options.should_read_ahead) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
     return std::make_unique<LinuxFile>(std::move(file), path);
   }
 
@@ -126,6 +127,13 @@ Result<> LinuxFile::write_at(std::uint64_t position, Bytes bytes) {
 
 Result<> LinuxFile::sync_data() {
   return check_status(::fdatasync(descriptor_.get()), "sync", path_);
+}
+
+Result<> LinuxFile::write_back(std::uint64_t position, std::uint64_t size) {
+  return check_status(
+      ::sync_file_range(descriptor_.get(), static_cast<off_t>(position), static_cast<off_t>(size),
+                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER),
+      "write back", path_);
 }
 
 void LinuxFile::release_cache(std::uint64_t end_position) {

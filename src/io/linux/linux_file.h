@@ -13,6 +13,7 @@ class LinuxFile final : public File {
   Result<std::size_t> read_at(std::uint64_t position, MutableBytes output) override;
   Result<> write_at(std::uint64_t position, Bytes bytes) override;
   Result<> sync_data() override;
+  Result<> write_back(std::uint64_t position, std::uint64_t size) override;
   void release_cache(std::uint64_t end_position) override;
   Result<> set_size(std::uint64_t size) override;
   Result<std::uint64_t> get_size() override;

@@ -1,6 +1,13 @@
 #include "storage/segment/segment_cache.h"
 
 namespace vrlog::storage {
+namespace {
+
+constexpr int kMaxConcurrentWriteCount = 4;
+// Bounds the system calls for logs with little traffic. Their batches are durable in the WAL.
+constexpr int kMaxWritersPerInterval = 256;
+
+}  // namespace
 
 void CacheItem::leave_account() {
   if (account_ == nullptr) return;
@@ -36,16 +43,17 @@ void SegmentCache::charge_index(CacheItem& index) {
   indexes_.charge_item(index);
 }
 
-void SegmentCache::schedule_write(WriteTrigger& writer) {
-  if (writer.is_linked()) return;
-  writers_.push_back(writer);
+void SegmentCache::schedule_write(WriteTrigger& writer, bool is_due) {
+  if (writer.is_linked() && (writer.is_due || !is_due)) return;
+  writer.unlink();
+  writer.is_due = is_due;
+  (is_due ? due_writers_ : waiting_writers_).push_back(writer);
   start_timer();
 }
 
 void SegmentCache::enforce_limits() {
   written_.evict_items(options_.tail_cache_size);
-  // The other three quarters absorb the appends that arrive while the disk is busy.
-  if (unwritten_.get_size() > options_.write_buffer_size / 4) start_writes();
+  start_writes();
 }
 
 std::shared_ptr<void> SegmentCache::acquire_file_permit() const {
@@ -58,17 +66,27 @@ void SegmentCache::start_timer() {
 
 void SegmentCache::handle_timer() {
   is_timer_running_ = false;
+  for (int count = 0; count < kMaxWritersPerInterval && !waiting_writers_.empty(); ++count) {
+    schedule_write(waiting_writers_.front(), true);
+  }
   start_writes();
   written_.evict_items(options_.tail_cache_size,
                        loop_.get_monotonic_time() - options_.tail_lifetime);
-  if (written_.get_size() > 0) start_timer();
+  if (written_.get_size() > 0 || !due_writers_.empty()) start_timer();
 }
 
 void SegmentCache::start_writes() {
-  while (!writers_.empty()) {
-    WriteTrigger& writer = writers_.front();
-    writers_.pop_front();
-    writer.callback();
+  // A backlogged log applies entries again when one of its own writes has completed.
+  while (is_backlogged() && !waiting_writers_.empty()) {
+    schedule_write(waiting_writers_.front(), true);
+  }
+  const bool has_pressure = has_write_pressure();
+  while (write_permit_.use_count() - 1 < (has_pressure ? kMaxConcurrentWriteCount : 1)) {
+    auto& writers = due_writers_.empty() && has_pressure ? waiting_writers_ : due_writers_;
+    if (writers.empty()) return;
+    WriteTrigger& writer = writers.front();
+    writers.pop_front();
+    writer.callback(write_permit_);
   }
 }
 

@@ -16,8 +16,9 @@ struct SegmentOptions {
   Duration tail_lifetime = 4s;
   // Memory for batches that are not in a file yet. Above it, the shard's logs are backlogged.
   std::size_t write_buffer_size = std::size_t{64} << 20U;
-  // A log writes once it has write_size unwritten bytes, and at least every write_interval.
-  std::size_t write_size = std::size_t{512} << 10U;
+  // A log writes once it has write_size unwritten bytes. A WAL write waits in the device for about
+  // this many bytes. Every write_interval, the logs that have waited longest write fewer bytes.
+  std::size_t write_size = std::size_t{256} << 10U;
   Duration write_interval = 2s;
   // A log syncs after this many bytes, so that no sync occupies the disk for long.
   std::size_t sync_size = std::size_t{8} << 20U;
@@ -87,11 +88,15 @@ class MemoryAccount {
   std::size_t size_ = 0;
 };
 
+// The right to have one background write in flight. Destroying it returns the right.
+using WritePermit = std::shared_ptr<void>;
+
 // A callback that runs once for each registration. Destroying it cancels the registration.
 struct WriteTrigger : AutoUnlinkHook {
-  explicit WriteTrigger(Task task) : callback(std::move(task)) {}
+  explicit WriteTrigger(Function<void(WritePermit)> task) : callback(std::move(task)) {}
 
-  Task callback;
+  Function<void(WritePermit)> callback;
+  bool is_due = false;
 };
 
 // The memory and open files that the segment logs of one shard share. It must outlive them.
@@ -114,8 +119,12 @@ class SegmentCache {
   void charge_written_block(CacheItem& block);
   // Evicts other indexes if the cache is full.
   void charge_index(CacheItem& index);
-  // Calls writer within write_interval, or earlier if the write buffer fills.
-  void schedule_write(WriteTrigger& writer);
+  // Small writes, one at a time, no longer keep up, so they are larger and concurrent. The other
+  // three quarters of the write buffer absorb the appends that arrive while the disk is busy.
+  bool has_write_pressure() const { return unwritten_.get_size() > options_.write_buffer_size / 4; }
+  // Calls the due writers in order, as permits become free. Any other writer becomes due by
+  // write_interval or by write pressure.
+  void schedule_write(WriteTrigger& writer, bool is_due);
   // Evicts blocks and starts writes as the sizes require.
   void enforce_limits();
   // Returns the right to keep one file open, or null.
@@ -132,7 +141,9 @@ class SegmentCache {
   MemoryAccount unwritten_;
   MemoryAccount written_;
   MemoryAccount indexes_;
-  IntrusiveList<WriteTrigger> writers_;
+  IntrusiveList<WriteTrigger> due_writers_;
+  IntrusiveList<WriteTrigger> waiting_writers_;
+  WritePermit write_permit_ = std::make_shared<bool>();
   std::shared_ptr<void> file_permit_ = std::make_shared<bool>();
   std::unique_ptr<io::Timer> timer_;
   bool is_timer_running_ = false;

@@ -7,6 +7,10 @@ namespace vrlog::storage {
 namespace {
 
 constexpr Duration kNoSpaceRetryDelay = 500ms;
+// Fewer dirty bytes are left to the next sync.
+constexpr std::uint64_t kMinWriteBackSize = 64 << 10;
+// Under write pressure, a job takes up to this many times write_size.
+constexpr std::size_t kPressureWriteFactor = 8;
 
 // The kernel may drop the pages that a sync failed to write, so even kNoSpace is final.
 Result<> make_error_final(Result<> result) {
@@ -28,6 +32,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
     segment->end = TRY(storage::write_batches(*file, segment->name, segment->end, batches.pieces));
   }
   if (!should_sync) {
+    TRY(make_error_final(write_back(*file)));
     // An open file is certain to receive the error of a failed writeback.
     if (permit) segment->file = std::move(file);
     segment->permit = std::move(permit);
@@ -42,6 +47,13 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   return {};
 }
 
+Result<> SegmentWriter::Job::write_back(io::File& file) const {
+  const std::uint64_t end = segment->end.position / io::kBlockSize * io::kBlockSize;
+  if (end - segment->written_back_size < kMinWriteBackSize) return {};
+  const std::uint64_t start = std::exchange(segment->written_back_size, end);
+  return file.write_back(start, end - start);
+}
+
 SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, TailBuffer& tail,
                              Function<void(const Result<>&)> on_job_done)
     : cache_(cache),
@@ -49,13 +61,12 @@ SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, Tai
       tail_(tail),
       on_job_done_(std::move(on_job_done)),
       queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)),
-      trigger_([this] { request_write(); }) {}
+      trigger_([this](WritePermit permit) { start_job(std::move(permit)); }) {}
 
 void SegmentWriter::schedule_write() {
-  if (tail_.get_unwritten_size() >= cache_.get_options().write_size && !is_busy_) {
-    request_write();
-  } else if (tail_.get_unwritten_size() > 0) {
-    cache_.schedule_write(trigger_);
+  if (const std::size_t size = tail_.get_unwritten_size(); size > 0 && !is_busy_) {
+    const bool has_sealed_batches = written_end_ < table_.get_last_base_offset();
+    cache_.schedule_write(trigger_, size >= cache_.get_options().write_size || has_sealed_batches);
   }
   cache_.enforce_limits();
 }
@@ -63,14 +74,14 @@ void SegmentWriter::schedule_write() {
 void SegmentWriter::write_batches(Task on_written) {
   waiters_.push_back({.end = table_.get_end(), .on_done = std::move(on_written)});
   notify_waiters();
-  request_write();
+  start_job();
 }
 
 void SegmentWriter::sync_batches(Task on_synced) {
   waiters_.push_back(
       {.end = table_.get_end(), .needs_sync = true, .on_done = std::move(on_synced)});
   notify_waiters();
-  request_write();
+  start_job();
 }
 
 void SegmentWriter::discard_below(Offset offset) {
@@ -81,26 +92,24 @@ void SegmentWriter::discard_below(Offset offset) {
   notify_waiters();
 }
 
-void SegmentWriter::request_write() {
-  requested_end_ = table_.get_end();
-  start_job();
-}
-
-void SegmentWriter::start_job() {
+void SegmentWriter::start_job(WritePermit permit) {
   if (is_busy_ || is_stopped_) return;
   if (!segment_) {
     // Any unsynced bytes belong to a discarded segment.
     synced_end_ = written_end_;
     notify_waiters();
   }
-  std::optional<Job> job = plan_job();
+  std::optional<Job> job = plan_job(permit || is_out_of_space());
   if (!job) {
     retry_timer_.reset();
     return;
   }
   is_busy_ = true;
+  trigger_.unlink();
+  write_permit_ = std::move(permit);
   auto on_done = [this, segment = segment_, end = job->batches.end, size = job->batches.size,
                   is_synced = job->should_sync](const Result<>& result) {
+    write_permit_.reset();
     if (!result) return handle_failure(result.error());
     is_busy_ = false;
     if (retry_timer_) log_info("event=segment_writes_resumed group={}", table_.get_group());
@@ -121,13 +130,15 @@ void SegmentWriter::start_job() {
   queue_->submit_job(*std::move(job), std::move(on_done));
 }
 
-std::optional<SegmentWriter::Job> SegmentWriter::plan_job() {
+std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
   const SegmentOptions& options = cache_.get_options();
   const auto sync_waiter = std::ranges::find(waiters_, true, &Waiter::needs_sync);
   // Unless batches are chosen below, the job only syncs segment_.
   Job job{.batches = {.end = {.offset = written_end_}}, .should_sync = true};
-  if (written_end_ < requested_end_) {
-    UnwrittenBatches batches = tail_.get_unwritten(2 * options.write_size);
+  const bool is_write_awaited = !waiters_.empty() && written_end_ < waiters_.back().end;
+  if (is_write_awaited || (is_write_due && written_end_ < table_.get_end())) {
+    const std::size_t factor = cache_.has_write_pressure() ? kPressureWriteFactor : 1;
+    UnwrittenBatches batches = tail_.get_unwritten(factor * options.write_size);
     const Offset base_offset = batches.segment_base;
     if (!segment_ || (segment_->name.base_offset != base_offset && segment_->unsynced_size == 0)) {
       segment_ = std::make_shared<OpenSegment>(
@@ -168,6 +179,7 @@ void SegmentWriter::handle_failure(const Error& error) {
     }
     retry_timer_->start_timer(kNoSpaceRetryDelay);
     notify_waiters();
+    cache_.enforce_limits();
   }
   on_job_done_(tl::make_unexpected(error));
 }

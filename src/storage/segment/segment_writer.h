@@ -42,7 +42,7 @@ class SegmentWriter {
   void stop_writing() { is_stopped_ = true; }
 
  private:
-  // The segment that the last job wrote. Only jobs touch end, permit, file and is_name_durable.
+  // The segment that the last job wrote. Only jobs touch end and the members from permit on.
   struct OpenSegment {
     SegmentName name;
     Cursor end;
@@ -50,6 +50,7 @@ class SegmentWriter {
     std::size_t stored_point_count = 1;
     std::shared_ptr<void> permit;
     std::unique_ptr<io::File> file;
+    std::uint64_t written_back_size = 0;
     bool is_name_durable = false;
   };
 
@@ -62,6 +63,7 @@ class SegmentWriter {
     std::optional<SegmentIndex> index;
 
     Result<> operator()(io::Disk& disk);
+    Result<> write_back(io::File& file) const;
   };
 
   struct Waiter {
@@ -70,9 +72,9 @@ class SegmentWriter {
     Task on_done;
   };
 
-  void request_write();
-  void start_job();
-  std::optional<Job> plan_job();
+  // Without a permit, it starts only a job that a waiter needs or that repeats a failed one.
+  void start_job(WritePermit permit = nullptr);
+  std::optional<Job> plan_job(bool is_write_due);
   void handle_failure(const Error& error);
   void notify_waiters();
 
@@ -82,11 +84,12 @@ class SegmentWriter {
   Function<void(const Result<>&)> on_job_done_;
   std::unique_ptr<io::DiskQueue> queue_;
   WriteTrigger trigger_;
+  // Held during a job that the cache has started. A job that a caller waits for needs none.
+  WritePermit write_permit_;
   // Exists from a write that found no space until one that succeeds.
   std::unique_ptr<io::Timer> retry_timer_;
   std::shared_ptr<OpenSegment> segment_;
   std::vector<Waiter> waiters_;
-  Offset requested_end_;
   Offset written_end_;
   Offset synced_end_;
   // A job is in flight, or waits for retry_timer_.
