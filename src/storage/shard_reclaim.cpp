@@ -18,6 +18,9 @@ void ShardStore::reclaim_space() {
   const WalPosition head = wal_.get_head();
   if (head - last_reclaim_head_ >= geometry.size / 32) {
     last_reclaim_head_ = head;
+    // WAL writes would wait behind the syncs of all groups. Eight steps spread those over a quarter
+    // of the ring, and the groups then stay out of phase.
+    checkpoint_quota_ = (live_slots_.size() + 7) / 8;
     space_.poll_space();
   }
   for (auto& [group, slot] : slots_) {
@@ -32,7 +35,9 @@ void ShardStore::reclaim_space() {
       std::clamp((unapplied_size_ / 4 * 5) + (geometry.size / 8), max_age, geometry.size);
   relocate_entries(std::max(purge_position, head - max_unapplied_age));
   advance_tail();
-  request_checkpoints(std::max(purge_position, head - max_age));
+  const std::uint64_t urgent_age = wal_.is_full() ? max_age : geometry.size / 8 * 5;
+  request_checkpoints(std::max(purge_position, head - max_age),
+                      std::max(purge_position, head - urgent_age));
   finish_purges();
 }
 
@@ -63,16 +68,23 @@ void ShardStore::relocate_entries(WalPosition limit) {
   }
 }
 
-void ShardStore::request_checkpoints(WalPosition limit) {
-  std::vector<GroupId> groups;
-  for (auto& [group, slot] : slots_) {
-    if (slot.live && slot.live->index.get_oldest_applied_position() < limit &&
-        !std::exchange(slot.live->is_checkpoint_requested, true)) {
-      groups.push_back(group);
-    }
+void ShardStore::request_checkpoints(WalPosition limit, WalPosition urgent_limit) {
+  std::vector<std::pair<WalPosition, GroupId>> candidates;
+  for (const auto& [group, slot] : slots_) {
+    if (!slot.live || slot.live->is_checkpoint_requested) continue;
+    const WalPosition position = slot.live->index.get_oldest_applied_position();
+    if (position < limit) candidates.emplace_back(position, group);
   }
-  for (const GroupId group : groups) {
-    if (live_slots_.contains(group)) listener_.handle_checkpoint_needed(group);
+  std::ranges::sort(candidates);
+  for (const auto& [position, group] : candidates) {
+    if (checkpoint_quota_ > 0) {
+      --checkpoint_quota_;
+    } else if (position >= urgent_limit) {
+      return;
+    }
+    if (!live_slots_.contains(group)) continue;
+    get_live_slot(group).live->is_checkpoint_requested = true;
+    listener_.handle_checkpoint_needed(group);
   }
 }
 

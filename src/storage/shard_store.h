@@ -167,7 +167,8 @@ class ShardStore {
   void reclaim_space();
   WalPosition find_oldest_position() const;
   void relocate_entries(WalPosition limit);
-  void request_checkpoints(WalPosition limit);
+  // Asks the groups with applied entries below urgent_limit, and the oldest of those below limit.
+  void request_checkpoints(WalPosition limit, WalPosition urgent_limit);
   void adopt_checkpoint(ReplicaSlot& slot);
   void advance_tail();
   void finish_purges();
@@ -201,6 +202,8 @@ class ShardStore {
   std::deque<std::pair<WalPosition, Task>> waiting_tasks_;
   bool is_tail_advancing_ = false;
   WalPosition last_reclaim_head_ = 0;
+  // The checkpoints that may still be requested before the head advances by another step.
+  std::size_t checkpoint_quota_ = 0;
   std::deque<Purge> purges_;
   bool is_reclaim_scheduled_ = false;
   bool has_reported_backlog_ = false;
