@@ -26,13 +26,16 @@ bool has_unapplied_format_change(const vsr::Replica& protocol) {
   return false;
 }
 
-ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& metadata) {
+ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& metadata,
+                              bool should_check_conversion) {
   ReplicaSet* replicas = shard.get_replicas();
   if (replicas == nullptr) return {};
   const storage::ShardStore& store = replicas->get_context().store;
-  ShardReport report{store.get_wal_position(), store.is_disk_full(), true,
-                     store.get_newest_version(),
-                     store.has_writes_below(control::get_active_versions(metadata).min)};
+  const bool has_older_writes = store.has_writes_below(control::get_active_versions(metadata).min);
+  should_check_conversion |= has_older_writes;
+  ShardReport report{store.get_wal_position(), store.is_disk_full(), should_check_conversion,
+                     store.get_newest_version(), has_older_writes};
+  if (!should_check_conversion) return report;
   replicas->for_each_replica([&](HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
@@ -92,8 +95,14 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
       is_busy_ = false;
     }
   };
-  shards_.query_all([metadata](Shard& shard) { return make_shard_report(shard, *metadata); },
-                    lifetime_.guard_callback(handle_reports));
+  // The check visits every replica, and only these cases and older writes use its result.
+  const bool should_check_conversion = report_.converted_version != metadata->version ||
+                                       metadata->formats.floor < report_.format_floor;
+  shards_.query_all(
+      [metadata, should_check_conversion](Shard& shard) {
+        return make_shard_report(shard, *metadata, should_check_conversion);
+      },
+      lifetime_.guard_callback(handle_reports));
 }
 
 void FormatLevels::set_levels(FormatVersion level, FormatVersion floor) {

@@ -4,16 +4,26 @@
 #include "storage/shard_store.h"
 
 namespace vrlog::storage {
+namespace {
+
+// reclaim_space visits every slot. Above this count, a delay bounds its share of the shard's time.
+constexpr std::size_t kMaxUndelayedSlotCount = 200;
+constexpr Duration kReclaimDelayPerSlot = 10us;
+
+}  // namespace
 
 void ShardStore::schedule_reclaim() {
   if (std::exchange(is_reclaim_scheduled_, true)) return;
-  loop_.defer_task(lifetime_.guard_callback([this] {
-    is_reclaim_scheduled_ = false;
-    if (!is_closing_ && !has_failed_) reclaim_space();
-  }));
+  if (slots_.size() > kMaxUndelayedSlotCount) {
+    reclaim_timer_->start_timer(std::ssize(slots_) * kReclaimDelayPerSlot);
+  } else {
+    loop_.defer_task(lifetime_.guard_callback([this] { reclaim_space(); }));
+  }
 }
 
 void ShardStore::reclaim_space() {
+  is_reclaim_scheduled_ = false;
+  if (is_closing_ || has_failed_) return;
   const WalGeometry& geometry = wal_.get_geometry();
   const WalPosition head = wal_.get_head();
   if (head - last_reclaim_head_ >= geometry.size / 32) {

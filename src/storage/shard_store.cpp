@@ -199,13 +199,15 @@ bool ShardStore::is_backlogged(GroupId group) {
     is_backlogged = found == live_slots_.end() || unapplied_size_ > 3 * soft_limit ||
                     found->second->live->index.get_unapplied_size() > soft_limit / slots_.size();
   }
-  has_reported_backlog_ |= is_backlogged;
+  if (is_backlogged) backlogged_groups_.insert(group);
   return is_backlogged;
 }
 
 void ShardStore::notify_backlog_cleared() {
-  if (!std::exchange(has_reported_backlog_, false)) return;
-  loop_.defer_task(lifetime_.guard_callback([this] { listener_.handle_backlog_cleared(); }));
+  if (backlogged_groups_.empty() || wal_.is_full()) return;
+  loop_.defer_task(lifetime_.guard_callback([this, groups = std::exchange(backlogged_groups_, {})] {
+    for (const GroupId group : groups) listener_.handle_backlog_cleared(group);
+  }));
 }
 
 void ShardStore::set_format_level(FormatVersion level) {

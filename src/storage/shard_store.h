@@ -20,8 +20,8 @@ class ShardListener {
   // checkpoint and then a state that names it. Not repeated until a newer checkpoint is durable.
   virtual void handle_checkpoint_needed(GroupId group) = 0;
   virtual void handle_disk_full_changed(bool is_full) = 0;
-  // is_backlogged returned true for some group, and may now return false.
-  virtual void handle_backlog_cleared() = 0;
+  // is_backlogged returned true for group, and may now return false.
+  virtual void handle_backlog_cleared(GroupId group) = 0;
   // A write or sync failed. The store completes nothing more, and the node must stop.
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -206,7 +206,8 @@ class ShardStore {
   std::size_t checkpoint_quota_ = 0;
   std::deque<Purge> purges_;
   bool is_reclaim_scheduled_ = false;
-  bool has_reported_backlog_ = false;
+  std::unique_ptr<io::Timer> reclaim_timer_ = loop_.create_timer([this] { reclaim_space(); });
+  std::set<GroupId> backlogged_groups_;
   bool is_closing_ = false;
   bool has_failed_ = false;
   Task on_closed_;

@@ -61,7 +61,7 @@ class Shard final : public ShardListener {
                            });
   }
   void handle_disk_full_changed(bool is_full) override { CHECK(!is_full); }
-  void handle_backlog_cleared() override {}
+  void handle_backlog_cleared(GroupId /*group*/) override {}
   void handle_fatal_error(const Error& error) override { CHECK(false, "{}", error.message); }
 
   Function<void(Duration)> on_durable_;

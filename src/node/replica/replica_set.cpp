@@ -57,8 +57,8 @@ void ReplicaSet::handle_disk_full_changed(bool is_full) {
   });
 }
 
-void ReplicaSet::handle_backlog_cleared() {
-  for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
+void ReplicaSet::handle_backlog_cleared(GroupId group) {
+  if (HostedReplica* replica = find_replica(group)) replica->schedule_advance();
 }
 
 void ReplicaSet::handle_fatal_error(const Error& error) { dependencies_.node.stop_node(error); }

@@ -111,7 +111,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void handle_entries_durable(storage::WalSequence sequence) override;
   void handle_checkpoint_needed(GroupId group) override;
   void handle_disk_full_changed(bool is_full) override;
-  void handle_backlog_cleared() override;
+  void handle_backlog_cleared(GroupId group) override;
   void handle_fatal_error(const Error& error) override;
 
   // ReplicaOwner

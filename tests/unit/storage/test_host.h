@@ -60,7 +60,7 @@ class TestHost final : public ShardListener {
   void handle_entries_durable(WalSequence sequence) override;
   void handle_checkpoint_needed(GroupId group) override { start_checkpoint(group); }
   void handle_disk_full_changed(bool /*is_full*/) override {}
-  void handle_backlog_cleared() override {}
+  void handle_backlog_cleared(GroupId /*group*/) override {}
   void handle_fatal_error(const Error& error) override { fatal_error = error; }
 
   io::EventLoop& loop_;
