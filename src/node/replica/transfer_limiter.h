@@ -19,7 +19,7 @@ class TransferLimiter {
   void set_rate(std::uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // Grants permits in order, and never inside this call.
   void acquire_permit(Function<void(Permit)> on_acquired);
-  // Delays later permits by the time that size bytes take at the rate.
+  // Delays later permits by the time that size bytes take at the rate. At most once a permit.
   void charge_bytes(std::size_t size);
 
  private:
@@ -30,6 +30,8 @@ class TransferLimiter {
   std::uint64_t bytes_per_second_;
   std::size_t permit_count_ = 0;
   MonotonicTime next_grant_time_;
+  // Each charge delays one grant, so that concurrent transfers alternate and do not form bursts.
+  std::deque<MonotonicTime> grant_times_;
   std::deque<Function<void(Permit)>> waiters_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;

@@ -12,6 +12,8 @@ namespace {
 constexpr const char* kDataSuffix = "segment";
 constexpr const char* kIndexSuffix = "index";
 constexpr std::size_t kScanSize = std::size_t{1} << 20U;
+// A WAL write waits in the device for the reads before it. Read-ahead would make those megabytes.
+constexpr std::size_t kMaxDeviceReadSize = std::size_t{256} << 10U;
 
 std::string format_path(const SegmentName& name, const char* suffix) {
   return fmt::format("{}/{:020}.{}.{}", name.directory, name.base_offset, name.layout, suffix);
@@ -28,7 +30,12 @@ void toggle_checksum(MutableBytes batch, GroupId group) {
 // Returns no bytes if the read fails.
 BufferBuilder read_range(io::File& file, std::uint64_t position, std::size_t size) {
   BufferBuilder bytes(size);
-  if (size > 0) bytes.truncate(file.read_at(position, {bytes.extend(size), size}).value_or(0));
+  for (std::size_t start = 0; start < size && start == bytes.size(); start += kMaxDeviceReadSize) {
+    const std::size_t length = std::min(size - start, kMaxDeviceReadSize);
+    const Result<std::size_t> count =
+        file.read_at(position + start, {bytes.extend(length), length});
+    bytes.truncate(count ? start + *count : 0);
+  }
   return bytes;
 }
 
@@ -119,7 +126,7 @@ Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor sta
 Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cursor start,
                                      Offset limit, std::size_t max_size) {
   VerifiedBatches result{.end = start};
-  auto opened = disk.open_file(name.get_data_path(), {});
+  auto opened = disk.open_file(name.get_data_path(), {.should_read_ahead = false});
   BufferBuilder bytes;
   if (opened || opened.error().code != ErrorCode::kNotFound) {
     bytes = read_stored_bytes(*TRY(std::move(opened)), start.position, max_size);
