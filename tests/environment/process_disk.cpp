@@ -70,6 +70,11 @@ class ProcessDisk::OpenFile final : public io::File {
     return {};
   }
 
+  // It can fail like a sync, and makes nothing durable.
+  Result<> write_back(std::uint64_t position, std::uint64_t size) override {
+    return disk_.begin_operation({Kind::kSyncData, path_, position, size});
+  }
+
   Result<> set_size(std::uint64_t size) override {
     check_writable();
     TRY(disk_.begin_operation({Kind::kSetSize, path_, size}));

@@ -106,9 +106,11 @@ SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, Tai
       trigger_([this](WritePermit permit) { start_job(std::move(permit)); }) {}
 
 void SegmentWriter::schedule_write() {
+  if (cache_.has_write_pressure()) due_end_ = table_.get_end();
   if (const std::size_t size = tail_.get_unwritten_size(); size > 0 && !is_busy_) {
-    const bool has_sealed_batches = written_end_ < table_.get_last_base_offset();
-    cache_.schedule_write(trigger_, size >= cache_.get_options().write_size || has_sealed_batches);
+    due_end_ = std::max(due_end_, table_.get_last_base_offset());
+    cache_.schedule_write(trigger_,
+                          size >= cache_.get_options().write_size || written_end_ < due_end_);
   }
   cache_.enforce_limits();
 }

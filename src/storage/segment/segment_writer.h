@@ -90,6 +90,9 @@ class SegmentWriter {
   std::unique_ptr<io::Timer> retry_timer_;
   std::shared_ptr<OpenSegment> segment_;
   std::vector<Waiter> waiters_;
+  // The batches below this offset are in a sealed segment or have met write pressure, so they do
+  // not wait until write_size is reached.
+  Offset due_end_;
   Offset written_end_;
   Offset synced_end_;
   // A job is in flight, or waits for retry_timer_.

@@ -1,3 +1,5 @@
+#include <list>
+
 #include "partition/partition_state.h"
 #include "test_replica.h"
 
@@ -19,7 +21,8 @@ TEST_F(Segments, UseBarelyMoreThanBatchBytesAndFewWrites) {
   }
   ASSERT_TRUE(replica.write_checkpoint());
   EXPECT_LE(replica.file_system.get_used_bytes(), 20'000 * 170 * 1.001);
-  EXPECT_LE(replica.cache->get_statistics().write_count, 8);
+  EXPECT_LE(replica.cache->get_statistics().write_count,
+            (20'000 * 170 / replica.options.write_size) + 2);
   world.run_for(10s);
   EXPECT_EQ(replica.cache->get_memory_size(), 0);
   EXPECT_EQ(replica.cache->get_open_file_count(), 0);
@@ -62,6 +65,43 @@ TEST_F(Segments, FailedSyncIsFatalAndNeverRepeated) {
   EXPECT_FALSE(primary.write_checkpoint());
   EXPECT_TRUE(primary.host.fatal_error);
   EXPECT_EQ(sync_count, 1);
+}
+
+// The kernel reports the error once, so a later sync of the file would succeed.
+TEST_F(Segments, FailedWriteBackIsFatal) {
+  TestReplica replica(world, "default", {});
+  replica.set_config({});
+  replica.start_view();
+  int sync_count = 0;
+  replica.machine.set_disk_hook([&](const DiskOperation& operation) {
+    const bool is_first_sync = operation.kind == DiskOperationKind::kSyncData && ++sync_count == 1;
+    return is_first_sync ? DiskFault::kNoSpace : DiskFault::kNone;
+  });
+  replica.append_batch(make_batch(3000));
+  world.run_for(1s);
+  EXPECT_TRUE(replica.host.fatal_error);
+  EXPECT_FALSE(replica.write_checkpoint());
+  EXPECT_EQ(sync_count, 1);
+}
+
+TEST_F(Segments, CacheStartsOneWriteAtATimeUntilTheBufferFills) {
+  storage::SegmentCache& cache = *primary.cache;
+  std::vector<storage::WritePermit> permits;
+  std::list<storage::WriteTrigger> writers;
+  for (int index = 0; index < 8; ++index) {
+    writers.emplace_back(
+        [&](storage::WritePermit permit) { permits.push_back(std::move(permit)); });
+    cache.schedule_write(writers.back(), index < 3);
+  }
+  cache.enforce_limits();
+  ASSERT_EQ(permits.size(), 1);
+  permits[0].reset();
+  cache.enforce_limits();
+  EXPECT_EQ(permits.size(), 2);
+  storage::CacheItem block(kSmallOptions.write_buffer_size / 2, nullptr);
+  cache.charge_unwritten_block(block);
+  cache.enforce_limits();
+  EXPECT_EQ(permits.size(), 5);
 }
 
 TEST_F(Segments, RefuseUnknownLayout) {

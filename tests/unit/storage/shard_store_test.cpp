@@ -57,6 +57,37 @@ TEST_F(ShardStoreTest, StalledGroupIsBackloggedAloneAndNeverBlocksTheRing) {
   verify_restart();
 }
 
+TEST_F(ShardStoreTest, ResumesOnlyTheGroupsThatWereBacklogged) {
+  create_groups(2);
+  while (!host->get_store().is_backlogged(make_group(0))) write_entries({0}, 3000);
+  ASSERT_FALSE(host->get_store().is_backlogged(make_group(1)));
+  host->apply_entries(make_group(0));
+  world.run_for(1s);
+  EXPECT_THAT(host->resumed_groups, testing::ElementsAre(make_group(0)));
+}
+
+TEST_F(ShardStoreTest, SpreadsTheCheckpointsOfEquallyOldGroups) {
+  options.storage.wal_size = 1 << 20;
+  // Enough groups for the delayed scans.
+  constexpr std::uint32_t kGroupCount = 240;
+  create_groups(kGroupCount);
+  for (std::uint32_t index = 0; index < kGroupCount; ++index)
+    host->append_entry(make_group(index), 1);
+  wait_until_idle();
+  for (std::uint32_t index = 0; index < kGroupCount; ++index)
+    host->apply_entries(make_group(index));
+  for (int index = 0; index < 300; ++index) {
+    const std::uint64_t previous_count = get_statistics().checkpoint_count;
+    write_entries({0});
+    host->apply_entries(make_group(0));
+    world.run_for(1s);
+    ASSERT_LE(get_statistics().checkpoint_count - previous_count, kGroupCount / 8);
+  }
+  EXPECT_GE(get_statistics().checkpoint_count, kGroupCount);
+  EXPECT_EQ(get_statistics().wal_full_count, 0);
+  verify_restart();
+}
+
 // The state that names the checkpoint waits for entries, which wait for the checkpoint's space.
 TEST_F(ShardStoreTest, FullRingDoesNotDeadlockOnItsOwnCheckpoint) {
   create_groups(1);

@@ -41,6 +41,7 @@ class TestHost final : public ShardListener {
   // The version of new entries, states and checkpoints.
   FormatVersion version = format::kFormat1;
   std::optional<Error> fatal_error;
+  std::set<GroupId> resumed_groups;
 
  private:
   struct Replica {
@@ -60,7 +61,7 @@ class TestHost final : public ShardListener {
   void handle_entries_durable(WalSequence sequence) override;
   void handle_checkpoint_needed(GroupId group) override { start_checkpoint(group); }
   void handle_disk_full_changed(bool /*is_full*/) override {}
-  void handle_backlog_cleared(GroupId /*group*/) override {}
+  void handle_backlog_cleared(GroupId group) override { resumed_groups.insert(group); }
   void handle_fatal_error(const Error& error) override { fatal_error = error; }
 
   io::EventLoop& loop_;
