@@ -3,8 +3,6 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
-#include "partition/partition.h"
-#include "storage/segment/segment_log.h"
 
 namespace vrlog::node {
 namespace {
@@ -14,12 +12,6 @@ constexpr std::size_t kMaxPackedSize = 512 << 10;
 constexpr Duration kCachePinDuration = 3s;
 constexpr std::size_t kPinnedCacheFactor = 4;
 constexpr std::uint32_t kPeriodsPerProbeAnswer = 10;
-// Experiment: large batches are synced in their segment before they commit, and the WAL gets only
-// the start of the entry. It has no recovery and no truncation, so it loses data in any restart or
-// view change, and serves only to measure the design. See journal/segment-writes.md.
-constexpr bool kWritesLargeBatchesOnce = false;
-constexpr std::size_t kMinLargeBatchSize = 32 << 10;
-constexpr std::size_t kEntryReferenceSize = 128;
 
 }  // namespace
 
@@ -89,24 +81,6 @@ void HostedReplica::write_entry(const format::Entry& entry) {
                    "data directory and the wal_size of its peers",
                    entry.frame.size(), limit)
             .value());
-    return;
-  }
-  if (vsr::RecordStore* records = machine_->get_record_store();
-      kWritesLargeBatchesOnce && records != nullptr) {
-    format::Entry reference = entry;
-    if (const Buffer batches = partition::get_entry_batches(entry);
-        batches.size() >= kMinLargeBatchSize) {
-      const storage::OffsetInterval range = *storage::check_batch_sequence(batches);
-      records->import_chunk(
-          {.range = {range.start, range.end}, .bytes = batches, .layout = 1},
-          [](const Result<>& result) { CHECK(result.has_value(), "{}", result.error().message); });
-      reference.frame = entry.frame.slice(0, kEntryReferenceSize);
-    }
-    machine_->sync_records(lifetime_.guard_callback([this, reference] {
-      if (is_closed_) return;
-      wal_sequences_.push_back(context_.store.append_entry(reference));
-      context_.owner.watch_wal_sequence(group_, wal_sequences_.back());
-    }));
     return;
   }
   wal_sequences_.push_back(context_.store.append_entry(entry));

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "storage/files.h"
 
 namespace vrlog::storage {
 namespace {
@@ -19,45 +18,6 @@ Result<> make_error_final(Result<> result) {
   return result;
 }
 
-// Experiment: segments bypass the page cache. See journal/segment-writes.md.
-constexpr bool kUsesDirectWrites = false;
-
-// Turns consecutive writes into aligned ones. The last block is padded, and written again later.
-class DirectAppendFile final : public io::File {
- public:
-  explicit DirectAppendFile(std::unique_ptr<io::File> file) : file_(std::move(file)) {}
-
-  Result<> write_at(std::uint64_t position, Bytes bytes) override {
-    const std::size_t prefix_size = position % io::kBlockSize;
-    const std::size_t size = prefix_size + bytes.size();
-    const AlignedBuffer buffer((size + io::kBlockSize - 1) / io::kBlockSize * io::kBlockSize);
-    const MutableBytes output = buffer.get_bytes();
-    if (position != end_ && prefix_size > 0) {
-      TRY(file_->read_at(position - prefix_size, last_block_.get_bytes()));
-    }
-    std::copy_n(last_block_.get_bytes().data(), prefix_size, output.data());
-    std::copy_n(bytes.data(), bytes.size(), &output[prefix_size]);
-    std::ranges::fill(output.subspan(size), 0);
-    TRY(file_->write_at(position - prefix_size, output));
-    std::copy_n(output.last(io::kBlockSize).data(), io::kBlockSize, last_block_.get_bytes().data());
-    end_ = position + bytes.size();
-    return {};
-  }
-
-  Result<std::size_t> read_at(std::uint64_t position, MutableBytes output) override {
-    return file_->read_at(position, output);
-  }
-  Result<> sync_data() override { return file_->sync_data(); }
-  Result<> set_size(std::uint64_t size) override { return file_->set_size(size); }
-  Result<std::uint64_t> get_size() override { return file_->get_size(); }
-  Result<io::FileIdentity> get_identity() override { return file_->get_identity(); }
-
- private:
-  std::unique_ptr<io::File> file_;
-  AlignedBuffer last_block_{io::kBlockSize};
-  std::uint64_t end_ = 0;
-};
-
 }  // namespace
 
 Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
@@ -65,10 +25,8 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   if (file) {
     permit = std::move(segment->permit);
   } else {
-    file = TRY(disk.open_file(
-        segment->name.get_data_path(),
-        {.is_writable = true, .should_create = true, .is_direct = kUsesDirectWrites}));
-    if (kUsesDirectWrites) file = std::make_unique<DirectAppendFile>(std::move(file));
+    file = TRY(disk.open_file(segment->name.get_data_path(),
+                              {.is_writable = true, .should_create = true}));
   }
   if (batches.size > 0) {
     segment->end = TRY(storage::write_batches(*file, segment->name, segment->end, batches.pieces));
