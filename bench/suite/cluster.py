@@ -146,7 +146,8 @@ class VrlogCluster(Cluster):
             self.run_dev(self.cpus, "down")
 
     def list_pids(self) -> list[int]:
-        return [int(path.read_text()) for path in sorted(self.directory.glob("node-*/pid"))]
+        paths = (self.directory / f"node-{node_id}/pid" for node_id in self.node_ids)
+        return [int(path.read_text()) for path in paths if path.exists()]
 
     def create_topic(self, name: str, partition_count: int) -> None:
         self.run_admin("topic", "create", name, "--partitions", partition_count,

@@ -2,21 +2,24 @@
 
 import math
 import multiprocessing
-import multiprocessing.synchronize
 import resource
 import socket
 import struct
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from multiprocessing.connection import Connection
 
 from suite.cluster import NODE_IDS, TOPIC
 from suite.experiment import Experiment
 from suite.processes import BenchmarkError, measure_seconds, read_peak_resident_mib
 
 IP_BIND_ADDRESS_NO_PORT = 24
-PROCESS_COUNT = 16
-CONNECTIONS_PER_PROCESS = 2500
-RESERVED_DESCRIPTOR_COUNT = 2000
+CONNECTION_COUNT = 40_000
+MIN_PROCESS_COUNT = 16
+# One node then has descriptors for the old and the new connection of every client.
+SUFFICIENT_DESCRIPTOR_LIMIT = 100_000
+SOCKET_TIMEOUT_S = 30
+PHASE_TIMEOUT_S = 60
 STALLED_CONSUMER_COUNT = 1000
 
 
@@ -33,9 +36,12 @@ FETCH = encode_request(1, 4, struct.pack(">iiiib", -1, 500, 1, 50 << 20, 0) + ON
 
 
 def raise_descriptor_limit() -> int:
+    """Returns the new RLIMIT_NOFILE. Only a privileged process can raise the hard limit."""
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
-    return limit
+    for new_limit in (limit, max(limit, SUFFICIENT_DESCRIPTOR_LIMIT)):
+        with suppress(ValueError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, new_limit))
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
 def read_response(connection: socket.socket, min_size: int = 1) -> bytes:
@@ -51,51 +57,76 @@ def open_connection(port: int, source_index: int = 0) -> socket.socket:
     connection.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
     # Closing resets the connection, which leaves no port in TIME_WAIT.
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    # settimeout would make the socket non-blocking, which disables MSG_WAITALL.
+    for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+        connection.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", SOCKET_TIMEOUT_S, 0))
     connection.bind((f"127.0.0.{source_index + 2}", 0))
     connection.connect(("127.0.0.1", port))
     return connection
 
 
-def hold_connections(process_index: int, ports: list[int],
-                     barrier: multiprocessing.synchronize.Barrier) -> None:
-    barrier.wait()
-    for _ in range(2):
+def hold_connections(process_index: int, port: int, count: int, pipe: Connection) -> None:
+    """Replaces its count connections at each message on pipe. Answers None, or an error message."""
+    try:
         with ExitStack() as cleanup:
-            connections = [
-                cleanup.enter_context(open_connection(ports[index % len(ports)], process_index))
-                for index in range(CONNECTIONS_PER_PROCESS)]
-            for request in (API_VERSIONS, METADATA):
-                for connection in connections:
-                    connection.sendall(request)
-                for connection in connections:
-                    read_response(connection)
-            barrier.wait()
-            barrier.wait()
+            while pipe.recv():
+                cleanup.close()
+                connections = [cleanup.enter_context(open_connection(port, process_index))
+                               for _ in range(count)]
+                for request in (API_VERSIONS, METADATA):
+                    for connection in connections:
+                        connection.sendall(request)
+                    for connection in connections:
+                        read_response(connection)
+                pipe.send(None)
+    except (BenchmarkError, OSError) as error:
+        pipe.send(f"a connection to port={port} failed: {error}")
+
+
+def start_client_process(cleanup: ExitStack, *arguments: int) -> Connection:
+    pipe, child_pipe = multiprocessing.Pipe()
+    process = multiprocessing.Process(target=hold_connections, args=(*arguments, child_pipe))
+    process.start()
+    cleanup.callback(process.join)
+    cleanup.callback(process.kill)
+    cleanup.enter_context(child_pipe)
+    return cleanup.enter_context(pipe)
+
+
+def reconnect_clients(pipes: list[Connection]) -> None:
+    deadline = time.monotonic() + PHASE_TIMEOUT_S
+    for pipe in pipes:
+        pipe.send(True)
+    for pipe in pipes:
+        if not pipe.poll(max(0, deadline - time.monotonic())):
+            raise BenchmarkError(f"the clients did not connect within {PHASE_TIMEOUT_S} s")
+        if message := pipe.recv():
+            raise BenchmarkError(message)
 
 
 def measure_connections(experiment: Experiment) -> None:
     """40,000 clients connect and then reconnect at once, on as few nodes as the file limit allows.
     """
-    connection_count = PROCESS_COUNT * CONNECTIONS_PER_PROCESS
-    capacity = raise_descriptor_limit() - RESERVED_DESCRIPTOR_COUNT
-    if capacity * len(NODE_IDS) < connection_count:
-        raise BenchmarkError(f"the file limit allows only {capacity} connections on each node")
-    node_count = math.ceil(connection_count / capacity)
+    limit = raise_descriptor_limit()
+    # A node reserves descriptors for peers and files, and has up to 200 open before any client.
+    node_count = math.ceil(CONNECTION_COUNT / (limit - min(limit // 4, 4096) - 200))
+    process_count = node_count * math.ceil(MIN_PROCESS_COUNT / node_count)
+    experiment.record_value("file limit", limit)
     experiment.record_value("nodes", node_count)
-    with experiment.start_cluster() as cluster:
-        barrier = multiprocessing.Barrier(PROCESS_COUNT + 1, timeout=120)
-        ports = [cluster.get_client_port(node_id) for node_id in NODE_IDS[:node_count]]
-        for index in range(PROCESS_COUNT):
-            multiprocessing.Process(target=hold_connections, args=(index, ports, barrier)).start()
+    with (experiment.start_cluster(node_count=max(node_count, len(NODE_IDS))) as cluster,
+          ExitStack() as cleanup):
+        pipes = [
+            start_client_process(cleanup, index, cluster.get_client_port(1 + index % node_count),
+                                 len(range(index, CONNECTION_COUNT, process_count)))
+            for index in range(process_count)]
         pids = cluster.list_pids()[:node_count]
         initial_mib = sum(map(read_peak_resident_mib, pids))
-        barrier.wait()
         for phase in ("connect", "reconnect"):
-            experiment.record_value(f"{phase}: seconds", measure_seconds(barrier.wait))
+            experiment.record_value(f"{phase}: seconds",
+                                    measure_seconds(lambda: reconnect_clients(pipes)))
             growth_mib = sum(map(read_peak_resident_mib, pids)) - initial_mib
             experiment.record_value(f"{phase}: peak KiB per connection",
-                                    1024 * growth_mib / connection_count, ("<=", 8))
-            barrier.wait()
+                                    1024 * growth_mib / CONNECTION_COUNT, ("<=", 8))
 
 
 def measure_stalled_consumers(experiment: Experiment) -> None:
