@@ -57,33 +57,44 @@ struct CreatedTopicConfig {
   }
 };
 
-struct CreatedTopic {
+template <ApiVersion kFirstMessageVersion>
+struct TopicResult {
   std::string name;
   KafkaError error;
   std::optional<std::string> error_message;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("name", self.name);
+    field("error", self.error);
+    field("error_message", self.error_message, since(kFirstMessageVersion));
+  }
+};
+
+template <typename Element, ApiVersion kFirstThrottleVersion>
+struct TopicChangeResponse {
+  std::int32_t throttle_time_ms = 0;
+  std::vector<Element> results;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("throttle_time_ms", self.throttle_time_ms, since(kFirstThrottleVersion));
+    field("results", self.results);
+  }
+};
+
+struct CreatedTopic : TopicResult<1> {
   std::int32_t partition_count = -1;
   std::int16_t replica_count = -1;
   std::vector<CreatedTopicConfig> configs;
 
   static void visit_fields(auto& self, auto& field) {
-    field("name", self.name);
-    field("error", self.error);
-    field("error_message", self.error_message, since(1));
+    TopicResult::visit_fields(self, field);
     field("partition_count", self.partition_count, since(5));
     field("replica_count", self.replica_count, since(5));
     field("configs", self.configs, since(5));
   }
 };
 
-struct CreateTopicsResponse {
-  std::int32_t throttle_time_ms = 0;
-  std::vector<CreatedTopic> results;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("throttle_time_ms", self.throttle_time_ms, since(2));
-    field("results", self.results);
-  }
-};
+using CreateTopicsResponse = TopicChangeResponse<CreatedTopic, 2>;
 
 struct CreateTopicsRequest {
   static constexpr Api kApi{.name = "CreateTopics",
@@ -104,27 +115,7 @@ struct CreateTopicsRequest {
   }
 };
 
-struct DeletedTopic {
-  std::string name;
-  KafkaError error;
-  std::optional<std::string> error_message;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("name", self.name);
-    field("error", self.error);
-    field("error_message", self.error_message, since(5));
-  }
-};
-
-struct DeleteTopicsResponse {
-  std::int32_t throttle_time_ms = 0;
-  std::vector<DeletedTopic> results;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("throttle_time_ms", self.throttle_time_ms, since(1));
-    field("results", self.results);
-  }
-};
+using DeleteTopicsResponse = TopicChangeResponse<TopicResult<5>, 1>;
 
 struct DeleteTopicsRequest {
   static constexpr Api kApi{.name = "DeleteTopics",
@@ -162,27 +153,7 @@ struct NewPartitions {
   }
 };
 
-struct CreatePartitionsResult {
-  std::string name;
-  KafkaError error;
-  std::optional<std::string> error_message;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("name", self.name);
-    field("error", self.error);
-    field("error_message", self.error_message);
-  }
-};
-
-struct CreatePartitionsResponse {
-  std::int32_t throttle_time_ms = 0;
-  std::vector<CreatePartitionsResult> results;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("throttle_time_ms", self.throttle_time_ms);
-    field("results", self.results);
-  }
-};
+using CreatePartitionsResponse = TopicChangeResponse<TopicResult<0>, 0>;
 
 struct CreatePartitionsRequest {
   static constexpr Api kApi{.name = "CreatePartitions",
