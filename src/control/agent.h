@@ -10,6 +10,8 @@
 
 namespace vrlog::control {
 
+inline constexpr const char* kRequiredVersionKey = "required_version";
+
 // The names of the Agent's node-wide files.
 inline constexpr std::string_view kMetadataFileName = "metadata";
 inline constexpr std::string_view kProducerIdFileName = "producer-ids";
@@ -119,6 +121,11 @@ class Agent {
   // published on this node before on_done runs, which is never inside the call.
   virtual void call_admin(const std::string& operation, const nlohmann::json& arguments,
                           AdminCallback on_done) = 0;
+  // Like call_admin, unless the topic or user may have changed after base_version. The operation
+  // then does not run, and its result has only kRequiredVersionKey, the base_version for another
+  // attempt.
+  virtual void call_admin_at_version(const std::string& operation, const nlohmann::json& arguments,
+                                     MetadataVersion base_version, AdminCallback on_done) = 0;
 
   // The node leaves its data directory to a successor process. The Agent writes no more files and
   // sends no more heartbeats or reports. call_admin keeps working.

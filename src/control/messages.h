@@ -146,10 +146,13 @@ struct FoundRequest {
 struct AdminRequest {
   std::string operation;
   std::string arguments_json;
+  // The operation does not run if it changes a topic or user that may have changed after this.
+  MetadataVersion base_version;
 
   static void visit_fields(auto& self, auto& field) {
     field("operation", self.operation);
     field("arguments_json", self.arguments_json);
+    field("base_version", self.base_version);
   }
 };
 
@@ -157,10 +160,13 @@ struct AdminReply {
   // Includes the operation's changes.
   MetadataVersion version;
   std::string result_json;
+  // The operation did not run because of its base_version, and result_json is empty.
+  bool is_outdated = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("version", self.version);
     field("result_json", self.result_json);
+    field("is_outdated", self.is_outdated);
   }
 };
 

@@ -63,6 +63,10 @@ class Stream {
   // Resuming passes any unconsumed input to the handler again, even if nothing more arrives.
   virtual void set_input_paused(bool is_paused) = 0;
 
+  // Whether the peer's close or reset has reached this machine, even behind unread input. It costs
+  // a system call.
+  virtual bool has_peer_closed() const = 0;
+
   virtual Address get_remote_address() const = 0;
   // The common name of the peer's verified certificate. It is set before the first input.
   virtual std::optional<std::string> get_certificate_name() const = 0;

@@ -112,8 +112,10 @@ class Backend {
   // Reports a producer ID that the cluster has never issued.
   virtual void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) = 0;
   // Reports kAlreadyExists, kNotFound, kInvalidArgument (a setting), kFailedPrecondition (too few
-  // nodes for replica_count), or kUnavailable or kTimeout (no control quorum).
-  virtual void change_topic(const TopicChange& change, Function<void(Result<>)> on_done) = 0;
+  // nodes for replica_count), or kUnavailable or kTimeout (no control quorum). The change does not
+  // overwrite one that is made after is_client_connected() has become false.
+  virtual void change_topic(const TopicChange& change, Function<bool()> is_client_connected,
+                            Function<void(Result<>)> on_done) = 0;
 
   virtual std::optional<Account> find_account(std::string_view user_name) const = 0;
 };

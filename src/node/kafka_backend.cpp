@@ -191,15 +191,33 @@ void KafkaBackend::allocate_producer_id(Function<void(Result<std::int64_t>)> on_
 }
 
 void KafkaBackend::change_topic(const kafka::TopicChange& change,
+                                Function<bool()> is_client_connected,
                                 Function<void(Result<>)> on_done) {
+  send_topic_change(change, view_.metadata->version, std::move(is_client_connected),
+                    std::move(on_done));
+}
+
+void KafkaBackend::send_topic_change(const kafka::TopicChange& change,
+                                     control::MetadataVersion base_version,
+                                     Function<bool()> is_client_connected,
+                                     Function<void(Result<>)> on_done) {
+  if (!is_client_connected()) {
+    return on_done(make_error(ErrorCode::kUnavailable, "the client has closed its connection"));
+  }
   auto reply = bind_to_loop(
-      loop_, [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
-        on_done(result.map([](const nlohmann::json& /*topic*/) {}));
+      loop_, [this, change, is_client_connected = std::move(is_client_connected),
+              on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
+        if (!result || !result->contains(control::kRequiredVersionKey)) {
+          return on_done(result.map([](const nlohmann::json& /*topic*/) {}));
+        }
+        const auto version = result->at(control::kRequiredVersionKey).get<std::uint64_t>();
+        send_topic_change(change, control::MetadataVersion(version), std::move(is_client_connected),
+                          std::move(on_done));
       });
-  node_.call_agent(
-      [call = make_admin_call(change), reply = std::move(reply)](control::Agent& agent) mutable {
-        agent.call_admin(call.first, call.second, std::move(reply));
-      });
+  node_.call_agent([call = make_admin_call(change), base_version,
+                    reply = std::move(reply)](control::Agent& agent) mutable {
+    agent.call_admin_at_version(call.first, call.second, base_version, std::move(reply));
+  });
 }
 
 std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_name) const {

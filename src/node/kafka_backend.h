@@ -44,10 +44,13 @@ class KafkaBackend final : public kafka::Backend {
   bool should_serve(GroupId group, bool can_follow_hint) override;
   std::uint32_t get_coordinator_partition_count() override;
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
-  void change_topic(const kafka::TopicChange& change, Function<void(Result<>)> on_done) override;
+  void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
+                    Function<void(Result<>)> on_done) override;
   std::optional<kafka::Account> find_account(std::string_view user_name) const override;
 
  private:
+  void send_topic_change(const kafka::TopicChange& change, control::MetadataVersion base_version,
+                         Function<bool()> is_client_connected, Function<void(Result<>)> on_done);
   const NodeOptions& options_;
   io::EventLoop& loop_;
   const ClusterView& view_;

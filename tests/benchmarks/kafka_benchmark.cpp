@@ -21,6 +21,7 @@ struct NullStream final : io::Stream {
   void write_buffer(Buffer) override {}
   std::size_t get_queued_output_size() const override { return 0; }
   void set_input_paused(bool) override {}
+  bool has_peer_closed() const override { return false; }
   io::Address get_remote_address() const override { return {}; }
   std::optional<std::string> get_certificate_name() const override { return {}; }
   std::unique_ptr<io::Socket> detach_socket() override { return {}; }

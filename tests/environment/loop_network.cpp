@@ -24,6 +24,7 @@ class SimulatedStream final : public io::Stream {
   void write_buffer(Buffer buffer) override { get_endpoint().queue_output(buffer); }
   std::size_t get_queued_output_size() const override { return get_endpoint().get_output_size(); }
   void set_input_paused(bool is_paused) override { get_endpoint().set_input_paused(is_paused); }
+  bool has_peer_closed() const override { return !get_endpoint().is_open(); }
   io::Address get_remote_address() const override { return get_endpoint().get_peer().address; }
 
   std::optional<std::string> get_certificate_name() const override {

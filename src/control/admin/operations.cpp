@@ -63,6 +63,13 @@ bool is_read_operation(std::string_view name) {
   return operation && operation->kind == kRead;
 }
 
+std::optional<std::string> find_changed_name(std::string_view name,
+                                             const std::string& arguments_json) {
+  const Result<Json> json = parse_json(arguments_json);
+  if (is_read_operation(name) || !json || !json->contains("name")) return std::nullopt;
+  return serialize_json(json->at("name"));
+}
+
 Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments) {
   const Operation operation = TRY(get_operation(name));
   TRY(Arguments::parse_object(arguments, operation.argument_names));

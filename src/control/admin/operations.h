@@ -17,6 +17,10 @@ enum class OperationKind : std::uint8_t {
 
 bool is_read_operation(std::string_view name);
 
+// Returns the name of the topic or user that the operation changes, if it has one.
+std::optional<std::string> find_changed_name(std::string_view name,
+                                             const std::string& arguments_json);
+
 // Checks the name of the operation and those of its arguments.
 Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments);
 

@@ -13,6 +13,7 @@ constexpr std::size_t kMaxSurveyedNodeCount = 64;
 }  // namespace
 
 void AdminClient::call_operation(const std::string& name, const nlohmann::json& arguments,
+                                 std::optional<MetadataVersion> base_version,
                                  Agent::AdminCallback on_done) {
   const Result<OperationKind> kind = validate_operation(name, arguments);
   if (!kind) {
@@ -25,8 +26,11 @@ void AdminClient::call_operation(const std::string& name, const nlohmann::json& 
       std::max(options.session_timeout, options.admin_timeout - session_.get_outage_duration());
   const std::uint64_t call_id = ++last_call_id_;
   calls_[call_id] = {
-      .request = {.operation = name, .arguments_json = serialize_json(arguments)},
+      .request = {.operation = name,
+                  .arguments_json = serialize_json(arguments),
+                  .base_version = base_version.value_or(cache_.get_latest().version)},
       .kind = *kind,
+      .has_fixed_version = base_version.has_value(),
       .deadline = context_.get_time() +
                   (*kind == OperationKind::kRead ? options.session_timeout : change_timeout),
       .on_done = std::move(on_done),
@@ -80,7 +84,12 @@ void AdminClient::continue_call(std::uint64_t call_id) {
 void AdminClient::handle_reply(std::uint64_t call_id, NodeId primary,
                                const Result<AdminReply>& reply) {
   PendingCall& call = calls_.at(call_id);
-  if (reply && (context_.is_stopped || call.kind == OperationKind::kRead)) {
+  if (reply && reply->is_outdated && call.has_fixed_version) {
+    finish_call(call_id, serialize_json({{kRequiredVersionKey, reply->version.value}}));
+  } else if (reply && reply->is_outdated) {
+    call.request.base_version = reply->version;
+    continue_call(call_id);
+  } else if (reply && (context_.is_stopped || call.kind == OperationKind::kRead)) {
     if (context_.is_stopped) discovery_.learn_contacts({.primary = primary});
     finish_call(call_id, reply->result_json);
   } else if (reply) {

@@ -14,12 +14,14 @@ class AdminClient {
       : context_(context), cache_(cache), discovery_(discovery), session_(session) {}
 
   void call_operation(const std::string& name, const nlohmann::json& arguments,
-                      Agent::AdminCallback on_done);
+                      std::optional<MetadataVersion> base_version, Agent::AdminCallback on_done);
 
  private:
   struct PendingCall {
     AdminRequest request;
     OperationKind kind = OperationKind::kRead;
+    // The caller chose request.base_version, and decides whether to continue with a newer one.
+    bool has_fixed_version = false;
     MonotonicTime deadline;
     Agent::AdminCallback on_done;
     std::unique_ptr<io::Timer> timer;

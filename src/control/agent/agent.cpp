@@ -91,17 +91,18 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void call_admin(const std::string& operation, const nlohmann::json& arguments,
                   AdminCallback on_done) override {
-    auto post_result = [this, on_done = std::move(on_done)](Result<nlohmann::json> result) mutable {
-      context_.loop.post_task(lifetime_.guard_callback(
-          [on_done = std::move(on_done), result = std::move(result)]() mutable {
-            on_done(std::move(result));
-          }));
-    };
     if (operation == "cluster.init") {
-      founding_.initialize_cluster(arguments, std::move(post_result));
+      founding_.initialize_cluster(arguments, make_posting_callback(std::move(on_done)));
     } else {
-      admin_.call_operation(operation, arguments, std::move(post_result));
+      admin_.call_operation(operation, arguments, std::nullopt,
+                            make_posting_callback(std::move(on_done)));
     }
+  }
+
+  void call_admin_at_version(const std::string& operation, const nlohmann::json& arguments,
+                             MetadataVersion base_version, AdminCallback on_done) override {
+    admin_.call_operation(operation, arguments, base_version,
+                          make_posting_callback(std::move(on_done)));
   }
 
   void stop_reporting() override {
@@ -111,6 +112,15 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   }
 
  private:
+  AdminCallback make_posting_callback(AdminCallback on_done) {
+    return [this, on_done = std::move(on_done)](Result<nlohmann::json> result) mutable {
+      context_.loop.post_task(lifetime_.guard_callback(
+          [on_done = std::move(on_done), result = std::move(result)]() mutable {
+            on_done(std::move(result));
+          }));
+    };
+  }
+
   using ReplyCallback = Function<void(ReplyBody)>;
 
   void start_primary(const ControlState& state, vsr::StateMachineHost& host) override {

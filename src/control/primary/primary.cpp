@@ -60,23 +60,32 @@ void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)
           return run_operation(view, request.operation, request.arguments_json);
         },
         [this, on_reply = std::move(on_reply)](const Result<std::string>& result) mutable {
-          finish_admin(result, 0, std::move(on_reply));
+          finish_admin(make_admin_reply(result), 0, std::move(on_reply));
         });
     return;
   }
   const MetadataVersion old_version = view_.get_metadata().version;
+  const auto name = find_changed_name(request.operation, request.arguments_json);
+  if (name && change_fence_.has_changed_since(*name, request.base_version)) {
+    return finish_admin(AdminReply{.version = old_version, .is_outdated = true}, 0,
+                        std::move(on_reply));
+  }
   const Result<std::string> result =
       run_operation(view_, request.operation, request.arguments_json);
   const MetadataVersion version = view_.get_metadata().version;
+  if (name && version != old_version) change_fence_.record_change(*name, version);
   if (version != old_version)
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
-  finish_admin(result, version - old_version, std::move(on_reply));
+  finish_admin(make_admin_reply(result), version - old_version, std::move(on_reply));
 }
 
-void Primary::finish_admin(const Result<std::string>& result, std::uint64_t delta_count,
+ReplyBody Primary::make_admin_reply(const Result<std::string>& result) const {
+  return result ? ReplyBody(AdminReply{view_.get_metadata().version, *result})
+                : make_failure(result.error());
+}
+
+void Primary::finish_admin(ReplyBody reply, std::uint64_t delta_count,
                            Function<void(ReplyBody)> on_reply) {
-  ReplyBody reply = result ? ReplyBody(AdminReply{view_.get_metadata().version, *result})
-                           : make_failure(result.error());
   wait_for_commit([delta_count, reply = std::move(reply),
                    on_reply = std::move(on_reply)](vsr::Outcome outcome) mutable {
     if (outcome == vsr::Outcome::kCompleted) {

@@ -2,6 +2,7 @@
 
 #include "control/leader_table.h"
 #include "control/policy/cluster_view.h"
+#include "control/primary/change_fence.h"
 #include "control/primary/send_queue.h"
 #include "control/primary/state_machine.h"
 #include "control/transport.h"
@@ -67,9 +68,9 @@ class Primary {
   void broadcast_update();
 
   void update_time() { view_.now = loop_.get_monotonic_time(); }
-  // Sends result once the metadata that it was computed from is known to be committed.
-  void finish_admin(const Result<std::string>& result, std::uint64_t delta_count,
-                    Function<void(ReplyBody)> on_reply);
+  ReplyBody make_admin_reply(const Result<std::string>& result) const;
+  // Sends reply once the metadata that it was computed from is known to be committed.
+  void finish_admin(ReplyBody reply, std::uint64_t delta_count, Function<void(ReplyBody)> on_reply);
   void confirm_quorum();
   void supervise_cluster();
   // Reports kCompleted once all changes made so far are committed under this primary.
@@ -83,6 +84,7 @@ class Primary {
   io::EventLoop& loop_;
   Transport& transport_;
   ClusterView view_;
+  ChangeFence change_fence_{view_.get_metadata().version};
 
   std::vector<vsr::ProposalCallback> commit_waiters_;
   bool is_proposal_scheduled_ = false;

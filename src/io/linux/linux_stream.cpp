@@ -1,5 +1,6 @@
 #include "io/linux/linux_stream.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 
 #include <climits>
@@ -125,6 +126,11 @@ void LinuxStream::set_input_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused || is_paused) return;
   should_repeat_input_ = true;
   mark_ready();
+}
+
+bool LinuxStream::has_peer_closed() const {
+  pollfd request{.fd = socket_.descriptor.get(), .events = POLLRDHUP};
+  return state_ == State::kFailed || state_ == State::kClosed || ::poll(&request, 1, 0) > 0;
 }
 
 std::optional<std::string> LinuxStream::get_certificate_name() const {

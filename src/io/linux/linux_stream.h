@@ -22,6 +22,7 @@ class LinuxStream final : public Stream, public EventTarget {
   void write_buffer(Buffer buffer) override;
   std::size_t get_queued_output_size() const override { return new_output_size_ + backlog_size_; }
   void set_input_paused(bool is_paused) override;
+  bool has_peer_closed() const override;
   Address get_remote_address() const override { return remote_address_; }
   std::optional<std::string> get_certificate_name() const override;
   std::unique_ptr<Socket> detach_socket() override;

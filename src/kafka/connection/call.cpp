@@ -18,6 +18,8 @@ void Call::deactivate_call() {
   timer_task_ = nullptr;
 }
 
+bool Call::is_client_connected() const { return is_active() && !connection_->has_peer_closed(); }
+
 void Call::start_timer(Duration delay, Task task) {
   if (!is_active()) return;
   timer_task_ = std::move(task);

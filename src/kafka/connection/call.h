@@ -18,6 +18,8 @@ class Call {
   // Requires is_active().
   Connection& get_connection() const { return *connection_; }
   void deactivate_call();
+  // Whether the client can still be waiting for the response. It costs a system call.
+  bool is_client_connected() const;
 
   bool has_right(Right right, ResourceKind kind, std::string_view resource_name) const {
     return context.has_right(user_name, right, kind, resource_name);

@@ -34,6 +34,7 @@ class Connection final : public io::StreamHandler {
   void write_buffer(const Buffer& buffer);
 
   io::Address get_remote_address() const { return stream_->get_remote_address(); }
+  bool has_peer_closed() const { return stream_->has_peer_closed(); }
   Session& get_session() { return session_; }
   FetchWaits& get_fetch_waits();
   bool is_authenticated() const;

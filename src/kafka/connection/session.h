@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "format/envelope.h"
 #include "kafka/connection/refusal_tracker.h"
+#include "kafka/coordinator/version.h"
 #include "kafka/security/scram.h"
 
 namespace vrlog::kafka {
@@ -38,6 +41,8 @@ struct Session {
   std::uint64_t nonce = 0;
   SaslState sasl;
   RefusalTracker refusals;
+  // By the index of the coordinator partition.
+  std::map<std::uint32_t, FencingToken> fencing_tokens;
   // Only in an export: a request frame that the importer must answer first.
   Buffer unanswered_request;
 
@@ -45,6 +50,7 @@ struct Session {
     field("nonce", self.nonce);
     field("sasl", self.sasl);
     field("refusals", self.refusals);
+    field("fencing_tokens", self.fencing_tokens);
     field("unanswered_request", self.unanswered_request);
   }
 };

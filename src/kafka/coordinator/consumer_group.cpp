@@ -44,6 +44,16 @@ const std::string* ConsumerGroup::find_static_member(
   return match == static_members_.end() ? nullptr : &match->second;
 }
 
+void ConsumerGroup::set_join_version(const std::string& member_id, CoordinatorVersion version) {
+  const auto session = sessions_.find(member_id);
+  if (session != sessions_.end()) session->second.join_version = version;
+}
+
+CoordinatorVersion ConsumerGroup::get_join_version(const std::string& instance_id) const {
+  const std::string* member_id = find_static_member(instance_id);
+  return member_id != nullptr ? sessions_.at(*member_id).join_version : CoordinatorVersion{};
+}
+
 KafkaError ConsumerGroup::check_identity(const std::string& member_id,
                                          const std::optional<std::string>& instance_id) const {
   if (const std::string* registered_id = find_static_member(instance_id)) {

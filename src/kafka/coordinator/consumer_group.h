@@ -23,6 +23,11 @@ class ConsumerGroup {
   // Answers kNotExecuted to every waiting request.
   void release_requesters();
 
+  // Does nothing unless member_id is a member.
+  void set_join_version(const std::string& member_id, CoordinatorVersion version);
+  // Returns the lowest version unless the static member has joined under this primary.
+  CoordinatorVersion get_join_version(const std::string& instance_id) const;
+
   const GroupRecord& get_record() const { return record_; }
   // Returns whether the record must be replicated, and resets that.
   bool take_change() { return std::exchange(is_changed_, false); }
@@ -33,6 +38,7 @@ class ConsumerGroup {
   // One for each member of record_.
   struct MemberSession {
     MonotonicTime expiry_time;
+    CoordinatorVersion join_version;
     Requester join_requester;
     Requester sync_requester;
   };

@@ -1,9 +1,11 @@
 #include "kafka/coordinator/coordinator.h"
 
 #include <list>
+#include <ranges>
 #include <set>
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "kafka/coordinator/consumer_group.h"
 
 namespace vrlog::kafka {
@@ -18,6 +20,9 @@ constexpr std::size_t kMaxPartSize = std::size_t{4} << 20U;
 
 // Requests change the primary's ConsumerGroup objects at once, and their responses wait until the
 // resulting changes are applied. Reads are answered from the applied state at that same point.
+//
+// A query can arrive long after its client has abandoned it. One that would undo a change that is
+// newer than its FencingToken is refused.
 class Coordinator final : public vsr::StateMachine {
  public:
   Coordinator(const io::Clock& clock, vsr::StateMachineHost& host) : clock_(clock), host_(host) {}
@@ -43,6 +48,7 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void start_leading() override {
+    start_version_ = deletion_version_ = assign_version();
     hour_end_time_ = clock_.get_monotonic_time() + 1h;
     for (const auto& [group_id, group] : state_.groups) {
       if (!group.record.members.empty()) get_group(group_id);
@@ -58,11 +64,20 @@ class Coordinator final : public vsr::StateMachine {
 
   void handle_request(vsr::Request request, vsr::ReplyCallback on_reply) override {
     Requester requester{std::move(on_reply), request.version};
-    auto query =
-        format::decode_value<CoordinatorQuery>(Buffer::copy_from(request.body), request.version);
+    auto decoded =
+        format::decode_value<CoordinatorRequest>(Buffer::copy_from(request.body), request.version);
     // An empty body decodes as no response, so the sender reports an error.
-    if (!query) return requester.on_reply({});
-    std::visit([&](auto& value) { handle_query(value, requester); }, *query);
+    if (!decoded) return requester.on_reply({});
+    requester.token = decoded->token;
+    std::visit(
+        [&]<typename Query>(Query& query) {
+          if (get_required_version(query) <= requester.token.latest_version) {
+            return handle_query(query, requester);
+          }
+          hit_probe<"kafka.outdated_fencing_token">();
+          requester.send_response(typename Query::Response{.error = kOutdatedToken});
+        },
+        decoded->query);
   }
 
   void flush_requests() override {
@@ -92,16 +107,81 @@ class Coordinator final : public vsr::StateMachine {
   struct ActiveGroup : ConsumerGroup {
     using ConsumerGroup::ConsumerGroup;
 
-    // The number of the proposal that holds the group's latest record.
+    // The number of the proposal that holds the group's latest change.
     std::uint64_t last_proposal = 0;
+    // Replaces entries of StoredGroup::origins, which lacks the unapplied changes.
+    OriginMap origins;
   };
+
+  CoordinatorVersion assign_version() { return {host_.get_leader_epoch(), ++version_sequence_}; }
+
+  // Returns the origins of a group's offsets, the newer map first.
+  std::vector<const OriginMap*> list_origin_maps(const std::string& group_id) const {
+    std::vector<const OriginMap*> maps;
+    if (groups_.contains(group_id)) maps.push_back(&groups_.at(group_id).origins);
+    if (state_.groups.contains(group_id)) maps.push_back(&state_.groups.at(group_id).origins);
+    return maps;
+  }
+
+  // Returns the origin of each offset that query would replace.
+  std::vector<CommitOrigin> list_replaced_origins(const CommitQuery& query) const {
+    const std::vector<const OriginMap*> maps = list_origin_maps(query.group_id);
+    std::vector<CommitOrigin> origins;
+    for (const GroupId partition : std::views::keys(query.offsets)) {
+      const auto map =
+          std::ranges::find_if(maps, [&](const auto* entry) { return entry->contains(partition); });
+      origins.push_back(map == maps.end() ? CommitOrigin{deletion_version_}
+                                          : (*map)->at(partition));
+    }
+    return origins;
+  }
+
+  // These return the version of the latest change that the query could undo. Member IDs and
+  // generations fence the queries that have no overload.
+  CoordinatorVersion get_required_version(const auto& /*query*/) const { return {}; }
+
+  CoordinatorVersion get_required_version(const CommitQuery& query) const {
+    CoordinatorVersion version;
+    for (const CommitOrigin& origin : list_replaced_origins(query)) {
+      version = std::max(version, origin.version);
+    }
+    return version;
+  }
+
+  CoordinatorVersion get_required_version(const DeleteQuery& query) const {
+    CoordinatorVersion version;
+    for (const OriginMap* origins : list_origin_maps(query.group_id)) {
+      for (const auto& [partition, origin] : *origins) version = std::max(version, origin.version);
+    }
+    return version;
+  }
+
+  // Without a member ID, a join replaces and a leave removes whichever member has the instance ID.
+  CoordinatorVersion get_static_member_version(const std::string& group_id,
+                                               const auto& member) const {
+    const auto group = groups_.find(group_id);
+    if (!member.member_id.empty() || !member.instance_id || group == groups_.end()) return {};
+    return std::max(start_version_, group->second.get_join_version(*member.instance_id));
+  }
+
+  CoordinatorVersion get_required_version(const JoinQuery& query) const {
+    return get_static_member_version(query.group_id, query);
+  }
+
+  CoordinatorVersion get_required_version(const LeaveGroupRequest& request) const {
+    CoordinatorVersion version;
+    for (const LeavingMember& member : request.members) {
+      version = std::max(version, get_static_member_version(request.group_id, member));
+    }
+    return version;
+  }
 
   // A change has at most two parts of this size, so it fits in an entry.
   std::size_t get_max_part_size() const {
     return std::min<std::size_t>(kMaxPartSize, host_.get_max_command_size() / 3);
   }
 
-  ConsumerGroup& get_group(const std::string& group_id) {
+  ActiveGroup& get_group(const std::string& group_id) {
     touched_groups_.insert(group_id);
     if (const auto active = groups_.find(group_id); active != groups_.end()) return active->second;
     const auto stored = state_.groups.find(group_id);
@@ -121,7 +201,9 @@ class Coordinator final : public vsr::StateMachine {
         query.group_id.empty() ? kInvalidGroupId : check_creation(query.group_id);
     if (error != kNoError)
       return replies_.add_response(requester, JoinGroupResponse{.error = error});
-    get_group(query.group_id).join_member(query, std::move(requester));
+    ConsumerGroup& group = get_group(query.group_id);
+    group.join_member(query, std::move(requester));
+    group.set_join_version(query.new_member_id, assign_version());
   }
 
   void handle_query(const SyncGroupRequest& request, Requester& requester) {
@@ -147,15 +229,44 @@ class Coordinator final : public vsr::StateMachine {
     replies_.add_response(requester, std::move(response));
   }
 
-  void handle_query(CommitQuery& query, Requester& requester) {
-    KafkaError error = format::get_encoded_size(query, requester.version) > get_max_part_size()
-                           ? kInvalidCommitOffsetSize
-                           : check_creation(query.group_id);
-    if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
-    replies_.add_response(requester, ErrorResponse{error});
-    if (error == kNoError && !query.offsets.empty()) {
-      changes_.emplace_back(OffsetsCommitted{query.group_id, std::move(query.offsets)});
+  void handle_query(const VersionQuery& /*query*/, Requester& requester) {
+    requester.send_response(VersionResponse{.version = assign_version()});
+  }
+
+  KafkaError admit_commit(const CommitQuery& query, FormatVersion version) {
+    if (format::get_encoded_size(query, version) > get_max_part_size()) {
+      return kInvalidCommitOffsetSize;
     }
+    KafkaError error = check_creation(query.group_id);
+    if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
+    if (error != kNoError || query.member_id.empty()) return error;
+    // This also fences a connection whose node cannot see that the client has left it.
+    const auto is_newer_connection = [&](const CommitOrigin& origin) {
+      return origin.member_checksum == query.origin.member_checksum &&
+             origin.connection_version > query.origin.connection_version;
+    };
+    return std::ranges::any_of(list_replaced_origins(query), is_newer_connection)
+               ? kSupersededConnection
+               : kNoError;
+  }
+
+  void handle_query(CommitQuery& query, Requester& requester) {
+    query.origin = {assign_version(), requester.token.connection_version};
+    if (!query.member_id.empty()) {
+      query.origin.member_checksum =
+          compute_checksum(to_bytes(query.member_id), Checksum(query.generation));
+    }
+    const KafkaError error = admit_commit(query, requester.version);
+    replies_.add_response(requester, VersionResponse{error, query.origin.version});
+    if (error != kNoError || query.offsets.empty()) return;
+    set_origins(query.group_id, query.offsets, query.origin);
+    changes_.emplace_back(OffsetsCommitted{query.group_id, std::move(query.offsets), query.origin});
+  }
+
+  void set_origins(const std::string& group_id, const OffsetMap& offsets, CommitOrigin origin) {
+    ActiveGroup& group = groups_.at(group_id);
+    for (const auto& [partition, offset] : offsets) group.origins[partition] = origin;
+    group.last_proposal = proposal_count_ + 1;
   }
 
   void handle_query(OffsetsQuery& query, Requester& requester) {
@@ -181,6 +292,8 @@ class Coordinator final : public vsr::StateMachine {
       // An unrecorded change must not recreate the group after its deletion.
       record_group_change(query.group_id, groups_.at(query.group_id));
       changes_.emplace_back(GroupDeleted{query.group_id});
+      deletion_version_ = assign_version();
+      set_origins(query.group_id, state_.groups.at(query.group_id).offsets, {deletion_version_});
     }
     replies_.add_response(requester, response);
   }
@@ -264,6 +377,12 @@ class Coordinator final : public vsr::StateMachine {
   // Shared, because proposal callbacks can outlive this object.
   std::shared_ptr<std::uint64_t> finished_proposal_count_ = std::make_shared<std::uint64_t>();
   MonotonicTime hour_end_time_;
+  // Never reset, because a replica can resume leading in one leader epoch.
+  std::uint64_t version_sequence_ = 0;
+  // Above the versions of all earlier primaries.
+  CoordinatorVersion start_version_;
+  // No group was deleted after this version.
+  CoordinatorVersion deletion_version_;
 };
 
 }  // namespace

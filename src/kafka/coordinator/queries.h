@@ -2,9 +2,15 @@
 
 #include "kafka/coordinator/state.h"
 
-// The requests to a coordinator partition. The body of a vsr::Request is a CoordinatorQuery, and
+// The requests to a coordinator partition. The body of a vsr::Request is a CoordinatorRequest, and
 // the body of its reply is the query's Response, which has a field `error`.
 namespace vrlog::kafka {
+
+// The query was not executed, because it would undo a change that is newer than its FencingToken.
+inline constexpr protocol::KafkaError kOutdatedToken = protocol::kCoordinatorLoadInProgress;
+// The commit was not executed, because its member has committed on a newer connection. This error
+// never reaches a client.
+inline constexpr protocol::KafkaError kSupersededConnection = protocol::kFencedLeaderEpoch;
 
 struct JoinQuery : protocol::JoinGroupRequest {
   std::string client_id;
@@ -23,15 +29,25 @@ struct JoinQuery : protocol::JoinGroupRequest {
   }
 };
 
-struct ErrorResponse {
+struct VersionResponse {
   protocol::KafkaError error;
+  CoordinatorVersion version;
 
-  static void visit_fields(auto& self, auto& field) { field("error", self.error); }
+  static void visit_fields(auto& self, auto& field) {
+    field("error", self.error);
+    field("version", self.version);
+  }
 };
 
-// The only query that is not safe to repeat: a late copy could move the offsets back.
+// Asks for a new version.
+struct VersionQuery {
+  using Response = VersionResponse;
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
 struct CommitQuery : OffsetsCommitted {
-  using Response = ErrorResponse;
+  using Response = VersionResponse;
 
   // Negative for a client that is not a member.
   std::int32_t generation = -1;
@@ -72,6 +88,17 @@ using DeleteQuery = NamedGroupQuery<protocol::DeletedGroup>;
 using CoordinatorQuery =
     std::variant<JoinQuery, protocol::SyncGroupRequest, protocol::HeartbeatRequest,
                  protocol::LeaveGroupRequest, CommitQuery, OffsetsQuery, DescribeQuery, DeleteQuery,
-                 protocol::ListGroupsRequest>;
+                 protocol::ListGroupsRequest, VersionQuery>;
+
+struct CoordinatorRequest {
+  // Empty for a query that only reads.
+  FencingToken token;
+  CoordinatorQuery query;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("token", self.token);
+    field("query", self.query);
+  }
+};
 
 }  // namespace vrlog::kafka

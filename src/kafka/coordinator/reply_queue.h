@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "format/encoder.h"
+#include "kafka/coordinator/version.h"
 #include "vsr/request.h"
 
 namespace vrlog::kafka {
@@ -11,6 +12,7 @@ namespace vrlog::kafka {
 struct Requester {
   vsr::ReplyCallback on_reply;
   FormatVersion version;
+  FencingToken token;
 
   explicit operator bool() const { return static_cast<bool>(on_reply); }
 

@@ -25,7 +25,10 @@ void CoordinatorState::apply_change(GroupChanged change) {
 
 void CoordinatorState::apply_change(OffsetsCommitted change) {
   StoredGroup& group = groups[change.group_id];
-  for (auto& [partition, offset] : change.offsets) group.offsets[partition] = std::move(offset);
+  for (auto& [partition, offset] : change.offsets) {
+    group.offsets[partition] = std::move(offset);
+    group.origins[partition] = change.origin;
+  }
   group.idle_hours = 0;
 }
 

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "format/schema.h"
+#include "kafka/coordinator/version.h"
 #include "kafka/protocol/group_admin.h"
 #include "kafka/protocol/group_membership.h"
 
@@ -72,16 +73,20 @@ struct CommittedOffset {
 
 // The key has the topic's ID, so a recreated topic starts with no committed offsets.
 using OffsetMap = std::map<GroupId, CommittedOffset>;
+using OriginMap = std::map<GroupId, CommitOrigin>;
 
 struct StoredGroup {
   GroupRecord record;
   OffsetMap offsets;
+  // Has the keys of offsets.
+  OriginMap origins;
   // The hours since the last change, counted while the group has no members.
   std::uint32_t idle_hours = 0;
 
   static void visit_fields(auto& self, auto& field) {
     field("record", self.record);
     field("offsets", self.offsets);
+    field("origins", self.origins);
     field("idle_hours", self.idle_hours);
   }
 };
@@ -99,10 +104,13 @@ struct GroupChanged {
 struct OffsetsCommitted {
   std::string group_id;
   OffsetMap offsets;
+  // Set by the primary.
+  CommitOrigin origin;
 
   static void visit_fields(auto& self, auto& field) {
     field("group_id", self.group_id);
     field("offsets", self.offsets);
+    field("origin", self.origin);
   }
 };
 

@@ -1,9 +1,8 @@
 #include <set>
 
 #include "base/checksum.h"
-#include "kafka/connection/connection.h"
-#include "kafka/coordinator/queries.h"
 #include "kafka/handlers/authorized_operations.h"
+#include "kafka/handlers/coordinator_client.h"
 #include "kafka/handlers/handlers.h"
 
 // Every node serves every consumer group, by forwarding. Several clients rejoin their group after
@@ -31,35 +30,23 @@ tl::expected<GroupId, KafkaError> locate_group(const Call& call, Right right,
   return GroupId{kConsumerGroupTopic, partition};
 }
 
-template <typename Query>
-void query_partition(const Call& call, GroupId partition, Query query, auto on_response) {
-  using Response = typename Query::Response;
-  const FormatVersion version = call.context.backend.get_format_version();
-  vsr::Request request{.version = version,
-                       .is_ordered = std::same_as<Query, CommitQuery>,
-                       .body = format::encode_value(CoordinatorQuery(std::move(query)), version)};
-  call.context.router.submit_request(
-      partition, std::move(request),
-      [version, on_response = std::move(on_response)](const vsr::Reply& reply) mutable {
-        Result<Response> response = format::decode_value<Response>(reply.body, version);
-        on_response(reply.outcome == vsr::Outcome::kCompleted && response
-                        ? *std::move(response)
-                        : Response{.error = kNotCoordinator});
-      });
-}
-
 // Passes the coordinator's response to on_response, or one that has only an error.
 template <typename Query>
-void query_group(const Call& call, Right right, Query query, auto on_response) {
-  const auto partition = locate_group(call, right, query.group_id);
+void query_group(const CallPointer& call, Right right, Query query, auto on_response) {
+  const auto partition = locate_group(*call, right, query.group_id);
   if (!partition) return on_response(typename Query::Response{.error = partition.error()});
-  query_partition(call, *partition, std::move(query), std::move(on_response));
+  if constexpr (std::same_as<Query, OffsetsQuery> || std::same_as<Query, DescribeQuery>) {
+    query_partition(*call, *partition, {}, std::move(query), std::move(on_response));
+  } else {
+    std::make_shared<FencedQuery<Query>>(call, *partition, std::move(query), std::move(on_response))
+        ->send_query();
+  }
 }
 
 template <typename Request>
 void relay_member_request(const CallPointer& call, const auto& query) {
   call->is_repeatable = !std::same_as<Request, LeaveGroupRequest>;
-  query_group(*call, Right::kRead, query,
+  query_group(call, Right::kRead, query,
               [call](const auto& response) { call->send_response<Request>(response); });
 }
 
@@ -73,7 +60,7 @@ void query_named_groups(const CallPointer& call, Right right, const Request& req
     if (!queried_ids.insert(group_id).second) continue;
     response->message.groups.emplace_back();
     response->start_part();
-    query_group(*call, right, Query{group_id}, [=, index = queried_ids.size() - 1](auto result) {
+    query_group(call, right, Query{group_id}, [=, index = queried_ids.size() - 1](auto result) {
       if constexpr (std::same_as<Query, DescribeQuery>) {
         if (includes_operations) {
           result.authorized_operations =
@@ -195,16 +182,8 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
                                                        commit.metadata};
     }
   }
-  // A client can abandon this request and repeat it on another node. If the router sent it after
-  // that, it would overwrite the client's later commits.
-  constexpr Duration kCommitHoldTimeout = 500ms;
-  if (const auto partition = locate_group(*call, Right::kRead, query.group_id)) {
-    call->start_timer(kCommitHoldTimeout, [&router = call->context.router, group = *partition] {
-      router.cancel_resubmissions(group);
-    });
-  }
-  query_group(*call, Right::kRead, std::move(query),
-              [call, response = std::move(response)](ErrorResponse result) mutable {
+  query_group(call, Right::kRead, std::move(query),
+              [call, response = std::move(response)](VersionResponse result) mutable {
                 for (auto& topic : response.topics) {
                   for (PartitionError& partition : topic.partitions) {
                     if (partition.error == kNoError) partition.error = result.error;
@@ -216,7 +195,7 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
 
 void handle_request(const CallPointer& call, const OffsetFetchRequest& request) {
   call->is_repeatable = true;
-  query_group(*call, Right::kDescribe, OffsetsQuery{request.group_id},
+  query_group(call, Right::kDescribe, OffsetsQuery{request.group_id},
               [call, topics = request.topics](OffsetsResponse committed) mutable {
                 if (!topics) topics = list_visible_partitions(*call, committed.offsets);
                 call->send_response<OffsetFetchRequest>(build_offsets(*call, *topics, committed));
@@ -239,7 +218,7 @@ void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
     const GroupId partition{kConsumerGroupTopic, index};
     if (backend.describe_partition(partition).leader != call->context.options.node_id) continue;
     response->start_part();
-    query_partition(*call, partition, request, [call, response](ListGroupsResponse part) {
+    query_partition(*call, partition, {}, request, [call, response](ListGroupsResponse part) {
       if (part.error != kNoError) response->message.error = kCoordinatorNotAvailable;
       for (ListedGroup& group : part.groups) {
         if (!call->has_right(Right::kDescribe, ResourceKind::kGroup, group.group_id)) continue;

@@ -132,6 +132,7 @@ ChangePlan plan_change(const Call& call, const ResourceChange<Config>& resource)
 template <typename Request>
 void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_run) {
   const auto response = std::make_shared<PartialResponse<Request>>(call);
+  const auto is_connected = [call] { return call->is_client_connected(); };
   // Callbacks refer to the elements, so the vector must not grow.
   response->message.results.reserve(elements.size());
   for (const auto& element : elements) {
@@ -155,13 +156,14 @@ void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_ru
     }
     change->is_dry_run = is_dry_run;
     response->start_part();
-    call->context.backend.change_topic(*change, [response, &result](const Result<>& outcome) {
-      if (!outcome) {
-        result.error = to_kafka_error(outcome.error().code);
-        result.error_message = outcome.error().message;
-      }
-      response->finish_part();
-    });
+    call->context.backend.change_topic(*change, is_connected,
+                                       [response, &result](const Result<>& outcome) {
+                                         if (!outcome) {
+                                           result.error = to_kafka_error(outcome.error().code);
+                                           result.error_message = outcome.error().message;
+                                         }
+                                         response->finish_part();
+                                       });
   }
   response->finish_part();
 }

@@ -58,7 +58,8 @@ class FakeBackend : public Backend {
 
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override { on_done(42); }
 
-  void change_topic(const TopicChange& change, Function<void(Result<>)> on_done) override {
+  void change_topic(const TopicChange& change, Function<bool()> /*is_client_connected*/,
+                    Function<void(Result<>)> on_done) override {
     changes.push_back(change);
     on_done(change_result);
   }

@@ -50,6 +50,7 @@ class LocalRouter : public vsr::RequestRouter {
     const Buffer snapshot = replica.machine->save_snapshot(format::kFormat1);
     replica.machine = create_coordinator(loop_, replica.host);
     CHECK(replica.machine->load_snapshot(snapshot, format::kFormat1));
+    ++replica.host.leader_epoch;
     replica.start_view();
   }
 

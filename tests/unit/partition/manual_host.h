@@ -29,7 +29,7 @@ class ManualHost : public vsr::StateMachineHost {
     proposals.push_back({.kind = format::EntryKind::kBarrier, .on_outcome = std::move(on_outcome)});
   }
   FormatVersion get_format_version() const override { return format::kFormat1; }
-  LeaderEpoch get_leader_epoch() const override { return {}; }
+  LeaderEpoch get_leader_epoch() const override { return leader_epoch; }
   const format::Membership& get_membership() const override { return membership; }
   bool is_disk_full() const override { return is_full; }
   bool has_current_settings() const override { return has_control_session; }
@@ -40,6 +40,7 @@ class ManualHost : public vsr::StateMachineHost {
 
   std::deque<Proposal> proposals;
   format::Membership membership;
+  LeaderEpoch leader_epoch;
   bool is_full = false;
   bool has_control_session = true;
   int in_flight_refusal_count = 0;

@@ -1,0 +1,98 @@
+#pragma once
+
+#include "kafka/connection/call.h"
+#include "kafka/connection/connection.h"
+#include "kafka/coordinator/queries.h"
+
+// Sends the queries of a Call to the primary of a coordinator partition. on_response receives the
+// query's Response, or one that has only an error.
+namespace vrlog::kafka {
+
+template <typename Query>
+void query_partition(const Call& call, GroupId partition, FencingToken token, Query query,
+                     auto on_response) {
+  using Response = typename Query::Response;
+  const FormatVersion version = call.context.backend.get_format_version();
+  vsr::Request request{
+      .version = version,
+      .is_ordered = std::same_as<Query, CommitQuery>,
+      .body = format::encode_value(CoordinatorRequest{token, std::move(query)}, version)};
+  call.context.router.submit_request(
+      partition, std::move(request),
+      [version, on_response = std::move(on_response)](const vsr::Reply& reply) mutable {
+        Result<Response> response = format::decode_value<Response>(reply.body, version);
+        on_response(reply.outcome == vsr::Outcome::kCompleted && response
+                        ? *std::move(response)
+                        : Response{.error = protocol::kNotCoordinator});
+      });
+}
+
+// A query that carries its connection's FencingToken. While the coordinator finds the token
+// outdated, the query is repeated with a newer one, provided that the client is still connected.
+template <typename Query>
+class FencedQuery : public std::enable_shared_from_this<FencedQuery<Query>> {
+ public:
+  using Response = typename Query::Response;
+
+  FencedQuery(CallPointer call, GroupId partition, Query query,
+              Function<void(Response)> on_response)
+      : call_(std::move(call)),
+        partition_(partition),
+        query_(std::move(query)),
+        on_response_(std::move(on_response)) {}
+
+  // Requires an active Call.
+  void send_query() {
+    const auto token = get_tokens().find(partition_.partition);
+    if (token == get_tokens().end()) return request_version();
+    query_partition(*call_, partition_, token->second, query_,
+                    std::bind_front(&FencedQuery::handle_response, this->shared_from_this()));
+  }
+
+ private:
+  // Each further attempt follows another client's change of the same offset or member.
+  static constexpr int kMaxAttemptCount = 1000;
+
+  auto& get_tokens() { return call_->get_connection().get_session().fencing_tokens; }
+
+  bool store_version(CoordinatorVersion version) {
+    if (!call_->is_client_connected()) return false;
+    get_tokens().insert({partition_.partition, {version}}).first->second.latest_version = version;
+    return true;
+  }
+
+  void request_version() {
+    query_partition(*call_, partition_, {}, VersionQuery{},
+                    std::bind_front(&FencedQuery::handle_version, this->shared_from_this()));
+  }
+
+  void handle_version(VersionResponse response) {
+    if (response.error == protocol::kNoError && store_version(response.version))
+      return send_query();
+    on_response_({.error = protocol::kNotCoordinator});
+  }
+
+  void handle_response(Response response) {
+    if (!call_->is_active()) return;
+    if (response.error == kOutdatedToken && ++attempt_count_ < kMaxAttemptCount) {
+      return request_version();
+    }
+    if constexpr (std::same_as<Query, CommitQuery>) {
+      if (response.error == protocol::kNoError) store_version(response.version);
+      if (response.error == kSupersededConnection) {
+        call_->get_connection().close_after_responses(
+            "the member has committed offsets on a newer connection");
+        response.error = protocol::kNotCoordinator;
+      }
+    }
+    on_response_(std::move(response));
+  }
+
+  CallPointer call_;
+  GroupId partition_;
+  Query query_;
+  Function<void(Response)> on_response_;
+  int attempt_count_ = 0;
+};
+
+}  // namespace vrlog::kafka
