@@ -20,7 +20,8 @@ from suite.results import Target
 from suite.stock_clients import measure_client_roll
 from suite.storage_cases import (measure_boot, measure_deletion, measure_read_bandwidth,
                                  measure_segments, measure_slow_disk)
-from suite.view_cases import measure_new_view, measure_slot, measure_stability
+from suite.view_cases import (measure_new_view, measure_silent_failures, measure_slot,
+                              measure_stability)
 
 RECORD_SIZE = 100
 # A Kafka batch of one such record.
@@ -280,6 +281,7 @@ CASES = {
     "backup-loss": Case(measure_backup_loss),
     "rack-loss": Case(measure_rack_loss),
     "new-view": Case(measure_new_view),
+    "silent-failure": Case(measure_silent_failures),
     "stability": Case(measure_stability),
     "slow-disk": Case(measure_slow_disk),
     "boot": Case(measure_boot),

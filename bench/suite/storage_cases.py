@@ -3,7 +3,8 @@
 import json
 import os
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 
 from faults.loop_disk import LoopDisk
@@ -112,6 +113,20 @@ def measure_deletion(experiment: Experiment) -> None:
     record_disturbance(experiment, load, undisturbed)
 
 
+@contextmanager
+def move_to_loop_disk(cluster: VrlogCluster, node_id: int) -> Iterator[LoopDisk]:
+    """Refills the node on a file system of its own. Stops the cluster on exit."""
+    with ExitStack() as cleanup:
+        cluster.wipe_node(node_id)
+        cluster.get_data_directory(node_id).rmdir()
+        disk = LoopDisk(cluster.get_data_directory(node_id), 2 << 30)
+        disk.mount()
+        cleanup.callback(disk.unmount)
+        cleanup.callback(cluster.stop_nodes)
+        cluster.rebuild_node(node_id)
+        yield disk
+
+
 def measure_slow_disk(experiment: Experiment) -> None:
     """Append latency while one node's writes take up to 50 ms. It needs root."""
     def delay_writes() -> None:
@@ -121,15 +136,8 @@ def measure_slow_disk(experiment: Experiment) -> None:
                 time.sleep(WRITE_DELAY_S)
             time.sleep(0.002)
 
-    node_id = NODE_IDS[-1]
-    with experiment.start_vrlog_cluster() as cluster, ExitStack() as cleanup:
+    with experiment.start_vrlog_cluster() as cluster:
         undisturbed = experiment.run_load(cluster, **FLEET_LOAD)
-        cluster.wipe_node(node_id)
-        cluster.get_data_directory(node_id).rmdir()
-        disk = LoopDisk(cluster.get_data_directory(node_id), 2 << 30)
-        disk.mount()
-        cleanup.callback(disk.unmount)
-        cleanup.callback(cluster.stop_nodes)
-        cluster.rebuild_node(node_id)
-        load = experiment.run_load(cluster, delay_writes, **FLEET_LOAD)
+        with move_to_loop_disk(cluster, NODE_IDS[-1]) as disk:
+            load = experiment.run_load(cluster, delay_writes, **FLEET_LOAD)
     record_disturbance(experiment, load, undisturbed)

@@ -3,14 +3,22 @@
 import os
 import signal
 import time
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 
+from faults import network
+from faults.namespaces import enter_network_namespace
+from harness.cluster import Cluster
 from suite.cluster import NODE_IDS, TOPIC, VrlogCluster
 from suite.disruption_cases import PEAK_LOAD, prepare_upgrade
-from suite.experiment import LARGE_BATCHES, MANY_CONNECTIONS, Experiment
-from suite.processes import poll_until
+from suite.experiment import LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT, Experiment
+from suite.processes import capture_output, pin_command, poll_until
+from suite.storage_cases import move_to_loop_disk
 
 CONTROL_GROUP = "0-0"
+FAILED_NODE_ID = 1
+SILENT_FAILURE_MAX_MS = 750
 
 
 def list_views(cluster: VrlogCluster) -> list[tuple[float, int, int]]:
@@ -37,23 +45,56 @@ def wait_for_views(cluster: VrlogCluster, groups: set[int], primaries: set[int],
     return max(find_first_views().values()) - initial_time
 
 
+def time_new_view(experiment: Experiment, cluster: VrlogCluster, label: str, max_ms: int,
+                  fault: AbstractContextManager[None]) -> None:
+    """fault disables FAILED_NODE_ID while it is entered."""
+    def inject_fault() -> None:
+        poll_until(lambda: len(list_led_groups(cluster, FAILED_NODE_ID)) * len(NODE_IDS)
+                   == PARTITION_COUNT, "balanced primaries")
+        groups = list_led_groups(cluster, FAILED_NODE_ID)
+        fault_time = time.time()
+        with fault:
+            seconds = wait_for_views(cluster, groups, set(NODE_IDS) - {FAILED_NODE_ID}, fault_time)
+        experiment.record_value(f"after {label}, ms", 1000 * seconds, ("<=", max_ms))
+
+    experiment.run_load(cluster, inject_fault, **PEAK_LOAD)
+
+
+@contextmanager
+def signal_node(cluster: VrlogCluster, signal_number: signal.Signals) -> Iterator[None]:
+    try:
+        os.kill(cluster.list_pids()[FAILED_NODE_ID - 1], signal_number)
+        yield
+    finally:
+        cluster.run_dev(cluster.generator_cpus, "kill", FAILED_NODE_ID)
+
+
 def measure_new_view(experiment: Experiment) -> None:
     """The time to a new view of all of a node's groups after SIGKILL and after SIGSTOP."""
-    def signal_node(node_id: int, signal_number: signal.Signals, max_ms: int) -> None:
-        groups = list_led_groups(cluster, node_id)
-        pid = cluster.list_pids()[node_id - 1]
-        signal_time = time.time()
-        try:
-            os.kill(pid, signal_number)
-            seconds = wait_for_views(cluster, groups, set(NODE_IDS) - {node_id}, signal_time)
-        finally:
-            cluster.run_dev(cluster.generator_cpus, "kill", node_id)
-        experiment.record_value(f"after {signal_number.name}, ms", 1000 * seconds, ("<=", max_ms))
-
-    for signal_number, max_ms in ((signal.SIGKILL, 50), (signal.SIGSTOP, 750)):
+    for signal_number, max_ms in ((signal.SIGKILL, 50), (signal.SIGSTOP, SILENT_FAILURE_MAX_MS)):
         with experiment.start_vrlog_cluster() as cluster:
-            experiment.run_load(cluster, partial(signal_node, 1, signal_number, max_ms),
-                                **PEAK_LOAD)
+            time_new_view(experiment, cluster, signal_number.name, max_ms,
+                          signal_node(cluster, signal_number))
+
+
+def measure_silent_failures(experiment: Experiment) -> None:
+    """The time to a new view after a node loses its peers or its disk stalls. It needs root."""
+    with enter_network_namespace(), experiment.start_vrlog_cluster() as cluster:
+        # The packet filter identifies a node by its group ID.
+        network.mark_connections(NODE_IDS)
+        for node_id in NODE_IDS:
+            cluster.run_dev(cluster.generator_cpus, "stop", node_id)
+            capture_output(*pin_command(
+                cluster.get_node_cpus(node_id), "setpriv", "--keep-groups",
+                f"--regid={network.BASE_GROUP_ID + node_id}", cluster.system.binary, "dev", "start",
+                "--dir", cluster.directory, node_id))
+        links = network.add_reverse_links(network.make_links([FAILED_NODE_ID], NODE_IDS))
+        time_new_view(experiment, cluster, "the loss of all peer packets", SILENT_FAILURE_MAX_MS,
+                      network.drop_packets(Cluster(cluster.directory, cluster.base_port), links))
+    with (experiment.start_vrlog_cluster() as cluster,
+          move_to_loop_disk(cluster, FAILED_NODE_ID) as disk):
+        time_new_view(experiment, cluster, "a disk stall", SILENT_FAILURE_MAX_MS,
+                      disk.block_writes())
 
 
 def measure_slot(experiment: Experiment) -> None:
