@@ -38,6 +38,8 @@ struct Peer {
   Op commit;
   // A lower bound, from the peer's last Entries message.
   Op first_cached_op;
+  // This replica's head at its last reply to the peer, if that reply ended below the head.
+  std::optional<Op> head_at_partial_reply;
   ReplicationStream stream;
 
   bool has_heartbeat() const { return heartbeat.sequence != 0; }

@@ -295,6 +295,7 @@ class Replica {
 
   // replica_catch_up.cpp
   void fetch_entries();
+  Op choose_last_reply_op(const Peer& peer, Op first_op) const;
   void request_state_transfer(NodeId donor);
   std::optional<format::EntryId> find_missing_entry() const;
   NodeId choose_source(absl::FunctionRef<bool(const Peer&)> is_suitable) const;

@@ -4,6 +4,16 @@
 #include "vsr/replica.h"
 
 namespace vrlog::vsr {
+namespace {
+
+// A receiver processes a reply in one event-loop iteration, which delays the other groups of its
+// shard. While the group serves, a reply has at most this many entries, plus kCatchUpFactor times
+// those appended since the previous reply. The gap therefore closes at any rate and round-trip
+// time.
+constexpr std::uint64_t kBaseReplyEntryCount = 64;
+constexpr std::uint64_t kCatchUpFactor = 4;
+
+}  // namespace
 
 std::optional<format::EntryId> Replica::find_missing_entry() const {
   for (const auto* target : {&current_.target, &recorded_head_, &lost_head_}) {
@@ -88,6 +98,17 @@ void Replica::request_entries(NodeId source, Op first_op, std::optional<format::
                                   .missing = missing});
 }
 
+Op Replica::choose_last_reply_op(const Peer& peer, Op first_op) const {
+  const Op head = log_.get_head().op;
+  const StartView* start_view = is_backup() ? find_start_view() : nullptr;
+  const bool is_serving =
+      start_view != nullptr ? start_view->is_serving && !suspects_primary() : announced_.is_serving;
+  if (!is_serving || first_op > head) return head;
+  const std::uint64_t appended_count =
+      head - std::min(head, peer.head_at_partial_reply.value_or(head));
+  return first_op + (kBaseReplyEntryCount - 1 + (kCatchUpFactor * appended_count));
+}
+
 void Replica::receive_message(NodeId sender, const GetEntries& request) {
   if (is_diverged_) return;
   const Op head = log_.get_head().op;
@@ -111,10 +132,16 @@ void Replica::receive_message(NodeId sender, const GetEntries& request) {
     }
     std::ranges::reverse(reply.entries);
   } else {
+    Peer* peer = peers_.find_peer(sender);
+    const Op last_op = peer != nullptr ? choose_last_reply_op(*peer, request.first_op) : head;
     Op op = request.first_op;
-    while (add_entry(log_.find_entry(op))) ++op;
+    while (op <= last_op && add_entry(log_.find_entry(op))) ++op;
+    if (peer != nullptr) {
+      const bool is_partial = op <= head && !reply.entries.empty();
+      peer->head_at_partial_reply = is_partial ? std::optional(head) : std::nullopt;
+    }
     // The next Prepare follows this reply without a gap, which ends the peer's catch-up.
-    if (Peer* peer = peers_.find_peer(sender); peer != nullptr && is_primary() && op > head) {
+    if (peer != nullptr && is_primary() && op > head) {
       peer->stream.sent = head;
       peer->stream.window_start = log_.get_position(head);
     }

@@ -89,6 +89,33 @@ TEST_F(NormalOperation, CatchesUpUnderLoadFromTheCacheOrByStateTransfer) {
   }
 }
 
+// Starts node 3, and returns the largest number of entries that it fetches in one event.
+std::uint64_t measure_largest_reply(SimulatedGroup& group) {
+  const Op commit = group.checker.get_commit();
+  group.get_node(kNode3).start_process();
+  std::uint64_t previous_count = 0;
+  std::uint64_t largest_count = 0;
+  const auto has_caught_up = [&] {
+    const Replica& replica = group.get_replica(kNode3);
+    const std::uint64_t count = replica.get_statistics().fetched_entry_count;
+    largest_count = std::max(largest_count, count - std::exchange(previous_count, count));
+    return replica.get_applied_id().op >= commit;
+  };
+  EXPECT_TRUE(group.run_until(has_caught_up, 10s));
+  return largest_count;
+}
+
+TEST_F(NormalOperation, LimitsCatchUpRepliesOnlyWhileTheGroupServes) {
+  for (const bool has_majority : {true, false}) {
+    SimulatedGroup& group = start_group({.cache_size = 1 << 20});
+    group.kill_process(kNode3);
+    commit_commands(1000);
+    if (!has_majority) group.kill_process(kNode2);
+    const std::uint64_t largest_count = measure_largest_reply(group);
+    EXPECT_TRUE(has_majority ? largest_count == 64 : largest_count >= 1000) << largest_count;
+  }
+}
+
 TEST_F(NormalOperation, ChangesTheFormatInBothDirections) {
   SimulatedGroup& group = start_group();
   for (const FormatVersion version : {FormatVersion{2}, format::kFormat1}) {
