@@ -17,11 +17,23 @@ namespace vrlog::node {
 namespace {
 
 // A checkpoint only shortens the successor's boot, so a slow one is not awaited.
-constexpr Duration kFinalCheckpointTimeout = 1s;
+constexpr Duration kFinalCheckpointTimeout = 1400ms;
 
 Buffer find_node_file(const storage::DataDirectory& directory, std::string_view name) {
   const auto found = directory.files.find(std::string(name));
   return found == directory.files.end() ? Buffer() : found->second.content;
+}
+
+void start_final_checkpoints(Shard& shard) {
+  // The clients of a group that no other member has taken over wait until the successor has booted.
+  bool is_urgent = false;
+  shard.get_replicas()->for_each_replica(
+      [&](const HostedReplica& replica) { is_urgent |= replica.is_leading(); });
+  shard.get_replicas()->for_each_replica([is_urgent](HostedReplica& replica) {
+    replica.stop_admitting();
+    if (is_urgent) return replica.get_checkpointer().request_checkpoint();
+    replica.get_checkpointer().schedule_checkpoint();
+  });
 }
 
 class RunningNode final : public Node, NodeServices, control::AgentHost {
@@ -120,6 +132,16 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
         });
   }
 
+  void prepare_forwarding(Task on_done) override {
+    shards_.query_all(std::mem_fn(&Shard::list_replica_peers),
+                      [this, on_done = std::move(on_done)](const auto& peers_by_shard) mutable {
+                        std::vector<NodeId> nodes;
+                        for (const auto& peers : peers_by_shard)
+                          nodes.insert(nodes.end(), peers.begin(), peers.end());
+                        open_request_lanes(std::move(nodes), std::move(on_done));
+                      });
+  }
+
   void drain_primaries(Duration timeout, Function<void(Result<>)> on_done) override {
     set_draining(true);
     waiter_.wait_until(check_drained, timeout, std::move(on_done));
@@ -132,12 +154,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void release_storage(Task on_released) override {
-    shards_.post_to_all([](Shard& shard) {
-      shard.get_replicas()->for_each_replica([](HostedReplica& replica) {
-        replica.stop_admitting();
-        replica.get_checkpointer().request_checkpoint();
-      });
-    });
+    shards_.post_to_all(&start_final_checkpoints);
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();
       all_shards_.run_on_all(std::mem_fn(&Shard::release_storage),
@@ -224,6 +241,15 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void call_agent(Function<void(control::Agent&)> task) override {
     loop_.post_task([this, task = std::move(task)]() mutable { task(*agent_); });
+  }
+
+  void open_request_lanes(std::vector<NodeId> nodes, Task on_done) override {
+    auto connect_shard = [nodes = std::move(nodes)](Shard& shard, Task on_shard_done) {
+      shard.get_router().get_liveness_checker().check_nodes(nodes, std::move(on_shard_done));
+    };
+    loop_.post_task([this, connect_shard, on_done = std::move(on_done)]() mutable {
+      all_shards_.run_on_all(connect_shard, std::move(on_done));
+    });
   }
 
   void report_disk_rollback(std::string reason) override {

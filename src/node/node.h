@@ -53,6 +53,10 @@ class Node {
 
   virtual void collect_statistics(Function<void(NodeStatistics)> on_done) = 0;
 
+  // Opens the request lane from every shard to the nodes that share a group with this one, so that
+  // no forwarded request waits for a handshake. A silent node delays on_done by at most 200 ms.
+  virtual void prepare_forwarding(Task on_done) = 0;
+
   // Hands over all primaries, and declines to lead until cancel_drain. Clients are still served, by
   // forwarding. Reports kTimeout if a group that has other members is still led from here.
   virtual void drain_primaries(Duration timeout, Function<void(Result<>)> on_done) = 0;

@@ -149,6 +149,14 @@ std::vector<NodeId> Shard::list_candidates(GroupId group) {
   return candidates;
 }
 
+std::vector<NodeId> Shard::list_replica_peers() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : view_.metadata->nodes) {
+    if (network_->is_connected(id, net::Lane::kReplication)) nodes.push_back(id);
+  }
+  return nodes;
+}
+
 void Shard::check_peers(Task on_done) {
   // In a larger cluster, only the nodes that share a group with this shard are checked.
   constexpr std::size_t kMaxFullyCheckedNodeCount = 16;

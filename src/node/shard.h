@@ -37,10 +37,13 @@ class Shard final : net::PeerHost, RequestHandler {
   const ClusterView& get_view() const { return view_; }
   net::PeerNetwork& get_network() { return *network_; }
   RequestExchange& get_exchange() { return exchange_; }
+  Router& get_router() { return router_; }
   ReplicaCaller& get_caller() { return caller_; }
   KafkaBackend& get_backend() { return backend_; }
   kafka::Server& get_server() { return *server_; }
   ShardStatistics get_statistics() const;
+  // Returns the nodes that this shard has a replication connection to.
+  std::vector<NodeId> list_replica_peers() const;
   // The limit of this shard's own WAL. A frontend has none, and is given that of a shard.
   std::size_t get_max_command_size() const { return max_command_size_; }
   void set_max_command_size(std::size_t size) { max_command_size_ = size; }

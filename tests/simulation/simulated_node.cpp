@@ -115,6 +115,7 @@ void SimulatedNode::release_storage(bool has_successor, Function<void(node::Node
   if (options_.replica.cold_start_quorum == vsr::ColdStartQuorum::kStrict)
     scheduler_.schedule_event(kStopTimeout, [process = process_] { process->kill_process(); });
   post_call([has_successor, on_released = std::move(on_released)](node::Node& node) mutable {
+    node.prepare_forwarding([] {});
     node.drain_primaries(
         1s, [&node, has_successor, on_released = std::move(on_released)](const Result<>&) mutable {
           if (!has_successor) node.redirect_clients();

@@ -111,7 +111,13 @@ Result<> NodeRuntime::start_accepting_clients() {
       kCallTimeout, [](Node& node, auto on_done) { on_done(node.start_accepting_clients()); });
 }
 
+Result<> NodeRuntime::prepare_forwarding() {
+  return wait_for_call<void>(kCallTimeout,
+                             [](Node& node, auto on_done) { node.prepare_forwarding(on_done); });
+}
+
 Result<> NodeRuntime::drain_primaries() {
+  TRY(prepare_forwarding());
   return wait_for_call<void>(
       kCallTimeout, [](Node& node, auto on_done) { node.drain_primaries(kDrainTimeout, on_done); });
 }

@@ -48,6 +48,7 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   TRY(runtime.boot_node());
   TRY(runtime.start_admin_server());
   bool is_caught_up = runtime.wait_until_caught_up(kWarmUpTimeout).has_value();
+  TRY(runtime.prepare_forwarding());
   TRY(runtime.start_accepting_clients());
   runtime.get_listeners().close_unused_listeners();
   publish_process_id(runtime.get_config());

@@ -3,6 +3,13 @@
 #include "node/replica/hosted_replica.h"
 
 namespace vrlog::node {
+namespace {
+
+constexpr Duration kCheckpointSpacing = 13ms;
+// The delays of a shard with more replicas wrap around, to times between the earlier ones.
+constexpr Duration kMaxCheckpointDelay = 400ms;
+
+}  // namespace
 
 storage::VersionedContent encode_checkpoint(const ReplicaSnapshot& snapshot) {
   const FormatVersion version = snapshot.protocol_state.format_version;
@@ -30,6 +37,19 @@ void Checkpointer::request_checkpoint() {
   if (!lifetime_) return;
   is_requested_ = true;
   context_.loop.defer_task(lifetime_->guard_callback([this] { start_checkpoint(); }));
+}
+
+void Checkpointer::schedule_checkpoint() {
+  if (replica_.get_protocol().get_applied_id().op == started_op_) return;
+  if (std::exchange(is_scheduled_, true)) return;
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  const MonotonicTime start_time = std::max(now, context_.next_scheduled_checkpoint_time);
+  context_.next_scheduled_checkpoint_time = start_time + kCheckpointSpacing;
+  delay_timer_ = context_.loop.create_timer([this] {
+    is_scheduled_ = false;
+    request_checkpoint();
+  });
+  delay_timer_->start_timer((start_time - now) % kMaxCheckpointDelay);
 }
 
 void Checkpointer::start_checkpoint() {

@@ -14,6 +14,9 @@ class Checkpointer {
   // Starts a checkpoint after this iteration, or after the one in progress, if any entry is
   // unsaved.
   void request_checkpoint();
+  // The same after less than 400 ms. Use it where all replicas of a shard checkpoint together:
+  // their syncs would otherwise delay every WAL write on the device.
+  void schedule_checkpoint();
   // Makes a peer's snapshot, which the state machine has loaded, the protocol's applied state.
   void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);
   void cancel_checkpoints() { lifetime_.reset(); }
@@ -23,7 +26,7 @@ class Checkpointer {
   void record_applied_command() { has_new_command_ = true; }
   void handle_state_durable();
 
-  bool is_busy() const { return is_requested_ || is_durability_pending_; }
+  bool is_busy() const { return is_scheduled_ || is_requested_ || is_durability_pending_; }
   // While true, the state machine is ahead of the protocol, and no snapshot may be saved.
   bool is_installing() const { return is_installing_; }
 
@@ -39,9 +42,11 @@ class Checkpointer {
   MonotonicTime next_checkpoint_time_;
   std::uint32_t write_count_ = 0;
   bool has_new_command_ = false;
+  bool is_scheduled_ = false;
   bool is_requested_ = false;
   bool is_installing_ = false;
   bool is_durability_pending_ = false;
+  std::unique_ptr<io::Timer> delay_timer_;
   std::optional<Lifetime> lifetime_;
 };
 

@@ -280,7 +280,7 @@ void HostedReplica::apply_entries() {
                              get_time());
     } else if (entry->kind == format::EntryKind::kSetFormat) {
       format_change_op_ = entry->op;
-      checkpointer_.request_checkpoint();
+      checkpointer_.schedule_checkpoint();
     }
     proposals_.resolve_proposals(entry->prepared_in, entry->get_id());
   }

@@ -147,6 +147,15 @@ void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
 
 void PrimaryDuties::reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
                                       Duration delay, MonotonicTime now) {
+  if (preferred != nullptr && preferred->id != options_.node_id &&
+      preferred->id != prepared_node_ &&
+      std::ranges::any_of(progress, [&](const vsr::ReplicaProgress& peer) {
+        return peer.identity.node == preferred->id && peer.is_reachable &&
+               (peer.is_willing_to_lead || !peer.is_voting);
+      })) {
+    prepared_node_ = preferred->id;
+    owner_.prepare_handover(prepared_node_);
+  }
   const bool is_ready = preferred != nullptr && preferred->id != options_.node_id &&
                         preferred->can_lead() &&
                         std::ranges::any_of(progress, [&](const vsr::ReplicaProgress& peer) {

@@ -10,8 +10,8 @@ namespace vrlog::node {
 // and preferred primary. It exists while the replica is the primary of one view.
 class PrimaryDuties {
  public:
-  PrimaryDuties(const NodeOptions& options, HostedReplica& replica)
-      : options_(options), replica_(replica) {}
+  PrimaryDuties(const NodeOptions& options, ReplicaOwner& owner, HostedReplica& replica)
+      : options_(options), owner_(owner), replica_(replica) {}
 
   void reconcile_group(const control::ClusterMetadata& metadata, MonotonicTime now);
 
@@ -33,11 +33,14 @@ class PrimaryDuties {
                          Duration delay, MonotonicTime now);
 
   const NodeOptions& options_;
+  ReplicaOwner& owner_;
   HostedReplica& replica_;
   control::GroupReport report_;
   MonotonicTime next_size_report_time_ = MonotonicTime::min();
   std::optional<MonotonicTime> isolated_since_;
   std::optional<MonotonicTime> preferred_ready_since_;
+  // The last node that was passed to prepare_handover.
+  NodeId prepared_node_;
 
   control::MetadataVersion builds_version_;
   Checksum member_builds_;

@@ -21,6 +21,8 @@ class ReplicaOwner {
   virtual void handle_primary_change(HostedReplica& replica) = 0;
   // Resumes the ticks and heartbeats of a quiescent replica.
   virtual void activate_replica(GroupId group) = 0;
+  // node is about to become the primary of a group that this node leads.
+  virtual void prepare_handover(NodeId node) = 0;
   virtual bool has_node_failed(NodeId node) = 0;
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -41,6 +43,7 @@ struct ReplicaContext {
   std::size_t max_command_size = 0;
   // Until this time, the topic settings count as confirmed by the control group.
   MonotonicTime settings_deadline = MonotonicTime::min();
+  MonotonicTime next_scheduled_checkpoint_time = MonotonicTime::min();
   TransferStatistics statistics;
 };
 

@@ -118,6 +118,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void watch_wal_sequence(GroupId group, storage::WalSequence sequence) override;
   void handle_primary_change(HostedReplica& replica) override;
   void activate_replica(GroupId group) override { active_groups_.insert(group); }
+  void prepare_handover(NodeId node) override {
+    dependencies_.node.open_request_lanes({node}, [] {});
+  }
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
   std::vector<GroupId> select_groups(bool ends_period);
