@@ -1,11 +1,13 @@
 """`vrlog node upgrade` and signals, when no process fails."""
 
 import os
+import resource
 import shutil
 import signal
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -39,6 +41,13 @@ def test_single_node_keeps_its_clients(start_cluster, second_binary):
         load.wait_for_progress()
         total = load.finish_and_check()["total"]
     assert total["error_count"] == 0, total["errors"]
+
+
+def test_descriptor_table_does_not_grow_under_clients(shared_cluster):
+    """Each growth would stall the shards, also while a successor receives the client sockets."""
+    status = Path(f"/proc/{shared_cluster.get_pid(1)}/status").read_text()
+    table_size = int(status.partition("FDSize:")[2].split()[0])
+    assert table_size >= min(100_000, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
 
 
 def test_failed_preflight_leaves_node_running(cluster, second_binary):

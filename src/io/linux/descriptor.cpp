@@ -1,5 +1,6 @@
 #include "io/linux/descriptor.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -9,6 +10,9 @@
 
 namespace vrlog::io {
 namespace {
+
+// It takes 1 MiB of kernel memory.
+constexpr rlim_t kDescriptorTableSize = 1 << 17;
 
 ErrorCode classify_error(int error_number) {
   switch (error_number) {
@@ -53,7 +57,12 @@ std::uint64_t raise_descriptor_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised{.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
-  return ::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+  if (::setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
+  // Once a process has a second thread, each doubling of its descriptor table waits for an RCU grace
+  // period, and blocks every thread that opens a descriptor for tens of milliseconds.
+  const auto last_number = static_cast<int>(std::min(limit.rlim_cur, kDescriptorTableSize) - 1);
+  const Descriptor last_descriptor(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_number));
+  return limit.rlim_cur;
 }
 
 }  // namespace vrlog::io
