@@ -119,6 +119,11 @@ Command make_node_command() {
         "Cancel a drain or an unfinished decommission.",
         {id},
         make_line_printer("Node {node_id} is active.")},
+       {"node.confirm_restore",
+        "Resume the one-member groups of the restored node at --admin. This forks any group that "
+        "has grown or moved since the copy was made.",
+        {},
+        make_line_printer("Confirmed {replica_count} waiting replicas.")},
        {"node.decommission",
         "Move all replicas off a node, alive or not, and remove it.",
         {id, force},

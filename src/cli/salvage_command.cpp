@@ -90,15 +90,23 @@ Result<> prepare_target(KafkaClient& client, const Arguments& arguments, const J
                     partition, name, end_offset);
 }
 
-// Returns false if the partition stays unsealed because the control group has no quorum.
-Result<bool> seal_source(AdminClient& client, const Arguments& arguments, const Json& source,
-                         const Json& partition) {
-  if (partition.at("is_sealed")) return true;
-  if (!source.value("has_control_quorum", true)) return false;
-  TRY(client.call_operation("partition.seal", {{"topic", partition.at("topic")},
-                                               {"partition", partition.at("partition")},
-                                               {"force", arguments.is_enabled("--force")}}));
-  return true;
+// Returns the nodes whose replicas have not confirmed the seal.
+Result<Json> seal_source(AdminClient& client, const Arguments& arguments, const Json& source,
+                         const Json& partition, const Json& surviving_nodes) {
+  Json request{{"topic", partition.at("topic")},
+               {"partition", partition.at("partition")},
+               {"force", arguments.is_enabled("--force")}};
+  if (source.value("has_control_quorum", true))
+    return TRY(client.call_operation("partition.seal", request)).at("unsealed_nodes");
+  if (!request.at("force") && !partition.at("is_sealed") &&
+      2 * surviving_nodes.size() > partition.at("replicas").size()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the replicas on nodes {} may be a majority, and sealing cannot be undone; "
+                      "use --force to seal them",
+                      format_value(surviving_nodes));
+  }
+  request["force"] = true;
+  return TRY(client.call_operation("partition.seal_replicas", request)).at("unsealed_nodes");
 }
 
 Result<> copy_records(SurvivorReader& reader, RecordPacker packer) {
@@ -131,10 +139,14 @@ void print_report(const Json& report) {
         "acknowledged.");
   }
   print_line("Acknowledged records from offset {end_offset} on, if there were any, are missing.");
-  print_line(report.at("is_sealed")
-                 ? "The old partition is sealed."
-                 : "The old partition is not sealed, because the control group has no quorum. If "
-                   "the quorum returns, run `vrlog partition seal`.");
+  print_line(
+      report.at("unsealed_nodes").empty()
+          ? "Every replica of the old partition is sealed."
+          : "The old partition is sealed, except on nodes {unsealed_nodes}. Before clients "
+            "reach those nodes again, let them reach a sealed replica or the control group.");
+  if (!report.at("is_sealed")) {
+    print_line("The control group has no quorum. If it returns, run `vrlog partition seal`.");
+  }
 }
 
 Result<> run_salvage(const Arguments& arguments) {
@@ -154,7 +166,8 @@ Result<> run_salvage(const Arguments& arguments) {
   Producer producer(client, arguments.get_text("--to"));
   TRY(producer.acquire_producer_id());
   // Sealing is permanent, so it follows every check that can fail.
-  const bool is_sealed = TRY(seal_source(admin, arguments, source, partition));
+  const Json unsealed_nodes = TRY(
+      seal_source(admin, arguments, source, partition, reader.make_report().at("surviving_nodes")));
 
   const auto to_partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
   const std::size_t max_message_size =
@@ -162,11 +175,13 @@ Result<> run_salvage(const Arguments& arguments) {
   TRY(copy_records(reader,
                    {producer, to_partition, std::min(kMaxBatchSize, max_message_size / 2)}));
   Json report = reader.make_report();
-  report.update({{"topic", name},
-                 {"partition", index},
-                 {"to_topic", arguments.get_text("--to")},
-                 {"to_partition", to_partition},
-                 {"is_sealed", is_sealed}});
+  report.update(
+      {{"topic", name},
+       {"partition", index},
+       {"to_topic", arguments.get_text("--to")},
+       {"to_partition", to_partition},
+       {"is_sealed", partition.at("is_sealed") || source.value("has_control_quorum", true)},
+       {"unsealed_nodes", unsealed_nodes}});
   print_result(arguments, report, print_report);
   return {};
 }

@@ -107,7 +107,9 @@ Command make_partition_command() {
         make_line_printer("Partition {partition} of {topic} is on nodes {target_nodes}."),
         call_until_complete, "1d"},
        {"partition.seal", "Make a partition that has lost its majority permanently read-only.",
-        seal_parameters, make_line_printer("Sealed partition {partition} of {topic}.")}});
+        seal_parameters,
+        make_line_printer("Sealed partition {partition} of {topic}. Replicas that did not answer: "
+                          "{unsealed_nodes}.")}});
   group.subcommands.push_back(make_salvage_command());
   return group;
 }

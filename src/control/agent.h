@@ -97,6 +97,8 @@ class Agent {
   virtual std::shared_ptr<const ClusterMetadata> get_metadata() const = 0;
   // Returns the control primary that this process is registered with now, or NodeId{}.
   virtual NodeId get_control_primary() const = 0;
+  // Returns the other control nodes, if a peer has named them from newer metadata than this node's.
+  virtual std::vector<NodeId> list_later_control_nodes() const = 0;
   virtual AgentStatistics get_statistics() const = 0;
 
   // Call it when a local replica starts to serve as primary and whenever the report changes; for

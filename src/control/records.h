@@ -95,6 +95,9 @@ struct Assignment {
   FormatVersion founding_format_version = format::kFormat1;
   // The partition was given up for salvage. It must never accept another append.
   bool is_sealed = false;
+  // The targets changed while the only member was moving. It may have committed that move, so an
+  // old copy of its disk must not resume the epoch. The next membership clears this.
+  bool has_abandoned_move = false;
 
   bool has_target(NodeId node) const { return std::ranges::count(target_nodes, node) > 0; }
   bool includes_node(NodeId node) const {
@@ -109,6 +112,7 @@ struct Assignment {
     field("target_nodes", self.target_nodes);
     field("founding_format_version", self.founding_format_version);
     field("is_sealed", self.is_sealed);
+    field("has_abandoned_move", self.has_abandoned_move);
   }
 };
 

@@ -71,6 +71,8 @@ struct DurableState {
   // No stored entry has an end_offset above this limit. It never decreases.
   Offset offset_limit;
   LogDamage damage;
+  // The group has been given up for salvage. It is never cleared.
+  bool is_sealed = false;
 
   bool operator==(const DurableState&) const = default;
 
@@ -86,6 +88,7 @@ struct DurableState {
     field("checkpoint", self.checkpoint);
     field("offset_limit", self.offset_limit);
     field("damage", self.damage);
+    field("is_sealed", self.is_sealed);
   }
 };
 

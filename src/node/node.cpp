@@ -9,7 +9,8 @@
 #include "node/format_levels.h"
 #include "node/load_meter.h"
 #include "node/node_status.h"
-#include "node/replica_read.h"
+#include "node/restore_confirmation.h"
+#include "node/salvage_operations.h"
 #include "node/schemas.h"
 #include "node/shard_conditions.h"
 
@@ -111,6 +112,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                   AdminCallback on_done) override {
     if (operation == "node.status") {
       collect_node_status(shards_, options_, *agent_, std::move(on_done));
+    } else if (operation == "node.confirm_restore") {
+      confirm_restore(shards_, *agent_, std::move(on_done));
+    } else if (operation == "partition.seal") {
+      seal_partition(get_shard(0).get_caller(), *agent_, arguments, std::move(on_done));
+    } else if (operation == "partition.seal_replicas") {
+      seal_replicas(get_shard(0).get_caller(), *agent_->get_metadata(), arguments,
+                    std::move(on_done));
     } else if (operation == "cluster.verify") {
       verifier_->verify_cluster(std::move(on_done));
     } else if (operation == "partition.read_replica") {

@@ -299,6 +299,9 @@ void Shard::handle_message(const net::FrameSource& /*source*/, ReplicaCallReply 
 void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle& message) {
   if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message)) return;
   storage_->replicas.record_message(source.peer.node_id);
+  // Old metadata may name no node that is still in the cluster.
+  if (view_.metadata->find_node(source.peer.node_id) == nullptr)
+    node_.call_agent([peer = source.peer](control::Agent& agent) { agent.handle_connected(peer); });
   // With unequal shard counts, the groups of the sending shard are on any local shard.
   for (std::uint32_t index = 0; message.shard_count != position_.count && index < position_.count;
        ++index) {

@@ -44,7 +44,9 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
       std::cmp_not_equal(batch.get_record_count(), request.offset_count)) {
     return responder.send_reply(AppendReply{.status = Status::kInvalidRequest});
   }
-  const bool can_append = !context_.config.is_sealed && !is_waiting_for_space();
+  // A duplicate is refused too, because the salvaged copy may lack its original.
+  if (context_.host.is_sealed()) return refuse_batch(batch, responder);
+  const bool can_append = !is_waiting_for_space();
   Verdict verdict = can_append ? Verdict::kAppend : Verdict::kRefuse;
   if (batch.is_idempotent()) verdict = context_.state.producers.admit_batch(batch, can_append);
   switch (verdict) {
@@ -84,13 +86,13 @@ void AppendHandler::handle_tick() {
 }
 
 Status AppendHandler::get_refusal_status() const {
-  if (context_.config.is_sealed) return Status::kSealed;
+  if (context_.host.is_sealed()) return Status::kSealed;
   return is_waiting_for_space() ? Status::kStorageError : Status::kRetry;
 }
 
 void AppendHandler::refuse_batch(BatchView batch, Responder& responder) {
   ++context_.statistics.refused_batches;
-  has_unsequenced_refusal_ |= !batch.is_idempotent() && !context_.config.is_sealed;
+  has_unsequenced_refusal_ |= !batch.is_idempotent() && !context_.host.is_sealed();
   responder.send_reply(AppendReply{.status = get_refusal_status()});
 }
 

@@ -16,8 +16,6 @@ struct TopicConfig {
   std::int64_t segment_bytes = std::int64_t{256} << 20U;
   std::int64_t segment_ms = 7 * kMillisecondsPerDay;
   TimestampType timestamp_type = TimestampType::kCreateTime;
-  // The partition was given up for salvage, and accepts no new batch.
-  bool is_sealed = false;
 
   bool operator==(const TopicConfig&) const = default;
 };

@@ -31,6 +31,7 @@ format::DurableState make_reincarnated_state(const format::DurableState& previou
   state.log_head = previous.checkpoint.entry;
   state.commit = previous.checkpoint.entry.op;
   state.offset_limit = previous.offset_limit;
+  state.is_sealed = previous.is_sealed;
   return state;
 }
 

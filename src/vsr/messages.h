@@ -105,6 +105,8 @@ struct Heartbeat {
   bool can_acknowledge = false;
   // The sender stores entries only while the group has no majority without it.
   bool is_disk_full = false;
+  // See Replica::seal_group.
+  bool is_sealed = false;
   VoteScope vote_scope = VoteScope::kAllMembers;
   Candidacy candidacy = Candidacy::kIneligible;
   format::EntryId commit;
@@ -131,6 +133,7 @@ struct Heartbeat {
     field("requests_view_change", self.requests_view_change);
     field("can_acknowledge", self.can_acknowledge);
     field("is_disk_full", self.is_disk_full);
+    field("is_sealed", self.is_sealed);
     field("vote_scope", self.vote_scope);
     field("candidacy", self.candidacy);
     field("commit", self.commit);

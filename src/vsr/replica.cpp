@@ -32,6 +32,7 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       // A disk that is rolled back to before a replica existed founds it a second time.
       is_confirmed_(boot.is_new &&
                     (options.cold_start_quorum != ColdStartQuorum::kStrict || !is_member())),
+      is_sealed_(boot.durable.is_sealed),
       view_floor_(view_),
       writes_(std::move(boot.durable)),
       peers_(identity_.node, boot_id_) {
@@ -201,7 +202,8 @@ format::DurableState Replica::make_durable_state() const {
       .commit = commit_,
       .checkpoint = checkpoint_,
       .offset_limit = offset_limit_,
-      .damage = {.is_head_unknown = is_head_unknown_, .is_restored = is_restored_}};
+      .damage = {.is_head_unknown = is_head_unknown_, .is_restored = is_restored_},
+      .is_sealed = is_sealed_};
   if (recorded_head_) {
     state.log_head = recorded_head_->head;
     state.commit = std::max(recorded_commit_, checkpoint_.entry.op);

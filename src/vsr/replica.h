@@ -123,14 +123,21 @@ class Replica {
   void add_membership_hint(const format::Membership& membership, MonotonicTime now);
   // A peer has proved that this disk is an old copy.
   void mark_restored(MonotonicTime now);
-  // The disk is restored and this replica is its epoch's only member, so no other member can tell
-  // it that the epoch has ended. It stays recovering until the host calls confirm_epoch.
+  // The disk is or may be an old copy, and this replica is its epoch's only member, so no other
+  // member can tell it that the epoch has ended. It starts no view until the host calls
+  // confirm_epoch. With ColdStartQuorum::kMajority and no evidence of a restore, the wait also ends
+  // after boot_wait.
   bool needs_epoch_confirmation() const;
   // Since this boot, the host has learned that the group never left the replica's present epoch.
   void confirm_epoch(MonotonicTime now);
   // The disk is restored and the group serves without this replica. The host replaces it with a
   // Replica built from make_reincarnated_state.
   bool needs_new_incarnation() const;
+  bool is_restored() const { return is_restored_; }
+  // Sets a permanent flag that needs no quorum, is stored in the durable record and spreads to
+  // every peer. A primary has it before it counts another vote or acknowledgement of this replica.
+  void seal_group(MonotonicTime now);
+  bool is_sealed() const { return is_sealed_; }
 
   // Status.
 
@@ -185,6 +192,7 @@ class Replica {
     bool requests_view_change = false;
     bool can_acknowledge = false;
     bool is_disk_full = false;
+    bool is_sealed = false;
     VoteScope vote_scope = VoteScope::kAllMembers;
     Candidacy candidacy = Candidacy::kIneligible;
     std::optional<DoViewChange> vote;
@@ -219,6 +227,7 @@ class Replica {
     return is_confirmed_ && commit_ == Op{} && view_ == format::EpochView{};
   }
   bool is_recovering() const { return is_head_unknown_ || is_restored_; }
+  bool may_have_forgotten_views() const { return !is_confirmed_ || is_restored_; }
   bool has_holes() const { return recorded_head_ || lost_head_; }
   bool is_view_durable() const { return writes_.get_durable_view() == view_; }
   // The condition for sending StartView, Prepare and PrepareOk.
@@ -291,6 +300,7 @@ class Replica {
   std::size_t count_reported_members() const;
   bool is_above_view_floor() const;
   bool may_join_view() const;
+  void mark_sealed();
   void stop_diverged_replica(NodeId node, Op op);
 
   // replica_catch_up.cpp
@@ -355,6 +365,7 @@ class Replica {
   // The replica is new, or has joined a view since it booted.
   bool is_confirmed_;
   bool is_diverged_ = false;
+  bool is_sealed_;
   // The highest view that this replica had at boot or that a peer first reported afterwards. A
   // view above it began after the boot.
   format::EpochView view_floor_;

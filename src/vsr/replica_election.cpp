@@ -46,6 +46,8 @@ Candidacy Replica::get_candidacy() const {
   if (!is_member() || is_diverged_ || is_disk_stalled() || !reaches_voting_quorum()) {
     return Candidacy::kIneligible;
   }
+  // No view of this epoch is above view_floor_, so each one that it started would fail at once.
+  if (may_have_forgotten_views() && view_floor_.epoch > view_.epoch) return Candidacy::kIneligible;
   const std::size_t backup_count = peers_.count_peers([](const Peer& peer) {
     return peer.is_connected_member() && peer.heartbeat.can_acknowledge;
   });

@@ -14,6 +14,7 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
   const auto [peer, needs_reply] = peers_.record_heartbeat(sender, heartbeat, now_);
   if (peer == nullptr) return;
   needs_advance_ = true;
+  if (heartbeat.is_sealed) mark_sealed();
   if (peer->is_fresh() && !peer->has_reported_view) {
     peer->has_reported_view = true;
     view_floor_ = std::max(view_floor_, heartbeat.view);
@@ -77,6 +78,7 @@ Replica::Announcement Replica::make_announcement() const {
           .requests_view_change = requests_view_change(),
           .can_acknowledge = can_acknowledge(),
           .is_disk_full = is_disk_full_,
+          .is_sealed = is_sealed_,
           .vote_scope = get_vote_scope(),
           .candidacy = get_candidacy(),
           .vote = make_vote(),
@@ -102,6 +104,7 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .requests_view_change = announced_.requests_view_change,
                       .can_acknowledge = announced_.can_acknowledge,
                       .is_disk_full = announced_.is_disk_full,
+                      .is_sealed = is_sealed_,
                       .vote_scope = announced_.vote_scope,
                       .candidacy = announced_.candidacy,
                       .commit = log_.get_id(commit_),

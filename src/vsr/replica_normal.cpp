@@ -149,6 +149,8 @@ void Replica::advance_backup() {
 void Replica::send_prepare_ok() {
   const NodeId primary = get_view_primary().node;
   if (!is_operating() || primary == identity_.node) return;
+  // Until the primary has the seal, only the heartbeats that carry it acknowledge.
+  if (is_sealed_ && !find_primary_peer()->heartbeat.is_sealed) return;
   send_message(primary, PrepareOk{.group = group_,
                                   .incarnation = identity_.incarnation,
                                   .view = view_,

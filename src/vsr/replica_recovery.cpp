@@ -75,8 +75,11 @@ bool Replica::is_above_view_floor() const {
 }
 
 bool Replica::needs_epoch_confirmation() const {
-  return is_restored_ && membership_.members.size() == 1 && is_member() &&
-         confirmed_epoch_ != membership_.epoch;
+  if (membership_.members.size() > 1 || !is_member() || confirmed_epoch_ == membership_.epoch)
+    return false;
+  const bool suspects_rollback = options_.cold_start_quorum == ColdStartQuorum::kStrict ||
+                                 now_.time_since_epoch() < options_.boot_wait;
+  return is_restored_ || (!is_confirmed_ && suspects_rollback);
 }
 
 void Replica::confirm_epoch(MonotonicTime now) {
@@ -86,8 +89,10 @@ void Replica::confirm_epoch(MonotonicTime now) {
   };
   if (membership_hint_.epoch > membership_.epoch || peers_.count_peers(is_in_later_epoch) > 0)
     return;
-  hit_probe<"vsr.restored_epoch_confirmed">();
-  log_info("event=epoch_confirmed group={} epoch={}", group_, membership_.epoch);
+  if (is_restored_) {
+    hit_probe<"vsr.restored_epoch_confirmed">();
+    log_info("event=epoch_confirmed group={} epoch={}", group_, membership_.epoch);
+  }
   confirmed_epoch_ = membership_.epoch;
   advance_protocol();
 }
@@ -116,6 +121,18 @@ bool Replica::needs_new_incarnation() const {
   if (!is_restored_ || current_.is_normal || is_above_view_floor()) return false;
   const StartView* start_view = find_start_view();
   return start_view != nullptr && start_view->is_serving && find_primary_peer()->is_connected();
+}
+
+void Replica::seal_group(MonotonicTime now) {
+  advance_clock(now);
+  mark_sealed();
+  advance_protocol();
+}
+
+void Replica::mark_sealed() {
+  if (std::exchange(is_sealed_, true)) return;
+  log_info("event=replica_sealed group={} head={}", group_, log_.get_head().op);
+  writes_.mark_state_changed();
 }
 
 // Two committed logs differ, so a fault outside the fault model has occurred. Nothing is deleted.

@@ -50,8 +50,10 @@ std::string Replica::describe_wait() const {
   if (is_primary()) return announced_.is_serving ? "" : "a majority has not acknowledged its view";
   if (current_.is_normal && !suspects_primary()) return "";
   if (needs_epoch_confirmation()) {
-    return "its disk is an old copy: the control group must confirm that it is still the only "
-           "member and that no move is pending";
+    return fmt::format(
+        "its disk {} an old copy, and the group may have other members by now: it needs one of "
+        "them, a control group that knows of no move, or `vrlog node confirm-restore`",
+        is_restored_ ? "is" : "may be");
   }
   if (is_restored_) return "its disk is an old copy: it needs a serving primary or every member";
   if (is_head_unknown_) return "the end of its log is damaged: it needs a primary or every member";

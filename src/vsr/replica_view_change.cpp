@@ -79,7 +79,7 @@ VoteScope Replica::get_vote_scope() const {
 
 std::optional<DoViewChange> Replica::make_vote() const {
   if (log_view_ == view_ || !is_view_durable() || !is_member() || is_diverged_ ||
-      (is_restored_ && !is_above_view_floor())) {
+      (is_restored_ && !is_above_view_floor()) || needs_epoch_confirmation()) {
     return std::nullopt;
   }
   DoViewChange vote{.log_view = log_view_,
@@ -92,8 +92,7 @@ std::optional<DoViewChange> Replica::make_vote() const {
 
 // A disk that was rolled back may have forgotten that it led a view up to view_floor_.
 bool Replica::may_lead_view() const {
-  return log_view_ < view_ && !is_diverged_ &&
-         (view_ > view_floor_ || (is_confirmed_ && !is_restored_));
+  return log_view_ < view_ && !is_diverged_ && (view_ > view_floor_ || !may_have_forgotten_views());
 }
 
 // Nothing about the selection is written or sent until it is installed, so later votes may change

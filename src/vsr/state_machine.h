@@ -37,6 +37,8 @@ class StateMachineHost {
   virtual const format::Membership& get_membership() const = 0;
   // While this is true the state machine refuses requests that add retained data.
   virtual bool is_disk_full() const = 0;
+  // Once this is true the state machine acknowledges no append, not even a duplicate.
+  virtual bool is_sealed() const { return false; }
   // False while the topic's settings may have changed without this node's knowledge.
   virtual bool has_current_settings() const { return true; }
   // Answers kNotExecuted to every request that is waiting or on its way. Not for use inside

@@ -6,7 +6,7 @@ import pytest
 
 from faults import damage, node_faults
 from faults.network import add_reverse_links, drop_packets, make_links
-from faults.produce_connection import POLICY_VIOLATION, append_record
+from faults.produce_connection import POLICY_VIOLATION, ProduceConnection, append_record
 from harness.commands import run_command, wait_until
 
 CONTROL_NODE_ID = 1
@@ -45,11 +45,39 @@ def test_outdated_retention_deletes_nothing(cluster):
     wait_until(lambda: cluster.list_replicas(2, "events")[0]["start_offset"] > 0, "retention")
 
 
+def seal_partition(cluster):
+    """Returns the nodes that did not confirm the seal."""
+    response = cluster.query_admin("partition", "seal", "events", 0, "--force",
+                                   node_id=CONTROL_NODE_ID)
+    assert response["is_sealed"]
+    return response["unsealed_nodes"]
+
+
+def test_one_sealed_backup_seals_a_majority_without_a_control_session(cluster):
+    primary_id = cluster.get_primary("events")
+    cut_off_ids = sorted([primary_id, min(set(REPLICA_IDS) - {primary_id})])
+    with drop_packets(cluster, add_reverse_links(make_links([CONTROL_NODE_ID], cut_off_ids))):
+        assert seal_partition(cluster) == cut_off_ids
+        wait_until(lambda: append_record(cluster, primary_id) == POLICY_VIOLATION, "the seal")
+
+
+def test_returning_primary_acknowledges_nothing_through_a_sealed_survivor(cluster):
+    primary_id = cluster.get_primary("events")
+    lost_id = min(set(REPLICA_IDS) - {primary_id})
+    cluster.run_dev("kill", lost_id)
+    with (drop_packets(cluster, add_reverse_links(make_links([CONTROL_NODE_ID], [primary_id]))),
+          ProduceConnection(cluster, primary_id) as connection):
+        with node_faults.pause_nodes(cluster, [primary_id]):
+            assert seal_partition(cluster) == sorted([primary_id, lost_id])
+            connection.send_record(b"", b"late")
+        assert connection.read_result()[0] != 0
+        wait_until(lambda: append_record(cluster, primary_id) == POLICY_VIOLATION, "the seal")
+
+
 def test_records_appended_before_a_seal_arrives_stay_readable(cluster):
     cluster.run_admin("topic", "alter", "events", "--config=retention.ms=30d")
     with drop_packets(cluster, LINKS):
-        assert cluster.call_node(CONTROL_NODE_ID, "partition.seal", topic="events", partition=0,
-                                 force=True)["is_sealed"]
+        assert seal_partition(cluster) == REPLICA_IDS
         wait_until(lambda: append_record(cluster, 2, b"late") == 0, "an append")
     wait_until(lambda: append_record(cluster, 2) == POLICY_VIOLATION, "the seal")
     assert cluster.consume_lines("events")[:1] == ["late"]

@@ -1,5 +1,6 @@
 """A disk that was copied while its replica was the only member must not fork the group."""
 
+import re
 import shutil
 import time
 
@@ -81,6 +82,19 @@ def test_resumes_an_epoch_that_is_current(start_cluster, node_count):
     check_records(cluster, ["before backup"])
 
 
+def test_sole_control_member_resumes_once_an_operator_confirms(cluster):
+    cluster.create_topic("events")
+    cluster.produce_lines("events", ["before backup"])
+    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1")
+    cluster.run_dev("stop", 1)
+    node_directory = cluster.get_node_directory(1)
+    shutil.copytree(node_directory / "data", node_directory / "backup")
+    restore_backup(cluster, 1)
+    assert "confirm-restore" in cluster.run_admin("node", "status", "--json", node_id=1).stdout
+    assert cluster.query_admin("node", "confirm-restore", node_id=1)["replica_count"] == 1
+    check_records(cluster, ["before backup"])
+
+
 def test_sole_control_member_does_not_fork_the_grown_cluster(start_cluster):
     cluster = start_cluster(1)
     node_id = create_topic_and_backup(cluster)
@@ -90,14 +104,12 @@ def test_sole_control_member_does_not_fork_the_grown_cluster(start_cluster):
     wait_until_settled(cluster)
     cluster.produce_lines("events", ["after backup"])
 
-    cluster.run_dev("kill", node_id)
+    cluster.run_dev("kill", 1, 2, 3)
     read_new_log = restore_backup(cluster, node_id)
     time.sleep(7)
     assert "event=view_started" not in read_new_log()
 
-    cluster.run_dev("kill", node_id)
-    data_directory = cluster.get_node_directory(node_id) / "data"
-    shutil.rmtree(data_directory)
-    data_directory.mkdir()
-    cluster.run_dev("start", node_id)
+    cluster.run_dev("start", 2, 3)
+    wait_until(lambda: "event=view_started" in read_new_log(), "a view of a later epoch")
     check_records(cluster, ["before backup", "after backup"])
+    assert not re.search(r"event=view_started \S+ view=0\.", read_new_log())

@@ -58,7 +58,14 @@ def test_copies_unapplied_entries_to_another_cluster(start_cluster):
     cluster.run_dev("start", 2)
     report = cluster.query_admin(*make_salvage_arguments(target_cluster))
     assert (report["surviving_nodes"], report["is_sealed"]) == ([2], False)
+    assert report["unsealed_nodes"] == [1, 3]
     assert target_cluster.consume_lines("saved") == LINES[:100]
+
+    # Only the durable record of the survivor holds the seal.
+    cluster.run_dev("kill", 2)
+    cluster.run_dev("start", 2, 3)
+    result = cluster.run_client("produce", "events", input_text="late\n", expected_status=1)
+    assert "policy" in result.stderr.lower()
 
 
 def test_reports_damaged_range(start_cluster):

@@ -48,6 +48,7 @@ Result<> run_up(const Arguments& arguments) {
   NodeLauncher launcher;
   TRY(launcher.start_nodes(nodes, get_binary(arguments), timeout));
   TRY(initialize_if_new(nodes, launcher, timeout));
+  TRY(confirm_restore_if_alone(nodes, launcher, timeout));
   TRY(wait_until_nodes_ready(nodes, launcher, timeout));
   TRY(wait_until_cluster_healthy(nodes[0], launcher, timeout));
   print_result(arguments, TRY(describe_addresses(nodes)),
@@ -67,8 +68,11 @@ Result<> run_stop(int signal_number, const Arguments& arguments) {
 
 Result<> run_start(const Arguments& arguments) {
   const auto nodes = TRY(find_selected_nodes(arguments));
-  TRY(NodeLauncher().start_nodes(nodes, get_binary(arguments),
-                                 arguments.get_duration("--timeout")));
+  const Duration timeout = arguments.get_duration("--timeout");
+  const auto all_nodes = TRY(find_local_nodes(arguments.get_text("--dir"), {}));
+  NodeLauncher launcher;
+  TRY(launcher.start_nodes(nodes, get_binary(arguments), timeout));
+  TRY(confirm_restore_if_alone(all_nodes, launcher, timeout));
   print_nodes(arguments, "Started", nodes);
   return {};
 }

@@ -60,6 +60,16 @@ Result<> initialize_if_new(const std::vector<LocalNode>& nodes, NodeLauncher& la
   });
 }
 
+Result<> confirm_restore_if_alone(const std::vector<LocalNode>& nodes, NodeLauncher& launcher,
+                                  Duration timeout) {
+  if (nodes.size() > 1) return {};
+  return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {
+    AdminClient client = TRY(create_admin_client(nodes[0]));
+    TRY(client.call_operation("node.confirm_restore"));
+    return "";
+  });
+}
+
 Result<> wait_until_nodes_ready(std::vector<LocalNode> nodes, NodeLauncher& launcher,
                                 Duration timeout) {
   return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {

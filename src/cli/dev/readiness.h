@@ -13,6 +13,10 @@ Result<AdminClient> create_admin_client(const LocalNode& node);
 Result<> initialize_if_new(const std::vector<LocalNode>& nodes, NodeLauncher& launcher,
                            Duration timeout);
 
+// Lets a copy of a one-node cluster resume: no other node of nodes can have a later state.
+Result<> confirm_restore_if_alone(const std::vector<LocalNode>& nodes, NodeLauncher& launcher,
+                                  Duration timeout);
+
 // Waits until each node has joined and all its replicas have caught up.
 Result<> wait_until_nodes_ready(std::vector<LocalNode> nodes, NodeLauncher& launcher,
                                 Duration timeout);

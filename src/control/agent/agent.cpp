@@ -62,6 +62,15 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     return cache_.get_published();
   }
   NodeId get_control_primary() const override { return session_.get_primary(); }
+  std::vector<NodeId> list_later_control_nodes() const override {
+    const Contacts contacts = discovery_.make_contacts({});
+    std::vector<NodeId> nodes;
+    for (const auto& [node, address] : contacts.control_nodes) {
+      if (contacts.version > cache_.get_latest().version && node != context_.get_node_id())
+        nodes.push_back(node);
+    }
+    return nodes;
+  }
   AgentStatistics get_statistics() const override { return context_.statistics; }
 
   void report_group(GroupReport report) override { session_.report_group(std::move(report)); }

@@ -85,6 +85,7 @@ void record_memberships(ClusterView& view, const std::vector<GroupReport>& repor
     }
     Assignment& changed = delta.assignments[report.group] = *assignment;
     changed.membership = report.membership;
+    changed.has_abandoned_move = false;
   }
   if (!delta.assignments.empty()) view.change_metadata(std::move(delta));
 }

@@ -111,7 +111,15 @@ void HostedReplica::write_state(const format::DurableState& state) {
     if (is_closed_) return;
     send_event(std::mem_fn(&vsr::Replica::handle_state_durable));
     checkpointer_.handle_state_durable();
+    if (!replica_.get_durable_state().is_sealed) return;
+    for (Task& on_durable : std::exchange(seal_waiters_, {})) on_durable();
   }));
+}
+
+void HostedReplica::seal_group(Task on_durable) {
+  if (replica_.get_durable_state().is_sealed) return on_durable();
+  seal_waiters_.push_back(std::move(on_durable));
+  send_event(std::mem_fn(&vsr::Replica::seal_group));
 }
 
 ReplicaSnapshot HostedReplica::save_snapshot() const {
@@ -260,6 +268,8 @@ void HostedReplica::advance_replica() {
 }
 
 void HostedReplica::apply_entries() {
+  // The appends in flight can still commit, but the salvaged copy may lack them.
+  if (is_sealed() && !std::exchange(is_seal_handled_, true)) proposals_.abandon_proposals();
   while (!is_closed_) {
     if (is_leading() && (is_isolated_ || leading_view_ != replica_.get_leading_view())) {
       stop_leading();

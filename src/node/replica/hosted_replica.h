@@ -51,6 +51,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // it hears no peer, so that its peers keep sending theirs but count it for nothing.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   bool is_suspended() const { return is_suspended_; }
+  // on_durable may run inside the call, and is dropped if the replica is closed first.
+  void seal_group(Task on_durable);
   // Answers every request. The replica then does no more I/O, and can only be destroyed.
   void close_replica();
 
@@ -106,6 +108,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_disk_full() const override {
     return context_.store.is_disk_full() || replica_.depends_on_full_peer();
   }
+  bool is_sealed() const override { return replica_.is_sealed(); }
   bool has_current_settings() const override { return get_time() < context_.settings_deadline; }
   void refuse_requests_in_flight() override { publish_location(); }
   void report_fatal_error(const Error& error) override;
@@ -148,12 +151,14 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::unique_ptr<RecordRepair> repair_;
   StateRepair state_repair_{context_, replica_, [this](NodeId donor) { repair_state(donor); }};
   std::optional<MonotonicTime> cache_pin_deadline_;
+  std::vector<Task> seal_waiters_;
   std::uint32_t period_count_ = 0;
   bool is_active_ = false;
   bool is_isolated_ = false;
   bool is_suspended_ = false;
   bool is_admitting_ = false;
   bool is_advance_scheduled_ = false;
+  bool is_seal_handled_ = false;
   bool is_closed_ = false;
   bool is_admission_stopped_ = false;
   Lifetime lifetime_;

@@ -143,17 +143,26 @@ struct SalvageRecords {
   static void visit_fields(auto& self, auto& field) { field("start", self.start); }
 };
 
+// Answered once the replica's durable record is sealed.
+struct SealReplica {
+  struct Reply {
+    static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+  };
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
 struct CallFailure {
   std::string message;
 
   static void visit_fields(auto& self, auto& field) { field("message", self.message); }
 };
 
-using CallArguments =
-    std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords, SalvageRecords>;
+using CallArguments = std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords,
+                                   SalvageRecords, SealReplica>;
 using CallResult =
     std::variant<CallFailure, ReadRecords::Reply, ReadSnapshot::Reply, DescribeReplica::Reply,
-                 ChecksumRecords::Reply, SalvageRecords::Reply>;
+                 ChecksumRecords::Reply, SalvageRecords::Reply, SealReplica::Reply>;
 using CallCallback = Function<void(CallResult)>;
 
 struct ReplicaCall {

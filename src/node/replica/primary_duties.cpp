@@ -73,13 +73,18 @@ void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
                                       const Progress& progress) {
   const format::Membership& membership = replica_.get_protocol().get_membership();
   const bool has_learner = progress.size() > membership.members.size();
-  if (!(has_learner || assignment.is_moving()) || !replica_.can_propose()) return;
+  // A new epoch with the same member proves to the control group that the move did not commit.
+  const bool needs_new_epoch = assignment.has_abandoned_move && !assignment.is_moving();
+  if (!(has_learner || assignment.is_moving() || needs_new_epoch) || !replica_.can_propose())
+    return;
   std::vector<format::Member> members =
       choose_members(assignment.target_nodes, membership, progress);
   if (members.empty()) {
     members = choose_members(assignment.list_member_nodes(), membership, progress);
   }
-  if (members.empty() || std::ranges::is_permutation(members, membership.members)) return;
+  if (members.empty() ||
+      (!needs_new_epoch && std::ranges::is_permutation(members, membership.members)))
+    return;
   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     // It fails while too few of members are caught up, and the next call tries again.
     (void)protocol.propose_reconfiguration(members, now);

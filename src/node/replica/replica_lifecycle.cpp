@@ -134,7 +134,9 @@ void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignm
     protocol.add_membership_hint(assignment.membership, now);
     const control::Topic& topic = *metadata_->find_topic(slot.replica->get_group().topic);
     protocol.set_format_policy({.target = topic.format_version, .floor = metadata_->formats.floor});
+    if (assignment.is_sealed) protocol.seal_group(now);
   });
+  confirm_current_epoch(slot);
 
   // The replica can be a member of an epoch that no primary has reported yet.
   const NodeId node_id = context_.options.node_id;
@@ -168,28 +170,45 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
                               .segment_ms = config.segment_ms,
                               .timestamp_type = config.uses_log_append_time
                                                     ? partition::TimestampType::kLogAppendTime
-                                                    : partition::TimestampType::kCreateTime,
-                              .is_sealed = assignment->is_sealed});
+                                                    : partition::TimestampType::kCreateTime});
 }
 
-// Exceeds the time in which a peer closes a silent connection and opens another.
-constexpr Duration kControlRestoreWait = 5s;
-
-// Returns whether the group of replica, a sole member, cannot have entered a later epoch.
-bool ReplicaSet::is_epoch_current(const HostedReplica& replica) const {
-  const NodeOptions& options = context_.options;
-  // The control group has no other group to ask. It waits for a later epoch's members to connect.
-  if (replica.get_group() == kControlGroup)
-    return tick_count_ * options.tick_interval >= kControlRestoreWait;
+// Returns whether the group of the slot's replica, a sole member, cannot have entered a later
+// epoch.
+bool ReplicaSet::is_epoch_current(const Slot& slot) const {
+  const GroupId group = slot.replica->get_group();
+  const vsr::Replica& protocol = slot.replica->get_protocol();
+  const MembershipEpoch epoch = protocol.get_membership().epoch;
+  const bool is_asserted = slot.operator_confirmed_epoch == epoch;
+  // The control group has no other group to ask, and an old copy need not name any later member.
+  if (group == kControlGroup) return is_asserted || !protocol.is_restored();
   // Only metadata with this process's registration includes every change from before the boot.
-  const control::NodeInfo* node = metadata_->find_node(options.node_id);
-  const control::Assignment* assignment = metadata_->find_assignment(replica.get_group());
+  const control::NodeInfo* node = metadata_->find_node(context_.options.node_id);
+  const control::Assignment* assignment = metadata_->find_assignment(group);
   if (node == nullptr || node->process_id != dependencies_.process_id || assignment == nullptr)
     return false;
-  // A primary ends an epoch only while the assignment has that epoch and other target nodes.
-  const MembershipEpoch epoch = replica.get_protocol().get_membership().epoch;
+  // A primary ends an epoch only after the assignment has had that epoch and other target nodes.
+  const bool may_have_ended = assignment->is_moving() || assignment->has_abandoned_move;
   return assignment->membership.epoch < epoch ||
-         (assignment->membership.epoch == epoch && !assignment->is_moving());
+         (assignment->membership.epoch == epoch && (is_asserted || !may_have_ended));
+}
+
+void ReplicaSet::confirm_current_epoch(const Slot& slot) const {
+  if (slot.replica->get_protocol().needs_epoch_confirmation() && is_epoch_current(slot))
+    slot.replica->send_event(std::mem_fn(&vsr::Replica::confirm_epoch));
+}
+
+std::size_t ReplicaSet::confirm_restore() {
+  std::size_t replica_count = 0;
+  for (auto& [group, slot] : slots_) {
+    if (slot.state != SlotState::kRunning) continue;
+    const vsr::Replica& protocol = slot.replica->get_protocol();
+    if (!protocol.needs_epoch_confirmation()) continue;
+    log_info("event=restore_confirmed group={} is_restored={}", group, protocol.is_restored());
+    slot.operator_confirmed_epoch = protocol.get_membership().epoch;
+    ++replica_count;
+  }
+  return replica_count;
 }
 
 void ReplicaSet::create_learner(GroupId group) {

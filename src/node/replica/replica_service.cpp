@@ -113,15 +113,20 @@ void answer_call(HostedReplica& replica, const SalvageRecords& call, CallCallbac
   records.read_chunk(start, kSize, std::move(on_chunk));
 }
 
+void answer_call(HostedReplica& replica, const SealReplica& /*call*/, CallCallback on_done) {
+  replica.seal_group([on_done = std::move(on_done)]() mutable { on_done(SealReplica::Reply{}); });
+}
+
 }  // namespace
 
 void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCallback on_done) {
-  const bool reads_records = std::holds_alternative<ReadRecords>(arguments) ||
+  const bool needs_records = std::holds_alternative<ReadRecords>(arguments) ||
                              std::holds_alternative<ChecksumRecords>(arguments) ||
-                             std::holds_alternative<SalvageRecords>(arguments);
-  if (reads_records && replica.get_machine().get_record_store() == nullptr) {
+                             std::holds_alternative<SalvageRecords>(arguments) ||
+                             std::holds_alternative<SealReplica>(arguments);
+  if (needs_records && replica.get_machine().get_record_store() == nullptr) {
     on_done(CallFailure{"the group stores no records"});
-  } else if (!reads_records && replica.get_checkpointer().is_installing()) {
+  } else if (!needs_records && replica.get_checkpointer().is_installing()) {
     on_done(CallFailure{"the replica is installing a snapshot"});
   } else {
     std::visit([&](const auto& call) { answer_call(replica, call, std::move(on_done)); },

@@ -163,8 +163,7 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   } else {
     // A view change with every member can make a started reincarnation unnecessary.
     slot.replica->set_suspended(false);
-    if (slot.replica->get_protocol().needs_epoch_confirmation() && is_epoch_current(*slot.replica))
-      slot.replica->send_event(std::mem_fn(&vsr::Replica::confirm_epoch));
+    confirm_current_epoch(slot);
   }
 }
 

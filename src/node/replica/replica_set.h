@@ -40,6 +40,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   Result<> open_replicas(std::vector<storage::RecoveredReplica> recovered);
   // The first call also starts the recovered replicas.
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
+  // Lets the waiting sole members resume, unless a later epoch is known. Returns their number.
+  std::size_t confirm_restore();
   // Closes every replica and the store. The set can then only be destroyed.
   void close_replicas(Task on_closed);
   std::list<vsr::Log> take_closed_logs() { return std::move(closed_logs_); }
@@ -98,6 +100,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     // While removal_time is set: the last heartbeat of a serving primary, and the highest epoch.
     MonotonicTime served_time;
     MembershipEpoch heard_epoch;
+    // The epoch that confirm_restore declared to be the group's latest.
+    std::optional<MembershipEpoch> operator_confirmed_epoch;
   };
 
   struct RunningReplica {
@@ -140,7 +144,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void observe_departed_group(const vsr::Heartbeat& heartbeat);
   void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
-  bool is_epoch_current(const HostedReplica& replica) const;
+  bool is_epoch_current(const Slot& slot) const;
+  void confirm_current_epoch(const Slot& slot) const;
   void create_learner(GroupId group);
   void reincarnate_replica(HostedReplica& replica);
   void create_replica(const format::DurableState& state,

@@ -91,6 +91,14 @@ Json NodeCluster::wait_until_healthy(std::uint32_t index) {
                     {{"is_healthy", true}, {"moving_group_count", 0}});
 }
 
+Json NodeCluster::find_replica(std::uint32_t index, std::string_view topic) {
+  const Json status = call_admin(index, "node.status");
+  for (const Json& replica : status.at("replicas")) {
+    if (replica.at("topic") == topic && replica.at("partition") == 0) return replica;
+  }
+  return {};
+}
+
 node::NodeStatistics NodeCluster::get_statistics(std::uint32_t index) {
   std::optional<node::NodeStatistics> statistics;
   get_node(index).node->collect_statistics(

@@ -141,11 +141,11 @@ TEST_F(Append, UnsequencedBatchDoesNotOvertakeRefusedPredecessor) {
   EXPECT_EQ(primary.append_batch(make_batch()).base_offset, Offset{0});
 }
 
-TEST_F(Append, SealedPartitionAnswersOnlyDuplicates) {
+TEST_F(Append, SealedPartitionRefusesEvenDuplicates) {
   primary.append_batch(make_sequenced_batch(0));
-  primary.set_config({.is_sealed = true});
-  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0)).base_offset, Offset{0});
-  for (const Buffer& batch : {make_batch(), make_sequenced_batch(1), make_sequenced_batch(2)}) {
+  primary.host.has_seal = true;
+  for (const Buffer& batch :
+       {make_batch(), make_sequenced_batch(0), make_sequenced_batch(1), make_sequenced_batch(2)}) {
     EXPECT_EQ(primary.append_batch(batch).status, Status::kSealed);
   }
 }

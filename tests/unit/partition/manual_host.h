@@ -32,6 +32,7 @@ class ManualHost : public vsr::StateMachineHost {
   LeaderEpoch get_leader_epoch() const override { return leader_epoch; }
   const format::Membership& get_membership() const override { return membership; }
   bool is_disk_full() const override { return is_full; }
+  bool is_sealed() const override { return has_seal; }
   bool has_current_settings() const override { return has_control_session; }
   void refuse_requests_in_flight() override { ++in_flight_refusal_count; }
   void report_fatal_error(const Error& error) override { fatal_error = error; }
@@ -42,6 +43,7 @@ class ManualHost : public vsr::StateMachineHost {
   format::Membership membership;
   LeaderEpoch leader_epoch;
   bool is_full = false;
+  bool has_seal = false;
   bool has_control_session = true;
   int in_flight_refusal_count = 0;
   bool is_checkpoint_requested = false;

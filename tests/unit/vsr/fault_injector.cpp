@@ -222,8 +222,12 @@ void FaultInjector::damage_disk(NodeId id, std::optional<DiskImage>& disk) {
 
 void FaultInjector::restore_disk(NodeId id, std::optional<DiskImage>& disk) {
   const auto backup = backups_.find(id);
-  // No other member can tell a group of one what it has forgotten.
-  if (backup == backups_.end() || backup->second.state.membership.members.size() == 1 ||
+  if (backup == backups_.end()) return;
+  // No other member can tell a group of one what it has forgotten, so it must never resume.
+  const format::Membership& old_membership = backup->second.state.membership;
+  const bool can_rejoin = profile_ == DiskFaultProfile::kMinority &&
+                          old_membership.epoch < disk->state.membership.epoch;
+  if ((old_membership.members.size() == 1 && !can_rejoin) ||
       (profile_ != DiskFaultProfile::kMinority &&
        backup->second.state.identity != disk->state.identity)) {
     return;

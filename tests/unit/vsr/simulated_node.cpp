@@ -31,6 +31,13 @@ void SimulatedNode::start_process(bool is_new) {
   replica_ = std::make_unique<Replica>(group_.options.replica, static_cast<Effects&>(*this),
                                        std::move(boot));
   call_replica([](Replica& replica, MonotonicTime now) { replica.start_protocol(now); });
+  confirm_current_epoch();
+}
+
+// The fault injector restores a sole member's disk only detectably, and only to an ended epoch.
+void SimulatedNode::confirm_current_epoch() {
+  if (replica_ && replica_->needs_epoch_confirmation() && !replica_->is_restored())
+    call_replica([](Replica& replica, MonotonicTime now) { replica.confirm_epoch(now); });
 }
 
 void SimulatedNode::crash_process() {
@@ -206,6 +213,7 @@ void SimulatedNode::handle_tick(std::uint64_t tick_index) {
 // Creates, deletes and replaces the replica as a node does from the control group's metadata.
 void SimulatedNode::reconcile_replica() {
   const format::Membership& membership = group_.reported_membership;
+  confirm_current_epoch();
   const bool is_target = std::ranges::count(group_.target_nodes, id_) > 0;
   if (!disk_) {
     if (!is_target) return;

@@ -54,6 +54,7 @@ class SimulatedNode final : private Effects {
   bool has_node_failed(NodeId node) override { return monitor_->has_node_failed(node); }
 
   MonotonicTime draw_write_time(MonotonicTime earliest, int write_count);
+  void confirm_current_epoch();
   void persist_entries(std::uint64_t total_count);
   void persist_state(const format::DurableState& state);
   void handle_tick(std::uint64_t tick_index);

@@ -52,9 +52,12 @@ class StaleMessages : public testing::Test, private Effects {
                  .boot_id = 100};
   std::optional<Replica> replica;
   std::map<NodeId, Heartbeat> sent_heartbeats;
+  std::size_t prepare_ok_count = 0;
 
  private:
-  void send_frame(NodeId /*node*/, const Buffer& /*frame*/) override {}
+  void send_frame(NodeId /*node*/, const Buffer& frame) override {
+    if (format::parse_envelope(frame).value().type == PrepareOk::kFrameType) ++prepare_ok_count;
+  }
   void write_entry(const format::Entry& /*entry*/) override { ++pending_entry_count_; }
   void write_state(const format::DurableState& /*state*/) override { is_state_pending_ = true; }
   void request_state_transfer(NodeId /*donor*/) override {}
@@ -124,6 +127,19 @@ TEST_F(StaleMessages, BootedReplicaLeadsNoViewThatBeganBeforeItsBoot) {
   EXPECT_TRUE(sent_heartbeats.at(kNode1).requests_view_change);
 }
 
+TEST_F(StaleMessages, SealedBackupAcknowledgesOnlyTogetherWithTheSeal) {
+  start_replica();
+  deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
+  replica->seal_group({});
+  const format::Entry entry = format::make_entry({.op = Op{1}}, format::kFormat1);
+  deliver_message(kNode1, Prepare{.entry = entry.frame});
+  EXPECT_EQ(prepare_ok_count, 0);
+  const Heartbeat& heartbeat = sent_heartbeats.at(kNode1);
+  EXPECT_TRUE(heartbeat.is_sealed);
+  EXPECT_EQ(heartbeat.find_message<StartViewOk>()->head, entry.get_id());
+  EXPECT_TRUE(replica->get_durable_state().is_sealed);
+}
+
 TEST_F(StaleMessages, RestoredSoleMemberLeadsOnlyAConfirmedEpoch) {
   boot.durable.membership.members = {boot.durable.identity};
   boot.durable.damage.is_restored = true;
@@ -141,6 +157,22 @@ TEST_F(StaleMessages, RestoredSoleMemberRefusesConfirmationOfAnEndedEpoch) {
   replica->add_membership_hint(make_membership(1), {});
   replica->confirm_epoch({});
   EXPECT_TRUE(replica->needs_epoch_confirmation());
+}
+
+TEST_F(StaleMessages, RestoredSoleMemberRaisesNoViewInAnEndedEpoch) {
+  boot.durable.membership.members = {boot.durable.identity};
+  boot.durable.damage.is_restored = true;
+  start_replica();
+  const format::EpochView expected_view = replica->get_view();
+  replica->add_membership_hint(make_membership(1), {});
+  replica->collect_heartbeats(
+      {}, [this](NodeId node, const Heartbeat& sent) { sent_heartbeats[node] = sent; });
+  Heartbeat heartbeat = make_heartbeat(kNode1, 0);
+  heartbeat.view.epoch = MembershipEpoch{1};
+  const std::uint64_t write_count = replica->get_statistics().state_write_count;
+  replica->handle_heartbeat(kNode1, heartbeat, {});
+  EXPECT_EQ(replica->get_statistics().state_write_count, write_count);
+  EXPECT_EQ(replica->get_view(), expected_view);
 }
 
 TEST_F(StaleMessages, RestoredReplicaVotesOnlyAboveEveryReportedView) {
