@@ -4,11 +4,10 @@ import contextlib
 import os
 import shutil
 import signal
-import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
+from faults.background import repeat_in_background
 from faults.cluster import FaultCluster
 from harness.commands import run_command
 
@@ -82,19 +81,12 @@ def stall_disks(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
 @contextlib.contextmanager
 def slow_disks(cluster: FaultCluster, node_ids: list[int]) -> Iterator[None]:
     """Writes take up to 0.3 s, which is just below failure_timeout."""
-    def repeat_stalls() -> None:
-        while not stop_event.wait(0.02):
-            with stall_disks(cluster, node_ids):
-                time.sleep(0.3)
+    def stall_briefly() -> None:
+        with stall_disks(cluster, node_ids):
+            time.sleep(0.3)
 
-    stop_event = threading.Event()
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(repeat_stalls)
-        try:
-            yield
-        finally:
-            stop_event.set()
-            future.result()
+    with repeat_in_background(stall_briefly, 0.02):
+        yield
 
 
 @contextlib.contextmanager

@@ -10,11 +10,14 @@ import random
 import signal
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from faults import damage, data_loss, network, node_faults, resources
+from faults.background import repeat_in_background
 from faults.cluster import FaultCluster, run_cluster
+from faults.idle_connections import IdleConnections
 from faults.release_changes import ReleaseChanger, list_formats
 from faults.topic_changes import TopicChanger
 from faults.workload import Workload
@@ -28,6 +31,7 @@ RESTARTING_FAULTS = [node_faults.kill_nodes, node_faults.stop_nodes, node_faults
                      node_faults.cut_power, node_faults.fail_disks]
 OTHER_FAULTS = [node_faults.pause_nodes, node_faults.stall_disks, node_faults.slow_disks,
                 node_faults.fill_disks]
+FRONTEND_NODE_IDS = [2, 4, MEASURED_NODE_ID]
 MIN_ROUND_COUNT = 8
 WAL_SIZE = 12 << 20
 
@@ -64,7 +68,8 @@ class FaultInjector:
         self.overlap_faults(sorted(set(self.cluster.node_ids) - set(undisturbed_ids)))
 
     def overlap_faults(self, unaffected_ids: list[int]) -> None:
-        with self.topics.run_in_background(), contextlib.ExitStack() as faults:
+        with contextlib.ExitStack() as faults:
+            faults.enter_context(repeat_in_background(self.topics.change_topic, 0.7))
             if self.generator.random() < 0.5:
                 faults.enter_context(self.choose_network_fault())
                 time.sleep(self.generator.uniform(0, 3))
@@ -130,6 +135,17 @@ def create_topics(cluster: FaultCluster, retention_seconds: int) -> None:
     cluster.create_topic("permanent", 2, 5)
 
 
+@contextlib.contextmanager
+def fill_shards(cluster: FaultCluster) -> Iterator[dict[int, IdleConnections]]:
+    shard_count = cluster.call_node(1, "node.status")["shard_count"]
+    idle = {node_id: IdleConnections(cluster, node_id, shard_count)
+            for node_id in FRONTEND_NODE_IDS}
+    with contextlib.ExitStack() as threads:
+        for connections in idle.values():
+            threads.enter_context(repeat_in_background(connections.reopen_connections, 0.05))
+        yield idle
+
+
 def count_background_work(cluster: FaultCluster) -> dict[str, int]:
     """Returns how often the measured node has wrapped a WAL, scrubbed and applied retention."""
     metrics = read_metrics(cluster.get_admin_address(MEASURED_NODE_ID))
@@ -150,13 +166,14 @@ def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
     retention_seconds = min(max(int(duration / 8), 10), 90)
     samples: list[resources.Sample] = []
     with run_cluster(directory, 6, has_private_network=True, disk_size=1 << 30,
-                     binary=oldest_binary, wal_size=WAL_SIZE, **settings) as cluster:
+                     binary=oldest_binary, wal_size=WAL_SIZE, frontend_count=1,
+                     **settings) as cluster:
         if oldest_binary != VRLOG:
             cluster.run_dev("roll", "--binary", VRLOG, MEASURED_NODE_ID)
         create_topics(cluster, retention_seconds)
         topic_id = cluster.query_admin("topic", "describe", "permanent")["topic_id"]
         injector = FaultInjector(cluster, binaries, seed)
-        with Workload(cluster, seed=seed) as workload:
+        with fill_shards(cluster) as idle, Workload(cluster, seed=seed) as workload:
             start_time = time.monotonic()
             while (progress := min((time.monotonic() - start_time) / max(duration, 1),
                                    len(samples) / MIN_ROUND_COUNT)) < 1:
@@ -166,6 +183,7 @@ def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
                 cluster.run_admin("cluster", "verify")
                 injector.topics.check_topics()
                 samples.append(resources.measure_process(cluster.get_pid(MEASURED_NODE_ID)))
+                samples[-1]["descriptor_count"] -= len(idle[MEASURED_NODE_ID].sockets)
                 samples[-1]["disk_bytes"] = sum(
                     resources.measure_directory(cluster.get_data_directory(node_id), topic_id)
                     for node_id in cluster.node_ids)
@@ -176,7 +194,7 @@ def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
     assert not resources.find_growing_resources(samples), f"quarter_medians={medians}"
     return {"seed": seed, "round_count": len(samples), "fault_counts": injector.fault_counts,
             "event_counts": workload.count_events(), "quarter_medians": medians,
-            "background_work": background_work}
+            "background_work": background_work, "topic_change_count": injector.topics.change_count}
 
 
 def main() -> None:

@@ -1,12 +1,8 @@
 """Creates and deletes topics during faults, and checks the results against the admin API."""
 
-import contextlib
 import http.client
 import itertools
 import random
-import threading
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 from faults.cluster import FaultCluster
 
@@ -48,21 +44,6 @@ class TopicChanger:
             self.undecided_names.add(name)
         else:
             assert error["code"] in ("unavailable", "failed_precondition"), f"{operation=} {error=}"
-
-    @contextlib.contextmanager
-    def run_in_background(self) -> Iterator[None]:
-        def repeat_changes() -> None:
-            while not stop_event.wait(self.generator.uniform(0, 2)):
-                self.change_topic()
-
-        stop_event = threading.Event()
-        with ThreadPoolExecutor(1) as executor:
-            future = executor.submit(repeat_changes)
-            try:
-                yield
-            finally:
-                stop_event.set()
-                future.result()
 
     def check_topics(self) -> None:
         """Every confirmed change must have persisted, and no refused one."""
