@@ -10,6 +10,19 @@ namespace {
 constexpr std::size_t kMaxUndelayedSlotCount = 200;
 constexpr Duration kReclaimDelayPerSlot = 10us;
 
+// Each active group takes a checkpoint whenever the head advances by max_age, and at a low rate
+// that distance is mostly padding. Returns the interval at which writes of one block leave
+// kTimePerCheckpoint for each group. See journal/many-partitions.md.
+Duration compute_min_write_interval(std::int64_t active_count, std::uint64_t max_age) {
+  constexpr Duration kTimePerCheckpoint = 10ms;
+  // A shorter interval would save few writes, because a write itself takes about half of it.
+  constexpr Duration kMinInterval = 500us;
+  constexpr Duration kMaxInterval = 3ms;
+  const Duration interval =
+      active_count * kTimePerCheckpoint / static_cast<std::int64_t>(max_age / io::kBlockSize);
+  return interval < kMinInterval ? Duration::zero() : std::min(interval, kMaxInterval);
+}
+
 }  // namespace
 
 void ShardStore::schedule_reclaim() {
@@ -33,13 +46,16 @@ void ShardStore::reclaim_space() {
     checkpoint_quota_ = (live_slots_.size() + 7) / 8;
     space_.poll_space();
   }
+  std::int64_t active_count = 0;
   for (auto& [group, slot] : slots_) {
     if (!slot.live) continue;
+    active_count += slot.live->index.get_oldest_applied_position() != kNoWalPosition ? 1 : 0;
     slot.live->index.drop_abandoned_entries(slot.live->durable.log_view);
     if (wal_.is_full()) adopt_checkpoint(slot);
   }
   const WalPosition purge_position = purges_.empty() ? 0 : purges_.back().position;
   const std::uint64_t max_age = geometry.size / 8 * 3;
+  wal_.set_min_write_interval(compute_min_write_interval(active_count, max_age));
   // Rewriting entries that fill most of the space they span would gain nothing and never end.
   const std::uint64_t max_unapplied_age =
       std::clamp((unapplied_size_ / 4 * 5) + (geometry.size / 8), max_age, geometry.size);

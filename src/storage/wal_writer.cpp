@@ -9,6 +9,8 @@ namespace {
 
 // A write takes no further entry beyond this size, so that copying overlaps the previous write.
 constexpr std::size_t kPreferredWriteSize = 1 << 20;
+// Padding is a small part of a write of this size.
+constexpr std::size_t kMaxDelayedSize = 4 * io::kBlockSize;
 
 }  // namespace
 
@@ -98,7 +100,7 @@ void WalWriter::schedule_flush() {
   if (std::exchange(is_flush_scheduled_, true)) return;
   loop_.defer_task(lifetime_.guard_callback([this] {
     is_flush_scheduled_ = false;
-    if (!is_stopped_) flush_queues();
+    if (!is_stopped_ && !delay_flush()) flush_queues();
   }));
 }
 
@@ -106,6 +108,18 @@ bool WalWriter::can_start_write() const {
   const auto count = std::ranges::count(writes_, true, &StartedWrite::has_entries);
   return count == 0 || (count < options_.max_wal_writes_in_flight &&
                         queued_size_ >= options_.min_overlapping_write_size);
+}
+
+bool WalWriter::delay_flush() {
+  if (min_write_interval_ == Duration::zero() || is_full_ || queued_size_ == 0 ||
+      queued_size_ >= kMaxDelayedSize) {
+    return false;
+  }
+  const Duration delay = last_write_time_ + min_write_interval_ - loop_.get_monotonic_time();
+  if (delay <= Duration::zero()) return false;
+  hit_probe<"storage.wal_write_delayed">();
+  delay_timer_->start_timer(delay);
+  return true;
 }
 
 void WalWriter::flush_queues() {
@@ -208,11 +222,12 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
   ++statistics_.wal_write_count;
   statistics_.wal_written_bytes += size;
   statistics_.wal_used_bytes = wal_.head - wal_.tail;
+  last_write_time_ = loop_.get_monotonic_time();
   writes_.push_back(
       {.end = wal_.head,
        .last_sequence = entries_.empty() ? last_sequence_ : entries_.front().sequence - 1,
        .has_entries = count > 0,
-       .start_time = loop_.get_monotonic_time(),
+       .start_time = last_write_time_,
        .buffer = buffer});
   submit_write(position, buffer.share_prefix(size));
 }

@@ -46,6 +46,9 @@ class WalWriter {
   // tail is durable in the shard's record.
   void advance_tail(WalPosition tail);
   void set_format_level(FormatVersion level) { level_ = level; }
+  // A small write starts no earlier than interval after the previous one, so that it has more
+  // entries and less padding.
+  void set_min_write_interval(Duration interval) { min_write_interval_ = interval; }
   // Writes the next marker without a delay.
   void expedite_marker();
   void stop_writing() { is_stopped_ = true; }
@@ -87,6 +90,8 @@ class WalWriter {
   std::size_t get_summary_size(std::size_t head_count) const;
   void schedule_flush();
   bool can_start_write() const;
+  // Starts delay_timer_ and returns true if the queued entries must wait for min_write_interval_.
+  bool delay_flush();
   void flush_queues();
   bool write_entries(Queue& queue, std::uint64_t usable_size);
   void write_marker();
@@ -127,6 +132,9 @@ class WalWriter {
   // The head when the marker timer started, or 0 while it is not running.
   WalPosition marker_timer_head_ = 0;
   std::unique_ptr<io::Timer> marker_timer_;
+  Duration min_write_interval_{};
+  MonotonicTime last_write_time_;
+  std::unique_ptr<io::Timer> delay_timer_ = loop_.create_timer([this] { schedule_flush(); });
   Lifetime lifetime_;
 };
 

@@ -88,6 +88,20 @@ TEST_F(ShardStoreTest, SpreadsTheCheckpointsOfEquallyOldGroups) {
   verify_restart();
 }
 
+TEST_F(ShardStoreTest, ManyActiveGroupsFillTheBlocksOfTheRing) {
+  options.storage.wal_size = 1 << 20;
+  machine.get_options().disk_latency = {.min = 100us, .max = 100us};
+  create_groups(50);
+  for (std::uint32_t index = 0; index < 1000; ++index) {
+    host->apply_entries(make_group(index % 50));
+    host->append_entry(make_group(index % 50), 100);
+    world.run_for(300us);
+  }
+  wait_until_idle();
+  EXPECT_LE(get_statistics().wal_write_count, 200);
+  verify_restart();
+}
+
 // The state that names the checkpoint waits for entries, which wait for the checkpoint's space.
 TEST_F(ShardStoreTest, FullRingDoesNotDeadlockOnItsOwnCheckpoint) {
   create_groups(1);

@@ -1,0 +1,28 @@
+#include "node/replica/transfer_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include "environment/world.h"
+
+namespace vrlog::node {
+namespace {
+
+TEST(TransferLimiter, SpacesTheGrantsAfterConcurrentChunks) {
+  environment::World world;
+  TransferLimiter limiter(world.add_machine("node").start_process().get_loop(), 1000);
+  std::vector<TransferLimiter::Permit> permits;
+  for (int index = 0; index < 8; ++index) {
+    limiter.acquire_permit(
+        [&](TransferLimiter::Permit permit) { permits.push_back(std::move(permit)); });
+  }
+  world.run_for(500ms);
+  ASSERT_EQ(permits.size(), 4);
+  for (; !permits.empty(); permits.pop_back()) limiter.charge_bytes(1000);
+  for (std::size_t expected_count = 1; expected_count <= 4; ++expected_count) {
+    world.run_for(1s);
+    EXPECT_EQ(permits.size(), expected_count);
+  }
+}
+
+}  // namespace
+}  // namespace vrlog::node
