@@ -16,6 +16,8 @@ struct ShardReport {
   FormatVersion newest_version;
   // The WAL holds a version below all active ones. A release that has dropped it refuses the disk.
   bool has_older_writes = false;
+
+  bool can_purge_older_writes() const { return has_older_writes && is_converted; }
 };
 
 bool has_unapplied_format_change(const vsr::Replica& protocol) {
@@ -86,7 +88,7 @@ void FormatLevels::poll_shards(std::shared_ptr<const control::ClusterMetadata> m
       set_levels(formats.level, floor);
     } else if (can_follow && formats.floor < report_.format_floor && is_converted) {
       purge_shards(formats.floor);
-    } else if (is_converted && std::ranges::any_of(reports, &ShardReport::has_older_writes)) {
+    } else if (std::ranges::any_of(reports, &ShardReport::can_purge_older_writes)) {
       purge_shards(report_.format_floor);
     } else {
       if (is_converted && formats.level == report_.format_level) {

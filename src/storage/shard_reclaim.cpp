@@ -62,8 +62,17 @@ void ShardStore::reclaim_space() {
   relocate_entries(std::max(purge_position, head - max_unapplied_age));
   advance_tail();
   const std::uint64_t urgent_age = wal_.is_full() ? max_age : geometry.size / 8 * 5;
-  request_checkpoints(std::max(purge_position, head - max_age),
-                      std::max(purge_position, head - urgent_age));
+  if (!purges_.empty()) {
+    // A purge needs a checkpoint of every group, so it keeps only a few of them in progress.
+    const std::size_t max_count = 1 + (live_slots_.size() / 32);
+    const std::size_t count = std::ranges::count_if(live_slots_, [&](const auto& item) {
+      const LiveReplica& replica = *item.second->live;
+      return replica.is_checkpoint_requested &&
+             replica.index.get_oldest_applied_position() < purge_position;
+    });
+    checkpoint_quota_ = max_count - std::min(count, max_count);
+  }
+  request_checkpoints(std::max(purge_position, head - max_age), head - urgent_age);
   finish_purges();
 }
 
