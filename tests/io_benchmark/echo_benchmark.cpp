@@ -1,6 +1,7 @@
-// Compares the server CPU time of one request and response on the epoll loop and on Asio; see
-// journal/event-loop.md.
+// Compares the server CPU time of one request and response on the epoll loop, on Asio and on
+// io_uring; see journal/event-loop.md.
 #include <benchmark/benchmark.h>
+#include <liburing.h>
 #include <boost/asio.hpp>
 
 #include <list>
@@ -110,6 +111,95 @@ void measure_asio_echo(benchmark::State& state) {
   server.join();
 }
 
+// The least that io_uring needs: multishot receives into a ring of provided buffers, registered
+// descriptors, deferred task work, and one system call for all sends and receives of an iteration.
+class UringServer {
+ public:
+  explicit UringServer(const std::vector<int>& descriptors) : open_count_(descriptors.size()) {
+    const int status = ::io_uring_queue_init(
+        kBufferCount, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
+    CHECK(status == 0, "io_uring_queue_init status={}; Linux 6.1 is required", status);
+    CHECK(::io_uring_register_files(&ring_, descriptors.data(), descriptors.size()) == 0);
+    io_uring_buf_reg registration{.ring_addr = reinterpret_cast<std::uint64_t>(&memory_->entries),
+                                  .ring_entries = kBufferCount};
+    CHECK(::io_uring_register_buf_ring(&ring_, &registration, 0) == 0);
+    for (std::uint16_t id = 0; id < kBufferCount; ++id) provide_buffer(id);
+    for (int index = 0; index < std::ssize(descriptors); ++index) {
+      ::close(descriptors[index]);
+      start_receiving(index);
+    }
+  }
+  ~UringServer() { ::io_uring_queue_exit(&ring_); }
+
+  void run_until_closed() {
+    while (open_count_ > 0) {
+      ::io_uring_submit_and_wait(&ring_, 1);
+      io_uring_cqe* completion = nullptr;
+      while (::io_uring_peek_cqe(&ring_, &completion) == 0) {
+        handle_receive(*completion);
+        ::io_uring_cqe_seen(&ring_, completion);
+      }
+    }
+  }
+
+ private:
+  // More than the requests in flight, so a buffer is not reused before its send has completed.
+  static constexpr std::uint16_t kBufferCount = 2048;
+
+  struct alignas(kBlockSize) Memory {
+    std::array<io_uring_buf, kBufferCount> entries;
+    std::array<std::array<char, 256>, kBufferCount> buffers;
+  };
+
+  // io_uring_buf_ring has another layout in C++ than in C, so its helpers cannot be used.
+  void provide_buffer(std::uint16_t id) {
+    io_uring_buf& entry = memory_->entries[tail_++ % kBufferCount];
+    entry.addr = reinterpret_cast<std::uint64_t>(&memory_->buffers[id]);
+    entry.len = memory_->buffers[id].size();
+    entry.bid = id;
+    std::atomic_ref(memory_->entries[0].resv).store(tail_, std::memory_order_release);
+  }
+
+  void start_receiving(int index) {
+    io_uring_sqe* request = ::io_uring_get_sqe(&ring_);
+    ::io_uring_prep_recv_multishot(request, index, nullptr, 0, 0);
+    request->flags = IOSQE_FIXED_FILE | IOSQE_BUFFER_SELECT;
+    request->user_data = index;
+  }
+
+  void handle_receive(const io_uring_cqe& completion) {
+    CHECK(completion.res >= 0, "status={}", completion.res);
+    if (completion.res == 0) {
+      --open_count_;
+      return;
+    }
+    const auto index = static_cast<int>(completion.user_data);
+    const std::uint16_t id = completion.flags >> IORING_CQE_BUFFER_SHIFT;
+    io_uring_sqe* request = ::io_uring_get_sqe(&ring_);
+    ::io_uring_prep_send(request, index, &memory_->buffers[id], completion.res, MSG_DONTWAIT);
+    request->flags = IOSQE_FIXED_FILE | IOSQE_CQE_SKIP_SUCCESS;
+    provide_buffer(id);
+    if ((completion.flags & IORING_CQE_F_MORE) == 0) start_receiving(index);
+  }
+
+  std::size_t open_count_;
+  std::unique_ptr<Memory> memory_ = std::make_unique<Memory>();
+  std::uint16_t tail_ = 0;
+  io_uring ring_{};
+};
+
+void measure_uring_echo(benchmark::State& state) {
+  asio::io_context client_context;
+  std::vector<int> descriptors;
+  auto clients = connect_clients(client_context, state.range(0),
+                                 [&](int descriptor) { descriptors.push_back(descriptor); });
+  std::thread server([&] { UringServer(descriptors).run_until_closed(); });
+  measure_requests(state, clients, server);
+  clients.clear();
+  server.join();
+}
+
+BENCHMARK(measure_uring_echo)->ArgName("connections")->Arg(1)->Arg(1000)->Iterations(50'000);
 BENCHMARK(measure_epoll_echo)->ArgName("connections")->Arg(1)->Arg(1000)->Iterations(50'000);
 BENCHMARK(measure_asio_echo)
     ->ArgNames({"connections", "shared_buffer"})
