@@ -56,22 +56,35 @@ def run_closed_loop(experiment: Experiment, cluster: Cluster, in_flight: int) ->
     return load
 
 
+def run_open_loop(experiment: Experiment, partition_count: int, rate: int) -> tuple[float, float]:
+    """Returns the achieved rate and its p99. A new cluster for each rate bounds the disk usage."""
+    with experiment.start_cluster(partition_count) as cluster:
+        load = experiment.run_load(cluster, rate=rate, **MANY_CONNECTIONS)
+    print(f"    {load.rate:,.0f} appends/s: p99 {load.get_latency_ms()} ms, lateness p99 "
+          f"{load.get_latency_ms(99, 'lateness')} ms, {load.busy_core_count:.1f} busy cores")
+    return load.rate, load.get_latency_ms()
+
+
 def sweep_rates(experiment: Experiment, partition_count: int, target: Target) -> None:
-    """Finds the capacity in a closed loop, and then offers fractions of it in an open loop."""
+    """Finds the capacity in a closed loop, offers fractions of it in an open loop, and bisects the
+    interval above the highest fraction that meets MAX_P99_MS."""
     with experiment.start_cluster(partition_count) as cluster:
         run_closed_loop(experiment, cluster, 1)
-        peak = run_closed_loop(experiment, cluster, 5)
-    points = []
-    for fraction in (0.05, 0.1, 0.17, 0.25, 0.35, 0.5, 0.75):
-        # A new cluster for each point bounds the disk usage.
-        with experiment.start_cluster(partition_count) as cluster:
-            load = experiment.run_load(cluster, rate=int(peak.rate * fraction), **MANY_CONNECTIONS)
-        points.append((load.rate, load.get_latency_ms()))
-        print(f"    {load.rate:,.0f} appends/s: p99 {load.get_latency_ms()} ms, lateness p99 "
-              f"{load.get_latency_ms(99, 'lateness')} ms, {load.busy_core_count:.1f} busy cores")
+        capacity = run_closed_loop(experiment, cluster, 5).rate
+    points = {percent: run_open_loop(experiment, partition_count, int(capacity * percent / 100))
+              for percent in (5, 20, 40, 60, 80)}
+
+    def find_best_percent() -> int:
+        return max((key for key, (_, p99_ms) in points.items() if p99_ms <= MAX_P99_MS), default=0)
+
+    for step in (10, 5):
+        percent = find_best_percent() + step
+        if percent not in points:
+            points[percent] = run_open_loop(experiment, partition_count,
+                                            int(capacity * percent / 100))
     curves = experiment.results.curves.setdefault(experiment.case_name, {})
-    curves.setdefault(experiment.system.name, []).append(points)
-    best_rate = max((rate for rate, p99_ms in points if p99_ms <= MAX_P99_MS), default=0)
+    curves.setdefault(experiment.system.name, []).append([points[key] for key in sorted(points)])
+    best_rate, _ = points.get(find_best_percent(), (0, 0))
     experiment.record_value(f"open loop, p99 <= {MAX_P99_MS} ms: appends/s", best_rate, target)
 
 
