@@ -19,7 +19,7 @@ from suite.processes import measure_seconds
 from suite.results import Target
 from suite.stock_clients import measure_client_roll
 from suite.storage_cases import (measure_boot, measure_deletion, measure_read_bandwidth,
-                                 measure_segments, measure_slow_disk)
+                                 measure_segments, measure_slow_disk, record_disturbance)
 from suite.view_cases import (measure_new_view, measure_silent_failures, measure_slot,
                               measure_stability)
 
@@ -138,8 +138,7 @@ def measure_replay(experiment: Experiment) -> None:
         load = experiment.run_load(cluster, replay_consumers=1, replay_rate="220MB", **FLEET_LOAD)
     replay_rate = load.report["total"]["replayed_bytes"] / load.report["duration_s"]
     experiment.record_value("MB/s", replay_rate / 1e6, (">=", 200))
-    experiment.record_value("p99 / undisturbed p99",
-                            load.get_latency_ms() / undisturbed.get_latency_ms(), ("<=", 2))
+    record_disturbance(experiment, load, undisturbed)
 
 
 def measure_rebuild(experiment: Experiment) -> None:
@@ -151,8 +150,7 @@ def measure_rebuild(experiment: Experiment) -> None:
         cluster.wipe_node(node_id)
         load = experiment.run_load(cluster, partial(cluster.rebuild_node, node_id), **FLEET_LOAD)
     experiment.record_value("MB/s", size / load.report["duration_s"] / 1e6, (">=", 200))
-    experiment.record_value("p99 / undisturbed p99",
-                            load.get_latency_ms() / undisturbed.get_latency_ms(), ("<=", 2))
+    record_disturbance(experiment, load, undisturbed)
 
 
 def offer_burst(experiment: Experiment, cluster: Cluster, base_rate: int, burst_rate: int) -> float:
@@ -241,18 +239,22 @@ def measure_record_sizes(experiment: Experiment) -> None:
 
 
 def measure_partition_counts(experiment: Experiment) -> None:
-    """Topic creation, uneven traffic and restart with 1 to 10,000 partitions."""
+    """Topic creation, uneven traffic, restart and rebuild with 1 to 10,000 partitions."""
     for count in (1, 100, 1000, 10_000):
-        with experiment.start_cluster(0) as cluster:
+        with experiment.start_vrlog_cluster(0) as cluster:
             experiment.record_value(f"{count:,}: creation, s",
                                     measure_seconds(partial(cluster.create_topic, TOPIC, count)))
             load = experiment.run_load(cluster, keys=100_000, record_size="20:20,100:75,4KiB:5",
                                        **FLEET_LOAD)
+            experiment.record_value(f"{count:,}: p50, ms", load.get_latency_ms(50))
             experiment.record_value(f"{count:,}: p99, ms", load.get_latency_ms())
             experiment.record_value(f"{count:,}: consumer p99, ms",
                                     load.get_latency_ms(99, "delivery_latency"))
             cluster.stop_nodes()
             experiment.record_value(f"{count:,}: restart, s", measure_seconds(cluster.start_nodes))
+            cluster.wipe_node(NODE_IDS[-1])
+            experiment.record_value(f"{count:,}: rebuild, s",
+                                    measure_seconds(partial(cluster.rebuild_node, NODE_IDS[-1])))
 
 
 @dataclass(frozen=True)

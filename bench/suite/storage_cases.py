@@ -43,6 +43,7 @@ def record_boot(experiment: Experiment, cluster: VrlogCluster, label: str) -> No
 
 
 def record_disturbance(experiment: Experiment, load: Measurement, undisturbed: Measurement) -> None:
+    experiment.record_value("p99, ms", load.get_latency_ms())
     experiment.record_value("p99 / undisturbed p99",
                             load.get_latency_ms() / undisturbed.get_latency_ms(), ("<=", 2))
     experiment.record_value("longest stall, ms", load.report["total"]["longest_stall_ms"])
@@ -121,7 +122,8 @@ def move_to_loop_disk(cluster: VrlogCluster, node_id: int) -> Iterator[LoopDisk]
         cluster.get_data_directory(node_id).rmdir()
         disk = LoopDisk(cluster.get_data_directory(node_id), 2 << 30)
         disk.mount()
-        cleanup.callback(disk.unmount)
+        # The kernel can hold a node's files for a moment after it has stopped.
+        cleanup.callback(capture_output, "umount", "--lazy", disk.mount_point)
         cleanup.callback(cluster.stop_nodes)
         cluster.rebuild_node(node_id)
         yield disk
