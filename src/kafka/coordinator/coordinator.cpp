@@ -25,7 +25,9 @@ constexpr std::size_t kMaxPartSize = std::size_t{4} << 20U;
 // newer than its FencingToken is refused.
 class Coordinator final : public vsr::StateMachine {
  public:
-  Coordinator(const io::Clock& clock, vsr::StateMachineHost& host) : clock_(clock), host_(host) {}
+  Coordinator(const io::Clock& clock, vsr::StateMachineHost& host,
+              Function<bool(TopicId)> is_topic_deleted)
+      : clock_(clock), host_(host), is_topic_deleted_(std::move(is_topic_deleted)) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
     if (entry.kind != format::EntryKind::kCommand) return {};
@@ -95,7 +97,7 @@ class Coordinator final : public vsr::StateMachine {
     }
     if (const MonotonicTime now = clock_.get_monotonic_time(); now >= hour_end_time_) {
       hour_end_time_ = now + 1h;
-      changes_.emplace_back(HourElapsed{kOffsetRetentionHours});
+      changes_.emplace_back(HourElapsed{kOffsetRetentionHours, list_deleted_topics()});
     }
     flush_requests();
     std::erase_if(groups_, [this](const auto& entry) {
@@ -309,6 +311,15 @@ class Coordinator final : public vsr::StateMachine {
     });
   }
 
+  std::vector<TopicId> list_deleted_topics() {
+    std::set<TopicId> topics;
+    for (const auto& [group_id, group] : state_.groups) {
+      for (const auto& [partition, offset] : group.offsets) topics.insert(partition.topic);
+    }
+    std::erase_if(topics, [this](TopicId topic) { return !is_topic_deleted_(topic); });
+    return {topics.begin(), topics.end()};
+  }
+
   void record_group_change(const std::string& group_id, ActiveGroup& group) {
     if (!group.take_change()) return;
     const GroupRecord& record = group.get_record();
@@ -363,6 +374,7 @@ class Coordinator final : public vsr::StateMachine {
 
   const io::Clock& clock_;
   vsr::StateMachineHost& host_;
+  Function<bool(TopicId)> is_topic_deleted_;
   CoordinatorState state_;
 
   // The remaining members are used only while leading.
@@ -388,8 +400,9 @@ class Coordinator final : public vsr::StateMachine {
 }  // namespace
 
 std::unique_ptr<vsr::StateMachine> create_coordinator(const io::Clock& clock,
-                                                      vsr::StateMachineHost& host) {
-  return std::make_unique<Coordinator>(clock, host);
+                                                      vsr::StateMachineHost& host,
+                                                      Function<bool(TopicId)> is_topic_deleted) {
+  return std::make_unique<Coordinator>(clock, host, std::move(is_topic_deleted));
 }
 
 }  // namespace vrlog::kafka

@@ -35,7 +35,14 @@ void CoordinatorState::apply_change(OffsetsCommitted change) {
 void CoordinatorState::apply_change(const GroupDeleted& change) { groups.erase(change.group_id); }
 
 void CoordinatorState::apply_change(HourElapsed change) {
-  for (auto& [group_id, group] : groups) group.idle_hours += group.record.members.empty();
+  const auto is_deleted = [&](const auto& entry) {
+    return std::ranges::binary_search(change.deleted_topics, entry.first.topic);
+  };
+  for (auto& [group_id, group] : groups) {
+    group.idle_hours += group.record.members.empty();
+    std::erase_if(group.offsets, is_deleted);
+    std::erase_if(group.origins, is_deleted);
+  }
   std::erase_if(groups, [&](const auto& entry) {
     const StoredGroup& group = entry.second;
     return group.idle_hours > (group.offsets.empty() ? 1 : change.retention_hours);

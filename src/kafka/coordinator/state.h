@@ -124,9 +124,12 @@ struct GroupDeleted {
 struct HourElapsed {
   // Deletes the groups that have been idle for longer.
   std::uint32_t retention_hours = 0;
+  // Sorted. Deletes their offsets from every group.
+  std::vector<TopicId> deleted_topics;
 
   static void visit_fields(auto& self, auto& field) {
     field("retention_hours", self.retention_hours);
+    field("deleted_topics", self.deleted_topics);
   }
 };
 

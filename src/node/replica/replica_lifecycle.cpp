@@ -29,7 +29,11 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
   const auto create_machine =
       [&](vsr::StateMachineHost& host) -> Result<std::unique_ptr<vsr::StateMachine>> {
     if (group == kControlGroup) return dependencies_.node.get_agent().create_state_machine(host);
-    if (group.topic == kConsumerGroupTopic) return kafka::create_coordinator(context_.loop, host);
+    if (group.topic == kConsumerGroupTopic) {
+      return kafka::create_coordinator(context_.loop, host, [this](TopicId topic) {
+        return metadata_ && metadata_->is_topic_deleted(topic);
+      });
+    }
     auto partition = partition::create_partition(group, store_.get_segment_directory(group), host,
                                                  segment_cache_);
     if (has_segments) TRY(partition->open_segments());

@@ -191,6 +191,16 @@ TEST_F(Group, GivesRecreatedTopicNoOffsets) {
   EXPECT_TRUE(outsider.call_broker(OffsetFetchRequest{kGroupId}).topics.empty());
 }
 
+TEST_F(Group, DropsOffsetsOfDeletedTopicWithinAnHour) {
+  outsider.commit_offset(7);
+  world.run_for(61min);
+  EXPECT_EQ(outsider.fetch_offset().offset, 7);
+  // The backend still lists the topic, so the fetch shows what the coordinator stores.
+  router.deleted_topics = {kFirstUserTopic};
+  world.run_for(61min);
+  EXPECT_EQ(outsider.fetch_offset().offset, -1);
+}
+
 TEST_F(Group, NeverReportsMissingOffsetWhenItCannotKnow) {
   outsider.commit_offset(7);
   router.held_groups = {{kConsumerGroupTopic, 0}};

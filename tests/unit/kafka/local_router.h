@@ -48,12 +48,13 @@ class LocalRouter : public vsr::RequestRouter {
     Replica& replica = get_replica({kConsumerGroupTopic, 0});
     replica.machine->stop_leading();
     const Buffer snapshot = replica.machine->save_snapshot(format::kFormat1);
-    replica.machine = create_coordinator(loop_, replica.host);
+    replica.machine = make_coordinator(replica);
     CHECK(replica.machine->load_snapshot(snapshot, format::kFormat1));
     ++replica.host.leader_epoch;
     replica.start_view();
   }
 
+  std::set<TopicId> deleted_topics;
   std::set<GroupId> held_groups;
   std::vector<Submission> held_requests;
 
@@ -78,13 +79,18 @@ class LocalRouter : public vsr::RequestRouter {
     }
   };
 
+  std::unique_ptr<vsr::StateMachine> make_coordinator(Replica& replica) {
+    return create_coordinator(loop_, replica.host,
+                              [this](TopicId topic) { return deleted_topics.contains(topic); });
+  }
+
   Replica& get_replica(GroupId group) {
     Replica& replica = replicas_[group];
     if (replica.machine) return replica;
     const std::string directory = fmt::format("/{}", group);
     CHECK(loop_.get_disk().create_directory(directory));
     replica.machine = group.topic == kConsumerGroupTopic
-                          ? create_coordinator(loop_, replica.host)
+                          ? make_coordinator(replica)
                           : partition::create_partition(group, directory, replica.host, cache_);
     replica.start_view();
     return replica;
