@@ -90,6 +90,10 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
   const std::size_t max_command_size =
       std::min(max_command_size_, view_.metadata->get_max_command_size());
   backend_.index_topics(max_command_size);
+  if (has_deleted_topic) {
+    router_.remove_routes(
+        [this](GroupId group) { return view_.metadata->is_topic_deleted(group.topic); });
+  }
   if (!storage_) return;
   storage_->replicas.set_max_command_size(max_command_size);
   storage_->replicas.apply_metadata(view_.metadata);

@@ -157,6 +157,18 @@ void Route::fail_ordered_requests() {
   send_waiting_requests();
 }
 
+void Route::fail_unordered_request(std::uint32_t sequence) {
+  PendingRequest pending = std::move(unordered_.extract(sequence).mapped());
+  ++context_.statistics.failed_request_count;
+  const bool was_sent = pending.token != AdmissionToken{};
+  pending.on_reply({.outcome = was_sent ? Outcome::kUnknown : Outcome::kNotExecuted});
+}
+
+void Route::fail_requests() {
+  while (!unordered_.empty()) fail_unordered_request(unordered_.begin()->first);
+  fail_ordered_requests();
+}
+
 void Route::handle_disconnection(const net::Disconnection& disconnection) {
   const NodeId node = disconnection.node;
   if (primary_.node == node) primary_ = {};
@@ -262,10 +274,7 @@ void Route::check_deadlines() {
     if (current->second.node != NodeId{}) {
       requeue_request(current->second);
     } else {
-      ++context_.statistics.failed_request_count;
-      const bool was_sent = current->second.token != AdmissionToken{};
-      unordered_.extract(current).mapped().on_reply(
-          {.outcome = was_sent ? Outcome::kUnknown : Outcome::kNotExecuted});
+      fail_unordered_request(current->first);
     }
   }
   if (is_idle()) {

@@ -34,6 +34,9 @@ class Route {
 
   void submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply);
   void cancel_resubmissions();
+  // Answers every request. The callbacks must not submit to this route.
+  void fail_requests();
+  GroupId get_group() const { return group_; }
   // The next request looks for the primary again if it was node.
   void forget_primary(NodeId node) {
     if (primary_.node == node) primary_ = {};
@@ -71,6 +74,7 @@ class Route {
   // Makes a request that was in flight wait for a primary again.
   void requeue_request(PendingRequest& pending);
   void fail_ordered_requests();
+  void fail_unordered_request(std::uint32_t sequence);
 
   void send_probe(NodeId node);
   void probe_next_candidate();

@@ -5,21 +5,32 @@ namespace vrlog::node {
 void Router::submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) {
   Route*& route = routes_by_group_[group];
   if (route == nullptr) {
-    const std::uint64_t id_prefix = std::uint64_t{routes_.size()} << Route::kLocalIdBits;
-    route = routes_.emplace_back(std::make_unique<Route>(group, id_prefix, context_)).get();
+    const std::uint64_t id = next_route_id_++;
+    route = &routes_.try_emplace(id, group, id << Route::kLocalIdBits, context_).first->second;
   }
   route->submit_request(std::move(request), std::move(on_reply));
 }
 
+void Router::remove_routes(Function<bool(GroupId)> is_deleted) {
+  std::map<std::uint64_t, Route> removed;
+  for (auto next = routes_.begin(); next != routes_.end();) {
+    const auto current = next++;
+    if (!is_deleted(current->second.get_group())) continue;
+    routes_by_group_.erase(current->second.get_group());
+    removed.insert(routes_.extract(current));
+  }
+  for (auto& [id, route] : removed) route.fail_requests();
+}
+
 void Router::forget_primary(NodeId node) {
-  for (const auto& route : routes_) route->forget_primary(node);
+  for (auto& [id, route] : routes_) route.forget_primary(node);
 }
 
 void Router::handle_replies(std::vector<RoutedReply>& replies) {
   for (RoutedReply& reply : replies) {
-    const std::size_t index = reply.id >> Route::kLocalIdBits;
-    if (index < routes_.size()) {
-      routes_[index]->handle_reply(reply);
+    const auto route = routes_.find(reply.id >> Route::kLocalIdBits);
+    if (route != routes_.end()) {
+      route->second.handle_reply(reply);
     } else {
       liveness_checker_.handle_reply(reply.id);
     }
@@ -33,8 +44,8 @@ void Router::handle_primary_hint(GroupId group, NodeId node) {
 
 void Router::handle_disconnection(const net::Disconnection& disconnection) {
   // A failed request's callback can add a route.
-  for (std::size_t index = 0, count = routes_.size(); index < count; ++index) {
-    routes_[index]->handle_disconnection(disconnection);
+  for (const std::uint64_t end_id = next_route_id_; auto& [id, route] : routes_) {
+    if (id < end_id) route.handle_disconnection(disconnection);
   }
   liveness_checker_.finish_probe(disconnection.node);
 }

@@ -17,6 +17,8 @@ class Router final : public vsr::RequestRouter {
     routes_by_group_.at(group)->cancel_resubmissions();
   }
 
+  // Fails the requests to each deleted group, and frees its route.
+  void remove_routes(Function<bool(GroupId)> is_deleted);
   void forget_primary(NodeId node);
   void handle_replies(std::vector<RoutedReply>& replies);
   void handle_primary_hint(GroupId group, NodeId node);
@@ -28,8 +30,9 @@ class Router final : public vsr::RequestRouter {
  private:
   RouteContext context_;
   LivenessChecker liveness_checker_{context_.loop, context_.exchange};
-  // The high bits of a request ID are an index into routes_.
-  std::vector<std::unique_ptr<Route>> routes_;
+  // By the high bits of a request ID. They are never reused, because a reply can outlive its route.
+  std::map<std::uint64_t, Route> routes_;
+  std::uint64_t next_route_id_ = 0;
   absl::flat_hash_map<GroupId, Route*> routes_by_group_;
 };
 

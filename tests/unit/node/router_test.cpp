@@ -167,6 +167,24 @@ TEST(Router, FailsCancelledRequestsAndTheirSuccessorsInsteadOfResubmitting) {
   EXPECT_THAT(cluster.executed, ElementsAre(2));
 }
 
+TEST(Router, RemovedRouteFailsItsRequestsAndIgnoresLateReplies) {
+  RoutingCluster cluster;
+  cluster.elect_primary(2);
+  cluster.submit_request();
+  cluster.world.run_for(100ms);
+  cluster.nodes[0].router.remove_routes([](GroupId group) { return group != kGroup; });
+  EXPECT_THAT(cluster.outcomes, ElementsAre());
+  cluster.nodes[0].router.remove_routes([](GroupId group) { return group == kGroup; });
+  cluster.submit_request();
+  cluster.world.run_for(100ms);
+  cluster.execute_requests(1);
+  cluster.world.run_for(100ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown));
+  cluster.execute_requests(1);
+  cluster.world.run_for(100ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kUnknown, Outcome::kCompleted));
+}
+
 TEST(Router, TimesOutLongPollOnlyAfterItLosesItsPrimary) {
   RoutingCluster cluster;
   cluster.elect_primary(2);
