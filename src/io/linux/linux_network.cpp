@@ -1,5 +1,6 @@
 #include "io/linux/linux_network.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
@@ -28,6 +29,21 @@ std::int64_t get_descriptor_bound(StreamKind kind) {
   return limit - (kind == StreamKind::kClient ? reserve : reserve / 2);
 }
 
+// Accepted sockets inherit the options of their listener.
+void set_client_socket_options(const Descriptor& listener) {
+  const auto set_option = [&](int level, int name, int value) {
+    ::setsockopt(listener.get(), level, name, &value, sizeof(value));
+  };
+  // Without it, each client that stops reading holds 4 MiB of the kernel memory that all TCP
+  // connections share.
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 << 10);
+  // Without them, a client that loses power or its network holds a descriptor forever.
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 300);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 60);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, 5);
+}
+
 class LinuxListener final : public Listener, private EventTarget {
  public:
   LinuxListener(EventLoop& loop, Poller& poller, Descriptor socket, StreamKind kind,
@@ -39,26 +55,44 @@ class LinuxListener final : public Listener, private EventTarget {
         kind_(kind),
         tls_(std::move(tls)),
         on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))),
-        retry_timer_(loop.create_timer([this] { handle_events(EPOLLIN); })) {}
+        retry_timer_(loop.create_timer([this] { accept_connections(); })) {}
   ~LinuxListener() override { unsubscribe_events(socket_.get()); }
 
   Result<> start_accepting() { return subscribe_events(socket_.get(), EPOLLIN | EPOLLET); }
 
  private:
   void handle_events(std::uint32_t /*events*/) override {
+    if (!delayed_connection_) accept_connections();
+  }
+
+  // Returns the next connection under the lowest free descriptor number.
+  Descriptor accept_connection() {
+    if (const Descriptor delayed = std::exchange(delayed_connection_, {})) {
+      return Descriptor(::fcntl(delayed.get(), F_DUPFD_CLOEXEC, 0));
+    }
+    return Descriptor(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  }
+
+  void accept_connections() {
     // The callback may destroy the listener.
     const Poller& poller = poller_;
     const Token token = get_token();
     const auto on_accept = on_accept_;
     for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
-      Descriptor accepted(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      Descriptor accepted = accept_connection();
       if (!accepted && errno == EAGAIN) return;
       if (!accepted && errno == ECONNABORTED) continue;
       if (!accepted) {
         log_refusal(make_system_error("accept", "connection").value().message);
         return retry_timer_->start_timer(kAcceptRetryDelay);
       }
-      if (accepted.get() >= descriptor_bound_) {
+      const bool was_at_bound = std::exchange(is_at_bound_, accepted.get() >= descriptor_bound_);
+      if (is_at_bound_ && !was_at_bound) {
+        // When many clients reconnect at once, their old connections are about to be closed.
+        delayed_connection_ = std::move(accepted);
+        return retry_timer_->start_timer(kAcceptRetryDelay);
+      }
+      if (is_at_bound_) {
         log_refusal(fmt::format("{} descriptors are in use; raise RLIMIT_NOFILE", accepted.get()));
         continue;
       }
@@ -84,6 +118,8 @@ class LinuxListener final : public Listener, private EventTarget {
   Descriptor socket_;
   StreamKind kind_;
   std::int64_t descriptor_bound_ = get_descriptor_bound(kind_);
+  bool is_at_bound_ = false;
+  Descriptor delayed_connection_;
   std::shared_ptr<TlsContext> tls_;
   std::shared_ptr<Network::AcceptCallback> on_accept_;
   std::unique_ptr<Timer> retry_timer_;
@@ -96,12 +132,7 @@ Result<std::unique_ptr<Listener>> LinuxNetwork::listen_on(const Address& address
                                                           AcceptCallback on_accept) {
   Descriptor socket = TRY(options_.listeners ? options_.listeners->open_listener(address)
                                              : ListenerTable().open_listener(address));
-  if (kind == StreamKind::kClient) {
-    // Accepted sockets inherit it. Without it, each client that stops reading holds 4 MiB of the
-    // kernel memory that all TCP connections share.
-    const int max_unsent_size = 256 << 10;
-    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_size, sizeof(int));
-  }
+  if (kind == StreamKind::kClient) set_client_socket_options(socket);
   auto listener = std::make_unique<LinuxListener>(loop_, poller_, std::move(socket), kind,
                                                   get_tls_context(kind), std::move(on_accept));
   TRY(listener->start_accepting());

@@ -120,6 +120,16 @@ TEST_F(StreamTest, ListenerTableHoldsConnectionsBetweenListeners) {
   EXPECT_TRUE(run_until([&] { return accept_count == 1; }));
 }
 
+TEST_F(StreamTest, ReportsPeerCloseBehindUnreadInput) {
+  connect_streams();
+  server.stream->set_input_paused(true);
+  client.stream->write_bytes(to_bytes("request"));
+  EXPECT_FALSE(server.stream->has_peer_closed());
+  client.stream.reset();
+  EXPECT_TRUE(run_until([&] { return server.stream->has_peer_closed(); }));
+  EXPECT_EQ(server.input, "");
+}
+
 TEST_F(StreamTest, RefusesConnectionsNearDescriptorLimitAndRecovers) {
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
   GTEST_SKIP() << "the sanitizer's type checks need free descriptors";
