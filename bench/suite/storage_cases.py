@@ -4,8 +4,9 @@ import json
 import os
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
+from pathlib import Path
 
 from faults.loop_disk import LoopDisk
 from faults.resources import measure_process
@@ -83,14 +84,25 @@ def measure_read_bandwidth(experiment: Experiment) -> None:
         size = experiment.store_cold_data(cluster)
         command = experiment.make_bench_command(
             cluster, "read", consumer_threads=min(8, len(cluster.generator_cpus)))
+        initial_cpu_seconds = cluster.read_cpu_seconds()
         start_time = time.monotonic()
         read_count = json.loads(capture_output(*command))["check"]["read_count"]
         rate = size / (time.monotonic() - start_time)
+        cpu_seconds = cluster.read_cpu_seconds() - initial_cpu_seconds
     if read_count * 1000 != size:
         raise BenchmarkError(f"read_count={read_count} differs from the {size // 1000} appends")
     disk_rate = measure_read_bytes_per_second(experiment.data_directory)
     experiment.record_value("MB/s", rate / 1e6)
+    experiment.record_value("CPU of the nodes, s/GB", cpu_seconds / size * 1e9)
     experiment.record_value("% of disk read bandwidth", 100 * rate / disk_rate, (">=", 75))
+
+
+def has_unlinked_segment(pid: int) -> bool:
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if link.readlink().name.endswith(".segment (deleted)"):
+                return True
+    return False
 
 
 def measure_deletion(experiment: Experiment) -> None:
@@ -98,7 +110,9 @@ def measure_deletion(experiment: Experiment) -> None:
     def delete_segments() -> None:
         cluster.run_admin("topic", "alter", expiring_topic, "--config", "retention.ms=1000")
         poll_until(lambda: not any(path.exists() for path in paths), "the deletion of segments")
-        # The file system frees the blocks after the names have disappeared.
+        poll_until(lambda: not any(map(has_unlinked_segment, cluster.list_pids())),
+                   "the nodes to free the blocks")
+        # The file system can discard the blocks later still.
         time.sleep(1)
 
     expiring_topic = f"{TOPIC}-expiring"
@@ -111,6 +125,7 @@ def measure_deletion(experiment: Experiment) -> None:
         experiment.record_value("deleted MB", sum(path.stat().st_size for path in paths) / 1e6)
         load = experiment.run_load(cluster, delete_segments, **FLEET_LOAD)
     experiment.record_value("seconds", load.report["duration_s"])
+    experiment.record_value("undisturbed p99, ms", undisturbed.get_latency_ms())
     record_disturbance(experiment, load, undisturbed)
 
 

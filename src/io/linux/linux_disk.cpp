@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "io/linux/file_removal.h"
 #include "io/linux/linux_event_loop.h"
 #include "io/linux/linux_file.h"
 
@@ -58,9 +59,7 @@ class LinuxDisk final : public Disk {
     return check_status(::rename(from.c_str(), to.c_str()), "rename", from);
   }
 
-  Result<> remove_path(const std::string& path) override {
-    return check_status(::remove(path.c_str()), "remove", path);
-  }
+  Result<> remove_path(const std::string& path) override { return remove_path_gradually(path); }
 
   Result<> create_directory(const std::string& path) override {
     return check_status(::mkdir(path.c_str(), kDirectoryMode), "create directory", path);

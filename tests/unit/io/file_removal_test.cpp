@@ -1,0 +1,44 @@
+#include "io/linux/file_removal.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "base/time.h"
+
+namespace vrlog::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::size_t count_descriptors() {
+  return std::distance(fs::directory_iterator("/proc/self/fd"), {});
+}
+
+TEST(FileRemoval, KeepsContentsThatAreStillReferencedAndClosesEveryFile) {
+  constexpr std::size_t kFileSize = 8 << 20;
+  std::string directory = fs::temp_directory_path() / "file-removal-XXXXXX";
+  ASSERT_NE(::mkdtemp(directory.data()), nullptr);
+  const std::vector paths{directory + "/linked", directory + "/open", directory + "/unused"};
+  for (const std::string& path : paths) std::ofstream(path) << std::string(kFileSize, 'x');
+  fs::create_hard_link(paths[0], directory + "/backup");
+  std::ifstream reader(paths[1]);
+  const std::size_t initial_count = count_descriptors();
+
+  for (const std::string& path : paths) {
+    EXPECT_TRUE(remove_path_gradually(path));
+    EXPECT_EQ(remove_path_gradually(path).error().code, ErrorCode::kNotFound);
+  }
+  for (int attempt = 0; attempt < 6000 && count_descriptors() > initial_count; ++attempt) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_EQ(count_descriptors(), initial_count);
+  EXPECT_EQ(fs::file_size(directory + "/backup"), kFileSize);
+  EXPECT_EQ(reader.seekg(0, std::ios::end).tellg(), kFileSize);
+  fs::remove_all(directory);
+}
+
+}  // namespace
+}  // namespace vrlog::io
