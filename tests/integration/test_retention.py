@@ -1,5 +1,9 @@
 """Retention and repair of segment files on real nodes."""
 
+import time
+
+import kafka
+
 from harness.commands import run_command, wait_until
 
 LINES = [f"record {index:0100}" for index in range(50_000)]
@@ -26,6 +30,24 @@ def test_retention_frees_disk_and_keeps_offsets(cluster):
     cluster.produce_lines("events", ["next"])
     result = run_command("kcat", "-Q", "-b", cluster.bootstrap, "-t", "events:0:-1")
     assert int(result.stdout.split()[-1]) == len(LINES) + 1
+
+
+def test_replicas_agree_on_start_offset_and_ignore_client_timestamps(cluster):
+    def list_start_offsets():
+        return [replica["start_offset"] for node_id in cluster.node_ids
+                for replica in cluster.query_admin("node", "status", node_id=node_id)["replicas"]
+                if replica["topic"] == "events"]
+
+    cluster.create_topic("events", config={"segment.bytes": "1MiB", "retention.ms": "1h"})
+    producer = kafka.KafkaProducer(bootstrap_servers=cluster.bootstrap, retries=10)
+    # The years 1970 and 2096.
+    for timestamp_ms in [1] * 5 + [4 * 10**12] * 5:
+        result = producer.send("events", b"x" * 500_000, timestamp_ms=timestamp_ms).get(60)
+    producer.close()
+    time.sleep(2)
+    assert list_start_offsets() == [0] * 3
+    cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000")
+    wait_until(lambda: list_start_offsets() == [result.offset + 1] * 3, "deletion by time")
 
 
 def test_replicas_repair_different_damage(cluster):

@@ -26,6 +26,7 @@ def test_topic_lifecycle(shared_cluster):
     cluster.run_admin("topic", "describe", "orders", expected_status=1)
     cluster.create_topic("orders", 3)
     assert cluster.consume_lines("orders") == []
+    assert cluster.query_admin("topic", "describe", "orders")["topic_id"] != topic["topic_id"]
 
 
 @pytest.mark.parametrize("arguments", [

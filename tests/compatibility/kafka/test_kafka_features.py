@@ -1,14 +1,22 @@
 """Protocol features that one client is enough to show."""
 
+import contextlib
+import itertools
+import socket
+import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import kafka
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
+from kafka.protocol.commit import GroupCoordinatorRequest, OffsetCommitRequest
 
-from harness.commands import SOURCE_DIRECTORY, run_command
+from harness.commands import SOURCE_DIRECTORY, run_command, wait_until
+from harness.kafka_requests import read_response, write_request
+from harness.upgrade import wait_until_healthy
 from kafka_clients import ALL_CODECS, make_values, wait_for_topic
 
 
@@ -96,6 +104,87 @@ def test_committed_offset_survives_crash_of_all_nodes(cluster):
         consumer.close()
 
 
+def crash_each_node(cluster):
+    for node_id in cluster.node_ids:
+        cluster.run_dev("kill", node_id)
+        time.sleep(0.5)
+        cluster.run_dev("start", node_id)
+        wait_until_healthy(cluster)
+
+
+@pytest.fixture(params=["failover", "roll"])
+def restart_nodes(request, cluster, second_binary):
+    """Restarts each node in the background, and yields 1, 2, ... until that has finished."""
+    def restart():
+        with ThreadPoolExecutor() as executor:
+            future = (executor.submit(crash_each_node, cluster) if request.param == "failover"
+                      else executor.submit(cluster.run_dev, "roll", "--binary", second_binary))
+            for index in itertools.count(1):
+                yield index
+                if future.done():
+                    return future.result()
+                time.sleep(0.002)
+
+    cluster.create_topic("trucks", 3)
+    return restart
+
+
+def test_commits_stay_current_through_restarts(cluster, restart_nodes):
+    consumer = kafka.KafkaConsumer(bootstrap_servers=cluster.bootstrap, group_id="group",
+                                   enable_auto_commit=False)
+    partition = kafka.TopicPartition("trucks", 0)
+    assert consumer.committed(partition) is None
+    for offset in restart_nodes():
+        consumer.commit({partition: kafka.OffsetAndMetadata(offset, "")})
+        assert consumer.committed(partition) == offset
+    consumer.close()
+
+
+@pytest.mark.parametrize("restart_nodes", ["roll"], indirect=True)
+def test_competing_commits_get_no_error_during_roll(cluster, restart_nodes):
+    """Stock clients would hide a retriable error, so this uses their protocol classes."""
+    consumer = create_consumer(cluster, "group")
+    consumer.commit(offsets=[TopicPartition("trucks", 0, 0)], asynchronous=False)
+    consumer.close()
+    wait_for_topic(cluster, "trucks", 3)
+    with contextlib.ExitStack() as cleanup:
+        connections = [cleanup.enter_context(socket.create_connection(("127.0.0.1", port), 60))
+                       for port in map(cluster.get_kafka_port, cluster.node_ids)]
+
+        def call_all_nodes(request):
+            for connection in connections:
+                write_request(connection, request)
+            return [read_response(connection, request) for connection in connections]
+
+        call_all_nodes(GroupCoordinatorRequest[0]("group"))
+        for offset in restart_nodes():
+            request = OffsetCommitRequest[2]("group", -1, "", -1, [("trucks", [(0, offset, "")])])
+            for response in call_all_nodes(request):
+                assert response.topics == [("trucks", [(0, 0)])]
+
+
+def test_kcat_produces_and_consumes_through_restarts(cluster, restart_nodes, tmp_path):
+    # Without -E, kcat exits once it has lost the connection to every broker at some time.
+    def start_kcat(*arguments, **options):
+        process = cleanup.enter_context(subprocess.Popen(
+            ["kcat", "-E", "-b", cluster.bootstrap, *arguments], text=True, **options))
+        cleanup.callback(process.kill)
+        return process
+
+    output_path = tmp_path / "consumed"
+    values = set()
+    with contextlib.ExitStack() as cleanup, output_path.open("w") as output:
+        start_kcat("-u", "-o", "beginning", "-G", "group", "trucks", stdout=output)
+        producer = start_kcat("-P", "-t", "trucks", stdin=subprocess.PIPE)
+        for index in restart_nodes():
+            [value] = make_values([index])
+            values.add(value)
+            print(value, file=producer.stdin, flush=True)
+        producer.stdin.close()
+        assert producer.wait(120) == 0
+        wait_until(lambda: set(output_path.read_text().split()) == values, "all values", 120)
+
+
 def test_recreated_topic_has_no_records_or_offsets(shared_cluster, topic):
     run_kcat(shared_cluster, topic, "-P", "-p", 0, input_text="old")
     consumer = create_consumer(shared_cluster, topic)
@@ -109,6 +198,19 @@ def test_recreated_topic_has_no_records_or_offsets(shared_cluster, topic):
     assert run_kcat(shared_cluster, topic, "-C", "-e", "-f", "%o %s").stdout == "0 new"
     assert consumer.committed([TopicPartition(topic, 0)], 60)[0].offset < 0
     consumer.close()
+
+
+def test_describes_cluster_and_default_retention(shared_cluster, topic):
+    wait_for_topic(shared_cluster, topic, 4)
+    admin = kafka.KafkaAdminClient(bootstrap_servers=shared_cluster.bootstrap)
+    description = admin.describe_cluster()
+    assert description["cluster_id"] and description["controller_id"] in shared_cluster.node_ids
+    assert {broker["node_id"]: broker["port"] for broker in description["brokers"]} == {
+        node_id: shared_cluster.get_kafka_port(node_id) for node_id in shared_cluster.node_ids}
+    resource = kafka.admin.ConfigResource("topic", topic, {"retention.ms": None})
+    *_, [config] = admin.describe_configs([resource])[0].resources[0]
+    assert int(config[1]) == 30 * 86_400_000
+    admin.close()
 
 
 def test_deletes_group_with_its_offsets(shared_cluster, topic):
