@@ -1,8 +1,5 @@
 #include "io/linux/linux_stream.h"
 
-#include <linux/tls.h>
-#include <netinet/tcp.h>
-#include <openssl/hmac.h>
 #include <poll.h>
 #include <sys/epoll.h>
 
@@ -18,42 +15,6 @@ constexpr std::size_t kMaxReadSize = std::size_t{256} << 10U;
 constexpr std::size_t kLargeInputSize = std::size_t{64} << 10U;
 // Copying a smaller buffer costs less than another iovec.
 constexpr std::size_t kMinSharedOutputSize = 1024;
-
-// HKDF-Expand-Label of RFC 8446 with SHA-256, for at most one block.
-void expand_secret(const Buffer& secret, const std::string& label, MutableBytes output) {
-  const std::string info =
-      std::string{'\0', static_cast<char>(output.size()), static_cast<char>(label.size())} + label +
-      '\0' + '\1';
-  std::array<std::uint8_t, 32> block{};
-  HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(info).data(),
-       info.size(), block.data(), nullptr);
-  std::copy_n(block.begin(), output.size(), output.begin());
-}
-
-void install_key(int descriptor, int direction, const TrafficState& state) {
-  tls12_crypto_info_aes_gcm_128 info{.info = {TLS_1_3_VERSION, TLS_CIPHER_AES_GCM_128}};
-  std::array<std::uint8_t, 12> nonce{};
-  expand_secret(state.secret, "tls13 key", info.key);
-  expand_secret(state.secret, "tls13 iv", nonce);
-  std::memcpy(info.salt, nonce.data(), 4);
-  std::memcpy(info.iv, &nonce[4], 8);
-  const std::uint64_t sequence = htobe64(state.sequence);
-  std::memcpy(info.rec_seq, &sequence, 8);
-  CHECK(::setsockopt(descriptor, SOL_TLS, direction, &info, sizeof(info)) == 0, "errno={}", errno);
-}
-
-// A prototype: moves an established session into the kernel, which leaves a plaintext socket.
-void enable_kernel_tls(LinuxSocket& socket) {
-  const TlsState state = TlsSession::export_session(std::move(socket.tls));
-  const int descriptor = socket.descriptor.get();
-  if (state.cipher_suite != 0x1301 || !state.partial_record.empty() ||
-      ::setsockopt(descriptor, SOL_TCP, TCP_ULP, "tls", 3) != 0) {
-    socket.tls = TlsSession::import_session(state).value();
-    return;
-  }
-  install_key(descriptor, TLS_TX, state.sending);
-  install_key(descriptor, TLS_RX, state.receiving);
-}
 
 }  // namespace
 
@@ -271,11 +232,6 @@ Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
   Result<> result = socket_.tls->decrypt_input(records, plaintext);
   // A peer that requests key updates and reads nothing must not grow the backlog.
   if (socket_.tls->has_output() && backlog_size_ == 0) mark_unflushed();
-  static const bool uses_kernel_tls = std::getenv("KERNEL_TLS") != nullptr;
-  if (uses_kernel_tls && socket_.kind == StreamKind::kClient && backlog_size_ == 0 &&
-      socket_.tls->can_export()) {
-    enable_kernel_tls(socket_);
-  }
   return result;
 }
 
