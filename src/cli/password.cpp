@@ -16,7 +16,7 @@ Option make_password_option() {
           .environment_variable = "VRLOG_PASSWORD_FILE"};
 }
 
-Result<std::string> read_password(const Arguments& arguments) {
+Result<std::string> read_password(const Arguments& arguments, bool is_new) {
   if (arguments.has_value("--password-file")) {
     constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
     std::string text = TRY(read_file(arguments.get_text("--password-file")));
@@ -25,10 +25,13 @@ Result<std::string> read_password(const Arguments& arguments) {
   }
   std::array<char, 1024> password{};
   // Without a terminal, OpenSSL would consume standard input.
-  if (!std::ifstream("/dev/tty") ||
-      EVP_read_pw_string(password.data(), password.size() - 1, "Password: ", 0) != 0) {
+  if (!std::ifstream("/dev/tty")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot read a password from the terminal; pass --password-file");
+  }
+  if (EVP_read_pw_string(password.data(), password.size() - 1, "Password: ", is_new ? 1 : 0) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the password was not entered{}",
+                      is_new ? " identically twice" : "");
   }
   return password.data();
 }

@@ -7,7 +7,7 @@ namespace vrlog::cli {
 
 Option make_password_option();
 
-// Returns the first line of --password-file, or else prompts on the terminal.
-Result<std::string> read_password(const Arguments& arguments);
+// Returns the first line of --password-file, or else prompts on the terminal: twice if is_new.
+Result<std::string> read_password(const Arguments& arguments, bool is_new = false);
 
 }  // namespace vrlog::cli

@@ -25,7 +25,7 @@ Json make_verifier(const std::string& mechanism, const std::string& password) {
 
 // The password never leaves this process.
 Result<Json> set_password(AdminCall& call) {
-  const std::string password = TRY(read_password(call.arguments));
+  const std::string password = TRY(read_password(call.arguments, /*is_new=*/true));
   if (password.empty()) return make_error(ErrorCode::kInvalidArgument, "the password is empty");
   call.request["verifiers"] = {make_verifier(kafka::kScramSha256, password),
                                make_verifier(kafka::kScramSha512, password)};

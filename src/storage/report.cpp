@@ -50,11 +50,16 @@ json summarize_directory(const DataDirectory& directory) {
   std::size_t replica_count = 0;
   for (const RecoveredShard& shard : directory.shards) replica_count += shard.replicas.size();
   const NodeRecord& node = directory.node;
-  return {{"path", directory.options.path},          {"is_empty", directory.is_empty},
-          {"is_restored", directory.is_restored},    {"node_id", node.node_id.value},
-          {"cluster_id", node.cluster_id.value},     {"format_level", node.format_level.value},
-          {"format_floor", node.format_floor.value}, {"shard_count", node.shard_count},
-          {"replica_count", replica_count},          {"findings", directory.findings}};
+  return {{"path", directory.options.path},
+          {"is_empty", directory.is_empty},
+          {"is_restored", directory.is_restored},
+          {"node_id", node.node_id.value},
+          {"cluster_id", fmt::format("{:016x}", node.cluster_id)},
+          {"format_level", node.format_level.value},
+          {"format_floor", node.format_floor.value},
+          {"shard_count", node.shard_count},
+          {"replica_count", replica_count},
+          {"findings", directory.findings}};
 }
 
 json dump_directory(const DataDirectory& directory) {

@@ -48,8 +48,11 @@ Result<pid_t> spawn_node(const std::string& binary, const ConfigSource& source,
       ::posix_spawn(&process, binary.c_str(), &actions, nullptr, make_pointers(arguments).data(),
                     make_pointers(variables).data());
   ::posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) return io::make_system_error("run", binary, error_number);
-  return process;
+  if (error_number == 0) return process;
+  const Error error = io::make_system_error("run", binary, error_number).value();
+  return make_error(error.code,
+                    "{}; the node runs it as uid={}, and vrlog.service hides /home, /root and /tmp",
+                    error.message, ::geteuid());
 }
 
 }  // namespace
