@@ -10,6 +10,7 @@ namespace {
 // The bytes of request bodies that share one entry. A larger request gets an entry of its own.
 constexpr std::size_t kMaxPackedSize = 512 << 10;
 constexpr Duration kCachePinDuration = 3s;
+constexpr Duration kMaxLearnerTransferDelay = 250ms;
 constexpr std::size_t kPinnedCacheFactor = 4;
 constexpr std::uint32_t kPeriodsPerProbeAnswer = 10;
 
@@ -142,8 +143,13 @@ void HostedReplica::pin_entry_cache() { cache_pin_deadline_ = get_time() + kCach
 
 void HostedReplica::request_state_transfer(NodeId donor) {
   if (is_closed_ || is_suspended_ || transfer_) return;
+  // No majority waits for a learner, and the syncs of many transfers that end together delay the
+  // WAL.
+  const bool is_learner = replica_.get_role() == vsr::Role::kLearner;
+  const Duration start_delay(
+      is_learner ? context_.loop.generate_random() % kMaxLearnerTransferDelay.count() : 0);
   transfer_ = std::make_unique<StateTransfer>(
-      context_, group_, donor, machine_->get_record_store(),
+      context_, group_, donor, machine_->get_record_store(), start_delay,
       [this](Offset end) {
         const std::int64_t offset_count = end - replica_.get_applied_end_offset();
         return offset_count <= 0 || replica_.reserve_offsets(offset_count, get_time());

@@ -5,8 +5,8 @@
 namespace vrlog::node {
 
 StateTransfer::StateTransfer(ReplicaContext& context, GroupId group, NodeId donor,
-                             vsr::RecordStore* records, Function<bool(Offset)> reserve_offsets,
-                             Callback on_done)
+                             vsr::RecordStore* records, Duration start_delay,
+                             Function<bool(Offset)> reserve_offsets, Callback on_done)
     : context_(context),
       group_(group),
       donor_(donor),
@@ -17,7 +17,8 @@ StateTransfer::StateTransfer(ReplicaContext& context, GroupId group, NodeId dono
   if (records == nullptr) {
     read_snapshot();
   } else {
-    read_chunk();
+    timer_ = context.loop.create_timer([this] { read_chunk(); });
+    timer_->start_timer(start_delay);
   }
 }
 
@@ -62,8 +63,8 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
     return;
   }
   if (!reserve_offsets_(std::max(range.end, reply.stored.end))) {
-    reservation_timer_ = context_.loop.create_timer([this, reply] { import_chunk(reply); });
-    reservation_timer_->start_timer(2ms);
+    timer_ = context_.loop.create_timer([this, reply] { import_chunk(reply); });
+    timer_->start_timer(2ms);
     return;
   }
   const std::size_t size = reply.chunk.bytes.size();

@@ -14,7 +14,7 @@ class StateTransfer {
   // records may be null. reserve_offsets returns whether the durable offset limit covers an offset,
   // and raises it otherwise. on_done never runs inside this call, and may destroy the transfer.
   StateTransfer(ReplicaContext& context, GroupId group, NodeId donor, vsr::RecordStore* records,
-                Function<bool(Offset)> reserve_offsets, Callback on_done);
+                Duration start_delay, Function<bool(Offset)> reserve_offsets, Callback on_done);
 
  private:
   void read_chunk();
@@ -33,7 +33,7 @@ class StateTransfer {
   NodeId donor_;
   vsr::RecordStore* records_;
   Function<bool(Offset)> reserve_offsets_;
-  std::unique_ptr<io::Timer> reservation_timer_;
+  std::unique_ptr<io::Timer> timer_;
   Callback on_done_;
   TransferLimiter::Permit permit_;
   // The donor's end when the transfer began. Later records are not throttled, so the transfer
