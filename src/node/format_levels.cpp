@@ -33,14 +33,19 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
   ReplicaSet* replicas = shard.get_replicas();
   if (replicas == nullptr) return {};
   const storage::ShardStore& store = replicas->get_context().store;
-  const bool has_older_writes = store.has_writes_below(control::get_active_versions(metadata).min);
-  should_check_conversion |= has_older_writes;
+  FormatVersion lowest_version = control::get_active_versions(metadata).min;
+  should_check_conversion |= store.has_writes_below(lowest_version);
   ShardReport report{store.get_wal_position(), store.is_disk_full(), should_check_conversion,
-                     store.get_newest_version(), has_older_writes};
+                     store.get_newest_version()};
   if (!should_check_conversion) return report;
   replicas->for_each_replica([&](HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
     const format::DurableState& state = replica.get_protocol().get_durable_state();
+    // A sealed group may never commit again, so finalize leaves it at its version.
+    if (topic != nullptr && state.is_sealed && state.format_version < topic->format_version) {
+      lowest_version = std::min(lowest_version, state.format_version);
+      return;
+    }
     if (topic == nullptr || state.format_version != topic->format_version ||
         state.checkpoint.entry.op < replica.get_format_change_op() ||
         has_unapplied_format_change(replica.get_protocol())) {
@@ -53,6 +58,7 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
       report.is_converted = false;
     }
   });
+  report.has_older_writes = store.has_writes_below(lowest_version);
   return report;
 }
 

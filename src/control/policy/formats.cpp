@@ -102,10 +102,18 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
     }
   }
   Result<> result;
-  view.get_metadata().for_each_group([&](GroupId group, const Assignment& /*assignment*/) {
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
     const GroupObservation* report = view.find_last_report(group);
-    if (result && is_selected(topics, group.topic) && report != nullptr &&
-        report->format_version > version && !report->revert_blocker.empty()) {
+    if (!result || !is_selected(topics, group.topic) || report == nullptr ||
+        report->format_version <= version) {
+      return;
+    }
+    if (assignment.is_sealed && view.find_serving_report(group) == nullptr) {
+      result = make_error(ErrorCode::kFailedPrecondition,
+                          "cannot revert to format version {}: {} is sealed and has no primary to "
+                          "convert it; delete its topic",
+                          version, view.format_group(group));
+    } else if (!report->revert_blocker.empty()) {
       result = make_error(ErrorCode::kFailedPrecondition,
                           "cannot revert to format version {}: {} uses {}", version,
                           view.format_group(group), report->revert_blocker);

@@ -207,6 +207,17 @@ TEST_F(Formats, ChosenTopicsChangeAlone) {
   EXPECT_EQ(formats.floor.value, 1);
 }
 
+TEST_F(Formats, RevertNamesASealedPartitionWithoutAPrimary) {
+  poll_until_complete("upgrade.finalize");
+  for (const NodeId node :
+       cluster.view.get_metadata().find_assignment(kFirstGroup)->list_member_nodes()) {
+    cluster.stop_node(node.value);
+  }
+  cluster.call_operation("partition.seal", {{"topic", "canary"}, {"partition", 0}});
+  EXPECT_TRUE(has_error(cluster.try_operation("upgrade.revert"), ErrorCode::kFailedPrecondition,
+                        "canary/0 is sealed"));
+}
+
 TEST_F(Formats, RevertNamesAFeatureInUseAndLowersTheFloorLast) {
   poll_until_complete("upgrade.finalize");
   cluster.change_report(kFirstGroup,
