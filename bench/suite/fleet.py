@@ -150,8 +150,8 @@ def measure_client_burst(fleet: Fleet) -> None:
                  for index in range(fleet.arguments.clients)]
     bursts = [(addresses[start:start + CLIENTS_PER_PROCESS], fleet.credentials, "three")
               for start in range(0, len(addresses), CLIENTS_PER_PROCESS)]
-    # Real clients have their own CPUs, so these run at the lowest priority.
-    with Pool(len(bursts), os.nice, [19]) as pool:
+    # Real clients have their own CPUs, so these run at a lower priority.
+    with Pool(len(bursts), os.nice, [5]) as pool:
         print_figure(f"Until {len(addresses)} new clients have the metadata, s",
                      measure_seconds(lambda: pool.starmap(run_client_burst, bursts)))
         pool.close()
