@@ -106,6 +106,8 @@ Result<Json> request_permit(ClusterView& view, const Arguments& arguments) {
   const std::string blocker = acquire_permit(view, node->id, build_id);
   return Json{{"state", blocker.empty() ? "granted" : "waiting"},
               {"reason", blocker},
+              // All waiting nodes together then send at most 1,000 requests a second.
+              {"poll_interval_ms", std::clamp<std::size_t>(view.permit_requests.size(), 100, 1000)},
               {"abort_count", abort_count}};
 }
 

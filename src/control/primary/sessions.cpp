@@ -6,9 +6,10 @@
 namespace vrlog::control {
 namespace {
 
-// The pause after a broadcast grows with the number of sessions, which bounds the share of the CPU
-// that broadcasts take: 100 ms at 1,000 nodes.
-constexpr Duration kBroadcastDelayPerSession = 100us;
+// The mean interval between broadcasts grows with the number of sessions, which bounds the share of
+// the CPU that they take: 200 ms at 1,000 nodes.
+constexpr Duration kBroadcastIntervalPerSession = 200us;
+constexpr int kMaxBroadcastBurst = 3;
 
 }  // namespace
 
@@ -188,8 +189,11 @@ void Primary::schedule_broadcast() {
 }
 
 void Primary::broadcast_update() {
-  next_broadcast_time_ =
-      loop_.get_monotonic_time() + (kBroadcastDelayPerSession * std::ssize(sessions_));
+  const Duration interval = kBroadcastIntervalPerSession * std::ssize(sessions_);
+  // After a quiet period, a node's failure and its groups' new leaders are sent without a pause.
+  next_broadcast_time_ = std::max(next_broadcast_time_, loop_.get_monotonic_time() -
+                                                            (kMaxBroadcastBurst - 1) * interval) +
+                         interval;
   Update update{.deltas = state_.list_deltas(broadcast_version_)};
   broadcast_version_ = state_.get_metadata().version;
   if (std::ranges::any_of(update.deltas, &MetadataDelta::can_delete_topics))

@@ -44,9 +44,10 @@ Result<> send_after_handshakes(Channel& channel, std::list<ExportedConnection> c
       const auto stream = loop->get_network().attach_socket(std::move(connection->socket), handler);
       loop->request_stop();
       loop->run_until_stopped();
+      const bool has_closed = stream->has_peer_closed();
       connection->socket = stream->detach_socket();
       const bool was_sent = TRY(send_connection(channel, *connection));
-      connection = was_sent ? connections.erase(connection) : std::next(connection);
+      connection = was_sent || has_closed ? connections.erase(connection) : std::next(connection);
     }
   }
   if (!connections.empty()) {

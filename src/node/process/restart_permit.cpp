@@ -53,7 +53,10 @@ Result<std::optional<std::string>> RestartPermit::request_permit(const ChannelHe
   }
   abort_count_ = abort_count_.value_or(reply->at("abort_count").get<std::uint64_t>());
   if (reply->at("state") == "granted") return std::nullopt;
-  if (reply->at("state") == "waiting") return reply->at("reason").get<std::string>();
+  if (reply->at("state") == "waiting") {
+    poll_interval_ = std::chrono::milliseconds(reply->value("poll_interval_ms", 100));
+    return reply->at("reason").get<std::string>();
+  }
   return make_error(ErrorCode::kFailedPrecondition, "`vrlog upgrade abort` ended the upgrade");
 }
 

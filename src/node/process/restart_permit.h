@@ -13,6 +13,8 @@ class RestartPermit {
   // Returns the reason to wait and call again, or nothing if the node may restart on the build of
   // target. An error ends the upgrade.
   Result<std::optional<std::string>> request_permit(const ChannelHello& target);
+  // The delay before the next request_permit.
+  Duration get_poll_interval() const { return poll_interval_; }
   // Ends the permit or the request, if this object made one.
   void withdraw_request();
 
@@ -20,6 +22,7 @@ class RestartPermit {
   NodeRuntime& runtime_;
   bool was_requested_ = false;
   std::optional<std::uint64_t> abort_count_;
+  Duration poll_interval_ = 100ms;
 };
 
 // Lets the next node restart, but not on failed_build. A failure is only logged.

@@ -15,7 +15,6 @@
 namespace vrlog::node {
 namespace {
 
-constexpr Duration kPermitPollInterval = 100ms;
 constexpr Duration kHealthCheckTimeout = 500ms;
 constexpr Duration kTransferTimeout = 15s;
 constexpr Duration kFallbackTimeout = 120s;
@@ -138,7 +137,7 @@ class Upgrade {
                           *obstacle);
       }
       report_progress("waiting for a restart permit: " + *obstacle);
-      TRY(check_not_cancelled(kPermitPollInterval));
+      TRY(check_not_cancelled(permit_.get_poll_interval()));
       runtime_.reload_certificates(process_.signals.take_reload_request());
     }
     return {};
