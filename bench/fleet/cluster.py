@@ -1,9 +1,12 @@
 """Operations on the whole cluster."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from fleet.plan import TOPIC_PREFIX, USER, Machine, sleep_until
 from suite.processes import poll_until
+
+CONCURRENT_TOPIC_COUNT = 20
 
 
 def wait_until_healthy(machine: Machine) -> None:
@@ -32,14 +35,18 @@ def create_topics(machine: Machine, partitions_per_server: int) -> None:
     plan = machine.plan
     partition_count = max(1, partitions_per_server * len(plan.servers) // len(plan.generators))
     existing_names = {topic["name"] for topic in machine.call_admin("topic", "list")["topics"]}
-    start_time = time.time()
-    for index in range(len(plan.generators)):
+
+    def create_topic(index: int) -> None:
         name = f"{TOPIC_PREFIX}{index}"
         if name in existing_names:
             machine.call_admin("topic", "alter", name, "--partitions", partition_count)
         else:
             machine.call_admin("topic", "create", name, "--partitions", partition_count,
                                "--replicas", len(plan.list_control_hosts()) if index % 2 else 3)
+
+    start_time = time.time()
+    with ThreadPoolExecutor(CONCURRENT_TOPIC_COUNT) as pool:
+        list(pool.map(create_topic, range(len(plan.generators))))
     wait_until_healthy(machine)
     machine.record_event("operation", label="create topics", start=start_time, end=time.time())
 

@@ -15,6 +15,7 @@ from suite.processes import BenchmarkError
 
 # A view that a node starts to lead within this time after its upgrade is part of the upgrade.
 PRIMARY_RETURN_TIMEOUT_S = 3
+UNAFFECTED_LABEL = "power cut, other partitions"
 
 
 def load_results(results_directory: Path, hosts: Iterable[str]) -> list[Any]:
@@ -54,7 +55,7 @@ def list_windows(servers: list[Any]) -> list[Any]:
                                 "end": max([event["end"], *return_times]) + 0.1})
     if frozen_nodes := [server["node_id"] for server in servers if list_events([server], "freeze")]:
         first_freeze = min(list_events(servers, "freeze"), key=lambda event: float(event["start"]))
-        windows.append({"label": "power cut, other partitions", "excluded_nodes": frozen_nodes,
+        windows.append({"label": UNAFFECTED_LABEL, "excluded_nodes": frozen_nodes,
                         "start": first_freeze["start"], "end": first_freeze["end"]})
     return windows
 

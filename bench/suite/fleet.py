@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from multiprocessing import Pool
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +24,6 @@ from suite.processes import (BenchmarkError, capture_output, measure_seconds, po
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 REPLICA_COUNTS = {"three": 3, "five": 5}
 IDLE_SECONDS = 5
-# With more, the process itself can take longer than authentication_timeout.
 CLIENTS_PER_PROCESS = 1000
 
 
@@ -35,6 +34,11 @@ def print_figure(name: str, value: object) -> None:
 def count_connections(pid: int, socket_inodes: set[str]) -> int:
     return sum(os.path.realpath(path).rpartition("socket:[")[2].rstrip("]") in socket_inodes
                for path in Path(f"/proc/{pid}/fd").iterdir())
+
+
+def read_loopback_bytes() -> int:
+    """Counts all processes of the network namespace."""
+    return int(Path("/proc/net/dev").read_text().partition(" lo:")[2].split()[0])
 
 
 class Fleet:
@@ -92,12 +96,16 @@ class Fleet:
         return [partition for name in REPLICA_COUNTS
                 for partition in self.query_admin("topic", "describe", name)["partitions"]]
 
-    def run_under_load(self, name: str, action: Callable[[], None]) -> None:
-        """Fails if the history of the load has a violation."""
+    def run_under_load(self, name: str, action: Callable[[], None], excluded_node: int = 0) -> None:
+        """Fails if the history has a violation. Omits the latency of excluded_node's partitions."""
+        partitions = ",".join(
+            str(partition["partition"]) for partition in self.list_partitions()
+            if partition["topic"] == "three" and excluded_node not in partition["replicas"])
         log_path = self.directory / "load.log"
         command = [self.arguments.vrlog_bench, "run", "--bootstrap", self.format_address(0),
                    *self.client_options, "--json", "--metadata-max-age=5m", "--warmup=2s",
                    "--topic=three", f"--rate={self.arguments.rate}", "--duration=0s",
+                   f"--report-partitions={partitions}",
                    f"--producers={self.arguments.partitions // 2}", "--partitions-per-producer=1"]
         with log_path.open("w") as log, subprocess.Popen(command, stdout=subprocess.PIPE,
                                                          stderr=log) as load:
@@ -115,12 +123,26 @@ class Fleet:
                      f"{total['append_latency']['p99_ms']} / {total['longest_stall_ms']}")
 
 
+def measure_placement(fleet: Fleet) -> None:
+    nodes = fleet.query_admin("cluster", "status")["nodes"]
+    for key in ("replica_count", "primary_count"):
+        counts = [node[key] for node in nodes]
+        print_figure(f"{key} of {len(nodes)} nodes", f"{min(counts)} to {max(counts)}")
+    racks = {node["node_id"]: node["rack"] for node in nodes}
+    print_figure("Partitions with two replicas in a rack", sum(
+        len({racks[node_id] for node_id in partition["replicas"]}) < len(partition["replicas"])
+        for partition in fleet.list_partitions()))
+
+
 def measure_idle_nodes(fleet: Fleet) -> None:
     time.sleep(IDLE_SECONDS)
     pids = [fleet.get_pid(node_id) for node_id in fleet.node_ids]
     primary_index = fleet.query_admin("cluster", "status")["control_primary"] - 1
     start_seconds = list(map(read_cpu_seconds, pids))
+    start_bytes = read_loopback_bytes()
     time.sleep(IDLE_SECONDS)
+    print_figure("Mean idle traffic of a node, kB/s",
+                 (read_loopback_bytes() - start_bytes) / IDLE_SECONDS / len(pids) / 1000)
     percentages = [100 * (read_cpu_seconds(pid) - start) / IDLE_SECONDS
                    for pid, start in zip(pids, start_seconds)]
     print_figure("Idle CPU of the control primary, % of a core", percentages.pop(primary_index))
@@ -135,8 +157,7 @@ def measure_idle_nodes(fleet: Fleet) -> None:
                  read_peak_resident_mib(pids[primary_index]))
 
 
-def measure_control_failover(fleet: Fleet) -> None:
-    primary = fleet.query_admin("cluster", "status")["control_primary"]
+def measure_control_failover(fleet: Fleet, primary: int) -> None:
     fleet.run_dev("kill", primary)
     print_figure("Control failover until all nodes are registered, s", measure_seconds(
         lambda: fleet.wait_for_status(has_control_quorum=True,
@@ -148,14 +169,15 @@ def measure_control_failover(fleet: Fleet) -> None:
 def measure_client_burst(fleet: Fleet) -> None:
     addresses = [fleet.get_address(1 + index % len(fleet.node_ids))
                  for index in range(fleet.arguments.clients)]
-    bursts = [(addresses[start:start + CLIENTS_PER_PROCESS], fleet.credentials, "three")
-              for start in range(0, len(addresses), CLIENTS_PER_PROCESS)]
+    start_time = time.monotonic()
+    starts = range(0, len(addresses), CLIENTS_PER_PROCESS)
     # Real clients have their own CPUs, so these run at a lower priority.
-    with Pool(len(bursts), os.nice, [5]) as pool:
-        print_figure(f"Until {len(addresses)} new clients have the metadata, s",
-                     measure_seconds(lambda: pool.starmap(run_client_burst, bursts)))
-        pool.close()
-        pool.join()
+    with ProcessPoolExecutor(len(starts), initializer=os.nice, initargs=(10,)) as pool:
+        for burst in [pool.submit(run_client_burst, addresses[start:start + CLIENTS_PER_PROCESS],
+                                  fleet.credentials, "three") for start in starts]:
+            burst.result()
+    print_figure(f"Until {len(addresses)} new clients have the metadata, s",
+                 time.monotonic() - start_time)
 
 
 async def measure_leader_change(fleet: Fleet) -> None:
@@ -215,6 +237,19 @@ def measure_growth(fleet: Fleet) -> None:
     fleet.run_under_load("the rebalance", rebalance_fleet)
 
 
+def measure_rebuild(fleet: Fleet) -> None:
+    node_id = fleet.node_ids[-2]
+    previous_partitions = fleet.list_partitions()
+    fleet.run_dev("kill", node_id)
+    fleet.query_admin("node", "decommission", node_id)
+    moves = [(after["leader"], target)
+             for before, after in zip(previous_partitions, fleet.list_partitions())
+             for target in set(after["replicas"]) - set(before["replicas"])]
+    primaries, targets = map(set, zip(*moves))
+    print_figure("Rebuild of a node: replicas; their primaries; new hosts",
+                 f"{len(moves)}; {len(primaries)}; {len(targets)}")
+
+
 def measure_fleet(fleet: Fleet) -> None:
     arguments = fleet.arguments
     print(f"| {arguments.nodes} nodes, {arguments.partitions} partitions | |\n|---|---|")
@@ -227,12 +262,17 @@ def measure_fleet(fleet: Fleet) -> None:
     print_figure("Create all partitions until all replicas are in sync, s",
                  measure_seconds(fleet.create_topics))
     measure_idle_nodes(fleet)
+    measure_placement(fleet)
     fleet.run_under_load("no event", lambda: time.sleep(IDLE_SECONDS))
-    fleet.run_under_load("the control failover", lambda: measure_control_failover(fleet))
+    primary = fleet.query_admin("cluster", "status")["control_primary"]
+    fleet.run_under_load("the control failover", lambda: measure_control_failover(fleet, primary),
+                         excluded_node=primary)
     fleet.run_under_load("the burst of clients", lambda: measure_client_burst(fleet))
     asyncio.run(measure_leader_change(fleet))
     measure_cold_start(fleet)
     measure_growth(fleet)
+    measure_placement(fleet)
+    measure_rebuild(fleet)
     fleet.query_admin("cluster", "verify")
 
 

@@ -20,7 +20,10 @@ MECHANISM = b"SCRAM-SHA-256"
 # After version 0, each SASL token is a frame without a header.
 SASL_HANDSHAKE = encode_request(17, 0, struct.pack(">h", len(MECHANISM)) + MECHANISM)
 NO_ERROR = bytes(2)
-CLIENT_TIMEOUT_S = 30
+CLIENT_TIMEOUT_S = 60
+# A TLS handshake costs this process several milliseconds. If it started thousands at once, it would
+# finish none within the servers' authentication_timeout.
+MAX_CONNECTING_COUNT = 400
 
 derive_key = functools.cache(hashlib.pbkdf2_hmac)
 load_tls_context = functools.cache(ssl.create_default_context)
@@ -74,10 +77,13 @@ class MetadataClient:
 
 def run_client_burst(addresses: Sequence[tuple[str, int]], credentials: Credentials | None,
                      topic: str) -> None:
-    """Connects one client to each address, all at once. Fails unless each gets the metadata."""
+    """Connects one client to each address, concurrently. Fails unless each gets the metadata."""
+    connection_slots = asyncio.Semaphore(MAX_CONNECTING_COUNT if credentials else len(addresses))
+
     async def run_client(address: tuple[str, int]) -> None:
         client = MetadataClient()
-        await client.connect_to(address, credentials)
+        async with connection_slots:
+            await client.connect_to(address, credentials)
         await client.request_leader(topic)
         client.writer.close()
 
