@@ -86,6 +86,9 @@ Result<Json> decommission_node(ClusterView& view, const Arguments& arguments) {
         fmt::format("node {} still holds {} replicas{}", node->id, remaining_count, problem);
   } else if (view.get_metadata().find_node(node->id)->state != NodeState::kDecommissioned) {
     waiting_for = fmt::format("node {} has not deleted its former replicas", node->id);
+    if (const std::optional<GroupId> group = find_abandoned_move(view))
+      waiting_for +=
+          fmt::format(", which may include the only one of {}", view.format_group(*group));
   }
   Json json = make_progress_json(waiting_for);
   json["remaining_replica_count"] = remaining_count;

@@ -105,6 +105,14 @@ std::size_t repair_assignments(ClusterView& view) {
   return moves.size();
 }
 
+std::optional<GroupId> find_abandoned_move(const ClusterView& view) {
+  std::optional<GroupId> found;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
+    if (assignment.has_abandoned_move && !assignment.is_sealed) found = group;
+  });
+  return found;
+}
+
 void finish_decommissions(ClusterView& view) {
   const auto is_sealed = [&](GroupId group) {
     return view.get_metadata().find_assignment(group)->is_sealed;
@@ -118,6 +126,7 @@ void finish_decommissions(ClusterView& view) {
     if (observation.liveness != Liveness::kDown &&
         observation.report.converted_version < view.get_metadata().version)
       continue;
+    if (observation.liveness == Liveness::kDown && find_abandoned_move(view)) continue;
     log_info("event=node_decommissioned node={}", node->id);
     view.change_node(node->id, [](NodeInfo& info) {
       info.state = NodeState::kDecommissioned;

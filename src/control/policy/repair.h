@@ -21,4 +21,8 @@ std::size_t repair_assignments(ClusterView& view);
 // Marks each decommissioning node that no assignment includes as decommissioned.
 void finish_decommissions(ClusterView& view);
 
+// Returns a group whose only member may be on a node that its assignment no longer names. No node
+// that is down is retired while there is one.
+std::optional<GroupId> find_abandoned_move(const ClusterView& view);
+
 }  // namespace vrlog::control
