@@ -42,15 +42,34 @@ brought two entries to 519,957.
 ## A sole member
 
 A disk restored from a one-member epoch has no peer to ask, and resumed that epoch even if the group
-had grown. The protocol simulator found this in 3 of about 15,000 seeds; it still excludes such
-restores. The replica now waits for the control group. No new message was needed: metadata that
-contains this process's registration is newer than the boot, and a primary ends an epoch only while
-the assignment shows a move. `test_restored_sole_member.py` checks it; the model does not.
+had grown. The protocol simulator found this in 3 of about 15,000 seeds. The replica now waits for the
+control group: metadata that contains this process's registration is newer than the boot.
+
+The first fix left five defects. `SoleMember.*` and `StaleMessages.*` reproduced each before its
+correction. The model has no sole member.
+
+| Defect | Correction |
+|---|---|
+| A sole control member resumed after 5 s of silence, and forked the cluster. | It waits for a later member or for `node confirm-restore`. |
+| If later members did connect, it never caught up. Its metadata had no address for them, and addresses were learned only from outgoing connections. | A heartbeat from an unknown node supplies its address. |
+| Meanwhile it raised its view after every write. It needed a view above a floor in a later epoch. | Such a replica is no candidate. |
+| "No move is pending" was taken for "no move was committed". Reverting an unreported move let the replica resume. | The assignment records an abandoned move. A healthy primary clears it with an epoch of the same member. |
+| After a block-level rollback, a sole member led at once, even with `strict`. | It waits for its registration. |
+
+Options for the control group that were reasoned and not built:
+
+- A longer timeout only makes the fork rarer.
+- Asking every node of the copy's metadata, and the seeds, proves nothing. The copy of a one-node
+  cluster names no other node.
+- Refusing to grow a one-member control group would remove the case, and also the only way from a trial
+  on one node to a cluster.
+
+Asking the former targets of a move would spare the operator's confirmation. It was rejected because a
+delayed commit of the lost boot can reach a target after its answer.
 
 ## Not solved
 
-- A restored sole member of the control group can only wait for peers, for 5 s. When they do connect,
-  it stays recovering, but it did not catch up in 60 s. The likely cause, not verified, is that its old
-  metadata has no address for them. An empty directory recovers the node.
+- A restored control group defers a node with newer metadata only until its own version has caught up.
+  Versions do not name their history, so the two histories then mix.
 - A restored replica that becomes a new incarnation is, until the reconfiguration commits, a lost
   member. If a second member of three finds an undecidable tail in that window, the group waits.

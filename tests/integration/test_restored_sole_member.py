@@ -90,7 +90,8 @@ def test_sole_control_member_resumes_once_an_operator_confirms(cluster):
     node_directory = cluster.get_node_directory(1)
     shutil.copytree(node_directory / "data", node_directory / "backup")
     restore_backup(cluster, 1)
-    assert "confirm-restore" in cluster.run_admin("node", "status", "--json", node_id=1).stdout
+    wait_until(lambda: "confirm-restore" in str(cluster.query_admin("node", "status", node_id=1)),
+               "the wait reason")
     assert cluster.query_admin("node", "confirm-restore", node_id=1)["replica_count"] == 1
     check_records(cluster, ["before backup"])
 
