@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t kMaxClientReadsPerIteration = 128;
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr Duration kAcceptRetryDelay = 50ms;
+// Connections are refused only once no descriptor has become free for this many retries.
+constexpr std::uint64_t kMaxAttemptsAtBound = 2s / kAcceptRetryDelay;
 constexpr Duration kWarningInterval = 10s;
 
 // Connections may not use the last descriptors: clients leave some for peers, and both for files.
@@ -86,13 +88,14 @@ class LinuxListener final : public Listener, private EventTarget {
         log_refusal(make_system_error("accept", "connection").value().message);
         return retry_timer_->start_timer(kAcceptRetryDelay);
       }
-      const bool was_at_bound = std::exchange(is_at_bound_, accepted.get() >= descriptor_bound_);
-      if (is_at_bound_ && !was_at_bound) {
+      const bool is_at_bound = accepted.get() >= descriptor_bound_;
+      attempts_at_bound_ = is_at_bound ? attempts_at_bound_ + 1 : 0;
+      if (is_at_bound && attempts_at_bound_ <= kMaxAttemptsAtBound) {
         // When many clients reconnect at once, their old connections are about to be closed.
         delayed_connection_ = std::move(accepted);
         return retry_timer_->start_timer(kAcceptRetryDelay);
       }
-      if (is_at_bound_) {
+      if (is_at_bound) {
         log_refusal(fmt::format("{} descriptors are in use; raise RLIMIT_NOFILE", accepted.get()));
         continue;
       }
@@ -118,7 +121,7 @@ class LinuxListener final : public Listener, private EventTarget {
   Descriptor socket_;
   StreamKind kind_;
   std::int64_t descriptor_bound_ = get_descriptor_bound(kind_);
-  bool is_at_bound_ = false;
+  std::uint64_t attempts_at_bound_ = 0;
   Descriptor delayed_connection_;
   std::shared_ptr<TlsContext> tls_;
   std::shared_ptr<Network::AcceptCallback> on_accept_;
