@@ -20,6 +20,9 @@ PRODUCERS_PER_SERVER = 40_000 / 600
 KEY_COUNT = 100_000
 # The default of librdkafka's topic.metadata.refresh.interval.ms.
 METADATA_MAX_AGE = "5m"
+# One producer's stall makes all producers of its thread follow every moved leader. With a short
+# timeout, their handshakes then cause the next stall.
+FORMER_LEADER_TIMEOUT = "1s"
 # The start of each step of the load is checked, but not measured.
 WARMUP_FRACTION = 0.25
 SAMPLE_INTERVAL_MS = 100
@@ -36,6 +39,7 @@ def list_client_options(machine: Machine) -> list[object]:
             "--password-file", machine.plan_directory / "password",
             "--tls-ca-file", machine.plan_directory / "ca.crt", "--startup-timeout", "100s",
             "--metadata-max-age", METADATA_MAX_AGE,
+            "--former-leader-timeout", FORMER_LEADER_TIMEOUT,
             "--history", machine.work_directory / f"{time.time_ns()}.history"]
 
 
