@@ -15,6 +15,7 @@ from suite.processes import (capture_output, pin_command, poll_until, read_cpu_s
                              read_peak_resident_mib)
 
 NODE_IDS = (1, 2, 3)
+CONTROL_GROUP = "0-0"
 TOPIC = "bench"
 USER = "bench"
 CA_FILE = "tls/ca.crt"

@@ -9,8 +9,8 @@ from functools import partial
 from typing import Any
 
 from harness.commands import copy_as_new_build
-from suite.cluster import NODE_IDS, TOPIC, VrlogCluster
-from suite.experiment import Experiment
+from suite.cluster import CONTROL_GROUP, NODE_IDS, TOPIC, VrlogCluster
+from suite.experiment import PARTITION_COUNT, Experiment
 from suite.processes import poll_until
 
 # Three times the 2,500 appends/s that a node of the reference fleet leads.
@@ -29,13 +29,15 @@ def run_events(experiment: Experiment, cluster: VrlogCluster,
     events_path = experiment.output_directory / f"{experiment.case_name}.jsonl"
     with events_path.open("w", buffering=1) as events:
         def run_actions() -> None:
+            steady_s = experiment.duration_s / (len(actions) + 1)
             for label, action in actions.items():
-                time.sleep(experiment.duration_s / len(actions))
+                time.sleep(steady_s)
                 start_ms = time.time_ns() // 10**6
                 action()
                 time.sleep(recovery_s)
                 print(json.dumps({"label": label, "start_ms": start_ms,
                                   "end_ms": time.time_ns() // 10**6}), file=events)
+            time.sleep(steady_s)
 
         return experiment.run_load(
             cluster, run_actions, events=events_path, plot=events_path.with_suffix(".svg"),
@@ -43,21 +45,24 @@ def run_events(experiment: Experiment, cluster: VrlogCluster,
 
 
 def measure_disruptions(experiment: Experiment, disrupt_node: Callable[[VrlogCluster, int], None],
-                        limits: dict[str, float]) -> None:
+                        limits: dict[str, float], recovery_s: float = RECOVERY_S) -> None:
     """Every partition has a replica on every node, so each event affects all partitions."""
     with experiment.start_vrlog_cluster() as cluster:
         report = run_events(experiment, cluster, {
             f"{experiment.case_name} node {node_id}": partial(disrupt_node, cluster, node_id)
-            for node_id in NODE_IDS})
-    affected = report["affected"]
-    latency = affected["append_latency"]
+            for node_id in NODE_IDS}, recovery_s)
+    affected, steady = report["affected"], report["steady"]
+    latency, delivery = affected["append_latency"], affected["delivery_latency"]
     values = {
         "errors and retries": affected["error_count"] + affected["retry_count"],
-        "p99 / steady p99": latency["p99_ms"] / report["steady"]["append_latency"]["p99_ms"],
+        "p99 / steady p99": latency["p99_ms"] / steady["append_latency"]["p99_ms"],
         "p99.9, ms": latency["p999_ms"],
+        "consumer p99 / steady p99": delivery["p99_ms"] / steady["delivery_latency"]["p99_ms"],
+        "consumer p99.9, ms": delivery["p999_ms"],
         "longest stall, ms": affected["longest_stall_ms"],
         "longest consumer stall, ms": affected["longest_consumer_stall_ms"],
-        "longest steady stall, ms": report["steady"]["longest_stall_ms"],
+        "steady p99, ms": steady["append_latency"]["p99_ms"],
+        "longest steady stall, ms": steady["longest_stall_ms"],
     }
     for name, value in values.items():
         experiment.record_value(name, value, ("<=", limits[name]) if name in limits else None)
@@ -75,9 +80,22 @@ def prepare_upgrade(experiment: Experiment) -> Callable[[VrlogCluster, int], Non
 
 def measure_roll(experiment: Experiment) -> None:
     """An upgrade of each node to a copy of its binary with another build ID."""
-    measure_disruptions(experiment, prepare_upgrade(experiment), {
+    def count_led_views(cluster: VrlogCluster, node_id: int) -> int:
+        return sum(fields["primary"] == str(node_id) and fields["group"] != CONTROL_GROUP
+                   for _, fields in cluster.read_log_events(node_id, "view_started"))
+
+    def upgrade_and_wait(cluster: VrlogCluster, node_id: int) -> None:
+        expected_count = count_led_views(cluster, node_id) + PARTITION_COUNT // len(NODE_IDS)
+        upgrade_node(cluster, node_id)
+        poll_until(lambda: count_led_views(cluster, node_id) >= expected_count,
+                   f"the primaries of node {node_id} to return")
+
+    upgrade_node = prepare_upgrade(experiment)
+    # A longer event would dilute the percentiles with steady samples.
+    measure_disruptions(experiment, upgrade_and_wait, {
         "errors and retries": 0, "p99 / steady p99": 2, "p99.9, ms": 10, "longest stall, ms": 25,
-        "longest consumer stall, ms": 25})
+        "consumer p99 / steady p99": 2, "consumer p99.9, ms": 10, "longest consumer stall, ms": 25,
+    }, recovery_s=0.02)
 
 
 def measure_restarts(experiment: Experiment, stop_command: str, max_stall_ms: float) -> None:

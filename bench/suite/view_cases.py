@@ -10,13 +10,12 @@ from functools import partial
 from faults import network
 from faults.namespaces import enter_network_namespace
 from harness.cluster import Cluster
-from suite.cluster import NODE_IDS, TOPIC, VrlogCluster
+from suite.cluster import CONTROL_GROUP, NODE_IDS, TOPIC, VrlogCluster
 from suite.disruption_cases import PEAK_LOAD, prepare_upgrade
 from suite.experiment import LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT, Experiment
 from suite.processes import capture_output, pin_command, poll_until
 from suite.storage_cases import move_to_loop_disk
 
-CONTROL_GROUP = "0-0"
 FAILED_NODE_ID = 1
 SILENT_FAILURE_MAX_MS = 750
 
