@@ -82,9 +82,16 @@ void Endpoint::flush_output() {
   std::size_t size =
       std::min(get_output_size(), options.window_size - std::min(options.window_size, used_size));
   if (size > 0) {
-    fabric_.report_transmission({connection_.id, connection_.kind,
-                                 this == connection_.endpoints.data(), address, get_peer().address,
-                                 Bytes(output_).subspan(sent_size_, size)});
+    const std::optional<Buffer> replacement = fabric_.report_transmission(
+        {connection_.id, connection_.kind, this == connection_.endpoints.data(), address,
+         get_peer().address, Bytes(output_).subspan(sent_size_, size)});
+    if (replacement) {
+      const Bytes bytes = *replacement;
+      const auto start = output_.begin() + static_cast<std::ptrdiff_t>(sent_size_);
+      output_.insert(output_.erase(start, start + static_cast<std::ptrdiff_t>(size)), bytes.begin(),
+                     bytes.end());
+      size = bytes.size();
+    }
   }
   sent_size_ += size;
   for (Random& random = scheduler_.get_random(); size > 0;) {

@@ -97,8 +97,9 @@ bool Fabric::can_reach(const Machine* source, const Machine* destination) const 
   return destination->is_powered() && !blocked_links_.contains({source, destination});
 }
 
-void Fabric::report_transmission(const Transmission& transmission) {
+std::optional<Buffer> Fabric::report_transmission(const Transmission& transmission) {
   if (tap_) tap_(transmission);
+  return filter_ ? filter_(transmission) : std::nullopt;
 }
 
 void Fabric::close_sockets_of(const Process& process) {

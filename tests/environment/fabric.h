@@ -55,12 +55,15 @@ struct Acceptor {
 class Fabric {
  public:
   using Tap = Function<void(const Transmission&)>;
+  // Returns the bytes to deliver instead, if any. It runs after the tap.
+  using Filter = Function<std::optional<Buffer>(const Transmission&)>;
 
   explicit Fabric(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   NetworkOptions& get_options() { return options_; }
   // tap must not call into the World except through schedule_event.
   void set_tap(Tap tap) { tap_ = std::move(tap); }
+  void set_filter(Filter filter) { filter_ = std::move(filter); }
 
   // Silently withholds what source sends to destination, until the link is unblocked. The other
   // direction of established connections continues; a new connection needs both.
@@ -86,7 +89,7 @@ class Fabric {
                                             io::StreamKind kind);
   void remove_connection(std::uint64_t connection_id) { connections_.erase(connection_id); }
   bool can_reach(const Machine* source, const Machine* destination) const;
-  void report_transmission(const Transmission& transmission);
+  std::optional<Buffer> report_transmission(const Transmission& transmission);
   void close_sockets_of(const Process& process);
   void discard_segments_from(const Machine& machine);
 
@@ -94,6 +97,7 @@ class Fabric {
   Scheduler& scheduler_;
   NetworkOptions options_;
   Tap tap_;
+  Filter filter_;
   std::map<std::string, Machine*> machines_;
   // Never iterated, so the order of the pointers has no effect.
   std::set<std::pair<const Machine*, const Machine*>> blocked_links_;

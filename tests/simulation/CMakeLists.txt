@@ -7,5 +7,8 @@ add_test(NAME simulation_replay COMMAND vrlog-simulator --count 30 --check-repla
 if(NOT VRLOG_FUZZERS)
   add_test(NAME simulation_regressions
            COMMAND vrlog-simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
-  add_test(NAME simulation_crash_everywhere COMMAND vrlog-simulator --crash-everywhere)
+  add_test(NAME simulation_crash_everywhere
+           COMMAND vrlog-simulator --crash-everywhere --count 300 --reach vsr.log_truncated
+                   node.state_transfer_completed vsr.holes_repaired vsr.unknown_head_recovered
+                   storage.record_copy_repaired node.records_repaired node.replica_reincarnated)
 endif()

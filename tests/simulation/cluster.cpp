@@ -34,6 +34,8 @@ Cluster::Cluster(environment::World& world, const Plan& plan,
       return observe_disk(node, operation);
     });
   }
+  world.get_fabric().set_filter(
+      std::bind_front(&MessageFaults::filter_transmission, &message_faults_));
   world.get_fabric().set_tap([this](const environment::Transmission& transmission) {
     add_to_trace(transmission.bytes);
     if (transmission.kind == io::StreamKind::kClient) return;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "message_faults.h"
 #include "plan.h"
 #include "simulated_node.h"
 
@@ -19,6 +20,7 @@ class Cluster {
   SimulatedNode& choose_node() { return world_.get_random().choose_element(nodes_); }
   std::vector<io::Address> list_kafka_addresses();
   LogChecker& get_logs() { return logs_; }
+  MessageFaults& get_message_faults() { return message_faults_; }
   Checksum get_trace() const { return trace_; }
   std::uint64_t get_mutation_count() const { return mutation_count_; }
 
@@ -46,6 +48,7 @@ class Cluster {
   std::function<void(SimulatedNode&)> trigger_;
   LogChecker logs_;
   MessageChecker messages_;
+  MessageFaults message_faults_{world_.get_random()};
   std::deque<SimulatedNode> nodes_;
 };
 

@@ -103,4 +103,20 @@ void UnreliableDisk::restore_image(environment::RestoreLevel level) {
       .restore_image(std::exchange(image_, nullptr), level);
 }
 
+void UnreliableDisk::restore_records() {
+  node_.get_machine().power_off();
+  const environment::FileSystem& files = node_.get_machine().get_file_system();
+  if (record_files_.empty()) {
+    for (const std::string& path : files.list_files()) {
+      if (path.find("/records-") != std::string::npos) record_files_[path] = files.read_file(path);
+    }
+    return;
+  }
+  node_.count_restore();
+  for (const auto& [path, content] : std::exchange(record_files_, {})) {
+    if (files.has_path(path) && files.get_file_size(path) == content.size())
+      begin_damage("record_rollback", path).overwrite_bytes(path, 0, content);
+  }
+}
+
 }  // namespace vrlog::simulation

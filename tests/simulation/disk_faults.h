@@ -21,6 +21,8 @@ class UnreliableDisk {
   void wipe_directory();
   // Captures an image instead if there is none.
   void restore_image(environment::RestoreLevel level);
+  // The same for all copies of the durable records alone, so that the WAL is newer.
+  void restore_records();
 
  private:
   environment::FileSystem& begin_damage(std::string_view kind, std::string_view path);
@@ -31,6 +33,7 @@ class UnreliableDisk {
   SimulatedNode& node_;
   environment::Random& random_;
   environment::DiskImage image_;
+  std::map<std::string, Buffer> record_files_;
 };
 
 }  // namespace vrlog::simulation

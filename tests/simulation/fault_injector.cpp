@@ -186,6 +186,9 @@ void FaultInjector::add_network_faults() {
   environment::Fabric& fabric = world_.get_fabric();
   add_fault("isolation", 3, [this](SimulatedNode& node) { isolate_node(node); });
   add_fault("blocked_links", 3, [this](SimulatedNode&) { block_links(); });
+  add_fault("unreliable_messages", 4, [this](SimulatedNode&) {
+    cluster_.get_message_faults().set_probability(choose_value(random_, {0.01, 0.05, 0.15}));
+  });
   add_fault("connection_reset", 2, [this, &fabric](SimulatedNode&) {
     for (const std::uint64_t connection : fabric.list_open_connections()) {
       if (random_.generate_bool(0.3)) fabric.reset_connection(connection);
@@ -231,6 +234,7 @@ void FaultInjector::add_damage_faults() {
                [](UnreliableDisk& disk) { disk.restore_image(environment::RestoreLevel::kFile); });
   } else {
     add_damage(6, [](UnreliableDisk& disk) { disk.misplace_write(); });
+    add_damage(6, [](UnreliableDisk& disk) { disk.restore_records(); });
     add_damage(10,
                [](UnreliableDisk& disk) { disk.restore_image(environment::RestoreLevel::kBlock); });
   }
@@ -243,6 +247,12 @@ std::vector<std::uint32_t> FaultInjector::choose_node_ids(std::size_t count) {
     if (std::ranges::count(ids, id) == 0) ids.push_back(id);
   }
   return ids;
+}
+
+// A group of one member survives crashes, but no damaged disk.
+std::uint32_t FaultInjector::choose_member_count() {
+  if (plan_.profile == Profile::kCrash && random_.generate_bool(0.4)) return 1;
+  return plan_.node_count >= 5 && random_.generate_bool() ? 5 : 3;
 }
 
 void FaultInjector::move_partition(std::uint64_t partition) {
@@ -285,19 +295,18 @@ void FaultInjector::add_admin_operations() {
   });
   if (plan_.node_count == 3) return;
   add_fault("control_move", 2, [this](SimulatedNode&) {
-    const std::size_t count = plan_.node_count >= 5 && random_.generate_bool() ? 5 : 3;
+    const std::size_t count = choose_member_count();
     cluster_.post_admin_call("cluster.set_control_nodes",
                              {{"control_nodes", choose_node_ids(count)}});
   });
   add_fault("rebalance", 1, [this](SimulatedNode&) {
     cluster_.post_admin_call("rebalance.start", json::object());
   });
-  if (plan_.node_count >= 5) {
-    add_fault("replica_count", 3, [this](SimulatedNode&) {
-      replica_count_ = replica_count_ == 3 ? 5 : 3;
-      cluster_.post_admin_call("topic.alter", {{"name", kTopicName}, {"replicas", replica_count_}});
-    });
-  }
+  add_fault("replica_count", 3, [this](SimulatedNode&) {
+    replica_count_ = choose_member_count();
+    may_have_sole_replica_ |= replica_count_ == 1;
+    cluster_.post_admin_call("topic.alter", {{"name", kTopicName}, {"replicas", replica_count_}});
+  });
   if (plan_.node_count == 5) return;
   add_fault("decommission", 1, [this](SimulatedNode& node) {
     if (decommissioned_node_ == nullptr) decommissioned_node_ = &node;
@@ -328,6 +337,7 @@ void FaultInjector::end_faults() {
   cluster_.watch_record_writes(0, nullptr);
   world_.run_for(std::max(Duration{}, end_time_ - world_.get_elapsed_time()));
   world_.get_fabric().get_options().reset_probability = 0;
+  cluster_.get_message_faults().set_probability(0);
   for (SimulatedNode& node : cluster_.get_nodes())
     node.get_machine().inject_fault_after(0, DiskFault::kNone);
   log_info("event=simulator_ends_faults");

@@ -16,6 +16,7 @@ class FaultInjector {
   void end_faults();
   // Runs the world until a decommission that was requested is complete.
   void finish_decommission();
+  bool may_have_sole_replica() const { return may_have_sole_replica_; }
 
  private:
   void add_fault(std::string_view name, int weight, Function<void(SimulatedNode&)> inject);
@@ -35,6 +36,7 @@ class FaultInjector {
   void isolate_node(const SimulatedNode& node);
   void damage_only_witness(absl::FunctionRef<void()> inject);
   void schedule_repair(Task repair);
+  std::uint32_t choose_member_count();
   void move_partition(std::uint64_t partition);
   void retarget_move(std::uint64_t partition);
   void schedule_quorum_review();
@@ -59,6 +61,7 @@ class FaultInjector {
   // When the last temporary fault ends.
   Duration end_time_{};
   std::uint32_t replica_count_;
+  bool may_have_sole_replica_ = false;
   SimulatedNode* decommissioned_node_ = nullptr;
 };
 

@@ -2,9 +2,12 @@
 #include <CLI/CLI.hpp>
 
 #include <fstream>
+#include <set>
 #include <thread>
 
+#include "base/check.h"
 #include "base/log.h"
+#include "base/probe.h"
 #include "runner.h"
 
 namespace vrlog::simulation {
@@ -15,6 +18,7 @@ struct Arguments {
   std::uint64_t seed_count = 1;
   std::string seed_path;
   bool is_exhaustive = false;
+  std::vector<std::string> selection_probes;
   int verbosity = 0;
   RunnerOptions runner{.job_count = std::thread::hardware_concurrency()};
 };
@@ -28,6 +32,9 @@ void declare_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--crash-at", arguments.first.crash_index, "Cut power at this disk mutation");
   app.add_flag("--crash-everywhere", arguments.is_exhaustive,
                "Run each seed once for each of its disk mutations, with --crash-at");
+  app.add_option(
+      "--reach", arguments.selection_probes,
+      "Run only the seed with the fewest disk mutations that reaches each of these probes");
   app.add_option("--jobs", arguments.runner.job_count, "Worker processes")
       ->check(CLI::PositiveNumber);
   app.add_option("--max-failures", arguments.runner.max_failure_count,
@@ -41,6 +48,30 @@ void declare_options(CLI::App& app, Arguments& arguments) {
                "Run one seed in this process and print its log; twice adds debug lines");
 }
 
+// Returns the shortest of inputs for each probe. A fixed seed would take another path, and miss its
+// probe, once the code changes.
+std::vector<SimulationInput> select_inputs(const std::vector<SimulationInput>& inputs,
+                                           const std::vector<std::string>& probes) {
+  // The mutation count and the seed.
+  std::map<std::string, std::set<std::pair<std::uint64_t, std::uint64_t>>> candidates;
+  for (const SimulationInput& input : inputs) {
+    auto previous_counts = get_probe_counts();
+    const SimulationResult result = run_simulation(input);
+    for (const auto& [name, count] : result.probe_counts) {
+      if (count > previous_counts[name])
+        candidates[std::string(name)].emplace(result.mutation_count, input.seed);
+    }
+  }
+  std::vector<SimulationInput> selected;
+  for (const std::string& probe : probes) {
+    CHECK(candidates.contains(probe), "none of {} seeds reaches probe={}", inputs.size(), probe);
+    const auto [mutation_count, seed] = *candidates[probe].begin();
+    fmt::print("seed={} mutation_count={} reaches {}\n", seed, mutation_count, probe);
+    if (std::ranges::count(selected, seed, &SimulationInput::seed) == 0) selected.push_back({seed});
+  }
+  return selected;
+}
+
 std::vector<SimulationInput> list_inputs(const Arguments& arguments) {
   std::vector<SimulationInput> inputs;
   std::ifstream file(arguments.seed_path);
@@ -52,6 +83,8 @@ std::vector<SimulationInput> list_inputs(const Arguments& arguments) {
        ++index) {
     inputs.push_back({arguments.first.seed + index, arguments.first.crash_index});
   }
+  if (!arguments.selection_probes.empty())
+    inputs = select_inputs(inputs, arguments.selection_probes);
   if (!arguments.is_exhaustive) return inputs;
   for (const SimulationInput& input : std::exchange(inputs, {})) {
     const std::uint64_t count = run_simulation(input).mutation_count;

@@ -1,6 +1,7 @@
 #include "simulation.h"
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "fault_injector.h"
 #include "workload.h"
 
@@ -39,10 +40,11 @@ class Simulation {
     create_cluster();
     start_clients();
     inject_faults();
-    SimulationResult result{.mutation_count = cluster_.get_mutation_count()};
     check_recovery();
+    SimulationResult result{.mutation_count = cluster_.get_mutation_count(),
+                            .probe_counts = get_probe_counts()};
     if (random_.generate_bool(0.25)) {
-      if (random_.generate_bool(0.3)) damage_every_replica();
+      if (random_.generate_bool(0.3) && !injector_.may_have_sole_replica()) damage_every_replica();
       log_info("event=simulator_cuts_all_power");
       for (SimulatedNode& node : cluster_.get_nodes()) node.get_machine().power_off();
       check_recovery();

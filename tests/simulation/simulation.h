@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "base/ids.h"
@@ -18,8 +19,10 @@ struct SimulationResult {
   Checksum trace;
   Duration simulated_time{};
   std::uint64_t record_count = 0;
-  // The disk mutations before the final checks.
+  // The disk mutations until the cluster has recovered from the injected faults.
   std::uint64_t mutation_count = 0;
+  // get_probe_counts() at the same point. It includes earlier simulations of the process.
+  std::map<std::string_view, std::uint64_t> probe_counts;
 };
 
 // Creates a cluster, injects faults under load, ends them, and checks that the cluster recovers
