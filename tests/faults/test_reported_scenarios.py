@@ -1,10 +1,12 @@
 """Failures that operators of other replicated logs have reported."""
 
+import itertools
+import random
 import re
 import subprocess
 import time
 
-from faults import node_faults
+from faults import damage, node_faults
 from faults.loop_disk import DISK_SIZE
 from faults.produce_connection import ProduceConnection
 from faults.workload import Workload
@@ -60,6 +62,41 @@ def test_emptied_partition_keeps_its_offsets_through_power_loss(start_fault_clus
                    "retention")
         with node_faults.cut_power(cluster, cluster.node_ids):
             pass
+
+
+def test_new_segment_keeps_its_offsets_through_power_loss(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, config={"segment.bytes": "1KiB"},
+                                  disk_size=DISK_SIZE)
+    # Each record starts a segment.
+    lines = [f"{index:01024}" for index in range(4)]
+    for line in lines:
+        cluster.produce_lines("events", [line])
+        with node_faults.cut_power(cluster, cluster.node_ids):
+            pass
+    assert cluster.consume_lines("events") == lines
+    assert append_with_retries(cluster, 1, 0) == len(lines)
+
+
+def test_damaged_minority_that_is_made_to_lead_loses_nothing(start_fault_cluster):
+    cluster = start_fault_cluster(5, 1, 5, {"segment.bytes": "256KiB"}, checkpoint_interval="200ms")
+    lines = [f"{index:0100}" for index in range(10_000)]
+    cluster.produce_lines("events", lines)
+    for node_ids, kinds in [([5, 4, 3, 2, 1], ["checkpoint_bits", "metadata_bits"]),
+                            ([2, 1, 3, 4, 5], ["segment_bits"])]:
+        directories = [cluster.get_data_directory(node_id) for node_id in node_ids[:2]]
+        pattern = damage.DAMAGE_KINDS[kinds[0]][0]
+        wait_until(lambda: all(any(path.glob(pattern)) for path in directories), pattern)
+        with node_faults.stop_nodes(cluster, node_ids[:2]):
+            for directory, kind in itertools.product(directories, kinds):
+                assert damage.damage_directory(directory, kind, random.Random(1)) > 0
+        node_list = ",".join(map(str, node_ids))
+        cluster.run_admin("partition", "move", "events", 0, "--nodes", node_list)
+        cluster.run_admin("cluster", "set-control-nodes", "--control-nodes", node_list)
+        wait_until(lambda: cluster.has_primary(node_ids[:1], "events")
+                   and cluster.has_primary(node_ids[:1], "__control"), "leadership of the node")
+        assert cluster.consume_lines("events") == lines
+        cluster.wait_until_recovered()
+        cluster.run_admin("cluster", "verify")
 
 
 def test_boot_reads_no_retained_data_and_survives_interruptions(start_fault_cluster):

@@ -95,6 +95,30 @@ TEST(Cluster, ADrainHoldsItsPermitUntilTheNodeHasRestarted) {
   EXPECT_EQ(node["is_draining"], false);
 }
 
+TEST(Cluster, PrimariesReturnWithinFiveSecondsOfARollAndThenStay) {
+  NodeCluster cluster(3);
+  cluster.initialize_cluster(120);
+  for (const int node : {1, 2, 3}) {
+    cluster.get_node(node).kill_process();
+    cluster.world.run_for(1s);
+    cluster.get_node(node).start_process();
+    cluster.poll_admin(node, "node.status", {}, {{"is_ready", true}});
+  }
+  cluster.world.run_for(5s);
+  const auto list_leader_epochs = [&] {
+    std::vector<int> epochs;
+    const Json topic = cluster.call_admin(1, "topic.describe", {{"name", "events"}});
+    for (const Json& partition : topic.at("partitions")) {
+      EXPECT_EQ(partition.at("leader"), partition.at("target_nodes").at(0));
+      epochs.push_back(partition.at("leader_epoch"));
+    }
+    return epochs;
+  };
+  const std::vector<int> expected_epochs = list_leader_epochs();
+  cluster.world.run_for(2min);
+  EXPECT_EQ(list_leader_epochs(), expected_epochs);
+}
+
 TEST(Cluster, GrowsChangesReplicaCountsAndRebuildsALostNode) {
   node::NodeOptions options;
   options.control.rereplication_delay = 5s;
