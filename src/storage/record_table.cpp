@@ -150,7 +150,11 @@ void RecordTable::put_slot(std::uint32_t index, SlotContent content, FormatVersi
 
 void RecordTable::convert_slots(std::uint32_t slot_count, FormatVersion version) {
   for (std::uint32_t index = 0; index < slot_count; ++index) {
-    if (staged_.contains(index)) continue;
+    if (const auto staged = staged_.find(index); staged != staged_.end()) {
+      if (!std::holds_alternative<ReplicaRecord>(staged->second.content))
+        staged->second.version = version;
+      continue;
+    }
     const Bytes bytes = get_slot_bytes(index);
     const Result<format::Envelope> envelope = format::parse_envelope(bytes);
     if (!envelope || envelope->version == version) continue;
