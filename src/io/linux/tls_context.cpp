@@ -1,6 +1,7 @@
 #include "io/linux/tls_context.h"
 
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 namespace vrlog::io {
 namespace {
@@ -9,6 +10,19 @@ Result<> check_loaded(int status, std::string_view role, const std::string& path
   if (status == 1) return {};
   return make_error(ErrorCode::kInvalidArgument, "load TLS {} {}: {}", role, path,
                     take_openssl_error());
+}
+
+// OpenSSL parses a certificate's extensions at first use, and publishes them with atomics that
+// ThreadSanitizer cannot see. Parsing them now leaves concurrent handshakes nothing to write.
+void parse_extensions(SSL_CTX& context) {
+  const auto parse_certificate = [](X509* certificate) {
+    if (certificate != nullptr) X509_check_purpose(certificate, /*id=*/-1, /*ca=*/0);
+  };
+  parse_certificate(SSL_CTX_get0_certificate(&context));
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(&context));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    parse_certificate(X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index)));
+  }
 }
 
 }  // namespace
@@ -44,6 +58,7 @@ Result<> TlsContext::reload_files() {
         files_.key_file));
     TRY(check_loaded(SSL_CTX_check_private_key(context), "key", files_.key_file));
   }
+  parse_extensions(*context);
   const std::lock_guard lock(mutex_);
   context_ = std::move(owner);
   return {};
