@@ -57,6 +57,14 @@ TEST_P(RecordTableTest, TornRepairNeverDestroysTheLastPair) {
   }
 }
 
+TEST(RecordTable, ConvertsASlotThatIsAlreadyStaged) {
+  RecordTable table("/data/table", 1);
+  table.put_slot(0, FreeSlot{}, format::kFormat1 + 1);
+  table.convert_slots(1, format::kFormat1);
+  EXPECT_EQ(format::parse_envelope(table.take_batch().ranges.at(0).bytes).value().version,
+            format::kFormat1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Copies, RecordTableTest,
                          testing::Values(CopyCase{"xAAA", 'A'}, CopyCase{"BAAA", 'A'},
                                          CopyCase{"BxAA", 'A'}, CopyCase{"BBAA", 'B'},
