@@ -79,3 +79,13 @@ named the next member, not the last.
 
 A consumer stall of 3,113 ms after SIGTERM, seen once in `make bench`, did not recur in 15 events before the change.
 The second cause fits it.
+
+Later traces confirmed that cause: a consumer delayed its connection to a restarted node by 1.5 to 4.2 s, and the
+rule for polling clients ended the stall at its next request. With each of three nodes stopped for 3 s in turn, at a
+load average of about 90:
+
+| Time from one node's start to the next SIGTERM | Runs with a stall above 400 ms | Longest |
+|---|---|---|
+| 3 s | 10 of 20 | 1,098 ms (two values were not recorded) |
+| 5 s | 3 of 12 | 827 ms |
+| 10 s, librdkafka's `reconnect.backoff.max.ms` | 0 of 16 | 205 ms |

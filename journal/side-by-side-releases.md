@@ -35,3 +35,9 @@ wait for it after SIGTERM. So any node that had ever been upgraded lost its drai
 signals the main process and waits for it fixed this, as a second run on one machine showed. systemd still
 warns that it may not notice the process's exit; it does, because it adopts the process when the predecessor
 exits.
+
+**On separate machines.** I later followed `docs/operations.md` on three virtual machines, each with systemd 252 in a
+PID namespace and the packaged unit. Three rolls under load, an upgrade of all nodes at once, a change of a setting and
+a drain with a restart worked as written. Three details did not, and are fixed: `user set` asked for a new password
+only once, `storage check` printed the cluster ID in decimal, and an upgrade to a binary in `/tmp` said only "No such
+file or directory" of a file that `PrivateTmp=` hid.
