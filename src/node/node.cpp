@@ -9,6 +9,7 @@
 #include "node/format_levels.h"
 #include "node/load_meter.h"
 #include "node/node_status.h"
+#include "node/preflight_peers.h"
 #include "node/restore_confirmation.h"
 #include "node/salvage_operations.h"
 #include "node/schemas.h"
@@ -138,6 +139,14 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                    .metadata = agent_->get_metadata(),
                    .control_primary = agent_->get_control_primary()});
         });
+  }
+
+  std::vector<io::Address> list_preflight_peers() override {
+    Shard& shard = get_shard(0);
+    std::vector<io::Address> addresses = select_preflight_peers(
+        shard.get_view(), options_.node_id, options_.build_id, shard.list_replica_peers());
+    addresses.push_back(options_.peer_advertised_address);
+    return addresses;
   }
 
   void prepare_forwarding(Task on_done) override {

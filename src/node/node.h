@@ -53,6 +53,9 @@ class Node {
 
   virtual void collect_statistics(Function<void(NodeStatistics)> on_done) = 0;
 
+  // Returns the peer addresses of this node and of one live node of each other build.
+  virtual std::vector<io::Address> list_preflight_peers() = 0;
+
   // Opens the request lane from every shard to the nodes that share a group with this one, so that
   // no forwarded request waits for a handshake. A silent node delays on_done by at most 200 ms.
   virtual void prepare_forwarding(Task on_done) = 0;

@@ -111,6 +111,11 @@ Result<> NodeRuntime::start_accepting_clients() {
       kCallTimeout, [](Node& node, auto on_done) { on_done(node.start_accepting_clients()); });
 }
 
+Result<std::vector<io::Address>> NodeRuntime::list_preflight_peers() {
+  return wait_for_call<std::vector<io::Address>>(
+      kCallTimeout, [](Node& node, auto on_done) { on_done(node.list_preflight_peers()); });
+}
+
 Result<> NodeRuntime::prepare_forwarding() {
   return wait_for_call<void>(kCallTimeout,
                              [](Node& node, auto on_done) { node.prepare_forwarding(on_done); });

@@ -30,6 +30,7 @@ class NodeRuntime final : private NodeEnvironment {
   void post_call(Function<void(Node&)> call);
   Result<nlohmann::json> call_admin(std::string operation, nlohmann::json arguments);
   Result<> start_accepting_clients();
+  Result<std::vector<io::Address>> list_preflight_peers();
   Result<> prepare_forwarding();
   Result<> drain_primaries();
   Result<> wait_until_caught_up(Duration timeout);

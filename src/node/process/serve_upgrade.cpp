@@ -1,11 +1,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <nlohmann/json.hpp>
-
-#include <set>
-
-#include "node/config/values.h"
 #include "node/process/connection_transfer.h"
 #include "node/process/node_process.h"
 #include "node/process/restart_permit.h"
@@ -19,24 +14,6 @@ constexpr Duration kHealthCheckTimeout = 500ms;
 constexpr Duration kTransferTimeout = 15s;
 constexpr Duration kFallbackTimeout = 120s;
 constexpr Duration kStopGracePeriod = 60s;
-
-// Returns this node and one live node of each other build.
-std::vector<io::Address> select_peer_addresses(NodeRuntime& runtime) {
-  const NodeOptions& options = runtime.get_config().options;
-  std::vector addresses{options.peer_advertised_address};
-  std::set build_ids{options.build_id};
-  const Result<nlohmann::json> status =
-      runtime.call_admin("cluster.status", nlohmann::json::object());
-  if (!status) return addresses;
-  for (const nlohmann::json& node : status->at("nodes")) {
-    const auto address = parse_address(node.at("peer_address").get<std::string>());
-    if (address && node.at("liveness") == "up" &&
-        build_ids.insert(node.at("build_id").get<std::string>()).second) {
-      addresses.push_back(*address);
-    }
-  }
-  return addresses;
-}
 
 // One upgrade, as the predecessor performs it.
 class Upgrade {
@@ -54,7 +31,7 @@ class Upgrade {
                         "`vrlog node drain` and replace the container");
     }
     const NodeOptions& options = runtime_.get_config().options;
-    preflight_ = {.peer_addresses = select_peer_addresses(runtime_),
+    preflight_ = {.peer_addresses = TRY(runtime_.list_preflight_peers()),
                   .socket_name = TRY(make_upgrade_socket_name(options.data_directory))};
     report_progress("running the preflight of " + request_.binary);
     TRY(start_successor(request_.binary));
