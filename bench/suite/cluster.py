@@ -13,6 +13,7 @@ from typing import Any
 
 from suite.processes import (capture_output, pin_command, poll_until, read_cpu_seconds,
                              read_peak_resident_mib)
+from suite.systemd import start_service
 
 NODE_IDS = (1, 2, 3)
 CONTROL_GROUP = "0-0"
@@ -130,7 +131,8 @@ class VrlogCluster(Cluster):
                                     "--dir", self.directory, *arguments))
 
     def start_nodes(self) -> None:
-        settings = self.system.settings
+        settings = dict(self.system.settings)
+        uses_systemd = settings.pop("systemd", None) == "true"
         self.run_dev(self.cpus, "up", "--base-port", self.base_port, "--nodes", len(self.node_ids),
                      *("--secure" if key == "secure" and self.is_secure else f"--set={key}={value}"
                        for key, value in settings.items()))
@@ -138,9 +140,18 @@ class VrlogCluster(Cluster):
             (self.directory / PASSWORD_FILE).write_text(secrets.token_hex())
             self.run_admin("user", "set", USER, "--password-file", self.directory / PASSWORD_FILE)
             self.run_admin("user", "grant", USER, "read", "write", "--prefix", TOPIC)
+        if uses_systemd:
+            self.restart_under_systemd()
         for node_id, pid in zip(self.node_ids, self.list_pids()):
             cpu_list = ",".join(map(str, self.get_node_cpus(node_id)))
             capture_output("taskset", "--all-tasks", "--pid", "--cpu-list", cpu_list, pid)
+
+    def restart_under_systemd(self) -> None:
+        self.stop_nodes()
+        for node_id in self.node_ids:
+            start_service(self.directory / f"node-{node_id}")
+        # No node is stopped, so this only waits until the cluster is ready.
+        self.run_dev(self.cpus, "up")
 
     def stop_nodes(self) -> None:
         if self.get_data_directory(1).exists():

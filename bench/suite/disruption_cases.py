@@ -6,11 +6,12 @@ import signal
 import time
 from collections.abc import Callable, Mapping
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from harness.commands import copy_as_new_build
-from suite.cluster import CONTROL_GROUP, NODE_IDS, TOPIC, VrlogCluster
-from suite.experiment import PARTITION_COUNT, Experiment
+from suite.cluster import NODE_IDS, TOPIC, VrlogCluster
+from suite.experiment import Experiment
 from suite.processes import poll_until
 
 # Three times the 2,500 appends/s that a node of the reference fleet leads.
@@ -19,7 +20,14 @@ PEAK_LOAD = {"driver": "rdkafka", "rate": PEAK_RATE_PER_NODE * len(NODE_IDS), "p
              "threads": 3, "consumer_threads": 1}
 # An event lasts this much longer than its command, so that it includes the return of primaries.
 RECOVERY_S = 5
+# For a command that waits for recovery itself. Steady samples would dilute the percentiles.
+SHORT_RECOVERY_S = 0.02
 OUTAGE_S = 3
+MAX_STALL_MS = 25
+ROLL_LIMITS = {
+    "errors and retries": 0, "p99 / steady p99": 2, "p99.9, ms": 10,
+    "longest stall, ms": MAX_STALL_MS, "consumer p99 / steady p99": 2, "consumer p99.9, ms": 10,
+    "longest consumer stall, ms": MAX_STALL_MS}
 
 
 def run_events(experiment: Experiment, cluster: VrlogCluster,
@@ -44,13 +52,9 @@ def run_events(experiment: Experiment, cluster: VrlogCluster,
             **{**PEAK_LOAD, **flags}).report
 
 
-def measure_disruptions(experiment: Experiment, disrupt_node: Callable[[VrlogCluster, int], None],
-                        limits: dict[str, float], recovery_s: float = RECOVERY_S) -> None:
-    """Every partition has a replica on every node, so each event affects all partitions."""
-    with experiment.start_vrlog_cluster() as cluster:
-        report = run_events(experiment, cluster, {
-            f"{experiment.case_name} node {node_id}": partial(disrupt_node, cluster, node_id)
-            for node_id in NODE_IDS}, recovery_s)
+def record_impact(experiment: Experiment, report: Any, limits: Mapping[str, float],
+                  prefix: str = "") -> None:
+    """Records the union of the report's events. limits holds the targets by row name."""
     affected, steady = report["affected"], report["steady"]
     latency, delivery = affected["append_latency"], affected["delivery_latency"]
     values = {
@@ -65,37 +69,70 @@ def measure_disruptions(experiment: Experiment, disrupt_node: Callable[[VrlogClu
         "longest steady stall, ms": steady["longest_stall_ms"],
     }
     for name, value in values.items():
-        experiment.record_value(name, value, ("<=", limits[name]) if name in limits else None)
+        experiment.record_value(prefix + name, value,
+                                ("<=", limits[name]) if name in limits else None)
 
 
-def prepare_upgrade(experiment: Experiment) -> Callable[[VrlogCluster, int], None]:
-    """Copies the binary with another build ID, and returns a function that upgrades one node."""
-    def upgrade_node(cluster: VrlogCluster, node_id: int) -> None:
-        cluster.run_dev(cluster.get_node_cpus(node_id), "roll", "--binary", binary, node_id)
+def record_event_stalls(experiment: Experiment, report: Any) -> None:
+    for event in report["events"]:
+        experiment.record_value(f"{event['label']}: longest stall, ms", event["longest_stall_ms"],
+                                ("<=", MAX_STALL_MS))
+        experiment.record_value(f"{event['label']}: errors and retries",
+                                event["error_count"] + event["retry_count"])
+    experiment.record_value("longest steady stall, ms", report["steady"]["longest_stall_ms"])
 
+
+def disrupt_each_node(experiment: Experiment, cluster: VrlogCluster, label: str,
+                      disrupt_node: Callable[[VrlogCluster, int], None],
+                      recovery_s: float = RECOVERY_S) -> Any:
+    """Every partition has a replica on every node, so each event affects all partitions."""
+    return run_events(experiment, cluster, {
+        f"{label} node {node_id}": partial(disrupt_node, cluster, node_id)
+        for node_id in NODE_IDS}, recovery_s)
+
+
+def measure_disruptions(experiment: Experiment, disrupt_node: Callable[[VrlogCluster, int], None],
+                        limits: Mapping[str, float]) -> None:
+    with experiment.start_vrlog_cluster() as cluster:
+        report = disrupt_each_node(experiment, cluster, experiment.case_name, disrupt_node)
+    record_impact(experiment, report, limits)
+
+
+def copy_binary(experiment: Experiment) -> Path:
+    """Returns a copy of the measured binary with another build ID."""
     binary = copy_as_new_build(experiment.system.binary, experiment.data_directory / "vrlog-copy")
     os.sync()
-    return upgrade_node
+    return binary
+
+
+def upgrade_node(binary: Path, cluster: VrlogCluster, node_id: int) -> None:
+    """Returns when the node again leads every group that it has handed over."""
+    def list_led_groups() -> set[str]:
+        primaries = {fields["group"]: int(fields["primary"])
+                     for _, fields in cluster.read_log_events(node_id, "view_started")}
+        return {group for group, primary in primaries.items() if primary == node_id}
+
+    start_time = time.time()
+    cluster.run_dev(cluster.get_node_cpus(node_id), "roll", "--binary", binary, node_id)
+    expected_groups = {fields["group"] for event_time, fields
+                       in cluster.read_log_events(node_id, "handover_started")
+                       if event_time > start_time}
+    poll_until(lambda: list_led_groups() >= expected_groups,
+               f"the primaries of node {node_id} to return")
+
+
+def roll_cluster(experiment: Experiment, cluster: VrlogCluster, binary: Path,
+                 prefix: str = "") -> None:
+    report = disrupt_each_node(experiment, cluster, "upgrade", partial(upgrade_node, binary),
+                               SHORT_RECOVERY_S)
+    record_impact(experiment, report, ROLL_LIMITS, prefix)
 
 
 def measure_roll(experiment: Experiment) -> None:
     """An upgrade of each node to a copy of its binary with another build ID."""
-    def count_led_views(cluster: VrlogCluster, node_id: int) -> int:
-        return sum(fields["primary"] == str(node_id) and fields["group"] != CONTROL_GROUP
-                   for _, fields in cluster.read_log_events(node_id, "view_started"))
-
-    def upgrade_and_wait(cluster: VrlogCluster, node_id: int) -> None:
-        expected_count = count_led_views(cluster, node_id) + PARTITION_COUNT // len(NODE_IDS)
-        upgrade_node(cluster, node_id)
-        poll_until(lambda: count_led_views(cluster, node_id) >= expected_count,
-                   f"the primaries of node {node_id} to return")
-
-    upgrade_node = prepare_upgrade(experiment)
-    # A longer event would dilute the percentiles with steady samples.
-    measure_disruptions(experiment, upgrade_and_wait, {
-        "errors and retries": 0, "p99 / steady p99": 2, "p99.9, ms": 10, "longest stall, ms": 25,
-        "consumer p99 / steady p99": 2, "consumer p99.9, ms": 10, "longest consumer stall, ms": 25,
-    }, recovery_s=0.02)
+    binary = copy_binary(experiment)
+    with experiment.start_vrlog_cluster() as cluster:
+        roll_cluster(experiment, cluster, binary)
 
 
 def measure_restarts(experiment: Experiment, stop_command: str, max_stall_ms: float) -> None:
@@ -142,12 +179,7 @@ def measure_rebalance(experiment: Experiment) -> None:
         report = run_events(experiment, cluster, {
             "rebalance": partial(cluster.run_admin, "rebalance", "start", "--wait"),
             "3 to 5 replicas": add_replicas}, recovery_s=1)
-    for event in report["events"]:
-        experiment.record_value(f"{event['label']}: longest stall, ms", event["longest_stall_ms"],
-                                ("<=", 25))
-        experiment.record_value(f"{event['label']}: errors and retries",
-                                event["error_count"] + event["retry_count"])
-    experiment.record_value("longest steady stall, ms", report["steady"]["longest_stall_ms"])
+    record_event_stalls(experiment, report)
 
 
 def measure_backup_loss(experiment: Experiment) -> None:

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 from compatibility.kafka.kafka_clients import Driver, build_driver
 from suite.cluster import NODE_IDS
-from suite.disruption_cases import PEAK_LOAD, prepare_upgrade
+from suite.disruption_cases import PEAK_LOAD, copy_binary, upgrade_node
 from suite.experiment import Experiment
 from suite.processes import BenchmarkError, poll_until
 
@@ -73,11 +73,10 @@ def measure_client_roll(experiment: Experiment) -> None:
         time.sleep(experiment.duration_s)
         phase_times.append(time.monotonic())
         for node_id in NODE_IDS:
-            upgrade_node(cluster, node_id)
-            time.sleep(1.5)
+            upgrade_node(binary, cluster, node_id)
         phase_times.append(time.monotonic())
 
-    upgrade_node = prepare_upgrade(experiment)
+    binary = copy_binary(experiment)
     phase_times: list[float] = []
     stop_event = threading.Event()
     with experiment.start_vrlog_cluster() as cluster, ExitStack() as cleanup:

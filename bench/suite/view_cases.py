@@ -11,7 +11,7 @@ from faults import network
 from faults.namespaces import enter_network_namespace
 from harness.cluster import Cluster
 from suite.cluster import CONTROL_GROUP, NODE_IDS, TOPIC, VrlogCluster
-from suite.disruption_cases import PEAK_LOAD, prepare_upgrade
+from suite.disruption_cases import PEAK_LOAD, copy_binary, upgrade_node
 from suite.experiment import LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT, Experiment
 from suite.processes import capture_output, pin_command, poll_until
 from suite.storage_cases import move_to_loop_disk
@@ -99,16 +99,14 @@ def measure_silent_failures(experiment: Experiment) -> None:
 def measure_slot(experiment: Experiment) -> None:
     """One node's upgrade, from its drain until its primaries have returned."""
     def time_upgrade(node_id: int, label: str) -> None:
-        groups = list_led_groups(cluster, node_id)
-        upgrade_node(cluster, node_id)
-        command_end_time = time.time()
+        upgrade_node(binary, cluster, node_id)
+        end_time = time.time()
         drain_time, = (step_time for step_time, fields
                        in cluster.read_log_events(node_id, "upgrade_progress")
                        if fields["step"] == "handing over primaries")
-        seconds = wait_for_views(cluster, groups, {node_id}, drain_time)
-        experiment.record_value(label, max(seconds, command_end_time - drain_time), ("<=", 3))
+        experiment.record_value(label, end_time - drain_time, ("<=", 3))
 
-    upgrade_node = prepare_upgrade(experiment)
+    binary = copy_binary(experiment)
     with experiment.start_vrlog_cluster() as cluster:
         experiment.run_load(cluster, partial(time_upgrade, 1, "new cluster, s"), **PEAK_LOAD)
         experiment.store_data(cluster, 250)

@@ -1,16 +1,18 @@
 """The releases of releases.toml, as scripts/build_releases.py builds them."""
 
 import tomllib
+from pathlib import Path
+from typing import Any
 
 from harness.commands import SOURCE_DIRECTORY
 
 RELEASES = tomllib.loads((SOURCE_DIRECTORY / "releases.toml").read_text()).get("release", [])
 
 
-def get_binary(version, patch=None):
+def get_binary(version: str, patch: str | None = None) -> Path:
     """patch names a file in patches/<version>/. `make test` builds all of them."""
     return SOURCE_DIRECTORY / "build/releases" / version / (f"vrlog-{patch}" if patch else "vrlog")
 
 
-def list_formats(release):
+def list_formats(release: dict[str, Any]) -> range:
     return range(release["min_format_version"], release["max_format_version"] + 1)
