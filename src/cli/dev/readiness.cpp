@@ -63,6 +63,8 @@ Result<> initialize_if_new(const std::vector<LocalNode>& nodes, NodeLauncher& la
 Result<> confirm_restore_if_alone(const std::vector<LocalNode>& nodes, NodeLauncher& launcher,
                                   Duration timeout) {
   if (nodes.size() > 1) return {};
+  // The other nodes' directories may have been moved or lost.
+  if (TRY(node::load_config({nodes[0].config_path})).options.seeds.size() > 1) return {};
   return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {
     AdminClient client = TRY(create_admin_client(nodes[0]));
     TRY(client.call_operation("node.confirm_restore"));
