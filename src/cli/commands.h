@@ -10,6 +10,7 @@ Command make_root_command();
 Command make_cert_command();
 Command make_cluster_command();
 Command make_consume_command();
+Command make_delete_records_command();
 Command make_dev_command();
 Command make_format_command();
 Command make_generate_command();

@@ -16,12 +16,12 @@ class RecordPacker {
   RecordPacker(Producer& producer, std::int32_t partition, std::size_t max_size)
       : producer_(producer), partition_(partition), max_size_(max_size) {}
 
-  Result<> add_batch(partition::BatchView batch) {
+  Result<> add_batch(partition::BatchView batch, Offset start) {
     if (partition::get_compression(batch) != compression_) TRY(flush_records());
     compression_ = partition::get_compression(batch);
     Result<> result;
     TRY(partition::for_each_record(batch.get_bytes(), [&](const partition::Record& record) {
-      if (result) result = add_record(record);
+      if (result && record.offset >= start) result = add_record(record);
     }));
     return result;
   }
@@ -115,7 +115,8 @@ Result<> copy_records(SurvivorReader& reader, RecordPacker packer) {
     const Buffer batches = TRY(reader.read_batches());
     if (batches.empty()) return packer.flush_records();
     Bytes rest = batches;
-    while (const auto batch = storage::take_batch(rest)) TRY(packer.add_batch(*batch));
+    while (const auto batch = storage::take_batch(rest))
+      TRY(packer.add_batch(*batch, reader.get_start()));
     const Json report = reader.make_report();
     progress.show_progress(fmt::format("at offset {} of about {}",
                                        format_value(report.at("end_offset")),

@@ -86,8 +86,10 @@ Buffer SurvivorReader::accept_batches(const Buffer& batches) {
   BufferBuilder accepted(batches.size());
   Bytes rest = batches;
   while (const std::optional<storage::BatchView> batch = storage::take_batch(rest)) {
-    if (batch->get_base_offset() < position_) continue;
-    skip_to_offset(batch->get_base_offset());
+    // DeleteRecords can leave start_ inside a batch.
+    const Offset first_offset = std::max(batch->get_base_offset(), start_);
+    if (first_offset < position_ || batch->get_end_offset() <= position_) continue;
+    skip_to_offset(first_offset);
     accepted.append(batch->get_bytes());
     position_ = batch->get_end_offset();
   }

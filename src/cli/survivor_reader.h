@@ -17,6 +17,8 @@ class SurvivorReader {
   Result<> find_survivors();
   // Returns the next batches, or no bytes at the end. It fails if a survivor stops answering.
   Result<Buffer> read_batches();
+  // The first batch can hold deleted records below this offset.
+  Offset get_start() const { return start_; }
 
   // Describes what was read so far, and what was not.
   Json make_report() const;

@@ -111,6 +111,7 @@ Command make_partition_command() {
         make_line_printer("Sealed partition {partition} of {topic}. Replicas that did not answer: "
                           "{unsealed_nodes}.")}});
   group.subcommands.push_back(make_salvage_command());
+  group.subcommands.push_back(make_delete_records_command());
   return group;
 }
 

@@ -55,6 +55,8 @@ struct LogDamage {
   }
 };
 
+inline constexpr VersionRange kReplicatedOpVersions{.min = FormatVersion{2}};
+
 // The agreement state in a replica's durable record.
 struct DurableState {
   GroupId group;
@@ -73,6 +75,8 @@ struct DurableState {
   LogDamage damage;
   // The group has been given up for salvage. It is never cleared.
   bool is_sealed = false;
+  // Every member had acknowledged the log up to this op. It only informs operators.
+  Op replicated_op;
 
   bool operator==(const DurableState&) const = default;
 
@@ -89,6 +93,7 @@ struct DurableState {
     field("offset_limit", self.offset_limit);
     field("damage", self.damage);
     field("is_sealed", self.is_sealed);
+    field("replicated_op", self.replicated_op, kReplicatedOpVersions);
   }
 };
 

@@ -83,6 +83,8 @@ class Backend {
   virtual MetadataState get_metadata_state() const { return MetadataState::kCurrent; }
   // The version at which this node encodes requests to groups and exported sessions.
   virtual FormatVersion get_format_version() const = 0;
+  // Every node reads this version, and no group is above it.
+  virtual FormatVersion get_format_floor() const = 0;
   // Changes whenever a broker, topic, partition or account does. The Server caches by it.
   virtual std::uint64_t get_metadata_generation() const = 0;
 

@@ -32,6 +32,7 @@ class KafkaBackend final : public kafka::Backend {
   kafka::MetadataState get_metadata_state() const override;
   ClusterId get_cluster_id() const override { return view_.metadata->cluster_id; }
   FormatVersion get_format_version() const override { return view_.metadata->formats.level; }
+  FormatVersion get_format_floor() const override { return view_.metadata->formats.floor; }
   std::uint64_t get_metadata_generation() const override;
   std::vector<kafka::BrokerInfo> list_brokers() const override;
   std::optional<kafka::BrokerInfo> find_broker(NodeId node) const override;

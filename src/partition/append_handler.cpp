@@ -110,7 +110,7 @@ void AppendHandler::accept_batch(BatchView batch, Responder responder) {
 
   const AppendReply reply{.base_offset = next_offset_,
                           .append_time = entry_append_time_,
-                          .start_offset = log.start_offset};
+                          .start_offset = log.get_low_watermark()};
   CHECK(format::append_value(replies_.bodies, reply, responder.version));
   replies_.recipients.push_back({std::move(responder.on_reply), replies_.bodies.size()});
   next_offset_ += batch.get_record_count();
@@ -156,7 +156,7 @@ void AppendHandler::propose_entry() {
 
 AppendReply AppendHandler::resolve_batch(BatchView batch) {
   ProducerTable& producers = context_.state.producers;
-  const Offset start_offset = context_.state.log.start_offset;
+  const Offset start_offset = context_.state.log.get_low_watermark();
   if (const ProducerBatch* original = producers.find_original(batch)) {
     hit_probe<"partition.duplicate_batch">();
     ++context_.statistics.duplicate_batches;

@@ -42,6 +42,22 @@ struct ExpireCommand {
   }
 };
 
-using Command = std::variant<AppendCommand, ExpireCommand>;
+// Deletes the records below offset.
+struct DeleteRecordsCommand {
+  static constexpr FormatVersion kFirstVersion{2};
+
+  Offset offset;
+  // The batch that contains offset. Both equal offset at the end of the log.
+  Offset batch_start;
+  Offset batch_end;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("offset", self.offset);
+    field("batch_start", self.batch_start);
+    field("batch_end", self.batch_end);
+  }
+};
+
+using Command = std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand>;
 
 }  // namespace vrlog::partition

@@ -65,7 +65,7 @@ void FetchHandler::run_fetch(Iterator fetch) {
     return confirm_end_offset(fetch->first);
   }
   // The start only rises, so even a deposed primary is right about an offset below it.
-  if (request.offset < log.start_offset || request.offset > log.end_offset) {
+  if (request.offset < log.get_low_watermark() || request.offset > log.end_offset) {
     return finish_fetch(fetch, Status::kOffsetOutOfRange);
   }
   if (request.offset == log.end_offset || request.max_size == 0) {
@@ -152,7 +152,7 @@ FetchReply FetchHandler::make_reply(Status status) const {
   const LogState& log = context_.state.log;
   return {.status = status,
           .leader_epoch = log.get_leader_epoch(),
-          .start_offset = log.start_offset,
+          .start_offset = log.get_low_watermark(),
           .end_offset = log.end_offset};
 }
 

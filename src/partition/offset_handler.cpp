@@ -3,10 +3,11 @@
 namespace vrlog::partition {
 namespace {
 
-ListOffsetReply find_record_by_time(const Result<Buffer>& batch, std::int64_t timestamp) {
+ListOffsetReply find_record_by_time(const Result<Buffer>& batch, Offset start,
+                                    std::int64_t timestamp) {
   ListOffsetReply reply;
   const auto visit_record = [&](const Record& record) {
-    if (reply.offset >= Offset{0} || record.timestamp < timestamp) return;
+    if (reply.offset >= Offset{0} || record.offset < start || record.timestamp < timestamp) return;
     reply.offset = record.offset;
     reply.timestamp = record.timestamp;
     reply.offset_epoch = BatchView(*batch).get_leader_epoch();
@@ -54,7 +55,7 @@ void OffsetHandler::run_query(std::uint64_t id, ListOffsetRequest request) {
   const LogState& log = context_.state.log;
   const std::int64_t timestamp = request.timestamp;
   if (timestamp == kLatestTimestamp || timestamp == kEarliestTimestamp) {
-    const Offset offset = timestamp == kLatestTimestamp ? log.end_offset : log.start_offset;
+    const Offset offset = timestamp == kLatestTimestamp ? log.end_offset : log.get_low_watermark();
     return finish_query(
         id, ListOffsetReply{.offset = offset, .offset_epoch = log.find_epoch_of_offset(offset)});
   }
@@ -63,19 +64,27 @@ void OffsetHandler::run_query(std::uint64_t id, ListOffsetRequest request) {
   if (time_queries_.size() == 1) start_time_query();
 }
 
-void OffsetHandler::start_time_query() {
+void OffsetHandler::start_time_query(Offset start) {
   const auto [id, timestamp] = time_queries_.front();
   if (!queries_.contains(id)) return finish_time_query({});
   const auto search_batch = [this, timestamp](const Result<Buffer>& batch) {
-    if (!batch || !is_compressed(*batch))
-      return finish_time_query(find_record_by_time(batch, timestamp));
+    const Offset low_watermark = context_.state.log.get_low_watermark();
+    const auto find_record = [=] { return find_record_by_time(batch, low_watermark, timestamp); };
+    const auto handle_reply = [=, this](ListOffsetReply reply) {
+      if (reply.status == Status::kOk && reply.offset < Offset{0} && !batch->empty() &&
+          BatchView(*batch).get_base_offset() < low_watermark) {
+        // Only deleted records of the batch reach timestamp.
+        return start_time_query(BatchView(*batch).get_end_offset());
+      }
+      finish_time_query(reply);
+    };
+    if (!batch || !is_compressed(*batch)) return handle_reply(find_record());
     decompression_queue_ = context_.loop.create_disk_queue(io::DiskPriority::kDecompression);
-    decompression_queue_->submit_job(
-        [batch, timestamp](io::Disk& /*disk*/) { return find_record_by_time(batch, timestamp); },
-        [this](ListOffsetReply reply) { finish_time_query(reply); });
+    decompression_queue_->submit_job([find_record](io::Disk& /*disk*/) { return find_record(); },
+                                     handle_reply);
   };
-  context_.segments.find_batch_by_time(context_.state.log.skip_to_timestamp(timestamp), timestamp,
-                                       search_batch);
+  start = std::max(start, context_.state.log.skip_to_timestamp(timestamp));
+  context_.segments.find_batch_by_time(start, timestamp, search_batch);
 }
 
 void OffsetHandler::finish_time_query(ListOffsetReply reply) {
@@ -93,8 +102,9 @@ void OffsetHandler::run_query(std::uint64_t id, EpochEndRequest request) {
   if (request.epoch >= LeaderEpoch{0} && request.epoch <= log.get_leader_epoch()) {
     const auto next = std::ranges::upper_bound(log.epochs, request.epoch, {}, &EpochStart::epoch);
     reply.epoch = next == log.epochs.begin() ? request.epoch : std::prev(next)->epoch;
-    reply.end_offset =
-        next == log.epochs.end() ? log.end_offset : std::max(next->start_offset, log.start_offset);
+    reply.end_offset = next == log.epochs.end()
+                           ? log.end_offset
+                           : std::max(next->start_offset, log.get_low_watermark());
   }
   finish_query(id, reply);
 }

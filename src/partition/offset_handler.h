@@ -30,8 +30,8 @@ class OffsetHandler {
 
   void run_query(std::uint64_t id, ListOffsetRequest request);
   void run_query(std::uint64_t id, EpochEndRequest request);
-  // Runs the first of time_queries_.
-  void start_time_query();
+  // Runs the first of time_queries_, on the batches from start.
+  void start_time_query(Offset start = {});
   void finish_time_query(ListOffsetReply reply);
   template <typename Body>
   void finish_query(std::uint64_t id, Body reply);

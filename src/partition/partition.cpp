@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "partition/append_handler.h"
+#include "partition/delete_handler.h"
 #include "partition/offset_handler.h"
 #include "partition/record_store.h"
 #include "partition/retention.h"
@@ -22,7 +23,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   void close_segments(Task on_closed) override { segments_.close_segments(std::move(on_closed)); }
   void set_config(const TopicConfig& config) override { context_.config = config; }
   vsr::OffsetRange get_offset_range() const override {
-    return {log_.start_offset, log_.end_offset};
+    return {log_.get_low_watermark(), log_.end_offset};
   }
   bool is_backlogged() const override { return segments_.is_backlogged(); }
   vsr::RecordStore* get_record_store() override { return &record_store_; }
@@ -75,6 +76,13 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (checkpoint_start_offset_ < log_.start_offset) context_.host.request_checkpoint();
   }
 
+  std::string find_revert_blocker(FormatVersion version) const override {
+    if (version < DeleteRecordsCommand::kFirstVersion && delete_handler_.has_proposals()) {
+      return "a DeleteRecords request that is in progress; try again";
+    }
+    return log_.find_revert_blocker(version);
+  }
+
   void start_leading() override {
     context_.log_time_origin = context_.loop.get_monotonic_time() - (log_.log_time.value * 1ms);
     append_handler_.start_leading();
@@ -84,6 +92,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     append_handler_.stop_leading();
     fetch_handler_.stop_leading();
     offset_handler_.stop_leading();
+    delete_handler_.stop_leading();
   }
 
   void handle_request(vsr::Request request, vsr::ReplyCallback on_reply) override {
@@ -97,6 +106,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
         return dispatch_request<CancelFetchRequest>(fetch_handler_, request, std::move(responder));
       case Operation::kListOffset:
         return dispatch_request<ListOffsetRequest>(offset_handler_, request, std::move(responder));
+      case Operation::kDeleteRecords:
+        return dispatch_request<DeleteRecordsRequest>(delete_handler_, request,
+                                                      std::move(responder));
       case Operation::kEpochEnd:
         return dispatch_request<EpochEndRequest>(offset_handler_, request, std::move(responder));
     }
@@ -111,6 +123,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   void handle_tick() override {
     append_handler_.handle_tick();
+    delete_handler_.propose_commands();
     if (is_expiry_proposed_) return;
     TopicConfig config = context_.config;
     // An operator may have raised the limits, and a deletion cannot be undone.
@@ -146,7 +159,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     return {};
   }
 
-  Result<> apply_command(const ExpireCommand& command) {
+  // The other commands raise the start offset.
+  Result<> apply_command(const auto& command) {
     const Offset previous_start = log_.start_offset;
     TRY(context_.state.apply_command(command));
     if (log_.start_offset == previous_start) return {};
@@ -169,6 +183,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   AppendHandler append_handler_{context_};
   FetchHandler fetch_handler_{context_};
   OffsetHandler offset_handler_{context_};
+  DeleteHandler delete_handler_{context_};
   SegmentRecordStore record_store_{context_, fetch_handler_};
   // The start offset in the checkpoint that is being written.
   Offset checkpoint_start_offset_;

@@ -36,9 +36,46 @@ LeaderEpoch LogState::find_epoch_of_offset(Offset offset) const {
   return find_start_of(epochs, offset)->epoch;
 }
 
+std::pair<storage::SegmentLayout, Offset> LogState::find_layout_and_end(Offset offset) const {
+  const auto start = find_start_of(layouts, offset);
+  const auto next = std::next(start);
+  return {start->layout, next == layouts.end() ? end_offset : next->start_offset};
+}
+
 std::uint64_t LogState::get_retained_size() const {
   return std::transform_reduce(spans.begin(), spans.end(), std::uint64_t{0}, std::plus{},
                                [](const RetentionSpan& span) { return span.size; });
+}
+
+Result<> LogState::advance_start(Offset start) {
+  if (start > end_offset) {
+    return make_error(ErrorCode::kCorruption, "a command's start_offset={} exceeds end_offset={}",
+                      start, end_offset);
+  }
+  if (start > start_offset) partial_deletion.reset();
+  start_offset = std::max(start_offset, start);
+  layouts.erase(layouts.begin(), find_start_of(layouts, start_offset));
+  epochs.erase(epochs.begin(), find_start_of(epochs, start_offset));
+  std::erase_if(spans, [&](const RetentionSpan& span) { return span.end_offset <= start_offset; });
+  return {};
+}
+
+std::string LogState::find_revert_blocker(FormatVersion version) const {
+  Offset layout_end = end_offset;
+  for (auto start = layouts.rbegin(); start != layouts.rend(); ++start) {
+    if (version < storage::get_first_reading_version(start->layout)) {
+      return fmt::format(
+          "compact segments below offset={}; wait until retention has removed them, or delete the "
+          "records below that offset",
+          layout_end);
+    }
+    layout_end = start->start_offset;
+  }
+  if (!partial_deletion || version >= DeleteRecordsCommand::kFirstVersion) return {};
+  return fmt::format(
+      "DeleteRecords inside a batch, whose deleted records would reappear; delete the records "
+      "below offset={}",
+      partial_deletion->batch_end);
 }
 
 Offset LogState::skip_to_timestamp(std::int64_t timestamp) const {
@@ -94,19 +131,17 @@ Result<> PartitionState::apply_command(const AppendCommand& command) {
 }
 
 Result<> PartitionState::apply_command(const ExpireCommand& command) {
-  if (command.start_offset > log.end_offset) {
-    return make_error(ErrorCode::kCorruption,
-                      "expire command start_offset={} exceeds end_offset={}", command.start_offset,
-                      log.end_offset);
-  }
+  TRY(log.advance_start(command.start_offset));
   log.log_time = command.log_time;
   log.last_expiry_time = command.log_time;
-  log.start_offset = std::max(log.start_offset, command.start_offset);
-  log.layouts.erase(log.layouts.begin(), find_start_of(log.layouts, log.start_offset));
-  log.epochs.erase(log.epochs.begin(), find_start_of(log.epochs, log.start_offset));
-  std::erase_if(log.spans,
-                [&](const RetentionSpan& span) { return span.end_offset <= log.start_offset; });
   producers.expire_producers(command.min_producer_time);
+  return {};
+}
+
+Result<> PartitionState::apply_command(const DeleteRecordsCommand& command) {
+  if (command.offset <= log.get_low_watermark()) return {};
+  TRY(log.advance_start(command.batch_start));
+  if (command.offset > command.batch_start) log.partial_deletion = command;
   return {};
 }
 

@@ -61,10 +61,21 @@ struct LogState {
   // The epochs that have retained records, and then the current one even if it has none.
   std::vector<EpochStart> epochs{EpochStart{}};
   std::vector<RetentionSpan> spans;
+  // Batches are stored whole. This deletion, if any, hides the first records of the first batch.
+  std::optional<DeleteRecordsCommand> partial_deletion;
 
+  // The first offset that clients may read.
+  Offset get_low_watermark() const {
+    return partial_deletion ? partial_deletion->offset : start_offset;
+  }
   LeaderEpoch get_leader_epoch() const { return epochs.back().epoch; }
   LeaderEpoch find_epoch_of_offset(Offset offset) const;
+  std::pair<storage::SegmentLayout, Offset> find_layout_and_end(Offset offset) const;
   std::uint64_t get_retained_size() const;
+  // start is a batch boundary.
+  Result<> advance_start(Offset start);
+  // See vsr::StateMachine.
+  std::string find_revert_blocker(FormatVersion version) const;
   // Returns an offset below which no retained record reaches timestamp.
   Offset skip_to_timestamp(std::int64_t timestamp) const;
 
@@ -76,6 +87,7 @@ struct LogState {
     field("layouts", self.layouts);
     field("epochs", self.epochs);
     field("spans", self.spans);
+    field("partial_deletion", self.partial_deletion, {.min = DeleteRecordsCommand::kFirstVersion});
   }
 };
 
@@ -100,6 +112,7 @@ struct PartitionState {
   void start_epoch();
   Result<> apply_command(const AppendCommand& command);
   Result<> apply_command(const ExpireCommand& command);
+  Result<> apply_command(const DeleteRecordsCommand& command);
 };
 
 }  // namespace vrlog::partition

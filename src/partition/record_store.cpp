@@ -16,16 +16,20 @@ Result<> check_chunk(const vsr::RecordChunk& chunk) {
                     chunk.range.start, chunk.range.end, range.start, range.end);
 }
 
-Result<vsr::RecordChunk> make_chunk(const storage::SegmentTable& table, Offset start,
-                                    Buffer batches) {
+Result<vsr::RecordChunk> make_chunk(const storage::SegmentTable& table, const LogState& log,
+                                    Offset start, Buffer batches) {
   if (start < table.get_start()) {
     return make_error(ErrorCode::kNotFound, "offset={} expired during the read", start);
   }
-  batches =
-      batches.slice(0, storage::measure_batches_before(batches, table.find_layout_end(start)));
+  // A repair can extend a file across a change of layout, and the receiver may not read that
+  // file's.
+  const auto [layout, layout_end] =
+      start >= log.start_offset && start < log.end_offset
+          ? log.find_layout_and_end(start)
+          : std::pair(table.get_name(start).layout, table.find_layout_end(start));
+  batches = batches.slice(0, storage::measure_batches_before(batches, layout_end));
   const vsr::OffsetRange range = to_range(TRY(storage::check_batch_sequence(batches)));
-  return vsr::RecordChunk{
-      .range = range, .bytes = batches, .layout = table.get_name(start).layout.value};
+  return vsr::RecordChunk{.range = range, .bytes = batches, .layout = layout.value};
 }
 
 }  // namespace
@@ -50,13 +54,14 @@ std::uint64_t SegmentRecordStore::get_stored_size() const {
 
 void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
                                     Function<void(Result<vsr::RecordChunk>)> on_done) {
-  segments_.read_batches(start, max_size,
-                         [this, start, on_done = defer_callback(std::move(on_done))](
-                             const Result<Buffer>& batches) mutable {
-                           on_done(batches.and_then([&](const Buffer& bytes) {
-                             return make_chunk(segments_.get_table(), start, bytes);
-                           }));
-                         });
+  segments_.read_batches(
+      start, max_size,
+      [this, start,
+       on_done = defer_callback(std::move(on_done))](const Result<Buffer>& batches) mutable {
+        on_done(batches.and_then([&](const Buffer& bytes) {
+          return make_chunk(segments_.get_table(), context_.state.log, start, bytes);
+        }));
+      });
 }
 
 void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {

@@ -2,6 +2,7 @@
 
 #include "format/decoder.h"
 #include "format/encoder.h"
+#include "partition/command.h"
 #include "partition/status.h"
 #include "storage/segment/batch_view.h"
 #include "vsr/request.h"
@@ -13,7 +14,14 @@
 // caller decides whether to fence.
 namespace vrlog::partition {
 
-enum class Operation : std::uint8_t { kAppend, kFetch, kCancelFetch, kListOffset, kEpochEnd };
+enum class Operation : std::uint8_t {
+  kAppend,
+  kFetch,
+  kCancelFetch,
+  kListOffset,
+  kEpochEnd,
+  kDeleteRecords
+};
 
 // A request and its reply have the oldest version that holds them, which the primary reads
 // whichever build it runs.
@@ -142,6 +150,28 @@ struct EpochEndRequest {
   LeaderEpoch epoch;
 
   static void visit_fields(auto& self, auto& field) { field("epoch", self.epoch); }
+};
+
+struct DeleteRecordsReply {
+  static constexpr FormatVersion kFirstVersion = DeleteRecordsCommand::kFirstVersion;
+
+  Status status = Status::kOk;
+  Offset low_watermark{-1};
+
+  static void visit_fields(auto& self, auto& field) {
+    field("status", self.status);
+    field("low_watermark", self.low_watermark);
+  }
+};
+
+struct DeleteRecordsRequest {
+  static constexpr FormatVersion kFirstVersion = DeleteRecordsCommand::kFirstVersion;
+  static constexpr Operation kOperation = Operation::kDeleteRecords;
+  using Reply = DeleteRecordsReply;
+
+  Offset offset;
+
+  static void visit_fields(auto& self, auto& field) { field("offset", self.offset); }
 };
 
 // batch must have passed validate_batch. The reply is an AppendReply.

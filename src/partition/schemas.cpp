@@ -18,6 +18,8 @@ void register_schemas(format::Catalog& catalog) {
   catalog.add_type<ListOffsetReply>("partition.ListOffsetReply");
   catalog.add_type<EpochEndRequest>("partition.EpochEndRequest");
   catalog.add_type<EpochEndReply>("partition.EpochEndReply");
+  catalog.add_type<DeleteRecordsRequest>("partition.DeleteRecordsRequest");
+  catalog.add_type<DeleteRecordsReply>("partition.DeleteRecordsReply");
   catalog.add_type<storage::SegmentIndex>("storage.SegmentIndex");
 }
 

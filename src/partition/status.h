@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "base/ids.h"
+
 namespace vrlog::partition {
 
 // The result of validating a batch or of a request. Each value is the Kafka error code.
@@ -14,6 +16,8 @@ enum class Status : std::int16_t {
   // NOT_LEADER_OR_FOLLOWER. The batch is not stored, and the producer must send it again.
   kRetry = 6,
   kMessageTooLarge = 10,
+  // The topic's format version lacks the operation.
+  kUnsupportedVersion = 35,
   kInvalidRequest = 42,
   // POLICY_VIOLATION.
   kSealed = 44,
@@ -26,6 +30,10 @@ enum class Status : std::int16_t {
 };
 BOOST_DESCRIBE_ENUM(Status, kOk, kOffsetOutOfRange, kCorruptMessage, kRetry, kMessageTooLarge,
                     kInvalidRequest, kSealed, kOutOfOrderSequence, kInvalidProducerEpoch,
-                    kStorageError, kUnsupportedCompression, kInvalidRecord)
+                    kStorageError, kUnsupportedCompression, kInvalidRecord, kUnsupportedVersion)
+
+constexpr FormatVersion get_first_version(Status status) {
+  return FormatVersion(status == Status::kUnsupportedVersion ? 2 : 1);
+}
 
 }  // namespace vrlog::partition

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "format/durable_state.h"
 #include "format/entry.h"
 
 // What the replicas of one group send to each other. Safety holds if any message is lost,
@@ -150,11 +151,14 @@ struct Prepare {
   GroupId group;
   Op commit;
   Buffer entry;
+  // Every member has acknowledged the log up to this op.
+  Op replicated_op;
 
   static void visit_fields(auto& self, auto& field) {
     field("group", self.group);
     field("commit", self.commit);
     field("entry", self.entry);
+    field("replicated_op", self.replicated_op, format::kReplicatedOpVersions);
   }
 };
 

@@ -23,6 +23,7 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       log_(boot.durable.checkpoint),
       commit_(log_.get_base_op()),
       applied_(commit_),
+      replicated_op_(boot.durable.replicated_op),
       applied_state_(std::move(boot.applied)),
       checkpoint_(boot.durable.checkpoint),
       offset_limit_(boot.durable.offset_limit),
@@ -203,7 +204,8 @@ format::DurableState Replica::make_durable_state() const {
       .checkpoint = checkpoint_,
       .offset_limit = offset_limit_,
       .damage = {.is_head_unknown = is_head_unknown_, .is_restored = is_restored_},
-      .is_sealed = is_sealed_};
+      .is_sealed = is_sealed_,
+      .replicated_op = get_replicated_op()};
   if (recorded_head_) {
     state.log_head = recorded_head_->head;
     state.commit = std::max(recorded_commit_, checkpoint_.entry.op);

@@ -150,6 +150,10 @@ class Replica {
   // The membership and format version as of the last committed entry.
   const format::Membership& get_membership() const { return membership_; }
   FormatVersion get_format_version() const { return format_version_; }
+  // A lower bound of the op that every member has acknowledged.
+  Op get_replicated_op() const {
+    return format::kReplicatedOpVersions.contains(format_version_) ? replicated_op_ : Op{};
+  }
   // The last state that is known to be durable.
   const format::DurableState& get_durable_state() const { return writes_.get_durable_state(); }
   ReplicaStatus get_status() const;
@@ -347,6 +351,7 @@ class Replica {
   Log log_;
   Op commit_;
   Op applied_;
+  Op replicated_op_;
   AppliedState applied_state_;
   format::CheckpointId checkpoint_;
   // The op of the last checkpoint that replaced the log.

@@ -95,8 +95,11 @@ format::EntryId Replica::prepare_entry(format::EntryKind kind, Buffer body,
       continue;
     }
     if (frame.empty()) {
-      frame = format::encode_frame(
-          Prepare{.group = group_, .commit = commit_, .entry = entry.frame}, format_version_);
+      frame = format::encode_frame(Prepare{.group = group_,
+                                           .commit = commit_,
+                                           .entry = entry.frame,
+                                           .replicated_op = get_replicated_op()},
+                                   format_version_);
     }
     peer.stream.sent = id.op;
     effects_.send_frame(peer.node, frame);
@@ -125,6 +128,7 @@ Result<> Replica::receive_message(NodeId /*sender*/, const Prepare& prepare) {
     current_.deadline = now_ + options_.failure_timeout;
     current_.primary_head = std::max(current_.primary_head, entry.op);
     current_.primary_commit = std::max(current_.primary_commit, prepare.commit);
+    replicated_op_ = prepare.replicated_op;
   }
   if (is_backup() && entry.prepared_in == view_ && get_parent_id(entry) == log_.get_head() &&
       !is_backlogged() && admit_entry(entry)) {
@@ -198,6 +202,7 @@ void Replica::commit_acknowledged_entries() {
     if (peer.is_member()) durable_ops.at(op_count++) = peer.stream.acknowledged.value_or(Op{});
   }
   const std::span<const Op> ops(durable_ops.data(), op_count);
+  replicated_op_ = op_count == membership_.members.size() ? std::ranges::min(ops) : Op{};
   Op majority_op = commit_;
   for (const Op op : ops) {
     if (op <= majority_op) continue;

@@ -18,6 +18,7 @@ void handle_request(const CallPointer& call, const protocol::FetchRequest& reque
 // offset_handlers.cpp
 void handle_request(const CallPointer& call, const protocol::ListOffsetsRequest& request);
 void handle_request(const CallPointer& call, const protocol::OffsetForLeaderEpochRequest& request);
+void handle_request(const CallPointer& call, const protocol::DeleteRecordsRequest& request);
 
 // group_handlers.cpp
 void handle_request(const CallPointer& call, const protocol::FindCoordinatorRequest& request);

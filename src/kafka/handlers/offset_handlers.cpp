@@ -16,6 +16,10 @@ partition::EpochEndRequest make_query(const EpochPartition& query) {
   return {.epoch = LeaderEpoch(query.leader_epoch)};
 }
 
+partition::DeleteRecordsRequest make_query(const DeleteRecordsPartition& query) {
+  return {.offset = Offset{query.offset}};
+}
+
 void store_result(const partition::ListOffsetReply& reply, ListOffsetsPartitionResponse& result) {
   result.timestamp = reply.timestamp;
   result.offset = reply.offset.value;
@@ -27,9 +31,67 @@ void store_result(const partition::EpochEndReply& reply, EpochEndOffset& result)
   result.end_offset = reply.end_offset.value;
 }
 
+template <typename Query>
+void store_reply(const Query& query, const vsr::Reply& reply, auto& result) {
+  typename decltype(make_query(query))::Reply body;
+  result.error = parse_read_reply(reply, query.current_leader_epoch, body);
+  store_result(body, result);
+}
+
+void store_reply(const DeleteRecordsPartition& /*query*/, const vsr::Reply& reply,
+                 DeleteRecordsPartitionResponse& result) {
+  using Body = partition::DeleteRecordsReply;
+  Body body{.status = partition::Status::kRetry};
+  if (reply.outcome == vsr::Outcome::kCompleted) {
+    body = partition::parse_reply<Body>(reply).value_or(
+        Body{.status = partition::Status::kUnsupportedVersion});
+  }
+  result.error = KafkaError(static_cast<std::int16_t>(body.status));
+  result.low_watermark = body.low_watermark.value;
+}
+
+void submit_query(const CallPointer& call, GroupId group, const auto& query, auto& result,
+                  Task on_done) {
+  call->context.router.submit_request(
+      group, partition::make_request(make_query(query)),
+      [query, &result, on_done = std::move(on_done)](const vsr::Reply& reply) mutable {
+        store_reply(query, reply, result);
+        on_done();
+      });
+}
+
+void run_query(const CallPointer& call, GroupId group, const auto& query, auto& result,
+               Task on_done) {
+  submit_query(call, group, query, result, std::move(on_done));
+}
+
+// The topic and the high watermark are resolved while the client is connected, so a deletion that
+// reaches the primary after its client has abandoned it includes no later append.
+void run_query(const CallPointer& call, GroupId group, const DeleteRecordsPartition& query,
+               DeleteRecordsPartitionResponse& result, Task on_done) {
+  if (call->context.backend.get_format_floor() < partition::DeleteRecordsRequest::kFirstVersion) {
+    result.error = kUnsupportedVersion;
+  } else if (!call->is_client_connected()) {
+    result.error = kNotLeaderOrFollower;
+  }
+  if (result.error != kNoError) return on_done();
+  if (query.offset != DeleteRecordsPartition::kHighWatermark) {
+    return submit_query(call, group, query, result, std::move(on_done));
+  }
+  const auto latest = std::make_shared<ListOffsetsPartitionResponse>();
+  submit_query(call, group, ListOffsetsPartition{.timestamp = partition::kLatestTimestamp}, *latest,
+               [call, group, latest, &result, on_done = std::move(on_done)]() mutable {
+                 result.error = latest->error;
+                 if (!call->is_active()) return on_done();
+                 run_query(call, group, DeleteRecordsPartition{.offset = latest->offset}, result,
+                           std::move(on_done));
+               });
+}
+
 // Sends one query to each partition of request, and answers when all have replied.
 template <typename Request>
-void query_partitions(const CallPointer& call, const Request& request) {
+void query_partitions(const CallPointer& call, const Request& request,
+                      Right right = Right::kDescribe) {
   call->is_repeatable = true;
   const auto response = std::make_shared<PartialResponse<Request>>(call);
   // Callbacks refer to the elements, so the vectors must not grow.
@@ -37,7 +99,7 @@ void query_partitions(const CallPointer& call, const Request& request) {
   // Repeating a partition must not multiply the work.
   std::set<GroupId> queried_groups;
   for (const auto& topic : request.topics) {
-    const TopicAccess access = call->access_topic(Right::kDescribe, topic.name);
+    const TopicAccess access = call->access_topic(right, topic.name);
     auto& topic_result = response->message.topics.emplace_back();
     topic_result.name = topic.name;
     topic_result.partitions.reserve(topic.partitions.size());
@@ -50,16 +112,9 @@ void query_partitions(const CallPointer& call, const Request& request) {
         result.error = kInvalidRequest;
       }
       if (result.error != kNoError) continue;
-      using Body = typename decltype(make_query(query))::Reply;
       response->start_part();
-      call->context.router.submit_request(
-          access.get_group(query.index), partition::make_request(make_query(query)),
-          [response, &result, epoch = query.current_leader_epoch](const vsr::Reply& reply) {
-            Body body;
-            result.error = parse_read_reply(reply, epoch, body);
-            store_result(body, result);
-            response->finish_part();
-          });
+      run_query(call, access.get_group(query.index), query, result,
+                [response] { response->finish_part(); });
     }
   }
   response->finish_part();
@@ -73,6 +128,10 @@ void handle_request(const CallPointer& call, const ListOffsetsRequest& request) 
 
 void handle_request(const CallPointer& call, const OffsetForLeaderEpochRequest& request) {
   query_partitions(call, request);
+}
+
+void handle_request(const CallPointer& call, const DeleteRecordsRequest& request) {
+  query_partitions(call, request, Right::kAdminister);
 }
 
 }  // namespace vrlog::kafka

@@ -117,4 +117,55 @@ struct OffsetForLeaderEpochRequest {
   }
 };
 
+struct DeleteRecordsPartitionResponse {
+  std::int32_t index = 0;
+  std::int64_t low_watermark = -1;
+  KafkaError error;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("index", self.index);
+    field("low_watermark", self.low_watermark);
+    field("error", self.error);
+  }
+};
+
+struct DeleteRecordsResponse {
+  std::int32_t throttle_time_ms = 0;
+  TopicList<DeleteRecordsPartitionResponse> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("throttle_time_ms", self.throttle_time_ms);
+    field("topics", self.topics);
+  }
+};
+
+struct DeleteRecordsPartition {
+  static constexpr std::int64_t kHighWatermark = -1;
+
+  std::int32_t index = 0;
+  std::int64_t offset = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("index", self.index);
+    field("offset", self.offset);
+  }
+};
+
+struct DeleteRecordsRequest {
+  static constexpr Api kApi{.name = "DeleteRecords",
+                            .key = 21,
+                            .min_version = 0,
+                            .max_version = 2,
+                            .first_flexible_version = 2};
+  using Response = DeleteRecordsResponse;
+
+  TopicList<DeleteRecordsPartition> topics;
+  std::int32_t timeout_ms = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("topics", self.topics);
+    field("timeout_ms", self.timeout_ms);
+  }
+};
+
 }  // namespace vrlog::kafka::protocol

@@ -21,9 +21,9 @@ using Requests = boost::mp11::mp_list<
     OffsetFetchRequest, FindCoordinatorRequest, JoinGroupRequest, HeartbeatRequest,
     LeaveGroupRequest, SyncGroupRequest, DescribeGroupsRequest, ListGroupsRequest,
     SaslHandshakeRequest, ApiVersionsRequest, CreateTopicsRequest, DeleteTopicsRequest,
-    InitProducerIdRequest, OffsetForLeaderEpochRequest, DescribeConfigsRequest, AlterConfigsRequest,
-    SaslAuthenticateRequest, CreatePartitionsRequest, DeleteGroupsRequest,
-    IncrementalAlterConfigsRequest, DescribeClusterRequest>;
+    DeleteRecordsRequest, InitProducerIdRequest, OffsetForLeaderEpochRequest,
+    DescribeConfigsRequest, AlterConfigsRequest, SaslAuthenticateRequest, CreatePartitionsRequest,
+    DeleteGroupsRequest, IncrementalAlterConfigsRequest, DescribeClusterRequest>;
 
 // Calls callback(std::type_identity<Request>) for each of Requests.
 void for_each_request_type(auto callback) {

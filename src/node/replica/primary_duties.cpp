@@ -92,7 +92,10 @@ void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
 }
 
 void PrimaryDuties::reconcile_format(FormatVersion version) {
-  if (version == replica_.get_protocol().get_format_version() || !replica_.can_propose() ||
+  const FormatVersion current_version = replica_.get_protocol().get_format_version();
+  // A group reports only what blocks the next lower version.
+  version = std::max(version, current_version - 1);
+  if (version == current_version || !replica_.can_propose() ||
       !replica_.get_protocol().is_format_target_shared() ||
       !replica_.get_machine().find_revert_blocker(version).empty()) {
     return;

@@ -92,6 +92,9 @@ void answer_call(HostedReplica& replica, const SalvageRecords& call, CallCallbac
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
   const vsr::ReplicaStatus status = replica.get_protocol().get_status();
   SalvageRecords::Reply reply{records.get_stored_range(), status.log_view, status.head};
+  const Offset low_watermark =
+      dynamic_cast<const partition::Partition&>(replica.get_machine()).get_offset_range().start;
+  reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
   const Offset start = std::max(call.start, reply.stored.start);
   if (start >= reply.stored.end) {
     reply.batches = read_unapplied_batches(replica.get_protocol(), start, kSize);

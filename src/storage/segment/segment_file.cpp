@@ -39,8 +39,9 @@ BufferBuilder read_range(io::File& file, std::uint64_t position, std::size_t siz
   return bytes;
 }
 
-// Reads up to max_size bytes, or exactly the first batch if that is larger or the rest unreadable.
-BufferBuilder read_stored_bytes(io::File& file, std::uint64_t position, std::size_t max_size) {
+// Reads up to max_size bytes, or the first batch if that is larger or the rest unreadable.
+BufferBuilder read_stored_bytes(io::File& file, SegmentLayout layout, std::uint64_t position,
+                                std::size_t max_size) {
   const std::uint64_t available_size = std::max(file.get_size().value_or(0), position) - position;
   BufferBuilder bytes =
       read_range(file, position, std::min(std::max(max_size, kBatchHeaderSize), available_size));
@@ -49,11 +50,48 @@ BufferBuilder read_stored_bytes(io::File& file, std::uint64_t position, std::siz
     bytes = read_range(file, position, kBatchHeaderSize);
   }
   if (bytes.size() < kBatchHeaderSize) return bytes;
-  const std::size_t first_size = BatchView(bytes).get_size();
-  if (first_size <= bytes.size() || first_size > std::min(available_size, kMaxStoredBatchSize)) {
+  const std::size_t first_size = layout == kCompactLayout
+                                     ? std::min(read_compact_size_limit(bytes), available_size)
+                                     : BatchView(bytes).get_size();
+  if (first_size <= bytes.size() ||
+      first_size > std::min(available_size, kMaxStoredBatchSize + kMaxCompactHeaderSize)) {
     return bytes;
   }
   return read_range(file, position, first_size);
+}
+
+Result<Cursor> write_compact_batches(io::File& file, GroupId group, Cursor cursor,
+                                     std::span<const Buffer> pieces, BufferBuilder& bytes) {
+  const std::uint64_t position = cursor.position;
+  for (Bytes rest : pieces) {
+    while (!rest.empty()) {
+      const BatchView batch(rest);
+      append_compact_batch(bytes, batch, cursor.context, group);
+      cursor.advance_past_compact(batch, position + bytes.size() - cursor.position);
+      rest = rest.subspan(batch.get_size());
+    }
+  }
+  TRY(file.write_at(position, bytes));
+  return cursor;
+}
+
+VerifiedBatches expand_batches(Bytes stored, GroupId group, Cursor cursor, Offset limit,
+                               std::size_t max_size) {
+  BufferBuilder batches(std::min(max_size + io::kBlockSize, 2 * stored.size()));
+  while (cursor.offset < limit) {
+    const std::size_t start = batches.size();
+    const std::size_t size =
+        expand_compact_batch(batches, stored, cursor.context, group, cursor.offset);
+    // max_size may have cut any batch but the first. A read that starts there decides.
+    if (size == 0 && start == 0) return {.end = cursor, .is_damaged = true};
+    if (size == 0 || (start > 0 && batches.size() > max_size)) {
+      batches.truncate(start);
+      break;
+    }
+    cursor.advance_past_compact(BatchView(Bytes(batches).subspan(start)), size);
+    stored = stored.subspan(size);
+  }
+  return {.batches = batches.finish(), .end = cursor};
 }
 
 }  // namespace
@@ -109,6 +147,8 @@ Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor sta
   std::size_t total_size = 0;
   for (const Buffer& piece : pieces) total_size += piece.size();
   BufferBuilder bytes(total_size);
+  if (name.layout == kCompactLayout)
+    return write_compact_batches(file, name.group, start, pieces, bytes);
   Cursor end = start;
   for (const Buffer& piece : pieces) {
     bytes.append(piece);
@@ -129,8 +169,10 @@ Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cu
   auto opened = disk.open_file(name.get_data_path(), {.should_read_ahead = false});
   BufferBuilder bytes;
   if (opened || opened.error().code != ErrorCode::kNotFound) {
-    bytes = read_stored_bytes(*TRY(std::move(opened)), start.position, max_size);
+    bytes = read_stored_bytes(*TRY(std::move(opened)), name.layout, start.position, max_size);
   }
+  if (name.layout == kCompactLayout)
+    return expand_batches(bytes, name.group, start, limit, max_size);
   while (result.end.offset < limit && !result.is_damaged) {
     const MutableBytes rest = MutableBytes(bytes).subspan(result.end.position - start.position);
     const BatchView batch(rest);

@@ -7,21 +7,30 @@
 #include "base/result.h"
 #include "io/disk.h"
 #include "storage/segment/batch_view.h"
+#include "storage/segment/compact_batch.h"
 
 // The layout of a segment file. The functions that take a Disk or a File block.
 //
 // Layout 1 is the batches back to back, with no header or padding. The base offset field of each
 // holds `base offset XOR checksum(rest of the batch, seed of the group)`. A reader knows which
 // offset comes next, so that one comparison verifies the bytes, the offset and the group.
-// The file is a function of its committed batches, so writing a range twice changes nothing.
+// Layout 2 is the batches of compact_batch.h, back to back.
+//
+// A file is a function of its committed batches, so writing a range twice changes nothing.
 namespace vrlog::storage {
 
 using SegmentLayout = StrongInteger<struct SegmentLayoutTag, std::uint16_t>;
 
 inline constexpr SegmentLayout kSegmentLayout1{1};
+inline constexpr SegmentLayout kCompactLayout{2};
 // The layouts that this build reads.
 inline constexpr SegmentLayout kMinSegmentLayout = kSegmentLayout1;
-inline constexpr SegmentLayout kMaxSegmentLayout = kSegmentLayout1;
+inline constexpr SegmentLayout kMaxSegmentLayout = kCompactLayout;
+
+// Every build that supports this format version, or a later one, reads layout.
+constexpr FormatVersion get_first_reading_version(SegmentLayout layout) {
+  return FormatVersion(layout == kCompactLayout ? 2 : 0);
+}
 
 // Returns kUnsupportedVersion, naming source, if this build cannot read layout.
 Result<> check_segment_layout(SegmentLayout layout, std::string_view source);
@@ -55,15 +64,26 @@ Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offse
 struct Cursor {
   Offset offset;
   std::uint64_t position = 0;
+  // Empty in layout 1.
+  CompactContext context;
 
-  void advance_past(BatchView batch) {
+  void advance_past(BatchView batch, SegmentLayout layout = kSegmentLayout1) {
+    if (layout == kCompactLayout)
+      return advance_past_compact(batch, get_compact_size(batch, context));
     offset += batch.get_record_count();
     position += batch.get_size();
+  }
+
+  void advance_past_compact(BatchView batch, std::size_t compact_size) {
+    offset += batch.get_record_count();
+    position += compact_size;
+    context = make_compact_context(batch);
   }
 
   static void visit_fields(auto& self, auto& field) {
     field("offset", self.offset);
     field("position", self.position);
+    field("context", self.context, {.min = get_first_reading_version(kCompactLayout)});
   }
 };
 

@@ -54,7 +54,9 @@ std::int64_t SegmentIndex::get_max_timestamp() const {
 void store_index(io::Disk& disk, const SegmentName& name, const SegmentIndex& index) {
   const auto file =
       disk.open_file(name.get_index_path(), {.is_writable = true, .should_create = true});
-  if (file) (void)(*file)->write_at(0, format::encode_frame(index, format::kSupportedVersions.min));
+  const FormatVersion version =
+      std::max(format::kSupportedVersions.min, get_first_reading_version(name.layout));
+  if (file) (void)(*file)->write_at(0, format::encode_frame(index, version));
 }
 
 Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset limit,
@@ -64,7 +66,7 @@ Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset 
   // An index of one point saves no read, so it has no file.
   const std::size_t stored_count = std::max<std::size_t>(index.points.size(), 1);
   TRY(scan_batches(disk, name, index.end, limit,
-                   [&](BatchView batch) { index.add_batch(batch, interval); }));
+                   [&](BatchView batch) { index.add_batch(batch, name.layout, interval); }));
   if (index.points.size() > stored_count) {
     hit_probe<"segment.index_rebuilt">();
     store_index(disk, name, index);

@@ -28,12 +28,12 @@ struct SegmentIndex {
   Cursor end;
 
   // Adds the batch that starts at end.
-  void add_batch(BatchView batch, std::size_t interval) {
+  void add_batch(BatchView batch, SegmentLayout layout, std::size_t interval) {
     if (points.empty() || end.position - points.back().start.position >= interval) {
       points.push_back({.start = end});
     }
     points.back().max_timestamp = std::max(points.back().max_timestamp, batch.get_max_timestamp());
-    end.advance_past(batch);
+    end.advance_past(batch, layout);
   }
 
   // Returns the last known batch boundary at or below offset, which must be in the segment.

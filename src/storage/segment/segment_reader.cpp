@@ -29,8 +29,9 @@ struct ReadJob {
     const std::size_t first_size = rest.empty() ? 0 : BatchView(rest).get_size();
     const std::size_t size = measure_fitting_batches(rest, std::max(max_size, first_size));
     if (size < rest.size()) {
-      result.end = {.offset = BatchView(rest.subspan(size)).get_base_offset(),
-                    .position = start.position + skipped_size + size};
+      result.end = start;
+      Bytes kept = Bytes(result.batches).first(skipped_size + size);
+      while (const auto batch = take_batch(kept)) result.end.advance_past(*batch, name.layout);
       result.is_damaged = false;
     }
     result.batches = result.batches.slice(skipped_size, size);

@@ -37,7 +37,7 @@ void SegmentTable::add_batch(BatchView batch, SegmentLayout layout) {
     insert_segment(range_.end, layout);
     active_index_ = make_empty_index(group_, range_.end);
   }
-  active_index_->add_batch(batch, cache_.get_options().index_interval);
+  active_index_->add_batch(batch, segments_.back().layout, cache_.get_options().index_interval);
   range_.end = active_index_->end.offset;
 }
 

@@ -15,6 +15,7 @@ class FakeBackend : public Backend {
  public:
   ClusterId get_cluster_id() const override { return ClusterId(7); }
   FormatVersion get_format_version() const override { return format::kFormat1; }
+  FormatVersion get_format_floor() const override { return format::kSupportedVersions.max; }
   std::uint64_t get_metadata_generation() const override { return generation; }
 
   std::vector<BrokerInfo> list_brokers() const override {

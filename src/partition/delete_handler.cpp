@@ -1,0 +1,71 @@
+#include "partition/delete_handler.h"
+
+namespace vrlog::partition {
+
+void DeleteHandler::handle_request(const DeleteRecordsRequest& request, Responder responder) {
+  const std::uint64_t id = next_id_++;
+  deletions_[id].responder = std::move(responder);
+  context_.host.confirm_leadership(
+      lifetime_.guard_callback([this, id, request](vsr::Outcome outcome) {
+        if (outcome != vsr::Outcome::kCompleted) return finish_deletion(id, Status::kRetry);
+        find_batch(id, request.offset);
+      }));
+}
+
+void DeleteHandler::find_batch(std::uint64_t id, Offset offset) {
+  const LogState& log = context_.state.log;
+  if (offset < Offset{0} || offset > log.end_offset)
+    return finish_deletion(id, Status::kOffsetOutOfRange);
+  if (offset <= log.get_low_watermark()) return finish_deletion(id, Status::kOk);
+  if (offset == log.end_offset) return set_command(id, {offset, offset, offset});
+  context_.segments.read_batches(offset, 1, [this, id, offset](const Result<Buffer>& bytes) {
+    if (!bytes) return finish_deletion(id, Status::kStorageError);
+    const storage::BatchView batch(*bytes);
+    set_command(id, {offset, batch.get_base_offset(), batch.get_end_offset()});
+  });
+}
+
+void DeleteHandler::set_command(std::uint64_t id, const DeleteRecordsCommand& command) {
+  const auto found = deletions_.find(id);
+  if (found == deletions_.end()) return;
+  found->second.command = command;
+  context_.loop.defer_task(lifetime_.guard_callback([this] { propose_commands(); }));
+}
+
+void DeleteHandler::propose_commands() {
+  while (!deletions_.empty() && context_.host.can_propose()) {
+    const auto ready = std::ranges::find_if(
+        deletions_, [](const auto& item) { return item.second.command.has_value(); });
+    if (ready == deletions_.end()) return;
+    const std::uint64_t id = ready->first;
+    const Command command = *std::exchange(ready->second.command, std::nullopt);
+    const FormatVersion version = context_.host.get_format_version();
+    if (version < DeleteRecordsCommand::kFirstVersion) {
+      finish_deletion(id, Status::kUnsupportedVersion);
+      continue;
+    }
+    if (context_.host.is_sealed()) {
+      finish_deletion(id, Status::kSealed);
+      continue;
+    }
+    ++proposal_count_;
+    context_.host.propose_command(
+        format::encode_value(command, version), 0,
+        lifetime_.guard_callback([this, id](vsr::Outcome outcome) {
+          --proposal_count_;
+          finish_deletion(id, outcome == vsr::Outcome::kCompleted ? Status::kOk : Status::kRetry);
+        }));
+  }
+}
+
+void DeleteHandler::stop_leading() {
+  for (auto& [id, deletion] : std::exchange(deletions_, {})) deletion.responder.send_not_executed();
+}
+
+void DeleteHandler::finish_deletion(std::uint64_t id, Status status) {
+  DeleteRecordsReply reply{.status = status};
+  if (status == Status::kOk) reply.low_watermark = context_.state.log.get_low_watermark();
+  if (auto node = deletions_.extract(id)) node.mapped().responder.send_reply(reply);
+}
+
+}  // namespace vrlog::partition
