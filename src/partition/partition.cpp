@@ -6,6 +6,7 @@
 #include "partition/offset_handler.h"
 #include "partition/record_store.h"
 #include "partition/retention.h"
+#include "vsr/protocol_entry.h"
 
 namespace vrlog::partition {
 namespace {
@@ -39,6 +40,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   Result<> apply_entry(const format::Entry& entry) override {
     // The initial state takes the role of a checkpoint.
     if (entry.op == Op{1}) segments_.adopt_range({});
+    context_.state.select_layout(vsr::get_next_format_version(entry));
     if (entry.kind == format::EntryKind::kViewStart) context_.state.start_epoch();
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));

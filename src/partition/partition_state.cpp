@@ -106,6 +106,17 @@ void PartitionState::start_epoch() {
   log.epochs.push_back(next);
 }
 
+void PartitionState::select_layout(FormatVersion version) {
+  constexpr FormatVersion kFirstCompactVersion{3};
+  const auto layout =
+      version >= kFirstCompactVersion ? storage::kCompactLayout : storage::kSegmentLayout1;
+  if (log.layouts.back().layout == layout) return;
+  if (std::max(log.layouts.back().start_offset, log.start_offset) == log.end_offset)
+    log.layouts.pop_back();
+  if (log.layouts.empty() || log.layouts.back().layout != layout)
+    log.layouts.push_back({layout, log.end_offset});
+}
+
 Result<> PartitionState::apply_command(const AppendCommand& command) {
   log.log_time = command.log_time;
   if (command.starts_segment || log.spans.empty()) {

@@ -110,6 +110,8 @@ struct PartitionState {
   ProducerTable producers;
 
   void start_epoch();
+  // Stores later records in the segment layout of version.
+  void select_layout(FormatVersion version);
   Result<> apply_command(const AppendCommand& command);
   Result<> apply_command(const ExpireCommand& command);
   Result<> apply_command(const DeleteRecordsCommand& command);
