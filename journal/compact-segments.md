@@ -1,6 +1,6 @@
 # Compact segments
 
-The code is in the commit "Release 1.1.0", which is a patch in `releases/pending/` until it is cut.
+The code is in the commit "Release 1.1.0".
 
 ## Problem
 

@@ -24,6 +24,7 @@ struct Options {
   std::int64_t records_per_batch = 1;
   std::int64_t batches_per_entry = 16;
   std::int64_t producer_count = 1000;
+  std::int64_t format_version = format::kSupportedVersions.max.value;
   std::int64_t segment_bytes = TopicConfig().segment_bytes;
 };
 
@@ -44,6 +45,8 @@ class Benchmark {
     const std::string value(100, 'x');
     const Buffer prototype = build_batch(
         std::vector<Record>(options_.records_per_batch, {.value = value}), {.producer_epoch = 0});
+    host_.propose_format(FormatVersion(options_.format_version));
+    apply_proposals();
     partition_->start_leading();
     const double thread_start = read_clock(CLOCK_THREAD_CPUTIME_ID);
     const double process_start = read_clock(CLOCK_PROCESS_CPUTIME_ID);
@@ -259,6 +262,7 @@ int main(int argument_count, char** arguments) {
                                     {"--records-per-batch", &options.records_per_batch},
                                     {"--batches-per-entry", &options.batches_per_entry},
                                     {"--producers", &options.producer_count},
+                                    {"--format-version", &options.format_version},
                                     {"--segment-bytes", &options.segment_bytes}}) {
     app.add_option(name, *value)->check(CLI::PositiveNumber)->capture_default_str();
   }

@@ -21,12 +21,12 @@ Buffer make_batches() {
   return batches.finish();
 }
 
-void run_input(Bytes input) {
+void run_input(Bytes input, storage::SegmentLayout layout) {
   environment::World world;
   environment::Machine& machine = world.add_machine("node");
   machine.get_file_system().create_directories("/segments");
   io::Disk& disk = machine.start_process().get_loop().get_disk();
-  const storage::SegmentName name{.directory = "/segments"};
+  const storage::SegmentName name{.directory = "/segments", .layout = layout};
   const Buffer batches = make_batches();
   const auto file =
       disk.open_file(name.get_data_path(), {.is_writable = true, .should_create = true});
@@ -45,7 +45,8 @@ void run_input(Bytes input) {
   for (Offset offset; offset < kEndOffset; ++offset) {
     const storage::Cursor start = index.find_cursor(offset);
     const auto result = storage::read_batches(disk, name, start, kEndOffset, offset.value * 40);
-    CHECK(result->batches == batches.slice(start.position, result->batches.size()));
+    const std::size_t position = storage::measure_batches_before(batches, start.offset);
+    CHECK(result->batches == batches.slice(position, result->batches.size()));
     CHECK(result->is_damaged || !result->batches.empty());
   }
 }
@@ -54,6 +55,7 @@ void run_input(Bytes input) {
 }  // namespace vrlog
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  vrlog::run_input({data, size});
+  vrlog::run_input({data, size}, vrlog::storage::kSegmentLayout1);
+  vrlog::run_input({data, size}, vrlog::storage::kCompactLayout);
   return 0;
 }

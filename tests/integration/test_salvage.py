@@ -68,6 +68,16 @@ def test_copies_unapplied_entries_to_another_cluster(start_cluster):
     assert "policy" in result.stderr.lower()
 
 
+def test_omits_records_deleted_inside_a_batch(start_cluster):
+    cluster = start_cluster(1)
+    cluster.create_topic("events", replica_count=1)
+    cluster.produce_lines("events", LINES[:3])
+    cluster.run_client("partition", "delete-records", "events", 0, "--before=1")
+    report = cluster.query_admin(*make_salvage_arguments(cluster), "--force")
+    assert (report["start_offset"], report["missing_ranges"]) == (1, [])
+    assert cluster.consume_lines("saved") == LINES[1:3]
+
+
 def test_reports_damaged_range(start_cluster):
     cluster = start_cluster(1)
     cluster.create_topic("events", replica_count=1, config={"segment.bytes": "1MiB"})

@@ -11,6 +11,8 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.data_directory = "/data";
   options.build_version = "simulated";
   options.build_id = "new";
+  options.format_versions.max = FormatVersion(random.generate_between(
+      format::kSupportedVersions.min.value + 1, format::kSupportedVersions.max.value));
   options.checkpoint_interval = choose_value<Duration>(random, {200ms, 2s, 60s});
   options.request_hold_timeout = choose_value<Duration>(random, {300ms, 5s});
   options.entry_cache_size = choose_value(random, {1 << 10, 16 << 10, 16 << 20});

@@ -27,9 +27,8 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
 void SimulatedNode::install_build(Build build) {
   options_.build_id = build == Build::kOld ? "old" : "new";
   options_.format_versions.min =
-      build == Build::kNext ? kNewestFormat : format::kSupportedVersions.min;
-  options_.format_versions.max = kNewestFormat - (build == Build::kOld ? 1 : 0);
-  options_.replica.readable_versions = options_.format_versions;
+      build == Build::kNext ? new_build_versions_.max : new_build_versions_.min;
+  options_.format_versions.max = new_build_versions_.max - (build == Build::kOld ? 1 : 0);
 }
 
 void SimulatedNode::post_call(Function<void(node::Node&)> call) {
@@ -97,7 +96,7 @@ void SimulatedNode::stop_node(const Error& error) {
   is_retired_ = is_decommissioning_ && error.code == ErrorCode::kRefused;
   const bool is_rollback_refused = is_rollback_refusal_allowed_ &&
                                    error.code == ErrorCode::kUnsupportedVersion &&
-                                   booted_versions_.max < kNewestFormat;
+                                   booted_versions_ != new_build_versions_;
   if (is_rollback_refused) install_build(Build::kNew);
   CHECK(is_retired_ || is_rollback_refused || allowed_errors_.contains(error.code),
         "node={} stopped: {}", get_id(), error.message);

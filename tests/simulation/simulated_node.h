@@ -6,12 +6,8 @@
 
 namespace vrlog::simulation {
 
-// The old build lacks kNewestFormat, and the next build has no other format.
+// The old build lacks the plan's highest format version, and the next build has no other.
 enum class Build : std::uint8_t { kOld, kNew, kNext };
-
-// A build with one format version simulates a second one that has the same schemas.
-inline const FormatVersion kNewestFormat =
-    std::max(format::kSupportedVersions.max, format::kSupportedVersions.min + 1);
 
 // A machine, and the supervisor that restarts its node whenever the process has ended.
 class SimulatedNode final : private node::NodeEnvironment {
@@ -65,6 +61,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   std::uint32_t boot_number_ = 0;
   std::uint32_t restore_count_ = 0;
   format::VersionRange booted_versions_;
+  format::VersionRange new_build_versions_ = options_.format_versions;
   Duration restart_time_{};
   std::set<ErrorCode> allowed_errors_;
   bool is_accepting_ = false;

@@ -19,7 +19,8 @@ bool is_created(const Result<json>& result) {
 class Simulation {
  public:
   explicit Simulation(const SimulationInput& input)
-      : world_(input.seed),
+      : should_check_revert_(input.seed % 4 == 0),
+        world_(input.seed),
         plan_(generate_plan(random_)),
         cluster_(world_, plan_, input.crash_index),
         client_loop_(world_.add_machine("clients").start_process().get_loop()) {
@@ -49,7 +50,10 @@ class Simulation {
       for (SimulatedNode& node : cluster_.get_nodes()) node.get_machine().power_off();
       check_recovery();
     }
-    if (random_.generate_bool(0.1)) check_revert();
+    if (should_check_revert_) {
+      check_revert();
+      result.mutation_count = cluster_.get_mutation_count();
+    }
     result.trace = cluster_.get_trace();
     result.simulated_time = world_.get_elapsed_time();
     for (const History& history : histories_) result.record_count += history.get_end_offset().value;
@@ -75,10 +79,11 @@ class Simulation {
   }
 
   void create_cluster() {
-    cluster_.repeat_admin_call(
-        "cluster.init",
-        {{"control_nodes", {1, 2, 3}}, {"format_version", format::kSupportedVersions.min.value}},
-        is_created);
+    const FormatVersion version =
+        plan_.node.format_versions.max - (random_.generate_bool(0.7) ? 1 : 0);
+    cluster_.repeat_admin_call("cluster.init",
+                               {{"control_nodes", {1, 2, 3}}, {"format_version", version.value}},
+                               is_created);
     cluster_.repeat_admin_call("cluster.status", json::object(), [&](const Result<json>& status) {
       return status && status->at("live_node_count") == plan_.node_count;
     });
@@ -179,13 +184,15 @@ class Simulation {
   // After each change, a build without the outgoing format must boot and serve every record.
   void check_revert() {
     restart_nodes(Build::kNew);
-    cluster_.poll_admin_call("upgrade.finalize", {{"format_version", kNewestFormat.value}});
+    const FormatVersion version = plan_.node.format_versions.max;
+    cluster_.poll_admin_call("upgrade.finalize", {{"format_version", version.value}});
     restart_nodes(Build::kNext);
     restart_nodes(Build::kNew);
-    cluster_.poll_admin_call("upgrade.revert", {{"format_version", kNewestFormat.value - 1}});
+    cluster_.poll_admin_call("upgrade.revert", {{"format_version", version.value - 1}});
     restart_nodes(Build::kOld);
   }
 
+  bool should_check_revert_;
   environment::World world_;
   environment::Random& random_ = world_.get_random();
   Plan plan_;

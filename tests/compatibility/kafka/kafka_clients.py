@@ -10,6 +10,7 @@ Each driver has these commands, and prints one JSON event per line:
   alter_topic TOPIC               Adds a partition, and sets the retention to one day.
   describe_cluster TOPIC GROUP    Prints "described".
   delete_topic TOPIC
+  delete_records TOPIC OFFSET     Of partition 0. Only kafkajs has it.
 """
 
 import functools

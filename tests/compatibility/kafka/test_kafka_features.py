@@ -45,6 +45,13 @@ def test_kcat_produces_each_codec_and_consumes(shared_cluster, topic):
                        "-G", topic, topic).stdout.split() == expected_values
 
 
+def test_delete_records_inside_a_batch(shared_cluster, topic, start_driver):
+    shared_cluster.produce_lines(topic, ["a", "b", "c"], "--partition=0")
+    driver = start_driver(shared_cluster, "kafkajs", "delete_records", topic, "2")
+    assert driver.finish_process() == 0
+    assert run_kcat(shared_cluster, topic, "-C", "-e").stdout.split() == ["c"]
+
+
 def test_preserves_keys_headers_nulls_and_timestamps(shared_cluster, topic):
     records = [(b"key", None, [("name", b"\x00\xff"), ("name", None)], 3000),
                (None, b"", None, 1000),

@@ -42,6 +42,8 @@ def fill_node(cluster, version):
     cluster.produce_lines("lines", LINES[:-2])
     cluster.produce_lines("lines", LINES[-2:-1])
     assert consume_in_group(cluster, CONSUMED_COUNT) == LINES[:CONSUMED_COUNT]
+    if version >= 2:
+        cluster.run_client("partition", "delete-records", "lines", 0, "--before=1")
     cluster.run_dev("stop", 1)
     cluster.run_dev("start", 1)
     cluster.produce_lines("lines", LINES[-1:])
@@ -49,7 +51,7 @@ def fill_node(cluster, version):
 
 
 def check_node(cluster, version):
-    assert cluster.consume_lines("lines") == LINES
+    assert cluster.consume_lines("lines") == LINES[1 if version >= 2 else 0:]
     assert consume_in_group(cluster, 1) == [LINES[CONSUMED_COUNT]]
     assert cluster.query_admin("user", "list")["users"][0]["grants"][0]["right"] == "read"
     assert cluster.query_admin("upgrade", "status")["format_floor"] == version

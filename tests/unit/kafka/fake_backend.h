@@ -15,7 +15,7 @@ class FakeBackend : public Backend {
  public:
   ClusterId get_cluster_id() const override { return ClusterId(7); }
   FormatVersion get_format_version() const override { return format::kFormat1; }
-  FormatVersion get_format_floor() const override { return format::kSupportedVersions.max; }
+  FormatVersion get_format_floor() const override { return format_floor; }
   std::uint64_t get_metadata_generation() const override { return generation; }
 
   std::vector<BrokerInfo> list_brokers() const override {
@@ -77,6 +77,7 @@ class FakeBackend : public Backend {
   std::vector<TopicChange> changes;
   Result<> change_result;
   std::map<std::string, Account> accounts;
+  FormatVersion format_floor = format::kSupportedVersions.max;
 
  private:
   const TopicInfo* find_topic_by(auto member, const auto& value) const {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "partition/partition.h"
+#include "vsr/protocol_entry.h"
 
 namespace vrlog::partition {
 
@@ -28,7 +29,7 @@ class ManualHost : public vsr::StateMachineHost {
   void confirm_leadership(vsr::ProposalCallback on_outcome) override {
     proposals.push_back({.kind = format::EntryKind::kBarrier, .on_outcome = std::move(on_outcome)});
   }
-  FormatVersion get_format_version() const override { return format::kFormat1; }
+  FormatVersion get_format_version() const override { return format_version; }
   LeaderEpoch get_leader_epoch() const override { return leader_epoch; }
   const format::Membership& get_membership() const override { return membership; }
   bool is_disk_full() const override { return is_full; }
@@ -39,9 +40,17 @@ class ManualHost : public vsr::StateMachineHost {
   void request_checkpoint() override { is_checkpoint_requested = true; }
   void resume_applying() override { ++resume_count; }
 
+  void propose_format(FormatVersion version) {
+    proposals.push_back(
+        {.kind = format::EntryKind::kSetFormat,
+         .body = format::encode_value(version, format_version),
+         .on_outcome = [this, version](vsr::Outcome) { format_version = version; }});
+  }
+
   std::deque<Proposal> proposals;
   format::Membership membership;
   LeaderEpoch leader_epoch;
+  FormatVersion format_version = format::kFormat1;
   bool is_full = false;
   bool has_seal = false;
   bool has_control_session = true;
@@ -59,7 +68,7 @@ inline format::Entry make_next_entry(const format::Entry& previous,
   entry.end_offset = previous.end_offset + proposal.offset_count;
   entry.kind = proposal.kind;
   entry.body = proposal.body;
-  entry.version = format::kFormat1;
+  entry.version = previous.op == Op{} ? format::kFormat1 : vsr::get_next_format_version(previous);
   return entry;
 }
 

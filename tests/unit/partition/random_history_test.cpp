@@ -20,7 +20,7 @@ class RandomHistory {
   }
 
   void run_step() {
-    switch (pick_below(12)) {
+    switch (pick_below(15)) {
       case 0:
         return primary_.run_tick(pick_below(3) * 3s);
       case 1:
@@ -41,6 +41,12 @@ class RandomHistory {
         return start_repair();
       case 8:
         return world_.run_for(pick_below(2000) * 1us);
+      case 9:
+        return primary_.set_format(2 + pick_below(2));
+      case 10:
+        primary_.run_query(
+            DeleteRecordsRequest{primary_.partition->get_offset_range().start + pick_below(9)});
+        return;
       default:
         for (std::int64_t count = pick_below(8); count > 0; --count) {
           primary_.append_batch(make_batch(1 + pick_below(6), {}, pick_below(1000)));
@@ -92,7 +98,8 @@ class RandomHistory {
       backup_.entries = primary_.entries;
       backup_.checkpoint_entry_count = primary_.entries.size();
       backup_.checkpoint = primary_.save_snapshot();
-      RC_ASSERT(backup_.partition->load_snapshot(backup_.checkpoint, format::kFormat1).has_value());
+      RC_ASSERT(backup_.partition->load_snapshot(backup_.checkpoint, format::kSupportedVersions.max)
+                    .has_value());
       return;
     }
   }

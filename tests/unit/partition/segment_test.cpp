@@ -130,7 +130,8 @@ TEST_F(Segments, ImportResumesAfterPowerLoss) {
   const Offset resume_offset = backup.get_store().get_stored_range().end;
   EXPECT_GE(resume_offset, Offset{120});
   ASSERT_TRUE(backup.import_chunk(*primary.read_chunk(resume_offset, 1 << 20)));
-  ASSERT_TRUE(backup.partition->load_snapshot(primary.save_snapshot(), format::kFormat1));
+  ASSERT_TRUE(
+      backup.partition->load_snapshot(primary.save_snapshot(), format::kSupportedVersions.max));
   EXPECT_EQ(backup.read_stored_batches(), primary.get_committed_batches());
 }
 

@@ -35,7 +35,8 @@ void TestReplica::reopen_partition() {
   partition = create_partition(kGroup, kDirectory, host, *cache);
   partition->set_config(config);
   ASSERT_TRUE(partition->open_segments());
-  ASSERT_TRUE(checkpoint.empty() || partition->load_snapshot(checkpoint, format::kFormat1));
+  ASSERT_TRUE(checkpoint.empty() ||
+              partition->load_snapshot(checkpoint, format::kSupportedVersions.max));
 }
 
 void TestReplica::restart_replica() {
@@ -55,6 +56,11 @@ void TestReplica::start_view() {
   fail_proposals(vsr::Outcome::kNotExecuted);
   host.proposals.push_back({.kind = format::EntryKind::kViewStart,
                             .on_outcome = [this](vsr::Outcome) { partition->start_leading(); }});
+  commit_proposals();
+}
+
+void TestReplica::set_format(std::uint16_t version) {
+  host.propose_format(FormatVersion{version});
   commit_proposals();
 }
 

@@ -44,6 +44,7 @@ class TestReplica {
   void restart_replica();
   void set_config(const TopicConfig& new_config);
   void start_view();
+  void set_format(std::uint16_t version);
   void apply_entry(const format::Entry& entry);
   void copy_entries_from(const TestReplica& primary);
   void commit_proposals();
@@ -75,8 +76,10 @@ class TestReplica {
 
   template <typename Body>
   Call<Body> wait_for_reply(Call<Body> call) {
-    commit_proposals();
-    EXPECT_TRUE(world.run_until([&] { return call.is_answered(); }));
+    EXPECT_TRUE(world.run_until([&] {
+      commit_proposals();
+      return call.is_answered();
+    }));
     return call;
   }
 
@@ -111,7 +114,7 @@ class TestReplica {
   // Repairs the first damaged range. Returns false if there is none or peer cannot read it.
   bool repair_from(TestReplica& peer);
   std::vector<std::string> list_files(std::string_view suffix = ".segment") const;
-  Buffer save_snapshot() const { return partition->save_snapshot(format::kFormat1); }
+  Buffer save_snapshot() const { return partition->save_snapshot(format::kSupportedVersions.max); }
 
   environment::World& world;
   environment::Machine& machine;

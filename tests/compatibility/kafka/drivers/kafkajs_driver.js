@@ -89,6 +89,11 @@ const commands = {
   create_topic: bindAdmin(createTopic),
   alter_topic: bindAdmin(alterTopic),
   describe_cluster: bindAdmin(describeCluster),
+  delete_records: bindAdmin(async (admin, topic, offset) => {
+    // deleteTopicRecords needs the metadata that this call loads.
+    await admin.fetchTopicOffsets(topic);
+    await admin.deleteTopicRecords({ topic, partitions: [{ partition: 0, offset }] });
+  }),
   delete_topic: bindAdmin((admin, topic) => admin.deleteTopics({ topics: [topic] })),
 };
 commands[process.argv[2]](...process.argv.slice(3));
