@@ -17,7 +17,7 @@ from suite.experiment import (FLEET_LOAD, LARGE_BATCHES, MANY_CONNECTIONS, PARTI
 from suite.lookup_cases import measure_metadata, measure_seek
 from suite.processes import measure_seconds
 from suite.results import Target
-from suite.release_cases import measure_format_change
+from suite.release_cases import measure_format_changes
 from suite.stock_clients import measure_client_roll
 from suite.storage_cases import (measure_boot, measure_deletion, measure_read_bandwidth,
                                  measure_segments, measure_slow_disk, record_disturbance)
@@ -288,7 +288,7 @@ CASES = {
     "sizes": Case(measure_record_sizes),
     "partitions": Case(measure_partition_counts),
     "roll": Case(measure_roll),
-    "format-change": Case(measure_format_change),
+    "format-change": Case(measure_format_changes),
     "sigterm": Case(measure_sigterm),
     "sigkill": Case(measure_sigkill),
     "pause": Case(measure_pause),

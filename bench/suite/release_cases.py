@@ -9,24 +9,24 @@ from suite.experiment import Experiment
 from suite.processes import BenchmarkError
 
 
-def measure_format_change(experiment: Experiment) -> None:
-    """A roll from the oldest compatible release, each finalize and revert, and a rollback."""
-    def change_format(command: str, version: int) -> None:
-        cluster.run_admin("upgrade", command, "--format-version", version)
-
-    formats = list_formats(RELEASES[-1])
-    old_release = next(release for release in RELEASES if release["max_format_version"] in formats)
-    old_binary = get_binary(old_release["version"])
+def measure_format_change(experiment: Experiment, old_release: str, old_format: int) -> None:
+    old_binary = get_binary(old_release)
     if not old_binary.exists():
         raise BenchmarkError(f"{old_binary} is missing; run `make releases`")
-    new_formats = [version for version in formats if version > old_release["max_format_version"]]
-    changes = [*(("finalize", version) for version in new_formats),
-               *(("revert", version - 1) for version in reversed(new_formats))]
     old_experiment = replace(experiment, system=replace(experiment.system, binary=old_binary))
     with old_experiment.start_vrlog_cluster() as cluster:
-        roll_cluster(experiment, cluster, experiment.system.binary, "roll: ")
+        roll_cluster(experiment, cluster, experiment.system.binary, f"from {old_release}: ")
         record_event_stalls(experiment, run_events(experiment, cluster, {
-            f"{command} to format {version}": partial(change_format, command, version)
-            for command, version in changes}, SHORT_RECOVERY_S))
-        roll_cluster(experiment, cluster, old_binary, "rollback: ")
+            f"{command} to format {version}":
+                partial(cluster.run_admin, "upgrade", command, "--format-version", version)
+            for command, version in (("finalize", old_format + 1), ("revert", old_format))
+        }, SHORT_RECOVERY_S))
+        roll_cluster(experiment, cluster, old_binary, f"back to {old_release}: ")
         cluster.run_admin("cluster", "verify")
+
+
+def measure_format_changes(experiment: Experiment) -> None:
+    """A roll from the last release of each older format, finalize, revert and a rollback."""
+    last_releases = {release["max_format_version"]: release["version"] for release in RELEASES}
+    for old_format in list_formats(RELEASES[-1])[:-1]:
+        measure_format_change(experiment, last_releases[old_format], old_format)
