@@ -8,11 +8,22 @@ import itertools
 import math
 from collections.abc import Callable, Iterable, Iterator
 
-from faults.history import (FINAL_READER, IDEMPOTENT_PRODUCER, NO_RETRY_PRODUCER, ORDERED_PRODUCER,
-                            Append, Event, GroupJoin, ListOffsets, MemberCommit, OffsetCommit,
-                            OffsetFetch, Read, ReplicaView)
+from faults.history import (FINAL_READER, HIGH_WATERMARK, IDEMPOTENT_PRODUCER, NO_RETRY_PRODUCER,
+                            ORDERED_PRODUCER, Append, Deletion, Event, GroupJoin, ListOffsets,
+                            MemberCommit, OffsetCommit, OffsetFetch, Read, ReplicaView, TimeLookup)
 
 MAX_VIOLATIONS_PER_CHECK = 3
+
+
+class RunningMaximum:
+    def __init__(self, timed_values: Iterable[tuple[float, float]]) -> None:
+        pairs = sorted(timed_values)
+        self.times = [time for time, _ in pairs]
+        self.maxima: list[float] = list(
+            itertools.accumulate([0, *(value for _, value in pairs)], max))
+
+    def get_value_before(self, time: float) -> float:
+        return self.maxima[bisect.bisect_left(self.times, time)]
 
 
 class PartitionHistory:
@@ -31,23 +42,30 @@ class PartitionHistory:
         self.log = {read.offset: self.appends[read.producer, read.sequence]
                     for read in sorted(self.observations, key=lambda read: read.offset)
                     if (read.producer, read.sequence) in self.appends}
-        bounds = sorted([(read.end_time, read.offset + 1) for read in self.observations]
-                        + [(listing.end_time, listing.end_offset) for listing in self.listings])
-        self.bound_times = [end_time for end_time, _ in bounds]
-        self.bound_offsets: list[int] = list(
-            itertools.accumulate([0, *(offset for _, offset in bounds)], max))
+        self.known_end_offset = RunningMaximum(
+            [(read.end_time, read.offset + 1) for read in self.observations]
+            + [(listing.end_time, listing.end_offset) for listing in self.listings])
+        self.deletions = [event for event in self.events if isinstance(event, Deletion)]
+        self.requested_start_offset = RunningMaximum(
+            (deletion.start_time, deletion.offset) for deletion in self.deletions)
+        # A deletion up to HIGH_WATERMARK may cover the records that were sent before it ended.
+        self.deletable_send_time = RunningMaximum(
+            (deletion.start_time, deletion.end_time) for deletion in self.deletions
+            if deletion.offset == HIGH_WATERMARK)
 
-    def get_known_end_offset(self, time: float) -> int:
+    def get_known_end_offset(self, time: float) -> float:
         """Returns the highest end offset that any client had learned before time."""
-        return self.bound_offsets[bisect.bisect_left(self.bound_times, time)]
+        return self.known_end_offset.get_value_before(time)
 
     def can_start_at(self, offset: int, time: float) -> bool:
-        """Returns whether retention may have deleted all records below offset by time."""
-        if offset == 0 or math.isinf(self.retention_seconds):
-            return offset == 0
+        """Returns whether retention or a request may have deleted all below offset by time."""
+        if 0 <= offset <= self.requested_start_offset.get_value_before(time):
+            return True
         last_append = next((self.log[index] for index in range(offset - 1, -1, -1)
                             if index in self.log), None)
-        return last_append is not None and time - last_append.start_time >= self.retention_seconds
+        return last_append is not None and (
+            time - last_append.start_time >= self.retention_seconds
+            or last_append.start_time < self.deletable_send_time.get_value_before(time))
 
 
 def find_lost_records(history: PartitionHistory) -> Iterator[str]:
@@ -138,6 +156,34 @@ def find_early_deletions(history: PartitionHistory) -> Iterator[str]:
             yield f"{listing} violates retention_seconds={history.retention_seconds}"
 
 
+def find_undone_deletions(history: PartitionHistory) -> Iterator[str]:
+    low_watermark = RunningMaximum(
+        (deletion.end_time, max(deletion.offset, deletion.low_watermark,
+                                history.get_known_end_offset(deletion.start_time)
+                                if deletion.offset == HIGH_WATERMARK else 0))
+        for deletion in history.deletions if deletion.low_watermark is not None)
+    for event in history.events:
+        if isinstance(event, ListOffsets | TimeLookup):
+            offset = event.start_offset if isinstance(event, ListOffsets) else event.offset
+            min_offset = low_watermark.get_value_before(event.start_time)
+            if offset is not None and offset < min_offset:
+                yield f"{event} follows a deletion below offset={min_offset}"
+
+
+def find_wrong_time_lookups(history: PartitionHistory) -> Iterator[str]:
+    records = sorted((append.timestamp, offset) for offset, append in history.log.items())
+    for lookup in history.events:
+        if isinstance(lookup, TimeLookup):
+            matching_offsets = {
+                offset for _, offset in records[bisect.bisect(records, (lookup.timestamp,)):]}
+            end_offset = (history.get_known_end_offset(lookup.start_time)
+                          if lookup.offset is None else lookup.offset)
+            if any(lookup.start_offset <= offset < end_offset for offset in matching_offsets):
+                yield f"{lookup} skips a matching record"
+            if lookup.offset in history.log and lookup.offset not in matching_offsets:
+                yield f"{lookup} names a record with a lower timestamp"
+
+
 def find_lost_commits(history: PartitionHistory) -> Iterator[str]:
     """One client commits and fetches in turn. A failed commit may take effect at any later time."""
     committed_offset = None
@@ -179,8 +225,8 @@ def find_view_violations(history: PartitionHistory) -> Iterator[str]:
 CHECKS: list[Callable[[PartitionHistory], Iterator[str]]] = [
     find_lost_records, find_reused_offsets, find_changed_records, find_read_gaps, find_duplicates,
     find_producer_reordering, find_real_time_reordering, find_stored_refusals,
-    find_idempotent_failures, find_stale_listings, find_early_deletions, find_lost_commits,
-    find_unfenced_members, find_view_violations]
+    find_idempotent_failures, find_stale_listings, find_early_deletions, find_undone_deletions,
+    find_wrong_time_lookups, find_lost_commits, find_unfenced_members, find_view_violations]
 
 
 def find_violations(history: PartitionHistory) -> list[str]:

@@ -15,6 +15,7 @@ PADDING_SIZES = (0, 80, 1000, 16_000)
 PADDING_WEIGHTS = (5, 90, 4.5, 0.5)
 BURST_SIZES = (1, 30)
 BURST_WEIGHTS = (98, 2)
+TIMESTAMP_LIMIT = 1 << 41
 
 
 def split_partition(partition: str) -> tuple[str, int]:
@@ -37,7 +38,7 @@ class Record(NamedTuple):
     def make_append(self, start_time: float, offset: int, error: str | None = None) -> Append:
         client, sequence, checksum = self.get_identity()
         return Append(self.partition, client, start_time, time.monotonic(), sequence, checksum,
-                      None if error else offset, error)
+                      None if error else offset, error, self.timestamp)
 
 
 class ClientContext:
@@ -65,7 +66,7 @@ class ClientContext:
                 sequences[partition] += 1
                 value = generator.randbytes(*generator.choices(PADDING_SIZES, PADDING_WEIGHTS))
                 yield Record(partition, f"{client}:{sequences[partition]}".encode(), value,
-                             generator.randrange(1, 1 << 41))
+                             generator.randrange(1, TIMESTAMP_LIMIT))
             time.sleep(burst_size / self.rate)
 
     def cycle_partitions(self, interval: float) -> Iterator[str]:

@@ -73,6 +73,7 @@ def main() -> None:
         "python-tail": python_clients.run_tailing_consumer,
         "replay": confluent_clients.run_replaying_consumer,
         "lister": confluent_clients.run_offset_lister,
+        "searcher": confluent_clients.run_time_searcher,
         "committer": confluent_clients.run_offset_committer,
         "member": group_client.run_group_member,
         "sampler": run_view_sampler})

@@ -31,6 +31,7 @@ class FaultCluster(Cluster):
     def __init__(self, directory: Path, base_port: int) -> None:
         super().__init__(directory, base_port)
         self.disks: dict[int, LoopDisk] = {}
+        self.history_path = directory / "history.jsonl"
 
     def get_data_directory(self, node_id: int) -> Path:
         return self.get_node_directory(node_id) / "data"

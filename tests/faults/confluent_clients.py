@@ -10,8 +10,9 @@ from typing import Any
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Producer, TopicPartition
 
-from faults.client_context import ClientContext, ReadRecorder, Record, split_partition
-from faults.history import IDEMPOTENT_PRODUCER, ListOffsets, OffsetCommit, OffsetFetch
+from faults.client_context import (TIMESTAMP_LIMIT, ClientContext, ReadRecorder, Record,
+                                   split_partition)
+from faults.history import IDEMPOTENT_PRODUCER, ListOffsets, OffsetCommit, OffsetFetch, TimeLookup
 
 EARLIEST_TIMESTAMP = -2
 LATEST_TIMESTAMP = -1
@@ -87,6 +88,24 @@ def run_offset_lister(context: ClientContext, client: str) -> None:
     with open_consumer(context, client) as consumer:
         for partition in context.cycle_partitions(0.02):
             list_offsets(context, client, consumer, partition)
+
+
+def run_time_searcher(context: ClientContext, client: str) -> None:
+    """Timestamps are uniformly random, and each lookup matches one record in 256 to 65,536."""
+    generator = random.Random(context.seed)
+    with open_consumer(context, client) as consumer:
+        for partition in context.cycle_partitions(0.3):
+            timestamp = TIMESTAMP_LIMIT - (TIMESTAMP_LIMIT >> generator.randint(8, 16))
+            query = TopicPartition(*split_partition(partition), timestamp)
+            start_time = time.monotonic()
+            result = None
+            with contextlib.suppress(KafkaException):
+                result, = consumer.offsets_for_times([query], 2)
+            listing = list_offsets(context, client, consumer, partition)
+            if listing and result and not result.error:
+                context.history.write_event(TimeLookup(
+                    partition, client, start_time, timestamp,
+                    result.offset if result.offset >= 0 else None, listing.start_offset))
 
 
 def run_replaying_consumer(context: ClientContext, client: str) -> None:

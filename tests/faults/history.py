@@ -20,6 +20,7 @@ class Append(NamedTuple):
     checksum: int
     offset: int | None
     error: str | None
+    timestamp: int
 
 
 class Read(NamedTuple):
@@ -41,6 +42,26 @@ class ListOffsets(NamedTuple):
     end_time: float
     start_offset: int
     end_offset: int
+
+
+class TimeLookup(NamedTuple):
+    """offset is None if no record reaches timestamp. start_offset was listed afterwards."""
+    partition: str
+    client: str
+    start_time: float
+    timestamp: int
+    offset: int | None
+    start_offset: int
+
+
+class Deletion(NamedTuple):
+    """A DeleteRecords request that was not refused. low_watermark is None without a result."""
+    partition: str
+    client: str
+    start_time: float
+    end_time: float
+    offset: int
+    low_watermark: int | None
 
 
 class OffsetCommit(NamedTuple):
@@ -81,8 +102,8 @@ class ReplicaView(NamedTuple):
     is_primary: bool
 
 
-Event = (Append | Read | ListOffsets | OffsetCommit | OffsetFetch | GroupJoin | MemberCommit
-         | ReplicaView)
+Event = (Append | Read | ListOffsets | TimeLookup | Deletion | OffsetCommit | OffsetFetch
+         | GroupJoin | MemberCommit | ReplicaView)
 EVENT_TYPES = {event_type.__name__: event_type for event_type in get_args(Event)}
 
 IDEMPOTENT_PRODUCER = "confluent-idempotent"
@@ -92,6 +113,8 @@ NO_RETRY_PRODUCER = "python-no-retry"
 PRODUCERS = (IDEMPOTENT_PRODUCER, PLAIN_PRODUCER, ORDERED_PRODUCER, NO_RETRY_PRODUCER)
 # It reads each log after the producers have stopped, and then lists its offsets.
 FINAL_READER = "final"
+# As the offset of a Deletion, it means the end of the log.
+HIGH_WATERMARK = -1
 
 
 class HistoryWriter:

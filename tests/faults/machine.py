@@ -11,8 +11,10 @@ import signal
 from pathlib import Path
 
 from faults import damage, data_loss
+from faults.background import repeat_in_background
 from faults.cluster import SETTINGS, FaultCluster
-from faults.release_changes import list_formats
+from faults.record_deletions import RecordDeleter
+from faults.release_changes import list_formats, set_format
 from faults.soak import create_topics
 from faults.workload import Workload
 from harness.cluster import CRASH_PATTERN
@@ -81,8 +83,9 @@ def record_history(cluster: RemoteCluster) -> None:
     create_topics(cluster, RETENTION_SECONDS)
     with Workload(cluster) as workload:
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-        print("recording until SIGTERM", flush=True)
-        signal.sigwait([signal.SIGTERM])
+        with repeat_in_background(RecordDeleter(cluster, seed=0).delete_records, 1):
+            print("recording until SIGTERM", flush=True)
+            signal.sigwait([signal.SIGTERM])
     print("no violation in", json.dumps(workload.count_events(), sort_keys=True))
 
 
@@ -106,6 +109,9 @@ def parse_arguments() -> argparse.Namespace:
         "binaries", type=Path, nargs="+")
     commands.add_parser("check-log", help="fail if the node's log shows a crash")
     commands.add_parser("record", help="create the cluster, run clients until SIGTERM, and check")
+    for command in ("finalize", "revert"):
+        commands.add_parser(command, help="change the cluster's format").add_argument(
+            "format_version", type=int)
     return parser.parse_args()
 
 
@@ -117,6 +123,8 @@ def main() -> None:
     match arguments.command, arguments.node_id:
         case "record", _:
             record_history(cluster)
+        case "finalize" | "revert", _:
+            set_format(cluster, arguments.command, arguments.format_version, [])
         case _, None:
             raise SystemExit(f"{arguments.command} needs --node-id")
         case "create", node_id:

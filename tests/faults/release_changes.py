@@ -2,19 +2,40 @@
 
 import json
 import random
+import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 
 from faults.cluster import FaultCluster
-from harness.commands import CommandResult, run_command
+from faults.record_deletions import RecordDeleter
+from harness.commands import CommandResult, run_command, wait_until
+
+BLOCKER_PATTERN = re.compile(r"/(\d+) uses DeleteRecords inside a batch.* offset=(\d+)")
 
 
 @cache
 def list_formats(binary: Path) -> range:
     build = json.loads(run_command(binary, "version", "--json").stdout)
     return range(build["min_format_version"], build["max_format_version"] + 1)
+
+
+def set_format(cluster: FaultCluster, command: str, format_version: int, topics: list[str],
+               expected_status: int | None = 0) -> CommandResult:
+    """Runs finalize or revert. While DeleteRecords blocks it, it takes the refusal's next step."""
+    def try_command() -> CommandResult | None:
+        result = cluster.run_admin(
+            "upgrade", command, "--format-version", format_version, "--timeout=2m",
+            *(f"--topic={topic}" for topic in topics), expected_status=None)
+        if blocker := BLOCKER_PATTERN.search(result.stderr):
+            deleter.delete_below(int(blocker[1]), int(blocker[2]))
+        return None if blocker or "DeleteRecords request" in result.stderr else result
+
+    deleter = RecordDeleter(cluster, seed=0)
+    result = wait_until(try_command, "a revert that DeleteRecords does not block", 120)
+    assert result and expected_status in (None, result.returncode), result
+    return result
 
 
 class ReleaseChanger:
@@ -78,9 +99,8 @@ class ReleaseChanger:
 
     def run_format_command(self, command: str, format_version: int, topics: list[str]) -> None:
         self.log_step(command, format_version, *topics)
-        self.run_during_faults([], lambda expected_status: self.cluster.run_admin(
-            "upgrade", command, "--format-version", format_version, "--timeout=2m",
-            *(f"--topic={topic}" for topic in topics), expected_status=expected_status))
+        self.run_during_faults([], partial(set_format, self.cluster, command, format_version,
+                                           topics))
         for node_id in self.cluster.node_ids:
             for replica in self.cluster.call_node(node_id, "node.status")["replicas"]:
                 if not topics or replica["topic"] in topics:

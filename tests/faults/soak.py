@@ -18,6 +18,7 @@ from faults import damage, data_loss, network, node_faults, resources
 from faults.background import repeat_in_background
 from faults.cluster import FaultCluster, run_cluster
 from faults.idle_connections import IdleConnections
+from faults.record_deletions import RecordDeleter
 from faults.release_changes import ReleaseChanger, list_formats
 from faults.topic_changes import TopicChanger
 from faults.workload import Workload
@@ -46,6 +47,7 @@ class FaultInjector:
         self.releases = ReleaseChanger(cluster, RESTARTABLE_NODE_IDS, binaries, seed,
                                        self.log_fault, self.interrupt_command)
         self.topics = TopicChanger(cluster, seed)
+        self.deleter = RecordDeleter(cluster, seed)
 
     def log_fault(self, name: str, *details: object) -> None:
         self.fault_counts[name] += 1
@@ -70,6 +72,7 @@ class FaultInjector:
     def overlap_faults(self, unaffected_ids: list[int]) -> None:
         with contextlib.ExitStack() as faults:
             faults.enter_context(repeat_in_background(self.topics.change_topic, 0.7))
+            faults.enter_context(repeat_in_background(self.deleter.delete_records, 0.4))
             if self.generator.random() < 0.5:
                 faults.enter_context(self.choose_network_fault())
                 time.sleep(self.generator.uniform(0, 3))

@@ -3,15 +3,17 @@
 import pytest
 
 from faults import checker, resources
-from faults.history import (FINAL_READER, IDEMPOTENT_PRODUCER, NO_RETRY_PRODUCER, ORDERED_PRODUCER,
-                            PLAIN_PRODUCER, Append, GroupJoin, ListOffsets, MemberCommit,
-                            OffsetCommit, OffsetFetch, Read, ReplicaView)
+from faults.history import (FINAL_READER, HIGH_WATERMARK, IDEMPOTENT_PRODUCER, NO_RETRY_PRODUCER,
+                            ORDERED_PRODUCER, PLAIN_PRODUCER, Append, Deletion, GroupJoin,
+                            ListOffsets, MemberCommit, OffsetCommit, OffsetFetch, Read, ReplicaView,
+                            TimeLookup)
 
 PARTITION = "events/0"
 
 
 def make_append(sequence, offset, client=IDEMPOTENT_PRODUCER, start_time=1, error=None):
-    return Append(PARTITION, client, start_time, start_time + 1, sequence, sequence, offset, error)
+    return Append(PARTITION, client, start_time, start_time + 1, sequence, sequence, offset, error,
+                  timestamp=sequence)
 
 
 def make_read(append, offset, position=None, client="tail"):
@@ -29,6 +31,14 @@ def make_log(*appends, start_offset=0):
              for offset, append in enumerate(appends)]
     return [*appends, *reads[start_offset:],
             make_listing(start_offset, len(appends), 100, FINAL_READER)]
+
+
+def make_deletion(offset, low_watermark, start_time=5):
+    return Deletion(PARTITION, "deleter", start_time, start_time + 0.5, offset, low_watermark)
+
+
+def make_lookup(timestamp, offset, start_offset=0):
+    return TimeLookup(PARTITION, "searcher", 10, timestamp, offset, start_offset)
 
 
 def make_commit(offset, error=None):
@@ -50,6 +60,7 @@ def list_failed_checks(events):
 
 FIRST, SECOND = make_append(1, 0), make_append(2, 1)
 LOG = make_log(FIRST, SECOND)
+EMPTIED_LOG = [make_listing(2, 2), *make_log(FIRST, SECOND, start_offset=2)]
 UNACKNOWLEDGED = make_append(1, None, PLAIN_PRODUCER, error="REQUEST_TIMED_OUT")
 NOT_RETRIED = make_append(1, 0, NO_RETRY_PRODUCER)
 
@@ -78,6 +89,16 @@ DEFECTS = [
     ("find_stale_listings", [make_listing(0, 1), *LOG]),
     ("find_stale_listings", [make_listing(1, 2, start_time=90), *LOG]),
     ("find_early_deletions", [make_listing(1, 2), *make_log(FIRST, SECOND, start_offset=1)]),
+    ("find_early_deletions", [make_deletion(1, 2), *EMPTIED_LOG]),
+    ("find_early_deletions", [make_deletion(2, 2, start_time=20), *EMPTIED_LOG]),
+    ("find_early_deletions", [make_deletion(HIGH_WATERMARK, None, start_time=0), *EMPTIED_LOG]),
+    ("find_undone_deletions", [make_deletion(1, 1), *LOG]),
+    ("find_undone_deletions", [make_deletion(1, 0), *LOG]),
+    ("find_undone_deletions", [make_deletion(HIGH_WATERMARK, 0), *LOG]),
+    ("find_undone_deletions", [make_deletion(2, 2), make_lookup(2, 1, 2), *EMPTIED_LOG]),
+    ("find_wrong_time_lookups", [make_lookup(1, 1), *LOG]),
+    ("find_wrong_time_lookups", [make_lookup(2, 0), *LOG]),
+    ("find_wrong_time_lookups", [make_lookup(2, None), *LOG]),
     ("find_lost_commits", [make_commit(1), make_commit(2), make_fetch(1), *LOG]),
     ("find_lost_commits", [make_commit(1, "TIMEOUT"), make_fetch(1), make_fetch(None), *LOG]),
     ("find_lost_commits", [make_fetch(1), *LOG]),
@@ -102,6 +123,10 @@ def test_every_check_has_a_defect():
     [make_read(FIRST, 0), make_listing(0, 2), *LOG],
     make_log(FIRST, UNACKNOWLEDGED, UNACKNOWLEDGED),
     make_log(FIRST, SECOND, start_offset=1),
+    [make_deletion(2, None), *LOG],
+    [make_deletion(2, None), *EMPTIED_LOG],
+    [make_deletion(HIGH_WATERMARK, 2), make_lookup(1, None, 2), *EMPTIED_LOG],
+    [make_lookup(1, 0), make_lookup(2, 1), make_lookup(3, None), *LOG],
     [make_commit(1), make_commit(2, "TIMEOUT"), make_fetch(1), make_fetch(2), *LOG],
     [GroupJoin("", "", 1), MemberCommit("", "", 1), GroupJoin("", "", 3), *LOG],
     [make_view(1, 0, 9, True), make_view(1, 1, 0), make_view(2, 1, 0, True), *LOG],

@@ -7,8 +7,11 @@ import pytest
 from kafka.protocol.admin import DeleteGroupsRequest, DeleteTopicsRequest
 from kafka.protocol.commit import GroupCoordinatorRequest, OffsetCommitRequest, OffsetFetchRequest
 
+from faults.history import HIGH_WATERMARK
 from faults.network import drop_packets, make_links
 from faults.node_faults import pause_nodes
+from faults.produce_connection import append_record
+from faults.record_deletions import make_deletion
 from harness.commands import wait_until
 from harness.kafka_requests import read_response, write_request
 
@@ -27,7 +30,7 @@ def call_node(cluster, node_id, request):
         return read_response(connection, request)
 
 
-def call_coordinator(cluster, node_id, request):
+def call_with_retry(cluster, node_id, request):
     """Repeats request until it succeeds, and returns the fields of its only partition."""
     def try_request():
         fields = call_node(cluster, node_id, request).topics[0][1][0]
@@ -41,7 +44,7 @@ def make_commit(offset):
 
 
 def fetch_offset(cluster, node_id):
-    return call_coordinator(cluster, node_id, OffsetFetchRequest[1](GROUP, [("events", [0])]))[1]
+    return call_with_retry(cluster, node_id, OffsetFetchRequest[1](GROUP, [("events", [0])]))[1]
 
 
 def expect_constant_value(get_value, expected_value):
@@ -66,13 +69,13 @@ def test_abandoned_requests_do_not_undo_later_commit(start_fault_cluster, delay_
     cluster = start_fault_cluster(partition_count=1,
                                   has_private_network=delay_requests is drop_outbound_packets)
     call_node(cluster, 1, GroupCoordinatorRequest[0](GROUP))
-    call_coordinator(cluster, 1, make_commit(1))
+    call_with_retry(cluster, 1, make_commit(1))
     for node_id in cluster.node_ids:
         with delay_requests(cluster, node_id):
             for request in (make_commit(8), DeleteGroupsRequest[0]([GROUP])):
                 with connect_to_node(cluster, node_id) as connection:
                     write_request(connection, request)
-            call_coordinator(cluster, node_id % 3 + 1, make_commit(100 + node_id))
+            call_with_retry(cluster, node_id % 3 + 1, make_commit(100 + node_id))
         expect_constant_value(lambda: fetch_offset(cluster, node_id), 100 + node_id)
         cluster.wait_until_recovered()
 
@@ -93,3 +96,20 @@ def test_abandoned_deletion_spares_recreated_topic(start_fault_cluster, delay_re
         cluster.call_node(1, "topic.delete", name="events")
         topic_id = cluster.call_node(1, "topic.create", name="events")["topic_id"]
     expect_constant_value(get_topic_id, topic_id)
+
+
+@pytest.mark.parametrize("delay_requests", [pause_node, drop_outbound_packets])
+def test_abandoned_deletion_spares_later_records(start_fault_cluster, delay_requests):
+    cluster = start_fault_cluster(partition_count=1,
+                                  has_private_network=delay_requests is drop_outbound_packets)
+    request = make_deletion("events", 0, HIGH_WATERMARK)
+    for node_id in cluster.node_ids:
+        with delay_requests(cluster, node_id):
+            with connect_to_node(cluster, node_id) as connection:
+                write_request(connection, request)
+                # A running node forwards the request before the connection closes.
+                time.sleep(0.1)
+            call_with_retry(cluster, node_id % 3 + 1, request)
+            wait_until(lambda: append_record(cluster, node_id % 3 + 1) == 0, "an append")
+        cluster.wait_until_recovered()
+        expect_constant_value(lambda: set(cluster.consume_lines("events")), {"value"})

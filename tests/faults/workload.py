@@ -16,8 +16,8 @@ from faults.produce_connection import TIMESTAMP, ProduceConnection
 from harness.commands import SOURCE_DIRECTORY, wait_until
 
 # A history that lacks the events of one of these clients would pass some checks trivially.
-CLIENTS = (*PRODUCERS, "confluent-tail", "python-tail", "replay", "lister", "committer", "member",
-           "sampler")
+CLIENTS = (*PRODUCERS, "confluent-tail", "python-tail", "replay", "lister", "searcher",
+           "committer", "member", "sampler")
 
 
 class Workload:
@@ -25,7 +25,7 @@ class Workload:
 
     def __init__(self, cluster: FaultCluster, rate: float = 200, seed: int = 0) -> None:
         self.cluster = cluster
-        self.history_path = cluster.directory / "history.jsonl"
+        self.history_path = cluster.history_path
         self.log_path = cluster.directory / "clients.log"
         self.retention_seconds = {
             f"{topic['name']}/{index}": float(topic["config"].get("retention.ms", math.inf)) / 1000
