@@ -27,7 +27,7 @@ class RecordPacker {
   }
 
   Result<> flush_records() {
-    if (!records_.empty()) TRY(producer_.append_records(partition_, records_, compression_));
+    if (!records_.empty()) TRY(producer_.append_records({{partition_, records_}}, compression_));
     records_.clear();
     texts_.clear();
     size_ = 0;
@@ -83,7 +83,7 @@ Result<> prepare_target(KafkaClient& client, const Arguments& arguments, const J
     return check_kafka_error(error, fmt::format("creating topic {:?}", name));
   }));
   client.expect_topic(name);
-  const std::int64_t end_offset = TRY(client.find_offset(name, partition, -1));
+  const std::int64_t end_offset = TRY(client.find_end_offset(name, partition));
   if (end_offset == 0) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "partition {} of topic {:?} has end_offset={}; salvage needs an unused one",

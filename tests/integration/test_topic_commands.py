@@ -73,6 +73,26 @@ def test_keys_select_the_same_partitions_as_librdkafka_murmur2(shared_cluster):
     assert len({(record["key"], record["partition"]) for record in records}) == 200
 
 
+def test_large_keyed_input_keeps_the_order_of_each_key(shared_cluster):
+    shared_cluster.create_topic("bulk", 50)
+    lines = [f"{index % 997}:{index:040}" for index in range(100_000)]
+    shared_cluster.produce_lines("bulk", lines, "--key-separator=:")
+    consumed_lines = shared_cluster.consume_lines("bulk", "--key-separator=:")
+    for unsorted_lines in (lines, consumed_lines):
+        unsorted_lines.sort(key=lambda line: line.partition(":")[0])
+    assert consumed_lines == lines
+
+
+def test_json_records_include_headers_and_null_keys(shared_cluster):
+    shared_cluster.create_topic("json")
+    run_command("kcat", "-P", "-b", shared_cluster.bootstrap, "-t", "json", '-Ha="1"', "-Hb",
+                input_text='"é"\t\\\n')
+    [record] = map(json.loads, shared_cluster.consume_lines("json", "--json"))
+    assert record.pop("timestamp") > 0
+    assert record == {"partition": 0, "offset": 0, "key": None, "value": '"é"\t\\',
+                      "headers": [{"key": "a", "value": '"1"'}, {"key": "b", "value": None}]}
+
+
 def test_group_reset_moves_offsets_and_describe_shows_lag(shared_cluster):
     cluster = shared_cluster
     cluster.create_topic("jobs")

@@ -127,19 +127,23 @@ Result<io::Address> KafkaClient::find_leader(const std::string& topic, std::int3
                     partition);
 }
 
-Result<std::int64_t> KafkaClient::find_offset(const std::string& topic, std::int32_t partition,
-                                              std::int64_t timestamp) {
-  const protocol::ListOffsetsRequest request{
-      .topics = {{topic, {{.index = partition, .timestamp = timestamp}}}}};
-  std::int64_t offset = -1;
-  TRY(run_with_retries([&]() -> Result<> {
-    const auto response = TRY(call_broker(TRY(find_leader(topic, partition)), request));
-    offset = TRY(take_only_partition(response)).offset;
-    return {};
-  }));
-  if (offset < 0 && timestamp >= 0)
-    return find_offset(topic, partition, protocol::kLatestTimestamp);
-  return offset;
+Result<> KafkaClient::find_offsets(const std::string& topic, std::int64_t timestamp,
+                                   PartitionOffsets& offsets) {
+  return run_with_retries([&] {
+    std::vector<protocol::ListOffsetsPartition> queries;
+    for (const auto& [partition, offset] : offsets) {
+      if (offset < 0) queries.push_back({.index = partition, .timestamp = timestamp});
+    }
+    return call_leaders<protocol::ListOffsetsRequest>(
+        topic, queries, [&](const auto& result) { offsets.at(result.index) = result.offset; });
+  });
+}
+
+Result<std::int64_t> KafkaClient::find_end_offset(const std::string& topic,
+                                                  std::int32_t partition) {
+  PartitionOffsets offsets{{partition, -1}};
+  TRY(find_offsets(topic, protocol::kLatestTimestamp, offsets));
+  return offsets.at(partition);
 }
 
 Result<PartitionOffsets> KafkaClient::resolve_position(const std::string& topic,
@@ -151,10 +155,11 @@ Result<PartitionOffsets> KafkaClient::resolve_position(const std::string& topic,
   PartitionOffsets offsets;
   for (std::int32_t partition = 0; partition < partition_count; ++partition) {
     if (!arguments.has_value("--partition") || arguments.get_integer("--partition") == partition) {
-      offsets[partition] = fixed_offset ? static_cast<std::int64_t>(*fixed_offset)
-                                        : TRY(find_offset(topic, partition, timestamp));
+      offsets[partition] = fixed_offset ? static_cast<std::int64_t>(*fixed_offset) : -1;
     }
   }
+  TRY(find_offsets(topic, timestamp, offsets));
+  TRY(find_offsets(topic, protocol::kLatestTimestamp, offsets));
   if (!offsets.empty()) return offsets;
   return make_error(ErrorCode::kNotFound, "topic {:?} has no partition {}", topic,
                     arguments.get_text("--partition"));

@@ -17,7 +17,7 @@ using PartitionOffsets = std::map<std::int32_t, std::int64_t>;
 // --bootstrap, --timeout and the credentials.
 std::vector<Option> make_kafka_options();
 
-// A blocking Kafka client with one request in flight.
+// A blocking Kafka client with one request in flight to each broker.
 class KafkaClient {
  public:
   static Result<KafkaClient> create_client(const Arguments& arguments);
@@ -39,6 +39,34 @@ class KafkaClient {
     return call_broker(addresses_[failure_count_ % addresses_.size()], request);
   }
 
+  // Sends each of partitions to its leader, in one Request for each leader and to all leaders at
+  // once. Calls on_result with each partition of the responses, up to the first error.
+  template <typename Request, typename Partition>
+  Result<> call_leaders(const std::string& topic, const std::vector<Partition>& partitions,
+                        auto on_result) {
+    std::map<io::Address, std::vector<Partition>> partitions_by_leader;
+    for (const Partition& partition : partitions) {
+      partitions_by_leader[TRY(find_leader(topic, partition.index))].push_back(partition);
+    }
+    // After an error, the connections that have an unread response close with this map.
+    std::map<io::Address, KafkaConnection> waiting;
+    for (auto& [leader, led_partitions] : partitions_by_leader) {
+      TRY(get_connection(leader));
+      KafkaConnection& connection = waiting.insert(connections_.extract(leader)).position->second;
+      TRY(connection.write_request(Request{.topics = {{topic, std::move(led_partitions)}}}));
+    }
+    while (!waiting.empty()) {
+      const auto response = TRY(waiting.begin()->second.read_response<Request>());
+      connections_.insert(waiting.extract(waiting.begin()));
+      for (const auto& result : response.topics.at(0).partitions) {
+        TRY(check_kafka_error(result.error,
+                              fmt::format("topic {:?} partition {}", topic, result.index)));
+        on_result(result);
+      }
+    }
+    return {};
+  }
+
   Result<std::vector<io::Address>> list_brokers();
   // Retries. Returns kNotFound if the topic does not exist.
   Result<std::int32_t> get_partition_count(const std::string& topic);
@@ -46,9 +74,8 @@ class KafkaClient {
   void expect_topic(const std::string& topic) { expected_topics_.insert(topic); }
   Result<io::Address> find_leader(const std::string& topic, std::int32_t partition);
 
-  // Retries. Returns the first offset at or after timestamp, or the end offset if there is none.
-  Result<std::int64_t> find_offset(const std::string& topic, std::int32_t partition,
-                                   std::int64_t timestamp);
+  // Retries.
+  Result<std::int64_t> find_end_offset(const std::string& topic, std::int32_t partition);
 
   // Retries. position is "earliest", "latest", an offset, or an age such as "2h". Returns the
   // offset of each partition that --partition selects.
@@ -56,6 +83,9 @@ class KafkaClient {
                                             const std::string& position);
 
  private:
+  // Retries. Sets each negative value in offsets to the first offset at or after timestamp, if any.
+  Result<> find_offsets(const std::string& topic, std::int64_t timestamp,
+                        PartitionOffsets& offsets);
   Result<KafkaConnection*> get_connection(const io::Address& address);
   Result<protocol::MetadataResponse> fetch_metadata(
       std::vector<protocol::MetadataRequestTopic> topics);
@@ -72,16 +102,5 @@ class KafkaClient {
   // Broker IDs by topic and partition index.
   std::map<std::string, std::map<std::int32_t, std::int32_t>> leaders_;
 };
-
-// Returns the only partition of a response, or its error.
-template <typename Response>
-auto take_only_partition(const Response& response)
-    -> Result<std::decay_t<decltype(response.topics[0].partitions[0])>> {
-  const auto& topic = response.topics.at(0);
-  const auto& partition = topic.partitions.at(0);
-  TRY(check_kafka_error(partition.error,
-                        fmt::format("topic {:?} partition {}", topic.name, partition.index)));
-  return partition;
-}
 
 }  // namespace vrlog::cli

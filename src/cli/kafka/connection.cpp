@@ -84,7 +84,7 @@ Result<> KafkaConnection::authenticate_user(const KafkaCredentials& credentials)
   return {};
 }
 
-Result<Buffer> KafkaConnection::exchange_frames(Bytes request) {
+Result<> KafkaConnection::write_bytes(Bytes request) {
   while (!request.empty()) {
     std::size_t size = 0;
     if (BIO_write_ex(socket_.get(), request.data(), request.size(), &size) != 1) {
@@ -92,6 +92,10 @@ Result<Buffer> KafkaConnection::exchange_frames(Bytes request) {
     }
     request = request.subspan(size);
   }
+  return {};
+}
+
+Result<Buffer> KafkaConnection::read_frame() {
   BufferBuilder frame;
   TRY(read_bytes({frame.extend(protocol::kSizePrefixLength), protocol::kSizePrefixLength}));
   const std::size_t size = *protocol::peek_frame_size(frame) - protocol::kSizePrefixLength;

@@ -32,19 +32,32 @@ class KafkaConnection {
 
   template <typename Request>
   Result<typename Request::Response> send_request(const Request& request) {
-    const protocol::ApiVersion version = std::min(Request::kApi.max_version, kMaxRequestVersion);
-    const Buffer frame = TRY(
-        exchange_frames(protocol::encode_request(request, version, ++correlation_id_, "vrlog")));
-    return protocol::decode_response<Request>(frame, version, correlation_id_);
+    TRY(write_request(request));
+    return read_response<Request>();
+  }
+
+  // read_response must follow before the next request.
+  template <typename Request>
+  Result<> write_request(const Request& request) {
+    return write_bytes(
+        protocol::encode_request(request, kVersion<Request>, ++correlation_id_, "vrlog"));
+  }
+
+  template <typename Request>
+  Result<typename Request::Response> read_response() {
+    const Buffer frame = TRY(read_frame());
+    return protocol::decode_response<Request>(frame, kVersion<Request>, correlation_id_);
   }
 
  private:
   // Later versions of Fetch identify topics by ID instead of by name.
-  static constexpr protocol::ApiVersion kMaxRequestVersion = 12;
+  template <typename Request>
+  static constexpr auto kVersion = std::min<protocol::ApiVersion>(Request::kApi.max_version, 12);
 
   Result<> connect_socket(const std::string& ca_file);
   Result<> authenticate_user(const KafkaCredentials& credentials);
-  Result<Buffer> exchange_frames(Bytes request);
+  Result<> write_bytes(Bytes request);
+  Result<Buffer> read_frame();
   Result<> read_bytes(MutableBytes output);
   // Returns once the operation that just failed can be repeated.
   Result<> wait_for_socket();

@@ -10,18 +10,21 @@ namespace {
 // The time that one round of fetches from all leaders waits if the previous round was empty.
 constexpr std::int32_t kIdleRoundMs = 100;
 
+std::string format_json_text(std::optional<std::string_view> text) {
+  return text ? Json(*text).dump(-1, ' ', false, Json::error_handler_t::replace) : "null";
+}
+
+// A Json object for each record would take several times as long.
 std::string format_json_record(std::int32_t partition, const partition::Record& record) {
-  const auto to_json = [](std::optional<std::string_view> text) {
-    return text ? Json(*text) : Json();
-  };
-  Json headers = Json::array();
+  std::string headers;
   for (const auto& header : record.headers) {
-    headers.push_back({{"key", header.key}, {"value", to_json(header.value)}});
+    headers += fmt::format(R"({}{{"key":{},"value":{}}})", headers.empty() ? "" : ",",
+                           format_json_text(header.key), format_json_text(header.value));
   }
-  const Json object{{"partition", partition},         {"offset", record.offset.value},
-                    {"timestamp", record.timestamp},  {"key", to_json(record.key)},
-                    {"value", to_json(record.value)}, {"headers", headers}};
-  return object.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return fmt::format(
+      R"({{"headers":[{}],"key":{},"offset":{},"partition":{},"timestamp":{},"value":{}}})",
+      headers, format_json_text(record.key), record.offset.value, partition, record.timestamp,
+      format_json_text(record.value));
 }
 
 class LineConsumer {

@@ -11,12 +11,14 @@ Result<std::int64_t> delete_records(KafkaClient& client, const std::string& topi
   const protocol::DeleteRecordsRequest request{.topics = {{topic, {partition}}}};
   const auto response =
       TRY(client.call_broker(TRY(client.find_leader(topic, partition.index)), request));
-  if (response.topics.at(0).partitions.at(0).error == protocol::kUnsupportedVersion) {
+  const auto& result = response.topics.at(0).partitions.at(0);
+  if (result.error == protocol::kUnsupportedVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "topic {:?} is below format version 2; run `vrlog upgrade finalize` first",
                       topic);
   }
-  return TRY(take_only_partition(response)).low_watermark;
+  TRY(check_kafka_error(result.error, fmt::format("topic {:?} partition {}", topic, result.index)));
+  return result.low_watermark;
 }
 
 Result<> run_delete_records(const Arguments& arguments) {

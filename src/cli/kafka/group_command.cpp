@@ -3,7 +3,6 @@
 #include "cli/output.h"
 #include "kafka/protocol/group_admin.h"
 #include "kafka/protocol/group_offsets.h"
-#include "kafka/protocol/offsets.h"
 
 namespace vrlog::cli {
 namespace {
@@ -48,8 +47,7 @@ Result<Json> fetch_offsets(KafkaClient& client, const std::string& group) {
   Json offsets = Json::array();
   for (const auto& topic : committed.topics) {
     for (const auto& partition : topic.partitions) {
-      const auto end_offset =
-          client.find_offset(topic.name, partition.index, protocol::kLatestTimestamp);
+      const auto end_offset = client.find_end_offset(topic.name, partition.index);
       if (!end_offset && end_offset.error().code == ErrorCode::kNotFound) continue;
       TRY(end_offset);
       offsets.push_back({{"topic", topic.name},

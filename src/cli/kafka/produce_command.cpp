@@ -1,4 +1,5 @@
 #include <absl/strings/str_split.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include "cli/commands.h"
@@ -7,9 +8,32 @@
 namespace vrlog::cli {
 namespace {
 
-// A batch of the shortest lines of one read stays below the broker's limit.
-constexpr std::size_t kReadSize = 64 << 10;
 constexpr std::size_t kMaxLineSize = 1'000'000;
+// A batch ends with the line that reaches this size. A longer line gets a batch of its own.
+constexpr std::size_t kMaxBatchSize = 64 << 10;
+// The batches that are sent together stay below max_request_size of the small profile.
+constexpr std::size_t kMaxPendingSize = 2 << 20;
+// Upper bounds of the encoded sizes, without keys and values.
+constexpr std::size_t kRecordOverhead = 16;
+constexpr std::size_t kBatchOverhead = 80;
+// Input that arrives within this time of a read is sent with it.
+constexpr Duration kLinger = 5ms;
+
+// Appends up to about kMaxPendingSize bytes to input. Returns false at the end of standard input.
+Result<bool> read_standard_input(std::string& input) {
+  std::string chunk(kMaxBatchSize, '\0');
+  std::optional<std::chrono::steady_clock::time_point> deadline;
+  while (const ssize_t size = read(STDIN_FILENO, chunk.data(), chunk.size())) {
+    if (size < 0) return make_error(ErrorCode::kIo, "standard input: {}", std::strerror(errno));
+    input.append(chunk, 0, size);
+    const auto now = std::chrono::steady_clock::now();
+    deadline = deadline.value_or(now + kLinger);
+    pollfd request{.fd = STDIN_FILENO, .events = POLLIN};
+    const int timeout_ms = std::max<int>((*deadline - now) / 1ms, 0);
+    if (input.size() >= kMaxPendingSize || poll(&request, 1, timeout_ms) <= 0) return true;
+  }
+  return false;
+}
 
 // The hash of the Java client's default partitioner: 32-bit MurmurHash2 with Kafka's seed.
 std::uint32_t hash_key(std::string_view key) {
@@ -41,47 +65,62 @@ class LineProducer {
 
   Result<> copy_standard_input() {
     std::string input;
-    std::string chunk(kReadSize, '\0');
-    while (const ssize_t size = read(STDIN_FILENO, chunk.data(), chunk.size())) {
-      if (size < 0) return make_error(ErrorCode::kIo, "standard input: {}", std::strerror(errno));
-      input.append(chunk, 0, size);
-      if (std::min(input.find('\n'), input.size()) > kMaxLineSize) {
-        return make_error(ErrorCode::kInvalidArgument, "line {} exceeds the limit of {} bytes",
-                          acknowledged_count_ + 1, kMaxLineSize);
+    for (bool is_open = true; is_open;) {
+      is_open = TRY(read_standard_input(input));
+      std::string_view text = input;
+      while (!text.empty()) {
+        const std::string_view line = text.substr(0, text.find('\n'));
+        if (line.size() > kMaxLineSize) {
+          TRY(flush_records());
+          return make_error(ErrorCode::kInvalidArgument, "line {} exceeds the limit of {} bytes",
+                            acknowledged_count_ + 1, kMaxLineSize);
+        }
+        if (is_open && line.size() == text.size()) break;
+        TRY(add_line(line));
+        text.remove_prefix(std::min(line.size() + 1, text.size()));
       }
-      for (std::size_t end = input.find('\n'); end != std::string::npos; end = input.find('\n')) {
-        // A long line gets a batch of its own.
-        if (end < kReadSize) end = input.rfind('\n');
-        TRY(append_lines(std::string_view(input).substr(0, end)));
-        input.erase(0, end + 1);
-      }
+      TRY(flush_records());
+      input.erase(0, input.size() - text.size());
     }
-    return input.empty() ? Result<>() : append_lines(input);
+    return {};
   }
 
   std::uint64_t get_acknowledged_count() const { return acknowledged_count_; }
 
  private:
-  Result<> append_lines(std::string_view text) {
-    const std::int64_t timestamp = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-    const std::uint64_t keyless_hash = producer_.get_producer_id() + batch_count_++;
-    std::map<std::int32_t, std::vector<partition::Record>> batches;
-    std::uint64_t line_count = 0;
-    for (const auto piece : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
-      const std::string_view line(piece.data(), piece.size());
-      partition::Record record{.timestamp = timestamp, .value = line};
-      const std::size_t key_size = line.find(key_separator_);
-      if (!key_separator_.empty() && key_size != std::string_view::npos) {
-        record.key = line.substr(0, key_size);
-        record.value = line.substr(key_size + key_separator_.size());
-      }
-      const std::uint64_t hash = record.key ? hash_key(*record.key) : keyless_hash;
-      batches[fixed_partition_.value_or(hash % partition_count_)].push_back(record);
-      ++line_count;
+  // line must stay valid until the next flush_records.
+  Result<> add_line(std::string_view line) {
+    partition::Record record{.timestamp = std::chrono::system_clock::now().time_since_epoch() / 1ms,
+                             .value = line};
+    const std::size_t key_size = line.find(key_separator_);
+    if (!key_separator_.empty() && key_size != std::string_view::npos) {
+      record.key = line.substr(0, key_size);
+      record.value = line.substr(key_size + key_separator_.size());
     }
-    for (const auto& [partition, records] : batches)
-      TRY(producer_.append_records(partition, records));
-    acknowledged_count_ += line_count;
+    const std::uint64_t hash =
+        record.key ? hash_key(*record.key) : producer_.get_producer_id() + keyless_batch_count_;
+    const std::int32_t index = fixed_partition_.value_or(hash % partition_count_);
+    const std::size_t batch_size = batch_sizes_[index];
+    const std::size_t size = line.size() + kRecordOverhead + (batch_size == 0 ? kBatchOverhead : 0);
+    if (pending_size_ >= kMaxPendingSize ||
+        (batch_size > 0 && std::max(batch_size, size) >= kMaxBatchSize)) {
+      TRY(flush_records());
+      return add_line(line);
+    }
+    pending_records_[index].push_back(std::move(record));
+    pending_size_ += size;
+    if ((batch_sizes_[index] += size) >= kMaxBatchSize) ++keyless_batch_count_;
+    return {};
+  }
+
+  Result<> flush_records() {
+    if (pending_records_.empty()) return {};
+    TRY(producer_.append_records(pending_records_));
+    for (const auto& [index, records] : pending_records_) acknowledged_count_ += records.size();
+    pending_records_.clear();
+    batch_sizes_.clear();
+    pending_size_ = 0;
+    ++keyless_batch_count_;
     return {};
   }
 
@@ -92,7 +131,11 @@ class LineProducer {
   std::optional<std::int32_t> fixed_partition_;
   std::int32_t partition_count_ = 0;
   Producer producer_{client_, topic_};
-  std::uint64_t batch_count_ = 0;
+  PartitionRecords pending_records_;
+  // Upper bounds of the encoded sizes of pending_records_, by partition and in total.
+  std::map<std::int32_t, std::size_t> batch_sizes_;
+  std::size_t pending_size_ = 0;
+  std::uint64_t keyless_batch_count_ = 0;
   std::uint64_t acknowledged_count_ = 0;
 };
 

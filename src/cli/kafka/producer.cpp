@@ -9,19 +9,21 @@ Result<> Producer::acquire_producer_id() {
   });
 }
 
-Result<> Producer::append_records(std::int32_t partition,
-                                  std::span<const partition::Record> records,
+Result<> Producer::append_records(const PartitionRecords& records,
                                   partition::Compression compression) {
-  const Buffer batch = partition::build_batch(records, {.compression = compression,
-                                                        .producer_id = identity_.producer_id,
-                                                        .producer_epoch = identity_.producer_epoch,
-                                                        .base_sequence = sequences_[partition]});
-  sequences_[partition] = (sequences_[partition] + records.size()) & INT32_MAX;
-  const protocol::ProduceRequest request{.topics = {{topic_, {{partition, batch}}}}};
-  return client_.run_with_retries([&]() -> Result<> {
-    const io::Address leader = TRY(client_.find_leader(topic_, partition));
-    TRY(take_only_partition(TRY(client_.call_broker(leader, request))));
-    return {};
+  std::vector<protocol::ProducePartition> batches;
+  for (const auto& [index, batch_records] : records) {
+    std::int32_t& sequence = sequences_[index];
+    const Buffer batch =
+        partition::build_batch(batch_records, {.compression = compression,
+                                               .producer_id = identity_.producer_id,
+                                               .producer_epoch = identity_.producer_epoch,
+                                               .base_sequence = sequence});
+    batches.push_back({index, batch});
+    sequence = (sequence + batch_records.size()) & INT32_MAX;
+  }
+  return client_.run_with_retries([&] {
+    return client_.call_leaders<protocol::ProduceRequest>(topic_, batches, [](const auto&) {});
   });
 }
 

@@ -6,6 +6,9 @@
 
 namespace vrlog::cli {
 
+// Records by partition index.
+using PartitionRecords = std::map<std::int32_t, std::vector<partition::Record>>;
+
 // An idempotent producer for one topic, so that a retry stores no record twice.
 class Producer {
  public:
@@ -14,9 +17,8 @@ class Producer {
   Result<> acquire_producer_id();
   std::int64_t get_producer_id() const { return identity_.producer_id; }
 
-  // Appends records as one batch, and returns once it is acknowledged.
-  Result<> append_records(std::int32_t partition, std::span<const partition::Record> records,
-                          partition::Compression compression = {});
+  // Appends one batch to each partition, and returns once all are acknowledged.
+  Result<> append_records(const PartitionRecords& records, partition::Compression compression = {});
 
  private:
   KafkaClient& client_;
