@@ -1,5 +1,7 @@
 // Freeing WAL space. Once an entry is three eighths of the ring behind the head, an applied one is
 // covered by a checkpoint and an unapplied one is written again. The tail then moves past it.
+// With hundreds of active groups, checkpoints dominate the disk's load. The groups then take them
+// in rotation instead: less often, at an even rate, and in the order of their record slots.
 #include "base/probe.h"
 #include "storage/shard_store.h"
 
@@ -9,6 +11,7 @@ namespace {
 // reclaim_space visits every slot. Above this count, a delay bounds its share of the shard's time.
 constexpr std::size_t kMaxUndelayedSlotCount = 200;
 constexpr Duration kReclaimDelayPerSlot = 10us;
+constexpr std::uint64_t kStepsPerRotation = 128;
 
 // Each active group takes a checkpoint whenever the head advances by max_age, and at a low rate
 // that distance is mostly padding. Returns the interval at which writes of one block leave
@@ -56,24 +59,67 @@ void ShardStore::reclaim_space() {
   const WalPosition purge_position = purges_.empty() ? 0 : purges_.back().position;
   const std::uint64_t max_age = geometry.size / 8 * 3;
   wal_.set_min_write_interval(compute_min_write_interval(active_count, max_age));
+  is_rotating_ = active_count >= std::max(min_rotation_group_count_, std::ssize(slots_) / 4);
   // Rewriting entries that fill most of the space they span would gain nothing and never end.
   const std::uint64_t max_unapplied_age =
       std::clamp((unapplied_size_ / 4 * 5) + (geometry.size / 8), max_age, geometry.size);
   relocate_entries(std::max(purge_position, head - max_unapplied_age));
   advance_tail();
-  const std::uint64_t urgent_age = wal_.is_full() ? max_age : geometry.size / 8 * 5;
-  if (!purges_.empty()) {
-    // A purge needs a checkpoint of every group, so it keeps only a few of them in progress.
-    const std::size_t max_count = 1 + (live_slots_.size() / 32);
-    const std::size_t count = std::ranges::count_if(live_slots_, [&](const auto& item) {
-      const LiveReplica& replica = *item.second->live;
-      return replica.is_checkpoint_requested &&
-             replica.index.get_oldest_applied_position() < purge_position;
-    });
-    checkpoint_quota_ = max_count - std::min(count, max_count);
+  std::uint64_t urgent_age = wal_.is_full() ? max_age : geometry.size / 8 * 5;
+  if (is_rotating_) {
+    urgent_age = geometry.get_capacity() / 8 * 7;
+    checkpoint_quota_ = wal_.is_full() ? compute_paced_quota(head - max_age) : 0;
   }
+  if (!purges_.empty()) checkpoint_quota_ = compute_paced_quota(purge_position);
   request_checkpoints(std::max(purge_position, head - max_age), head - urgent_age);
   finish_purges();
+}
+
+std::size_t ShardStore::compute_paced_quota(WalPosition limit) const {
+  const std::size_t max_count = 1 + (live_slots_.size() / 32);
+  const std::size_t count = std::ranges::count_if(live_slots_, [&](const auto& item) {
+    const LiveReplica& replica = *item.second->live;
+    return replica.is_checkpoint_requested && replica.index.get_oldest_applied_position() < limit;
+  });
+  return max_count - std::min(count, max_count);
+}
+
+void ShardStore::advance_rotation() {
+  const WalPosition head = wal_.get_head();
+  if (!is_rotating_ || slots_.empty()) {
+    rotation_head_ = head;
+    return;
+  }
+  const std::uint64_t size_per_slot =
+      1 + (wal_.get_geometry().get_capacity() / 4 * 3 / slots_.size());
+  const std::uint64_t due_count = (head - rotation_head_) / size_per_slot;
+  if (due_count <= slots_.size() / kStepsPerRotation) return;
+  rotation_head_ += due_count * size_per_slot;
+  std::vector<GroupId> groups;
+  auto next = slots_.upper_bound(last_rotated_group_);
+  for (std::size_t count = std::min(due_count, slots_.size()); count > 0; --count, ++next) {
+    if (next == slots_.end()) next = slots_.begin();
+    last_rotated_group_ = next->first;
+    if (find_unrequested_position(next->second) != kNoWalPosition) groups.push_back(next->first);
+  }
+  for (const GroupId group : groups) request_checkpoint(group);
+}
+
+WalPosition ShardStore::find_unrequested_position(const ReplicaSlot& slot) {
+  if (!slot.live || slot.live->is_checkpoint_requested) return kNoWalPosition;
+  return slot.live->index.get_oldest_applied_position();
+}
+
+void ShardStore::request_checkpoint(GroupId group) {
+  if (!live_slots_.contains(group)) return;
+  get_live_slot(group).live->is_checkpoint_requested = true;
+  listener_.handle_checkpoint_needed(group);
+}
+
+bool ShardStore::needs_space_now() const {
+  const WalGeometry& geometry = wal_.get_geometry();
+  return wal_.is_full() || !purges_.empty() ||
+         wal_.get_head() - wal_.get_tail() + geometry.get_window_size() > geometry.get_capacity();
 }
 
 WalPosition ShardStore::find_oldest_position() const {
@@ -106,8 +152,7 @@ void ShardStore::relocate_entries(WalPosition limit) {
 void ShardStore::request_checkpoints(WalPosition limit, WalPosition urgent_limit) {
   std::vector<std::pair<WalPosition, GroupId>> candidates;
   for (const auto& [group, slot] : slots_) {
-    if (!slot.live || slot.live->is_checkpoint_requested) continue;
-    const WalPosition position = slot.live->index.get_oldest_applied_position();
+    const WalPosition position = find_unrequested_position(slot);
     if (position < limit) candidates.emplace_back(position, group);
   }
   std::ranges::sort(candidates);
@@ -117,9 +162,7 @@ void ShardStore::request_checkpoints(WalPosition limit, WalPosition urgent_limit
     } else if (position >= urgent_limit) {
       return;
     }
-    if (!live_slots_.contains(group)) continue;
-    get_live_slot(group).live->is_checkpoint_requested = true;
-    listener_.handle_checkpoint_needed(group);
+    request_checkpoint(group);
   }
 }
 
@@ -145,12 +188,9 @@ void ShardStore::adopt_checkpoint(ReplicaSlot& slot) {
 
 void ShardStore::advance_tail() {
   const WalGeometry& geometry = wal_.get_geometry();
-  const bool is_urgent =
-      wal_.is_full() || !purges_.empty() ||
-      wal_.get_head() - wal_.get_tail() + geometry.get_window_size() > geometry.get_capacity();
   if (is_tail_advancing_) return;
   const WalPosition tail = find_oldest_position();
-  if (tail - wal_.get_tail() < (is_urgent ? 1 : geometry.size / 16)) return;
+  if (tail - wal_.get_tail() < (needs_space_now() ? 1 : geometry.size / 16)) return;
   is_tail_advancing_ = true;
   // The indexes already count rewritten entries at their new position.
   run_when_wal_durable([this, tail] {

@@ -48,7 +48,8 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
       space_(loop, path_, image->options, image->shard_count,
              [this](bool is_full) { listener_.handle_disk_full_changed(is_full); }),
       table_growth_(loop, [this](const Error& error) { handle_file_error(error); }),
-      free_slots_(std::move(image->free_slots)) {
+      free_slots_(std::move(image->free_slots)),
+      min_rotation_group_count_(image->options.min_rotation_group_count) {
   if (!image->scan.versions.empty()) newest_version_ = *image->scan.versions.rbegin();
   wal_.set_format_level(level_);
   max_entry_size_ = wal_.get_max_entry_size();
@@ -132,7 +133,7 @@ void ShardStore::handle_state_durable(ReplicaSlot& slot, const format::DurableSt
   replica.index.advance_checkpoint(state.checkpoint.entry.op);
   replica.is_checkpoint_requested = false;
   delete_old_checkpoints(slot);
-  schedule_reclaim();
+  if (!can_batch_checkpoints()) schedule_reclaim();
   notify_backlog_cleared();
 }
 
@@ -177,8 +178,23 @@ void ShardStore::write_checkpoint(GroupId group, format::EntryId entry, Offset e
         ++statistics_.checkpoint_count;
         for (LiveReplica::Checkpoint& file : replica.checkpoints) file.is_written |= file.id == id;
         if (wal_.is_full()) schedule_reclaim();
-        on_durable(id);
+        report_checkpoint(replica, std::bind_front(std::move(on_durable), id));
       });
+}
+
+// The states that name the checkpoints of one batch share the writes of the record table.
+void ShardStore::report_checkpoint(LiveReplica& replica, Task on_durable) {
+  constexpr Duration kBatchDelay = 150ms;
+  if (batched_checkpoints_.empty() && !can_batch_checkpoints()) return on_durable();
+  hit_probe<"storage.checkpoint_batched">();
+  if (batched_checkpoints_.empty()) checkpoint_batch_timer_->start_timer(kBatchDelay);
+  batched_checkpoints_.emplace_back(replica.lifetime.guard_callback(std::move(on_durable)));
+}
+
+void ShardStore::report_batched_checkpoints() {
+  for (Task& on_durable : std::exchange(batched_checkpoints_, {})) {
+    if (!is_closing_ && !has_failed_) on_durable();
+  }
 }
 
 void ShardStore::mark_applied(const format::Entry& entry) {
@@ -244,6 +260,7 @@ void ShardStore::handle_wal_progress() {
       wal_.get_head() - last_reclaim_head_ >= record_.wal.size / 32) {
     schedule_reclaim();
   }
+  if (!is_closing_) advance_rotation();
   notify_backlog_cleared();
   continue_closing();
   if (std::exchange(notified_sequence_, sequence) < sequence) {

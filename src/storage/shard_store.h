@@ -143,6 +143,8 @@ class ShardStore {
   void submit_state(ReplicaSlot& slot, format::DurableState state, Task on_durable);
   void handle_state_durable(ReplicaSlot& slot, const format::DurableState& state);
   void delete_old_checkpoints(ReplicaSlot& slot);
+  void report_checkpoint(LiveReplica& replica, Task on_durable);
+  void report_batched_checkpoints();
   void write_shard_record(Task on_durable);
   // Runs task once the writes that have started are durable.
   void run_when_wal_durable(Task task);
@@ -169,6 +171,16 @@ class ShardStore {
   void relocate_entries(WalPosition limit);
   // Asks the groups with applied entries below urgent_limit, and the oldest of those below limit.
   void request_checkpoints(WalPosition limit, WalPosition urgent_limit);
+  // Returns kNoWalPosition unless the group has applied entries and no requested checkpoint.
+  static WalPosition find_unrequested_position(const ReplicaSlot& slot);
+  void request_checkpoint(GroupId group);
+  // Returns the quota that keeps only a few checkpoints of entries below limit in progress.
+  std::size_t compute_paced_quota(WalPosition limit) const;
+  // Asks the next groups, so that each is asked once in three quarters of the ring's capacity.
+  void advance_rotation();
+  bool needs_space_now() const;
+  // Whether the work that follows a checkpoint can wait for that of other groups.
+  bool can_batch_checkpoints() const { return is_rotating_ && !needs_space_now(); }
   void adopt_checkpoint(ReplicaSlot& slot);
   void advance_tail();
   void finish_purges();
@@ -204,6 +216,14 @@ class ShardStore {
   WalPosition last_reclaim_head_ = 0;
   // The checkpoints that may still be requested before the head advances by another step.
   std::size_t checkpoint_quota_ = 0;
+  std::int64_t min_rotation_group_count_;
+  bool is_rotating_ = false;
+  // Where advance_rotation continues.
+  WalPosition rotation_head_ = wal_.get_head();
+  GroupId last_rotated_group_;
+  std::vector<Task> batched_checkpoints_;
+  std::unique_ptr<io::Timer> checkpoint_batch_timer_ =
+      loop_.create_timer([this] { report_batched_checkpoints(); });
   std::deque<Purge> purges_;
   bool is_reclaim_scheduled_ = false;
   std::unique_ptr<io::Timer> reclaim_timer_ = loop_.create_timer([this] { reclaim_space(); });

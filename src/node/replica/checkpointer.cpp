@@ -21,10 +21,14 @@ Checkpointer::Checkpointer(ReplicaContext& context, HostedReplica& replica)
       replica_(replica),
       started_op_(replica.get_protocol().get_applied_id().op),
       lifetime_(std::in_place) {
-  // A random phase keeps the replicas of a node from syncing at the same moment.
-  const auto interval = static_cast<std::uint64_t>(context.options.checkpoint_interval.count());
+  start_interval(context.options.checkpoint_interval);
+}
+
+// A random phase keeps the replicas of a node from syncing at the same moment.
+void Checkpointer::start_interval(Duration max_reduction) {
+  const Duration reduction(context_.loop.generate_random() % (max_reduction.count() + 1));
   next_checkpoint_time_ =
-      context.loop.get_monotonic_time() + Duration(context.loop.generate_random() % interval);
+      context_.loop.get_monotonic_time() + context_.options.checkpoint_interval - reduction;
 }
 
 void Checkpointer::handle_tick(MonotonicTime now) {
@@ -55,6 +59,7 @@ void Checkpointer::schedule_checkpoint() {
 void Checkpointer::start_checkpoint() {
   if (write_count_ > 0 || !std::exchange(is_requested_, false)) return;
   if (replica_.get_protocol().get_applied_id().op == started_op_) return;
+  start_interval(context_.options.checkpoint_interval / 4);
   write_snapshot(replica_.save_snapshot(), [this](format::CheckpointId id) {
     replica_.send_event(
         [&](vsr::Replica& protocol, MonotonicTime now) { protocol.record_checkpoint(id, now); });

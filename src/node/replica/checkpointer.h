@@ -31,6 +31,7 @@ class Checkpointer {
   bool is_installing() const { return is_installing_; }
 
  private:
+  void start_interval(Duration max_reduction);
   void start_checkpoint();
   void write_snapshot(const ReplicaSnapshot& snapshot,
                       Function<void(format::CheckpointId)> on_written);

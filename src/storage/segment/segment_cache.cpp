@@ -6,11 +6,13 @@ namespace {
 constexpr int kMaxConcurrentWriteCount = 4;
 // Bounds the system calls for logs with little traffic. Their batches are durable in the WAL.
 constexpr int kMaxWritersPerInterval = 256;
+constexpr std::size_t kMaxSmallBlockSize = 8 << 10;
 
 }  // namespace
 
 void CacheItem::leave_account() {
   if (account_ == nullptr) return;
+  --account_->item_count_;
   std::exchange(account_, nullptr)->size_ -= size_;
   unlink();
 }
@@ -21,6 +23,7 @@ void MemoryAccount::charge_item(CacheItem& item, MonotonicTime now) {
   item.charged_at_ = now;
   items_.push_back(item);
   size_ += item.size_;
+  ++item_count_;
 }
 
 void MemoryAccount::evict_items(std::size_t max_size, MonotonicTime min_time) {
@@ -41,6 +44,14 @@ void SegmentCache::charge_written_block(CacheItem& block) {
 void SegmentCache::charge_index(CacheItem& index) {
   indexes_.evict_items(options_.index_cache_size);
   indexes_.charge_item(index);
+}
+
+// The rest of the write buffer absorbs the appends that arrive while the disk is busy. Small blocks
+// belong to logs with little traffic, which need less of that, and whose writes would be tiny.
+bool SegmentCache::has_write_pressure() const {
+  const std::size_t quarter = options_.write_buffer_size / 4;
+  return unwritten_.get_size() >
+         std::clamp(unwritten_.get_item_count() * kMaxSmallBlockSize, quarter, 3 * quarter);
 }
 
 void SegmentCache::schedule_write(WriteTrigger& writer, bool is_due) {

@@ -80,12 +80,14 @@ class MemoryAccount {
   // Evicts from the front until at most max_size remains and no item was charged before min_time.
   void evict_items(std::size_t max_size, MonotonicTime min_time = MonotonicTime::min());
   std::size_t get_size() const { return size_; }
+  std::size_t get_item_count() const { return item_count_; }
 
  private:
   friend class CacheItem;
 
   IntrusiveList<CacheItem> items_;
   std::size_t size_ = 0;
+  std::size_t item_count_ = 0;
 };
 
 // The right to have one background write in flight. Destroying it returns the right.
@@ -119,9 +121,8 @@ class SegmentCache {
   void charge_written_block(CacheItem& block);
   // Evicts other indexes if the cache is full.
   void charge_index(CacheItem& index);
-  // Small writes, one at a time, no longer keep up, so they are larger and concurrent. The other
-  // three quarters of the write buffer absorb the appends that arrive while the disk is busy.
-  bool has_write_pressure() const { return unwritten_.get_size() > options_.write_buffer_size / 4; }
+  // Small writes, one at a time, no longer keep up, so they are larger and concurrent.
+  bool has_write_pressure() const;
   // Calls the due writers in order, as permits become free. Any other writer becomes due by
   // write_interval or by write pressure.
   void schedule_write(WriteTrigger& writer, bool is_due);

@@ -104,6 +104,14 @@ TEST_F(Segments, CacheStartsOneWriteAtATimeUntilTheBufferFills) {
   EXPECT_EQ(permits.size(), 5);
 }
 
+TEST_F(Segments, SmallBlocksFillMoreOfTheWriteBuffer) {
+  storage::SegmentCache& cache = *primary.cache;
+  std::list<storage::CacheItem> blocks;
+  while (!cache.has_write_pressure())
+    cache.charge_unwritten_block(blocks.emplace_back(1024, nullptr));
+  EXPECT_EQ(blocks.size(), (kSmallOptions.write_buffer_size / 1024 / 4 * 3) + 1);
+}
+
 TEST_F(Segments, RefuseUnknownLayout) {
   Snapshot snapshot;
   snapshot.log.layouts.push_back({.layout = storage::kMaxSegmentLayout + 1});

@@ -102,6 +102,71 @@ TEST_F(ShardStoreTest, ManyActiveGroupsFillTheBlocksOfTheRing) {
   verify_restart();
 }
 
+// Enough active groups for checkpoints in rotation.
+class CheckpointRotationTest : public ShardStoreTest {
+ protected:
+  static constexpr std::uint32_t kGroupCount = 400;
+  static constexpr std::uint64_t kWalSize = 4 << 20;
+
+  void SetUp() override {
+    options.storage.wal_size = kWalSize;
+    machine.get_options().disk_latency = {.min = 100us, .max = 100us};
+    create_groups(kGroupCount);
+  }
+
+  // Appends entries of about 2 KiB to the groups in turn.
+  void append_entries(std::uint64_t total_size, Duration interval) {
+    for (std::uint64_t count = 0; count < total_size / 2048; ++count) {
+      const GroupId group = make_group(entry_count_++ * 7 % kGroupCount);
+      host->append_entry(group, 1900);
+      world.run_for(interval);
+      for (std::uint32_t index = 0; count % 16 == 0 && index < kGroupCount; ++index)
+        host->apply_entries(make_group(index));
+    }
+  }
+
+ private:
+  std::uint32_t entry_count_ = 0;
+};
+
+TEST_F(CheckpointRotationTest, TakesFewCheckpointsAtAnEvenRate) {
+  append_entries(kWalSize, 1ms);
+  const StorageStatistics initial = get_statistics();
+  for (int step = 0; step < 16; ++step) {
+    const std::uint64_t previous_count = get_statistics().checkpoint_count;
+    append_entries(kWalSize / 8, 1ms);
+    ASSERT_THAT(get_statistics().checkpoint_count - previous_count,
+                testing::AllOf(testing::Ge(kGroupCount / 6), testing::Le(kGroupCount / 3)));
+  }
+  EXPECT_LE(get_statistics().record_batch_count - initial.record_batch_count,
+            (get_statistics().checkpoint_count - initial.checkpoint_count) / 16);
+  EXPECT_EQ(get_statistics().wal_full_count, 0);
+  verify_restart();
+}
+
+TEST_F(CheckpointRotationTest, FullRingRecovers) {
+  append_entries(kWalSize, 1ms);
+  append_entries(2 * kWalSize, 10us);
+  append_entries(kWalSize / 2, 1ms);
+  wait_until_idle();
+  EXPECT_GT(get_statistics().wal_full_count, 0);
+  verify_restart();
+}
+
+TEST_F(CheckpointRotationTest, SurvivesRemovalsAndPowerLossesWithUnreportedCheckpoints) {
+  for (int round = 0; round < 4; ++round) {
+    append_entries(kWalSize / 3, 1ms);
+    // Long enough for the entries to become durable, but not for a batch of checkpoints.
+    world.run_for(10ms);
+    verify_restart();
+  }
+  append_entries(kWalSize / 3, 1ms);
+  for (std::uint32_t index = 0; index < kGroupCount; index += 2)
+    host->remove_replica(make_group(index));
+  wait_until_idle();
+  verify_restart();
+}
+
 // The state that names the checkpoint waits for entries, which wait for the checkpoint's space.
 TEST_F(ShardStoreTest, FullRingDoesNotDeadlockOnItsOwnCheckpoint) {
   create_groups(1);
