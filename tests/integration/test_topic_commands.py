@@ -83,6 +83,14 @@ def test_large_keyed_input_keeps_the_order_of_each_key(shared_cluster):
     assert consumed_lines == lines
 
 
+def test_produce_keeps_batches_below_the_limit_of_the_topic(shared_cluster):
+    shared_cluster.run_admin("topic", "create", "small", "--partitions=1", "--replicas=3",
+                             "--config=max.message.bytes=2000")
+    lines = list(map(str, range(5000)))
+    shared_cluster.produce_lines("small", lines)
+    assert shared_cluster.consume_lines("small") == lines
+
+
 def test_json_records_include_headers_and_null_keys(shared_cluster):
     shared_cluster.create_topic("json")
     run_command("kcat", "-P", "-b", shared_cluster.bootstrap, "-t", "json", '-Ha="1"', "-Hb",

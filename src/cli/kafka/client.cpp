@@ -6,6 +6,7 @@
 #include "cli/password.h"
 #include "cli/progress.h"
 #include "io/linux/linux_event_loop.h"
+#include "kafka/protocol/configs.h"
 #include "kafka/protocol/offsets.h"
 #include "node/config/values.h"
 
@@ -115,6 +116,19 @@ Result<std::int32_t> KafkaClient::get_partition_count(const std::string& topic) 
     return {};
   }));
   return partition_count;
+}
+
+Result<std::uint64_t> KafkaClient::get_max_batch_size(const std::string& topic) {
+  const protocol::DescribeConfigsRequest request{
+      .resources = {{.name = topic, .keys = {{"max.message.bytes"}}}}};
+  std::string value;
+  TRY(run_with_retries([&]() -> Result<> {
+    const protocol::DescribedResource result = TRY(call_any_broker(request)).results.at(0);
+    TRY(check_kafka_error(result.error, fmt::format("topic {:?}", topic)));
+    value = result.configs.at(0).value.value_or("");
+    return {};
+  }));
+  return node::parse_integer(value, 1, INT32_MAX);
 }
 
 Result<io::Address> KafkaClient::find_leader(const std::string& topic, std::int32_t partition) {

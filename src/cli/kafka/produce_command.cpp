@@ -9,8 +9,9 @@ namespace vrlog::cli {
 namespace {
 
 constexpr std::size_t kMaxLineSize = 1'000'000;
-// A batch ends with the line that reaches this size. A longer line gets a batch of its own.
-constexpr std::size_t kMaxBatchSize = 64 << 10;
+constexpr std::size_t kReadSize = 64 << 10;
+// A longer line gets a batch of its own.
+constexpr std::size_t kMaxBatchSize = 256 << 10;
 // The batches that are sent together stay below max_request_size of the small profile.
 constexpr std::size_t kMaxPendingSize = 2 << 20;
 // Upper bounds of the encoded sizes, without keys and values.
@@ -21,7 +22,7 @@ constexpr Duration kLinger = 5ms;
 
 // Appends up to about kMaxPendingSize bytes to input. Returns false at the end of standard input.
 Result<bool> read_standard_input(std::string& input) {
-  std::string chunk(kMaxBatchSize, '\0');
+  std::string chunk(kReadSize, '\0');
   std::optional<std::chrono::steady_clock::time_point> deadline;
   while (const ssize_t size = read(STDIN_FILENO, chunk.data(), chunk.size())) {
     if (size < 0) return make_error(ErrorCode::kIo, "standard input: {}", std::strerror(errno));
@@ -57,6 +58,7 @@ class LineProducer {
 
   Result<> start_session() {
     partition_count_ = TRY(client_.get_partition_count(topic_));
+    max_batch_size_ = std::min(kMaxBatchSize, TRY(client_.get_max_batch_size(topic_)));
     if (arguments_.has_value("--partition")) {
       fixed_partition_ = TRY(client_.resolve_position(topic_, arguments_, "0")).begin()->first;
     }
@@ -97,20 +99,27 @@ class LineProducer {
       record.key = line.substr(0, key_size);
       record.value = line.substr(key_size + key_separator_.size());
     }
+    const std::size_t size = line.size() + kRecordOverhead;
+    if (!record.key && !has_room(choose_partition(record), size)) ++keyless_batch_count_;
+    if (!has_room(choose_partition(record), size)) TRY(flush_records());
+    const std::int32_t index = choose_partition(record);
+    const auto [batch_size, is_new] = batch_sizes_.try_emplace(index, kBatchOverhead);
+    batch_size->second += size;
+    pending_size_ += is_new ? batch_size->second : size;
+    pending_records_[index].push_back(std::move(record));
+    return {};
+  }
+
+  std::int32_t choose_partition(const partition::Record& record) const {
     const std::uint64_t hash =
         record.key ? hash_key(*record.key) : producer_.get_producer_id() + keyless_batch_count_;
-    const std::int32_t index = fixed_partition_.value_or(hash % partition_count_);
-    const std::size_t batch_size = batch_sizes_[index];
-    const std::size_t size = line.size() + kRecordOverhead + (batch_size == 0 ? kBatchOverhead : 0);
-    if (pending_size_ >= kMaxPendingSize ||
-        (batch_size > 0 && std::max(batch_size, size) >= kMaxBatchSize)) {
-      TRY(flush_records());
-      return add_line(line);
-    }
-    pending_records_[index].push_back(std::move(record));
-    pending_size_ += size;
-    if ((batch_sizes_[index] += size) >= kMaxBatchSize) ++keyless_batch_count_;
-    return {};
+    return fixed_partition_.value_or(hash % partition_count_);
+  }
+
+  bool has_room(std::int32_t index, std::size_t size) const {
+    const auto found = batch_sizes_.find(index);
+    return pending_size_ < kMaxPendingSize &&
+           (found == batch_sizes_.end() || found->second + size <= max_batch_size_);
   }
 
   Result<> flush_records() {
@@ -130,6 +139,7 @@ class LineProducer {
   std::string key_separator_ = arguments_.get_text("--key-separator");
   std::optional<std::int32_t> fixed_partition_;
   std::int32_t partition_count_ = 0;
+  std::size_t max_batch_size_ = 0;
   Producer producer_{client_, topic_};
   PartitionRecords pending_records_;
   // Upper bounds of the encoded sizes of pending_records_, by partition and in total.
