@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from suite.cluster import NODE_IDS, TOPIC, Cluster
+from suite.command_cases import measure_commands
 from suite.connections import measure_connections, measure_stalled_consumers
 from suite.disruption_cases import (measure_backup_loss, measure_pause, measure_rack_loss,
                                     measure_rebalance, measure_roll, measure_sigkill,
@@ -19,8 +20,9 @@ from suite.processes import measure_seconds
 from suite.results import Target
 from suite.release_cases import measure_format_changes
 from suite.stock_clients import measure_client_roll
-from suite.storage_cases import (measure_boot, measure_deletion, measure_read_bandwidth,
-                                 measure_segments, measure_slow_disk, record_disturbance)
+from suite.storage_cases import (measure_boot, measure_catch_up, measure_deletion,
+                                 measure_read_bandwidth, measure_segments, measure_slow_disk,
+                                 record_disturbance)
 from suite.view_cases import (measure_new_view, measure_silent_failures, measure_slot,
                               measure_stability)
 
@@ -226,8 +228,10 @@ def measure_disk_space(experiment: Experiment) -> None:
         load = experiment.run_load(cluster, **MANY_CONNECTIONS)
         cluster.stop_nodes()
         growth = cluster.read_allocated_bytes(1) - initial_size
-    batch_bytes = load.report["check"]["acknowledged_count"] * BATCH_SIZE
-    experiment.record_value("allocated bytes / batch bytes", growth / batch_bytes, ("<=", 1.1))
+    record_count = load.report["check"]["acknowledged_count"]
+    for name, size, max_ratio in (("batch", BATCH_SIZE, 1.1), ("record", RECORD_SIZE, 1.15)):
+        experiment.record_value(f"allocated bytes / {name} bytes", growth / record_count / size,
+                                ("<=", max_ratio))
 
 
 def measure_record_sizes(experiment: Experiment) -> None:
@@ -245,12 +249,16 @@ def measure_partition_counts(experiment: Experiment) -> None:
         with experiment.start_vrlog_cluster(0) as cluster:
             experiment.record_value(f"{count:,}: creation, s",
                                     measure_seconds(partial(cluster.create_topic, TOPIC, count)))
-            load = experiment.run_load(cluster, keys=100_000, record_size="20:20,100:75,4KiB:5",
-                                       **FLEET_LOAD)
+            # The checkpoints of many groups reach their full cost after one lap of the WAL.
+            seconds = max(experiment.duration_s, min(count / 50, 40))
+            load = experiment.run_load(cluster, partial(time.sleep, seconds), keys=100_000,
+                                       record_size="20:20,100:75,4KiB:5", **FLEET_LOAD)
             experiment.record_value(f"{count:,}: p50, ms", load.get_latency_ms(50))
             experiment.record_value(f"{count:,}: p99, ms", load.get_latency_ms())
             experiment.record_value(f"{count:,}: consumer p99, ms",
                                     load.get_latency_ms(99, "delivery_latency"))
+            experiment.record_value(f"{count:,}: peak resident MiB",
+                                    cluster.read_peak_resident_mib())
             cluster.stop_nodes()
             experiment.record_value(f"{count:,}: restart, s", measure_seconds(cluster.start_nodes))
             cluster.wipe_node(NODE_IDS[-1])
@@ -306,5 +314,7 @@ CASES = {
     "seek": Case(measure_seek),
     "read-bandwidth": Case(measure_read_bandwidth),
     "deletion": Case(measure_deletion),
+    "catch-up": Case(measure_catch_up),
     "metadata": Case(measure_metadata),
+    "commands": Case(measure_commands),
 }

@@ -169,6 +169,9 @@ class VrlogCluster(Cluster):
         self.run_dev(self.generator_cpus, "stop", node_id)
         shutil.rmtree(self.get_data_directory(node_id))
         self.get_data_directory(node_id).mkdir()
+        self.wait_until_out_of_sync(node_id)
+
+    def wait_until_out_of_sync(self, node_id: int) -> None:
         poll_until(lambda: self.count_in_sync_replicas() == {len(NODE_IDS) - 1},
                    f"node {node_id} to leave the in-sync lists")
 

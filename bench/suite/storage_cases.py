@@ -78,6 +78,19 @@ def measure_segments(experiment: Experiment) -> None:
         record_resources(experiment, cluster, "after the seeks")
 
 
+def measure_catch_up(experiment: Experiment) -> None:
+    """The time from a killed node's start until it is in sync, at 7,500 appends/s."""
+    def restart_node() -> None:
+        cluster.run_dev(cluster.generator_cpus, "kill", NODE_IDS[-1])
+        time.sleep(experiment.duration_s)
+        cluster.wait_until_out_of_sync(NODE_IDS[-1])
+        experiment.record_value("seconds",
+                                measure_seconds(partial(cluster.rebuild_node, NODE_IDS[-1])))
+
+    with experiment.start_vrlog_cluster() as cluster:
+        experiment.run_load(cluster, restart_node, **FLEET_LOAD)
+
+
 def measure_read_bandwidth(experiment: Experiment) -> None:
     """An unthrottled replay of cold data, against direct reads by fio."""
     with experiment.start_vrlog_cluster() as cluster:
