@@ -2,7 +2,6 @@
 
 import math
 import multiprocessing
-import resource
 import socket
 import struct
 import time
@@ -11,37 +10,22 @@ from multiprocessing.connection import Connection
 
 from suite.cluster import NODE_IDS, TOPIC
 from suite.experiment import Experiment
-from suite.processes import BenchmarkError, measure_seconds, read_peak_resident_mib
+from suite.metadata_clients import encode_request
+from suite.processes import (BenchmarkError, measure_seconds, raise_descriptor_limit,
+                             read_peak_resident_mib)
 
 IP_BIND_ADDRESS_NO_PORT = 24
 CONNECTION_COUNT = 40_000
 MIN_PROCESS_COUNT = 16
-# One node then has descriptors for the old and the new connection of every client.
-SUFFICIENT_DESCRIPTOR_LIMIT = 100_000
 SOCKET_TIMEOUT_S = 30
 PHASE_TIMEOUT_S = 60
 STALLED_CONSUMER_COUNT = 1000
-
-
-def encode_request(api_key: int, version: int, body: bytes) -> bytes:
-    return struct.pack(">ihhih", 10 + len(body), api_key, version, 0, 0) + body
-
-
 ONE_TOPIC = struct.pack(">ih", 1, len(TOPIC)) + TOPIC.encode()
 API_VERSIONS = encode_request(18, 0, b"")
 METADATA = encode_request(3, 1, ONE_TOPIC)
 # Up to 50 MiB from offset 0 of partition 0.
 FETCH = encode_request(1, 4, struct.pack(">iiiib", -1, 500, 1, 50 << 20, 0) + ONE_TOPIC
                        + struct.pack(">iiqi", 1, 0, 0, 50 << 20))
-
-
-def raise_descriptor_limit() -> int:
-    """Returns the new RLIMIT_NOFILE. Only a privileged process can raise the hard limit."""
-    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    for new_limit in (limit, max(limit, SUFFICIENT_DESCRIPTOR_LIMIT)):
-        with suppress(ValueError):
-            resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, new_limit))
-    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
 def read_response(connection: socket.socket, min_size: int = 1) -> bytes:

@@ -12,8 +12,9 @@ from kafka.protocol.offset import OffsetRequest
 from kafka.record import MemoryRecords
 
 from suite.cluster import TOPIC, VrlogCluster
-from suite.connections import encode_request, open_connection, read_response
+from suite.connections import open_connection, read_response
 from suite.experiment import Experiment
+from suite.metadata_clients import encode_request
 from suite.processes import BenchmarkError
 from suite.results import Target
 

@@ -13,8 +13,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from suite.connections import encode_request, raise_descriptor_limit
-from suite.processes import BenchmarkError
+from suite.processes import BenchmarkError, raise_descriptor_limit
+
+
+def encode_request(api_key: int, version: int, body: bytes) -> bytes:
+    return struct.pack(">ihhih", 10 + len(body), api_key, version, 0, 0) + body
+
 
 MECHANISM = b"SCRAM-SHA-256"
 # After version 0, each SASL token is a frame without a header.

@@ -1,10 +1,15 @@
 """Starts processes on chosen CPUs and reads their resource usage."""
 
 import os
+import resource
 import subprocess
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
+
+# One node then has descriptors for the old and the new connection of 40,000 clients.
+SUFFICIENT_DESCRIPTOR_LIMIT = 100_000
 
 
 class BenchmarkError(Exception):
@@ -13,6 +18,15 @@ class BenchmarkError(Exception):
 
 def pin_command(cpus: Sequence[int], *arguments: object) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, arguments)]
+
+
+def raise_descriptor_limit() -> int:
+    """Returns the new RLIMIT_NOFILE. Only a privileged process can raise the hard limit."""
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    for new_limit in (limit, max(limit, SUFFICIENT_DESCRIPTOR_LIMIT)):
+        with suppress(ValueError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, new_limit))
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
 def capture_output(*arguments: object) -> str:
