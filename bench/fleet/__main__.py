@@ -23,6 +23,7 @@ COMMANDS: dict[str, tuple[str, Callable[..., None]]] = {
     "roll": ("servers", server.roll_node),
     "freeze": ("servers", faults.freeze_node),
     "tear": ("servers", faults.tear_records),
+    "crash-control": ("servers", faults.crash_control_primary),
     "finalize": ("last server", cluster.finalize_upgrade),
     "connect-clients": ("generators", generator.connect_clients),
     "mark": ("last server", cluster.mark_phase),

@@ -1,4 +1,4 @@
-"""Prepares a server for a power cut during view changes, and tears its durable records."""
+"""Faults of one server: a stop during view changes, torn durable records, and a crash."""
 
 import json
 import os
@@ -8,9 +8,9 @@ import struct
 import time
 from pathlib import Path
 
-from fleet.background import find_process
+from fleet.background import find_process, stop_process
 from fleet.plan import Machine, sleep_until
-from fleet.server import VIEW_EVENTS, get_data_directory, read_log
+from fleet.server import VIEW_EVENTS, boot_node, get_data_directory, read_log
 from suite.processes import BenchmarkError, capture_output
 
 VIEW_CHANGE_TIMEOUT_S = 5
@@ -88,3 +88,23 @@ def tear_records(machine: Machine, rack: str, volume: Path) -> None:
     if not check["findings"]:
         raise BenchmarkError(f"`storage check` found no damage in {data_directory}")
     machine.record_event("tear", replica_count=check["replica_count"])
+
+
+def crash_control_primary(machine: Machine, volume: Path, start_time: float,
+                          duration: float) -> None:
+    """Kill the control primary at the start time, and restart it after the duration."""
+    node_id = machine.plan.get_node_id(machine.host)
+    if (machine.host not in machine.plan.list_control_hosts()
+            or machine.call_admin("cluster", "status")["control_primary"] != node_id):
+        return
+    # A node that receives this command late may be the successor of the killed one.
+    if 0 < start_time < time.time():
+        raise BenchmarkError(f"start_time={start_time} has passed")
+    sleep_until(start_time)
+    start_time = time.time()
+    stop_process(machine, "node", signal.SIGKILL)
+    print(f"killed_node_id={node_id}")
+    machine.record_event("phase", label="control failover", start=start_time,
+                         end=start_time + duration, excluded_nodes=[node_id])
+    sleep_until(start_time + duration)
+    boot_node(machine, get_data_directory(machine, volume))

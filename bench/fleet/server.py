@@ -51,13 +51,7 @@ def write_config(machine: Machine, data_directory: Path) -> Path:
     return path
 
 
-def start_node(machine: Machine, volume: Path) -> None:
-    """Start the node unless it runs. A restart boots its last binary and waits for readiness."""
-    start_monitor(machine)
-    if find_process(machine, "node"):
-        return
-    data_directory = get_data_directory(machine, volume)
-    is_restart = data_directory.exists() and any(data_directory.iterdir())
+def boot_node(machine: Machine, data_directory: Path) -> None:
     data_directory.mkdir(exist_ok=True)
     link = machine.work_directory / "vrlog"
     start_time = time.time()
@@ -72,6 +66,17 @@ def start_node(machine: Machine, volume: Path) -> None:
                    for entry in read_log(machine))
 
     poll_until(is_serving, "the node to listen")
+
+
+def start_node(machine: Machine, volume: Path) -> None:
+    """Start the node unless it runs. A restart boots its last binary and waits for readiness."""
+    start_monitor(machine)
+    if find_process(machine, "node"):
+        return
+    data_directory = get_data_directory(machine, volume)
+    is_restart = data_directory.exists() and any(data_directory.iterdir())
+    start_time = time.time()
+    boot_node(machine, data_directory)
     if is_restart:
         poll_until(lambda: machine.call_admin("node", "status")["is_ready"], "readiness")
         machine.record_event("restart", label="restart", start=start_time, end=time.time())

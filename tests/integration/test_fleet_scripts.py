@@ -74,7 +74,11 @@ def test_roll_and_rack_failure_give_a_merged_report(fleet, second_binary):
     fleet.run_on_hosts("mark", "--label", "burst", "--start-time", burst_time)
     # Every partition has a replica on node 3, the only one in its rack.
     fleet.run_on_hosts("mark", "--label", "none", "--start-time", burst_time, "--excluded-nodes", 3)
-    for command in ("finalize", "stop-load", "verify", "read", "collect"):
+    fleet.run_on_hosts("finalize")
+    # One host at a time, until the current control primary has been killed.
+    assert any("killed_node_id=" in fleet.run_on_hosts(
+        "crash-control", "--duration", 0.5, hosts=[host])[0].stdout for host in 3 * list(SERVERS))
+    for command in ("stop-load", "verify", "read", "collect"):
         fleet.run_on_hosts(command)
     fleet.run_script("list-windows")
     assert GENERATORS[0] in fleet.run_script("report", expected_status=1).stderr
