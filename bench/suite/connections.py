@@ -5,7 +5,7 @@ import multiprocessing
 import socket
 import struct
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from multiprocessing.connection import Connection
 
 from suite.cluster import NODE_IDS, TOPIC
