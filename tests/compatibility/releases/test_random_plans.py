@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.commands import VRLOG
 from release_binaries import RELEASES, get_binary, list_formats
 from release_cluster import PARTITION_COUNT
 
@@ -15,6 +16,8 @@ FIRST_SEED, LAST_SEED = map(int, os.environ.get("VRLOG_PLAN_SEEDS", "1-6").split
 STEP_COUNT = 8
 NODE_IDS = [1, 2, 3, 4]
 COMPACT_FORMAT = 3
+BUILDS = [{**release, "binary": get_binary(release["version"])} for release in RELEASES]
+BUILDS.append({**RELEASES[-1], "version": "checkout", "binary": VRLOG})
 
 
 class Plan:
@@ -22,12 +25,12 @@ class Plan:
 
     def __init__(self, seed, start_release):
         self.random = random.Random(seed)
-        release = self.random.choice(RELEASES[:-1])
+        release = self.random.choice(BUILDS[:2])
         self.releases = dict.fromkeys(NODE_IDS, release)
         self.version = release["max_format_version"]
         self.has_compact_records = False
         self.cluster = start_release(
-            get_binary(release["version"]), len(NODE_IDS), load_flags={"rate": 200},
+            release["binary"], len(NODE_IDS), load_flags={"rate": 200},
             shard_count=self.random.choice([1, 2]),
             entry_cache_size=self.random.choice(["64KiB", "2MiB"]),
             checkpoint_interval=self.random.choice(["1s", "60s"]))
@@ -49,21 +52,21 @@ class Plan:
         return min(release["max_format_version"] for release in self.releases.values())
 
     def choose_usable_release(self):
-        return self.random.choice([release for release in RELEASES
+        return self.random.choice([release for release in BUILDS
                                    if self.version in list_formats(release)])
 
     def roll_nodes(self, release, node_ids):
         if self.version in list_formats(release):
-            self.cluster.roll_nodes(get_binary(release["version"]), *node_ids)
+            self.cluster.roll_nodes(release["binary"], *node_ids)
             self.releases.update(dict.fromkeys(node_ids, release))
         else:
-            self.cluster.expect_refused_roll(get_binary(release["version"]), node_ids[0])
+            self.cluster.expect_refused_roll(release["binary"], node_ids[0])
 
     def roll_all_nodes(self):
         self.roll_nodes(self.choose_usable_release(), NODE_IDS)
 
     def roll_one_node(self):
-        self.roll_nodes(self.random.choice(RELEASES), [self.random.choice(NODE_IDS)])
+        self.roll_nodes(self.random.choice(BUILDS), [self.random.choice(NODE_IDS)])
 
     def change_format(self, command, version):
         """A fault may interrupt the first attempt."""
@@ -107,7 +110,7 @@ class Plan:
         node_id = self.random.choice(NODE_IDS)
         self.releases[node_id] = self.choose_usable_release()
         self.cluster.wipe_node(node_id)
-        self.cluster.start_nodes(node_id, binary=get_binary(self.releases[node_id]["version"]))
+        self.cluster.start_nodes(node_id, binary=self.releases[node_id]["binary"])
 
     def move_partition(self):
         self.cluster.move_partition(self.random.randrange(PARTITION_COUNT),
