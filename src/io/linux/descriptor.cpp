@@ -58,8 +58,8 @@ std::uint64_t raise_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised{.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
   if (::setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
-  // Once a process has a second thread, each doubling of its descriptor table waits for an RCU grace
-  // period, and blocks every thread that opens a descriptor for tens of milliseconds.
+  // Once a process has a second thread, each doubling of its descriptor table waits for an RCU
+  // grace period, and blocks every thread that opens a descriptor for tens of milliseconds.
   const auto last_number = static_cast<int>(std::min(limit.rlim_cur, kDescriptorTableSize) - 1);
   const Descriptor last_descriptor(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_number));
   return limit.rlim_cur;
