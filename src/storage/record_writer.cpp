@@ -1,6 +1,11 @@
 #include "storage/record_writer.h"
 
 namespace vrlog::storage {
+namespace {
+
+constexpr Duration kMaxBatchDelay = 2ms;
+
+}  // namespace
 
 RecordWriter::RecordWriter(io::EventLoop& loop, std::shared_ptr<RecordTable> table,
                            StorageStatistics& statistics, Function<void(const Error&)> on_error)
@@ -9,6 +14,7 @@ RecordWriter::RecordWriter(io::EventLoop& loop, std::shared_ptr<RecordTable> tab
       statistics_(statistics),
       on_error_(std::move(on_error)),
       durable_sequence_(table_->get_sequence()),
+      delay_timer_(loop.create_timer([this] { end_delay(); })),
       queue_(loop.create_disk_queue(io::DiskPriority::kAgreement)) {}
 
 void RecordWriter::write_slot(std::uint32_t index, SlotContent content, FormatVersion version,
@@ -18,6 +24,16 @@ void RecordWriter::write_slot(std::uint32_t index, SlotContent content, FormatVe
   schedule_batch();
 }
 
+void RecordWriter::delay_next_batch() {
+  if (!std::exchange(is_delayed_, true)) delay_timer_->start_timer(kMaxBatchDelay);
+}
+
+void RecordWriter::end_delay() {
+  if (!std::exchange(is_delayed_, false)) return;
+  delay_timer_->cancel_timer();
+  if (is_start_pending_) start_batch();
+}
+
 void RecordWriter::schedule_batch() {
   if (is_busy_ || !table_->has_staged_slots()) return;
   is_busy_ = true;
@@ -25,7 +41,8 @@ void RecordWriter::schedule_batch() {
 }
 
 void RecordWriter::start_batch() {
-  if (is_stopped_) return;
+  is_start_pending_ = is_delayed_;
+  if (is_stopped_ || is_delayed_) return;
   RecordBatch batch = table_->take_batch();
   queue_->submit_job(
       [batch = std::move(batch)](io::Disk&) { return batch.write_copies(); },

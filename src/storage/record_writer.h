@@ -15,6 +15,9 @@ class RecordWriter {
 
   // Completions run in call order, once all four copies hold this content or a later one.
   void write_slot(std::uint32_t index, SlotContent content, FormatVersion version, Task on_durable);
+  // Announces a write_slot that follows soon. No batch starts until end_delay or a short timeout.
+  void delay_next_batch();
+  void end_delay();
   // Starts no further batch and runs no further completion.
   void stop_writing() { is_stopped_ = true; }
 
@@ -34,6 +37,10 @@ class RecordWriter {
   std::uint64_t durable_sequence_;
   bool is_busy_ = false;
   bool is_stopped_ = false;
+  bool is_delayed_ = false;
+  // start_batch was called during the delay.
+  bool is_start_pending_ = false;
+  std::unique_ptr<io::Timer> delay_timer_;
   std::unique_ptr<io::DiskQueue> queue_;
   Lifetime lifetime_;
 };

@@ -100,6 +100,9 @@ void ShardStore::write_state(const format::DurableState& state, Task on_durable)
     submit_state(slot, state, std::move(on_durable));
     return;
   }
+  // The groups of a handover request their writes together. If the idle ones went first, the others
+  // would wait for that whole batch while their clients are stalled. See journal/view-change.md.
+  records_.delay_next_batch();
   waiting_states_.emplace(slot.live->last_sequence,
                           slot.live->lifetime.guard_callback(
                               [this, &slot, state, on_durable = std::move(on_durable)]() mutable {
@@ -252,6 +255,7 @@ void ShardStore::handle_wal_progress() {
   while (!waiting_states_.empty() && waiting_states_.begin()->first <= sequence) {
     waiting_states_.extract(waiting_states_.begin()).mapped()();
   }
+  if (waiting_states_.empty()) records_.end_delay();
   for (; !waiting_tasks_.empty() && waiting_tasks_.front().first <= wal_.get_durable_position();
        waiting_tasks_.pop_front()) {
     waiting_tasks_.front().second();

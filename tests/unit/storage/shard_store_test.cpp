@@ -31,6 +31,27 @@ TEST_F(ShardStoreTest, ViewChangesOfManyGroupsShareFourWrites) {
   verify_restart();
 }
 
+TEST_F(ShardStoreTest, ViewChangesOfIdleAndBusyGroupsShareOneBatch) {
+  create_groups(2);
+  const std::uint64_t batch_count = get_statistics().record_batch_count;
+  host->append_entry(make_group(1), 100);
+  host->advance_view(make_group(0));
+  host->advance_view(make_group(1));
+  wait_until_idle();
+  EXPECT_EQ(get_statistics().record_batch_count - batch_count, 1);
+  verify_restart();
+}
+
+TEST_F(ShardStoreTest, StateThatWaitsForADiscardedEntryBlocksNoOtherGroup) {
+  create_groups(2);
+  host->append_entry(make_group(1), 100);
+  host->advance_view(make_group(1));
+  host->remove_replica(make_group(1));
+  host->advance_view(make_group(0));
+  world.run_for(1s);
+  EXPECT_EQ(expected.at(make_group(0)).durable_view, View{1});
+}
+
 TEST_F(ShardStoreTest, StoresEntriesOfTheMaximumSizeAcrossTheEndOfTheRing) {
   options.storage.wal_size = (8 << 20) + io::kBlockSize;
   create_groups(1);
