@@ -43,6 +43,34 @@ working in the old view until the write completes. The backup's write of the fir
 its write of the record. With simulated writes of 0.8 ms a handover stalls for less than 2.4 ms and
 a reconfiguration for less than 1.6 ms; the scenario tests assert both.
 
+## Many groups at once
+
+On real disks a roll had a p99.9 of 16 ms against a target of 10, with peaks at the drain and at the return
+of the primaries. I first suspected that the preflight and the predecessor's exit took the node's two
+cores. In a scheduler trace of a roll, a shard waited for either only twice, for 4.6 and 3.6 ms.
+
+A log line for each batch of durable records showed the cause. A batch takes about 2 ms under load. A
+record waits for its group's WAL write, so the idle groups of a drain started a batch at once, and the busy
+ones waited 0.5 ms for the WAL and then for that whole batch. Each node split the groups differently. A
+group stops when the first node has written its view and resumes after the slowest, and the second batch
+also delayed the first half's `log_view`.
+
+A record that waits for the WAL now holds back the next batch for up to 2 ms (`cf1dabb`). The table gives
+the time from the old primary's stop until the new one serves, as the median of each of four alternating
+runs of six upgrades. Other work varied the disk's speed, so the ratio is the reliable column.
+
+| | Stall, ms | Stall over the run's median batch duration |
+|---|---|---|
+| Before | 5.1 to 10.2 | 3.29 to 3.68 |
+| After | 4.4 to 4.7 | 2.45 to 2.72 |
+
+The protocol's minimum is 2. Rejected without building:
+
+- Every record waits for the shard's last WAL write. A full WAL needs a record write to free space.
+- Writing two copies at a time. One power cut could then tear two of the four.
+- Sending StartView before the primary's `log_view` is durable. A restarted primary could lead the same
+  view with another log, and a rollback to 1.0.0 would remove any new guard against that.
+
 ## What failed
 
 - **A founding group changed its view at once.** The primary requested a view change while it had no
