@@ -10,9 +10,9 @@ from functools import partial
 from suite.cluster import NODE_IDS, TOPIC, Cluster
 from suite.command_cases import measure_commands
 from suite.connections import measure_connections, measure_stalled_consumers
-from suite.disruption_cases import (measure_backup_loss, measure_pause, measure_rack_loss,
-                                    measure_rebalance, measure_roll, measure_sigkill,
-                                    measure_sigterm)
+from suite.disruption_cases import (measure_backup_loss, measure_concurrent_roll, measure_pause,
+                                    measure_rack_loss, measure_rebalance, measure_roll,
+                                    measure_sigkill, measure_sigterm)
 from suite.experiment import (FLEET_LOAD, LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT,
                               Experiment, Measurement)
 from suite.lookup_cases import measure_metadata, measure_seek
@@ -296,6 +296,7 @@ CASES = {
     "sizes": Case(measure_record_sizes),
     "partitions": Case(measure_partition_counts),
     "roll": Case(measure_roll),
+    "concurrent-roll": Case(measure_concurrent_roll),
     "format-change": Case(measure_format_changes),
     "sigterm": Case(measure_sigterm),
     "sigkill": Case(measure_sigkill),

@@ -187,6 +187,12 @@ class VrlogCluster(Cluster):
     def list_partitions(self) -> Any:
         return json.loads(self.run_admin("topic", "describe", TOPIC, "--json"))["partitions"]
 
+    def list_led_views(self) -> list[tuple[float, str, int]]:
+        """Returns the Unix time, group and primary of each view that its primary started."""
+        return sorted((start_time, fields["group"], node_id) for node_id in self.node_ids
+                      for start_time, fields in self.read_log_events(node_id, "view_started")
+                      if fields["primary"] == str(node_id))
+
     def read_log_events(self, node_id: int, event: str) -> list[tuple[float, dict[str, str]]]:
         """Returns the Unix time and the fields of each line of the node's log with that event."""
         lines = (self.directory / f"node-{node_id}/node.log").read_text().splitlines()

@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -105,25 +106,27 @@ def copy_binary(experiment: Experiment) -> Path:
     return binary
 
 
-def upgrade_node(binary: Path, cluster: VrlogCluster, node_id: int) -> None:
-    """Returns when the node again leads every group that it has handed over."""
-    def list_led_groups() -> set[str]:
-        primaries = {fields["group"]: int(fields["primary"])
-                     for _, fields in cluster.read_log_events(node_id, "view_started")}
-        return {group for group, primary in primaries.items() if primary == node_id}
+def upgrade_nodes(binary: Path, cluster: VrlogCluster, *node_ids: int) -> None:
+    """Starts all upgrades at once, and returns when every group has its initial primary again."""
+    def have_primaries_returned() -> bool:
+        primaries = {group: node_id for _, group, node_id in cluster.list_led_views()}
+        return all(primaries.get(group) == node_id for group, node_id in initial_primaries.items())
 
     start_time = time.time()
-    cluster.run_dev(cluster.get_node_cpus(node_id), "roll", "--binary", binary, node_id)
-    expected_groups = {fields["group"] for event_time, fields
-                       in cluster.read_log_events(node_id, "handover_started")
-                       if event_time > start_time}
-    poll_until(lambda: list_led_groups() >= expected_groups,
-               f"the primaries of node {node_id} to return")
+    with ThreadPoolExecutor(len(node_ids)) as executor:
+        list(executor.map(lambda node_id: cluster.run_dev(
+            cluster.get_node_cpus(node_id), "roll", "--binary", binary, node_id), node_ids))
+    handovers = sorted(
+        (event_time, fields["group"], node_id) for node_id in node_ids
+        for event_time, fields in cluster.read_log_events(node_id, "handover_started")
+        if event_time > start_time)
+    initial_primaries = {group: node_id for _, group, node_id in reversed(handovers)}
+    poll_until(have_primaries_returned, f"the primaries of nodes {node_ids} to return")
 
 
 def roll_cluster(experiment: Experiment, cluster: VrlogCluster, binary: Path,
                  prefix: str = "") -> None:
-    report = disrupt_each_node(experiment, cluster, "upgrade", partial(upgrade_node, binary),
+    report = disrupt_each_node(experiment, cluster, "upgrade", partial(upgrade_nodes, binary),
                                SHORT_RECOVERY_S)
     record_impact(experiment, report, ROLL_LIMITS, prefix)
 
@@ -133,6 +136,18 @@ def measure_roll(experiment: Experiment) -> None:
     binary = copy_binary(experiment)
     with experiment.start_vrlog_cluster() as cluster:
         roll_cluster(experiment, cluster, binary)
+
+
+def measure_concurrent_roll(experiment: Experiment) -> None:
+    """The same upgrade, requested on all nodes at once and ordered by restart permits."""
+    binary = copy_binary(experiment)
+    with experiment.start_vrlog_cluster() as cluster:
+        report = run_events(experiment, cluster, {
+            "upgrade all nodes": partial(upgrade_nodes, binary, cluster, *NODE_IDS)
+        }, SHORT_RECOVERY_S)
+    record_impact(experiment, report, ROLL_LIMITS)
+    event, = report["events"]
+    experiment.record_value("duration, s", event["end_s"] - event["start_s"])
 
 
 def measure_restarts(experiment: Experiment, stop_command: str, max_stall_ms: float) -> None:

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 
 from compatibility.kafka.kafka_clients import Driver, build_driver
 from suite.cluster import NODE_IDS
-from suite.disruption_cases import PEAK_LOAD, copy_binary, upgrade_node
+from suite.disruption_cases import PEAK_LOAD, copy_binary, upgrade_nodes
 from suite.experiment import Experiment
 from suite.processes import BenchmarkError, poll_until
 
@@ -73,7 +73,7 @@ def measure_client_roll(experiment: Experiment) -> None:
         time.sleep(experiment.duration_s)
         phase_times.append(time.monotonic())
         for node_id in NODE_IDS:
-            upgrade_node(binary, cluster, node_id)
+            upgrade_nodes(binary, cluster, node_id)
         phase_times.append(time.monotonic())
 
     binary = copy_binary(experiment)

@@ -11,7 +11,7 @@ from faults import network
 from faults.namespaces import enter_network_namespace
 from harness.cluster import Cluster
 from suite.cluster import CONTROL_GROUP, NODE_IDS, TOPIC, VrlogCluster
-from suite.disruption_cases import PEAK_LOAD, copy_binary, upgrade_node
+from suite.disruption_cases import PEAK_LOAD, copy_binary, upgrade_nodes
 from suite.experiment import LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT, Experiment
 from suite.processes import capture_output, pin_command, poll_until
 from suite.storage_cases import move_to_loop_disk
@@ -21,11 +21,9 @@ SILENT_FAILURE_MAX_MS = 750
 
 
 def list_views(cluster: VrlogCluster) -> list[tuple[float, int, int]]:
-    """Returns the Unix time, partition and primary of each view that its primary started."""
-    return sorted((start_time, int(fields["group"].split("-")[1]), node_id)
-                  for node_id in cluster.node_ids
-                  for start_time, fields in cluster.read_log_events(node_id, "view_started")
-                  if fields["primary"] == str(node_id) and fields["group"] != CONTROL_GROUP)
+    """Like list_led_views, with partition indexes and without the control group."""
+    return [(start_time, int(group.split("-")[1]), primary)
+            for start_time, group, primary in cluster.list_led_views() if group != CONTROL_GROUP]
 
 
 def list_led_groups(cluster: VrlogCluster, node_id: int) -> set[int]:
@@ -99,7 +97,7 @@ def measure_silent_failures(experiment: Experiment) -> None:
 def measure_slot(experiment: Experiment) -> None:
     """One node's upgrade, from its drain until its primaries have returned."""
     def time_upgrade(node_id: int, label: str) -> None:
-        upgrade_node(binary, cluster, node_id)
+        upgrade_nodes(binary, cluster, node_id)
         end_time = time.time()
         drain_time, = (step_time for step_time, fields
                        in cluster.read_log_events(node_id, "upgrade_progress")
