@@ -8,7 +8,8 @@ namespace vrlog {
 namespace {
 
 constexpr Offset kEndOffset{16};
-constexpr std::size_t kIndexInterval = 200;
+// Small enough that the compact segment has an index file too.
+constexpr std::size_t kIndexInterval = 50;
 
 Buffer make_batches() {
   const partition::Record record{.value = "value"};
