@@ -30,6 +30,8 @@ The fourth was also reproduced with releases 1.0 and 1.1.
   it 0 of 3. A crash during finalize can skip the purge; a clean restart then moves the WAL's tail.
 - A revert right after its obstacle was removed saw the primary's previous report. The command now tries
   once more after 2 s.
+- That second attempt derived its target anew. On two cores, an unfinished revert completed between the
+  attempts, and the command aimed one version too low. It now fixes the target first.
 
 ## Measurements
 

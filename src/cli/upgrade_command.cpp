@@ -1,5 +1,4 @@
 #include <set>
-
 #include <thread>
 
 #include "cli/admin_command.h"
@@ -75,13 +74,27 @@ void print_status(const Json& status) {
   }
 }
 
-// Primaries report periodically, so a refusal can name a feature whose use has just ended.
 Result<Json> call_revert(AdminCall& call) {
-  constexpr Duration kReportDelay = 2s;
+  // An unfinished revert can complete between two calls, which would lower the default version.
+  if (!call.request.contains("format_version") && !call.request.contains("topics")) {
+    const Json status = TRY(call.client.call_operation("upgrade.status"));
+    const int floor = status.at("format_floor");
+    if (status.at("has_control_quorum") && floor > format::kFormat1.value)
+      call.request["format_version"] = floor - 1;
+  }
   Result<Json> result = call_until_complete(call);
   if (result || result.error().code != ErrorCode::kFailedPrecondition) return result;
-  std::this_thread::sleep_for(kReportDelay);
-  return call_until_complete(call);
+  // Primaries report periodically, so a refusal can name a feature whose use has just ended.
+  std::this_thread::sleep_for(2s);
+  result = call_until_complete(call);
+  if (result || !call.request.contains("format_version")) return result;
+  const Result<Json> status = call.client.call_operation("upgrade.status");
+  if (status && status->at("is_format_change_pending")) {
+    result.error().message += fmt::format(
+        ". A format change is unfinished, so repeat this command with --format-version={}",
+        format_value(call.request.at("format_version")));
+  }
+  return result;
 }
 
 void print_format_change(const Json& result) {

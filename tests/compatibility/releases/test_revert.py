@@ -1,5 +1,7 @@
 """`vrlog upgrade revert`, followed by a rollback to the binary that lacks the format."""
 
+import re
+
 import pytest
 
 from release_cluster import REFUSED, RELEASE_1_0, RELEASE_1_1, RELEASE_1_2
@@ -23,7 +25,8 @@ def test_release_1_0_serves_what_format_2_wrote(start_release):
     reason = cluster.expect_refused_change("revert")
     assert "lines" in reason and "DeleteRecords" in reason and "offset=3" in reason
     cluster.delete_records("lines", 3)
-    cluster.change_format("revert", 1)
+    # A revert that preceded the primary's report of the deletion has begun, and now completes.
+    cluster.change_format("revert", 1, *re.findall(r"--format-version=1", reason))
     assert "1.0.0" in cluster.get_upgrade_status()["rollback_releases"]
 
     # The peers of this refill still cache entries of format 2.
