@@ -56,6 +56,32 @@ The soak also showed three defects of the harness: a deleted filler file came ba
 remount returned the shut-down file system, probably because another mount namespace held it; and a node
 with a failed disk was expected to exit although it had nothing to write.
 
+## Defects in formats 2 and 3
+
+A second reading, of the patches of releases 1.1.0 and 1.2.0, found five more before those were cut.
+
+**6. An abandoned DeleteRecords deleted later records.** Offset -1 means the high watermark, and the primary
+resolved it at each execution, although the router treats the request as safe to repeat and reorder. A request
+that had waited in a paused or cut-off node emptied the partition after its client had deleted elsewhere and
+appended again. The receiving node now resolves the offset, checks that the client is still connected, and sends
+a fixed offset. No history contained DeleteRecords, so no test could have seen it. The soak now sends them and
+abandons them after 0.5 s. On the unfixed code it failed in its first run, of 8 minutes, and so did both variants of
+`test_abandoned_deletion_spares_later_records`.
+
+The other four were fixed from the reading, without a reproduction of the original behaviour.
+
+| Defect | Fix |
+|---|---|
+| 7. A 1.0.0 primary answers "not executed" to DeleteRecords, and the router would resubmit it without end. | The receiving node refuses it while the format floor is 1. The topic's version was the first proposal, but would also refuse the deletion that unblocks a partly finished revert. |
+| 8. Salvage copied records that were deleted inside a batch. | It starts at the low watermark. |
+| 9. A missing layout 1 file is repaired into its compact predecessor. The replica then sent those records as compact, which a 1.0.0 learner refuses. | A chunk takes its layout from the replicated state. That replica's own disk is still refused by 1.0.0; this was reproduced, and is a documented limit. |
+| 10. A second revert could leave a group two formats above its topic, with a blocker that it never reported. | A group steps down one format at a time. |
+
+Suspicions that tests of the releases did not confirm: 4,000 batches with every codec, null and empty fields,
+and extreme timestamps and producer IDs came back byte for byte through layout changes, damage and a rollback.
+Finalize, revert and DeleteRecords work on full disks. A node that is down during two reverts and the deletion
+of its compact records converts and runs 1.0.0.
+
 ## Tests that were changed after a failure
 
 | Change | Finding |
@@ -74,6 +100,7 @@ with a failed disk was expected to exit although it had nothing to write.
 | The limit on buffered input rose from 128 to 138 MiB | Right: it follows from the budget, two completing requests and one read a connection. The cap on address space is unchanged. |
 | The test of defect 1 frees two disks, not one | Follows the fix of defect 4, after which one disk with space accepts no append. |
 | The ListOffsets client sends two queries instead of calling `get_watermark_offsets` | The checks are unchanged; see the soak of seed 6 below. |
+| The revert to format 1 is repeated with `--format-version=1` if its refusal says so | As strict: it follows the fix of a defect in the command, and still requires format 1. |
 
 ## Soak runs
 
