@@ -52,8 +52,8 @@ def start_monitor(machine: Machine) -> None:
 def monitor_usage(machine: Machine) -> None:
     """Sample CPU time and memory each second. `start` runs this in the background."""
     while machine.work_directory.exists():
-        user, nice, system, _, _, interrupt, soft_interrupt = map(
-            int, Path("/proc/stat").read_text().split()[1:8])
+        user, nice, system, _, _, interrupt, soft_interrupt, steal = map(
+            int, Path("/proc/stat").read_text().split()[1:9])
         busy_ticks = user + nice + system + interrupt + soft_interrupt
         if pid := find_process(machine, "node" if machine.is_server else "load"):
             # The process may exit between two reads.
@@ -61,5 +61,6 @@ def monitor_usage(machine: Machine) -> None:
                 append_json_line(machine.work_directory / "usage.jsonl", {
                     "time": round(time.time(), 3), "pid": pid, "process_s": read_cpu_seconds(pid),
                     "machine_s": busy_ticks / os.sysconf("SC_CLK_TCK"),
+                    "stolen_s": steal / os.sysconf("SC_CLK_TCK"),
                     "resident_mib": round(read_peak_resident_mib(pid))})
         time.sleep(1)

@@ -5,6 +5,7 @@ import json
 import math
 from pathlib import Path
 
+from matplotlib import rc_context
 from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, StrMethodFormatter
 
@@ -37,7 +38,8 @@ def draw_timeline(directory: Path) -> None:
     rate_axes.yaxis.set_major_formatter(EngFormatter())
     for axes in (latency_axes, rate_axes):
         axes.grid(alpha=0.3)
-    figure.savefig(directory / "timeline.svg")
+    with rc_context({"svg.fonttype": "none"}):
+        figure.savefig(directory / "timeline.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":

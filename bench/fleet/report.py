@@ -86,15 +86,15 @@ def summarize_appends(summaries: list[Any]) -> dict[str, Any]:
 
 
 def summarize_usage(results: list[Any], start: float, end: float) -> dict[str, Any]:
-    """Returns the cores that the process, and its whole machine, used from start to end."""
+    """Returns the cores that the process and its machine used, and that the hypervisor stole."""
     cores = defaultdict(list)
     for result in results:
         pairs = [(first, second) for first, second in pairwise(result["usage"])
                  if start <= first["time"] and second["time"] <= end
                  and first["pid"] == second["pid"]]
         totals = {key: sum(second[key] - first[key] for first, second in pairs)
-                  for key in ("time", "process_s", "machine_s")}
-        for name in ("process", "machine") if pairs else ():
+                  for key in ("time", "process_s", "machine_s", "stolen_s")}
+        for name in ("process", "machine", "stolen") if pairs else ():
             cores[f"{name}_cores"].append(totals[f"{name}_s"] / totals["time"])
     return {name: {"mean": round(statistics.mean(values), 3), "max": round(max(values), 3)}
             for name, values in cores.items()}
