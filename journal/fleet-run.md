@@ -14,7 +14,7 @@ appends. The cost: no client sees a topic of 1,200 partitions.
 ## Hitting a view change
 
 A view change takes 10 to 50 ms, which a power switch cannot hit. Each node is instead stopped with SIGSTOP
-when its log shows one starting, and loses power afterwards. That interrupted 16 view changes on 12 nodes.
+when its log shows one starting, and loses power afterwards. That interrupted 36 view changes on 25 nodes.
 Peers get no connection reset, so they wait for the 500 ms timeout.
 
 ## The first roll measured the generator
@@ -39,23 +39,57 @@ With TLS, a seed's shard used 90% to 96% of a core and held about 900 connection
 their 2 s timeout. Twelve nodes had only delayed `init`, to 6.7 s on one core. The run started the seeds
 first. The remedy is one query in flight for each seed, over the connection that already exists.
 
-## Open: stalls in the roll of 60 servers
+## Stalls in the first roll of 60 servers
 
-The fleet's one-second p99 rose from 60 ms to more than 1 s for six seconds, although no view change took
-more than 150 ms. It began when the control primary moved, and most nodes needed 400 to 500 ms for a new
-session. Producers then left silent brokers and reconnected. The hypothesis is that TLS handshakes, which
-are not limited in an iteration of the event loop, delay the shard's appends, and that the reconnections
-sustain this. It is untested, and the first handover of that roll did no harm. If it holds, 600 nodes make
-it ten times worse; running one handshake step in an iteration is the next experiment.
+The affected partitions' p99 was 1,245 ms, although no view change took more than 150 ms. It began when the
+control primary moved and every node connected to its successor. TLS handshakes ran on the shard's thread, and
+the machines' OpenSSL configuration prefers P-384, which takes 4.5 ms on each side. Producers then left silent
+brokers, and their reconnections sustained the stall. Four changes went in together, so the gain of each is
+unknown:
 
-## Runs without a result
+- Handshake steps run on worker threads (`82148ab`).
+- Nodes keep standby connections to all control nodes (`5f5e28b`).
+- The control primary bounds permit polls and broadcasts (`e6a83bd`).
+- The generator's producers wait 1 s instead of 200 ms for a former leader (`e9cfd33`). Stock clients wait
+  longer still. This one is a change of the workload, and it lengthens the client stall after a power cut.
 
-A second run with 16 replicas a node was to measure a control failover, bursts of clients, a rebalance
-and a power cut of about 190 replicas. It ended before the power cut, and its histories were not collected.
-Only the commands' own output remains, all at 150,000 appends/s:
+Two rehearsals followed, whose raw files were lost. 60 servers rolled in 7.3 s with an affected p99 of 83 ms,
+a longest stall of 145 ms and no failed append. 250 servers initialized in 1.5 s, and after 199 replicas lost
+power, new views formed within 607 ms and the history was clean.
 
-| Operation | Outcome |
+## A quadratic step, found by reading
+
+Each `node upgrade` fetched `cluster.status` from the control primary to choose peers for its preflight, and
+all of them chose the lowest node ID of the other build. 600 nodes would have caused 600 answers of 600 entries,
+and up to 600 handshakes at one node. Since `c0972c7` a node uses its own metadata and prefers connected peers.
+The old code never ran at that size, so the gain is not measured.
+
+## The run on 600 servers
+
+It ran once, with no step repeated. Above 256 machines the test network delays the first packet on an idle link,
+so each machine sent one byte every 10 s to the hosts of its partitions.
+
+| Expectation | Result |
 |---|---|
-| 4,004 new clients at once (TLS, SCRAM, Metadata) | All answered within 2.5 s. |
-| 40,012 | About half lost their connection. The others took 9 to 12 s in Python clients, so the 10 s `authentication_timeout` is the likely cause. |
-| Decommission of 5 nodes; rebalance onto 5 empty ones | About 2 s; about 5 s |
+| The generator's one producer thread limits the rate. | Wrong. On 12 servers, two threads gave 300,000 against 288,000 appends/s, and a p99 of 197 against 79 ms at 3x. |
+| The steady p99 misses twice the roofline because of vrlog. | A bare round trip between loaded servers has a p99 of 23.5 ms, against 6.3 ms when idle; an append needs two and takes 32.5 ms. A node uses 0.32 cores, the rest of its machine 0.90, and the hypervisor steals 0.24. Only fewer packets would help. |
+| An unpaced roll hurts more than a paced one. | Not at p99: 43 ms for 300 nodes at once, 53 ms for one rack every 3 s. Only the paced one restarted control nodes. |
+| The 5 s p99 of unaffected partitions on 60 servers came from the power cut, or from forwarding. | Neither. It began 9 s earlier, on the two partitions of one node that was not being rolled. An unrelated process on that machine overslept by 50 to 100 ms each second. |
+
+## Open: the control primary's machine
+
+The p99.9 of the roll grew from 95 ms on 60 servers to 533 ms on 600. The median stall of an affected partition
+was 31 ms, and 9 of 2,795 exceeded 200 ms. Slow seconds recurred on the same four topics. The results do not map
+topics to nodes, but the control primary led two partitions, and its machine had no idle time:
+
+| Cores of 2 | vrlog | Whole machine | Stolen |
+|---|---|---|---|
+| No load | 0.09 | 0.6 to 0.7 | 0.05 |
+| Steady | 0.28 | 1.3 | 0.25 |
+| Unpaced rollback | 0.4 to 0.7 | 1.3 to 1.5 | 0.35 to 0.5 |
+
+A series of changes costs up to 5,000 sends a second, which is cheap on loopback and expensive in this tunnel.
+The control role also moved five times, because the control nodes were in the first five racks and each handed
+over to the next one to be rolled. Three remedies are untested, since only a second full-size run could show
+their effect: a longer broadcast interval, no data primaries on the control primary, and a handover that
+prefers a node that has already been upgraded.
