@@ -72,8 +72,8 @@ so each machine sent one byte every 10 s to the hosts of its partitions.
 | Expectation | Result |
 |---|---|
 | The generator's one producer thread limits the rate. | Wrong. On 12 servers, two threads gave 300,000 against 288,000 appends/s, and a p99 of 197 against 79 ms at 3x. |
-| The steady p99 misses twice the roofline because of vrlog. | A bare round trip between loaded servers has a p99 of 23.5 ms, against 6.3 ms when idle; an append needs two and takes 32.5 ms. A node uses 0.32 cores, the rest of its machine 0.90, and the hypervisor steals 0.24. Only fewer packets would help. |
-| An unpaced roll hurts more than a paced one. | Not at p99: 43 ms for 300 nodes at once, 53 ms for one rack every 3 s. Only the paced one restarted control nodes. |
+| The steady p99 misses twice the roofline because of vrlog. | A bare round trip between loaded servers has a p99 of 23.5 ms, against 6.3 ms when idle; an append needs two and takes 32.5 ms. A node uses 0.32 cores, the rest of its machine 0.90, and the hypervisor steals 0.24. |
+| An unpaced roll hurts more than a paced one. | Not at p99: 43 ms for 300 nodes at once, 53 ms for one rack every 3 s. Only the paced one restarted the control primary. |
 | The 5 s p99 of unaffected partitions on 60 servers came from the power cut, or from forwarding. | Neither. It began 9 s earlier, on the two partitions of one node that was not being rolled. An unrelated process on that machine overslept by 50 to 100 ms each second. |
 
 ## Open: the control primary's machine
