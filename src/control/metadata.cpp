@@ -30,15 +30,14 @@ Result<> validate_delta(const ClusterMetadata& base, const MetadataDelta& delta)
   return {};
 }
 
-void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta) {
-  std::map<TopicId, Topic*> copies;
+void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta,
+                         ClusterMetadata::TopicCopies& copies) {
   const auto get_mutable_topic = [&](TopicId id) -> Topic& {
-    Topic*& copy = copies[id];
-    if (copy == nullptr) {
-      std::shared_ptr<const Topic>& shared = metadata.topics[id];
-      auto owner = shared ? std::make_shared<Topic>(*shared) : std::make_shared<Topic>();
-      copy = owner.get();
-      shared = std::move(owner);
+    std::shared_ptr<Topic>& copy = copies[id];
+    std::shared_ptr<const Topic>& shared = metadata.topics[id];
+    if (!shared || shared != copy) {
+      copy = shared ? std::make_shared<Topic>(*shared) : std::make_shared<Topic>();
+      shared = copy;
     }
     return *copy;
   };
@@ -102,6 +101,11 @@ std::size_t ClusterMetadata::get_max_command_size() const {
 }
 
 Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta) {
+  TopicCopies copies;
+  return apply_delta(delta, copies);
+}
+
+Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta, TopicCopies& copies) {
   if (delta.cluster_id) {
     TRY(validate_delta(ClusterMetadata{}, delta));
     *this = ClusterMetadata{.cluster_id = *delta.cluster_id};
@@ -118,7 +122,7 @@ Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta) {
   if (delta.roll) roll = *delta.roll;
   if (delta.rebalance) rebalance = *delta.rebalance;
   for (const NodeInfo& node : delta.nodes) nodes[node.id] = std::make_shared<const NodeInfo>(node);
-  apply_topic_changes(*this, delta);
+  apply_topic_changes(*this, delta, copies);
   for (const auto& [name, user] : delta.users) {
     if (user) {
       users[name] = std::make_shared<const User>(*user);

@@ -55,6 +55,10 @@ struct ClusterMetadata {
 
   // delta is a snapshot or has the next version. An error leaves the metadata unchanged.
   Result<> apply_delta(const MetadataDelta& delta);
+  // Copies each topic only once in a series of calls with the same copies, and then changes it in
+  // place. The metadata must not be copied during the series.
+  using TopicCopies = std::map<TopicId, std::shared_ptr<Topic>>;
+  Result<> apply_delta(const MetadataDelta& delta, TopicCopies& copies);
   MetadataDelta make_snapshot() const;
 };
 

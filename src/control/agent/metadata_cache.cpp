@@ -36,6 +36,7 @@ ClusterId MetadataCache::get_cluster_id() const {
 }
 
 Result<> MetadataCache::apply_deltas(const std::vector<MetadataDelta>& deltas) {
+  ClusterMetadata::TopicCopies copies;
   for (const MetadataDelta& delta : deltas) {
     if (delta.version <= latest_.version) continue;
     if (delta.cluster_id && get_cluster_id() != ClusterId{} &&
@@ -45,7 +46,7 @@ Result<> MetadataCache::apply_deltas(const std::vector<MetadataDelta>& deltas) {
                         *delta.cluster_id, get_cluster_id());
     }
     is_write_required_ = is_write_required_ || must_write_first(delta);
-    TRY(latest_.apply_delta(delta));
+    TRY(latest_.apply_delta(delta, copies));
     if (!delta.topics.empty()) topics_version_ = delta.version;
     ++(delta.cluster_id ? context_.statistics.snapshot_count : context_.statistics.delta_count);
   }
