@@ -146,7 +146,7 @@ struct FoundRequest {
 struct AdminRequest {
   std::string operation;
   std::string arguments_json;
-  // The operation does not run if it changes a topic or user that may have changed after this.
+  // The operation does not run if its topic, user or node may have changed after this.
   MetadataVersion base_version;
 
   static void visit_fields(auto& self, auto& field) {

@@ -97,6 +97,14 @@ class ClusterVerifier::GroupComparison {
   void checksum_records() {
     if (position_ >= *end_) return finish_comparison({});
     call_members(ChecksumRecords{.range = {position_, *end_}, .max_size = kBytesPerCall},
+                 &GroupComparison::align_checksums);
+  }
+
+  // A member stops after the read that exceeds max_size, and damage can shorten its reads.
+  void align_checksums(const std::vector<ChecksumRecords::Reply>& replies) {
+    const auto [shortest, longest] = std::ranges::minmax(replies, {}, &ChecksumRecords::Reply::end);
+    if (shortest.end == longest.end) return compare_checksums(replies);
+    call_members(ChecksumRecords{.range = {position_, shortest.end}, .max_size = UINT64_MAX},
                  &GroupComparison::compare_checksums);
   }
 

@@ -187,3 +187,16 @@ def test_wiped_majority_founds_nothing(start_fault_cluster):
     for node_id in cluster.node_ids:
         assert append_record(cluster, node_id) != 0
     assert not cluster.call_node(3, "cluster.status")["has_control_quorum"]
+
+
+def test_verify_reports_no_difference_where_damage_ends_a_read(start_fault_cluster):
+    """Members checksum whole reads until they pass 16 MiB, and damage shortens a read."""
+    cluster = start_fault_cluster(partition_count=1, config={"segment.bytes": "64MiB"},
+                                  scrub_interval="1d")
+    for index in range(220):
+        assert append_record(cluster, 1, b"value %d;" % index + bytes(100_000)) == 0
+    with node_faults.stop_nodes(cluster, [3]):
+        path, = cluster.get_data_directory(3).glob(damage.SEGMENTS)
+        damage.overwrite_bytes(path, path.read_bytes().index(b"value 169;"), b"damage")
+    cluster.wait_until_recovered()
+    cluster.run_admin("cluster", "verify")

@@ -63,11 +63,13 @@ bool is_read_operation(std::string_view name) {
   return operation && operation->kind == kRead;
 }
 
-std::optional<std::string> find_changed_name(std::string_view name,
-                                             const std::string& arguments_json) {
+std::optional<ChangeSubject> find_change_subject(std::string_view name,
+                                                 const std::string& arguments_json) {
   const Result<Json> json = parse_json(arguments_json);
-  if (is_read_operation(name) || !json || !json->contains("name")) return std::nullopt;
-  return serialize_json(json->at("name"));
+  if (is_read_operation(name) || !json) return std::nullopt;
+  if (json->contains("name")) return serialize_json(json->at("name"));
+  if (!json->contains("node_id") || !json->at("node_id").is_number_unsigned()) return std::nullopt;
+  return NodeId{json->at("node_id").get<std::uint32_t>()};
 }
 
 Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments) {

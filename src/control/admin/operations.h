@@ -2,6 +2,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include <variant>
+
 #include "control/policy/cluster_view.h"
 
 // The control operations of docs/admin-api.md, except cluster.init.
@@ -17,9 +19,11 @@ enum class OperationKind : std::uint8_t {
 
 bool is_read_operation(std::string_view name);
 
-// Returns the name of the topic or user that the operation changes, if it has one.
-std::optional<std::string> find_changed_name(std::string_view name,
-                                             const std::string& arguments_json);
+// The name of a topic or user, or a node.
+using ChangeSubject = std::variant<std::string, NodeId>;
+
+std::optional<ChangeSubject> find_change_subject(std::string_view name,
+                                                 const std::string& arguments_json);
 
 // Checks the name of the operation and those of its arguments.
 Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments);

@@ -65,15 +65,16 @@ void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)
     return;
   }
   const MetadataVersion old_version = view_.get_metadata().version;
-  const auto name = find_changed_name(request.operation, request.arguments_json);
-  if (name && change_fence_.has_changed_since(*name, request.base_version)) {
+  const auto subject = find_change_subject(request.operation, request.arguments_json);
+  if (subject &&
+      change_fence_.has_changed_since(view_.get_metadata(), *subject, request.base_version)) {
     return finish_admin(AdminReply{.version = old_version, .is_outdated = true}, 0,
                         std::move(on_reply));
   }
   const Result<std::string> result =
       run_operation(view_, request.operation, request.arguments_json);
   const MetadataVersion version = view_.get_metadata().version;
-  if (name && version != old_version) change_fence_.record_change(*name, version);
+  if (subject && version != old_version) change_fence_.record_change(*subject, version);
   if (version != old_version)
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
   finish_admin(make_admin_reply(result), version - old_version, std::move(on_reply));

@@ -1,6 +1,7 @@
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
 #include "control/primary/admission.h"
+#include "control/primary/change_fence.h"
 #include "model_cluster.h"
 
 namespace vrlog::control {
@@ -52,6 +53,23 @@ TEST(Permits, EndOnlyWhenTheNextProcessIsInSync) {
   cluster.report_groups();
   advance_roll(cluster.view);
   EXPECT_EQ(request_permit(cluster, 2)["state"], "granted");
+}
+
+TEST(Permits, DelayedRequestsApplyToNoLaterProcessOrPermit) {
+  ModelCluster cluster(3, 3);
+  const ClusterMetadata& metadata = cluster.get_metadata();
+  ChangeFence fence(metadata.version);
+  const auto is_outdated = [&](const char* operation, int node, MetadataVersion base_version) {
+    const auto subject = find_change_subject(operation, Json{{"node_id", node}}.dump());
+    return subject && fence.has_changed_since(metadata, *subject, base_version);
+  };
+  const MetadataVersion predecessor_version = metadata.version;
+  cluster.start_node(1, "new");
+  EXPECT_TRUE(is_outdated("permit.request", 1, predecessor_version));
+  EXPECT_FALSE(is_outdated("permit.request", 2, predecessor_version));
+  EXPECT_FALSE(is_outdated("permit.release", 1, metadata.version));
+  fence.record_change(NodeId{1}, metadata.version + 1);
+  EXPECT_TRUE(is_outdated("permit.release", 1, metadata.version));
 }
 
 TEST(Permits, ExpireIfTheNodeNeverRestartsUnlessItIsDrained) {
