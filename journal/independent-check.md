@@ -82,6 +82,21 @@ and extreme timestamps and producer IDs came back byte for byte through layout c
 Finalize, revert and DeleteRecords work on full disks. A node that is down during two reverts and the deletion
 of its compact records converts and runs 1.0.0.
 
+## Defects that soaks of mixed releases found
+
+Both are in releases 1.0.0 to 1.2.0, and are fixed in 1.2.1.
+
+**11. `cluster verify` reported different records that were equal.** Each member checksums whole reads until it
+has passed 16 MiB. A read that stopped at damage moved one member's end offset, and the comparison took that for a
+difference. A partition of the soak passes 16 MiB only after about 35 minutes, so no shorter run could fail. The
+verifier now asks again, up to the lowest end.
+
+**12. A roll stalled on a permit that nobody could release.** A partition delayed a `permit.request`. Its
+repetition was granted, the node restarted, and the original arrived 15 ms after the new process had registered. That
+process got a permit of its own, which ends only with a restart or after 5 minutes. Sending the process ID with the
+request would be refused by older primaries. The fence that protects topics and users from abandoned requests now
+covers nodes, which needs no new field. It also keeps a delayed release from ending a later permit.
+
 ## Tests that were changed after a failure
 
 | Change | Finding |
@@ -101,6 +116,8 @@ of its compact records converts and runs 1.0.0.
 | The test of defect 1 frees two disks, not one | Follows the fix of defect 4, after which one disk with space accepts no append. |
 | The ListOffsets client sends two queries instead of calling `get_watermark_offsets` | The checks are unchanged; see the soak of seed 6 below. |
 | The revert to format 1 is repeated with `--format-version=1` if its refusal says so | As strict: it follows the fix of a defect in the command, and still requires format 1. |
+| The soak sends `cluster verify` to the node that runs the current build | The older releases keep defect 11. All replicas are still compared. |
+| With older releases, the soak ends a permit that has lasted 30 s | They keep defect 12. The report counts each case as `stuck_permit`, and a run without them has no such step. |
 
 ## Soak runs
 

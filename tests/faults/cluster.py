@@ -71,6 +71,13 @@ class FaultCluster(Cluster):
         with ThreadPoolExecutor(len(node_ids)) as executor:
             list(executor.map(self.start_node, node_ids))
 
+    def verify_replicas(self) -> None:
+        """Asks the last node, which runs the current build in a cluster of mixed releases.
+
+        Before 1.2.1, the comparing node could report a damaged segment as different records.
+        """
+        self.run_admin("cluster", "verify", node_id=self.node_ids[-1])
+
     def is_recovered(self) -> bool:
         for node_id in self.node_ids:
             assert self.is_running(node_id), f"node {node_id}: {self.read_log(node_id)[-2000:]}"

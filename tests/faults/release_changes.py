@@ -3,6 +3,7 @@
 import json
 import random
 import re
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
@@ -12,6 +13,7 @@ from faults.cluster import FaultCluster
 from faults.record_deletions import RecordDeleter
 from harness.commands import CommandResult, run_command, wait_until
 
+STUCK_PERMIT_SECONDS = 30
 BLOCKER_PATTERN = re.compile(r"/(\d+) uses DeleteRecords inside a batch.* offset=(\d+)")
 
 
@@ -125,8 +127,25 @@ class ReleaseChanger:
         with ThreadPoolExecutor(1) as executor:
             attempt = executor.submit(run_step, None)
             self.inject_faults(undisturbed_ids)
+            if self.first_format < self.last_format:
+                self.end_stuck_permits(attempt.done)
             if attempt.result().returncode != 0:
                 self.log_step("interrupted_command", attempt.result().stderr.strip())
         self.cluster.wait_until_recovered()
         run_step(0)
         self.cluster.wait_until_recovered()
+
+    def end_stuck_permits(self, is_command_done: Callable[[], bool]) -> None:
+        """A control primary before 1.2.1 can grant a delayed request to the node's next process."""
+        start_times: dict[int, float] = {}
+        while True:
+            is_done, now = is_command_done(), time.monotonic()
+            holder_ids = self.cluster.query_admin("upgrade", "status")["permit_holders"]
+            if is_done and not holder_ids:
+                return
+            start_times = {node_id: start_times.get(node_id, now) for node_id in holder_ids}
+            for node_id, start_time in start_times.items():
+                if now - start_time > STUCK_PERMIT_SECONDS:
+                    self.log_step("stuck_permit", node_id)
+                    self.cluster.run_admin("node", "undrain", node_id)
+            time.sleep(0.2)

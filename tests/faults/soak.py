@@ -183,7 +183,7 @@ def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
                 injector.run_round(progress)
                 cluster.wait_until_recovered()
                 workload.wait_for_progress()
-                cluster.run_admin("cluster", "verify")
+                cluster.verify_replicas()
                 injector.topics.check_topics()
                 samples.append(resources.measure_process(cluster.get_pid(MEASURED_NODE_ID)))
                 samples[-1]["descriptor_count"] -= len(idle[MEASURED_NODE_ID].sockets)

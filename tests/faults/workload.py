@@ -104,7 +104,7 @@ class Workload:
         self.process.communicate()
         assert self.process.returncode == 0, self.log_path.read_text()[-4000:]
         self.check_history()
-        self.cluster.run_admin("cluster", "verify")
+        self.cluster.verify_replicas()
 
     def count_events(self) -> Counter[str]:
         return Counter(
