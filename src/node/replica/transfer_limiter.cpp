@@ -3,7 +3,9 @@
 namespace vrlog::node {
 namespace {
 
-constexpr std::size_t kMaxPermitCount = 4;
+constexpr std::size_t kBasePermitCount = 4;
+// Thousands of transfers have small chunks, and each step takes a long event-loop iteration.
+constexpr std::size_t kWaitersPerExtraPermit = 128;
 
 }  // namespace
 
@@ -15,7 +17,7 @@ TransferLimiter::TransferLimiter(io::EventLoop& loop, std::uint64_t bytes_per_se
     : loop_(loop),
       bytes_per_second_(bytes_per_second),
       next_grant_time_(loop.get_monotonic_time()),
-      timer_(loop.create_timer([this] { grant_permit(); })) {}
+      timer_(loop.create_timer([this] { grant_due_permits(); })) {}
 
 void TransferLimiter::acquire_permit(Function<void(Permit)> on_acquired) {
   waiters_.push_back(std::move(on_acquired));
@@ -30,11 +32,25 @@ void TransferLimiter::charge_bytes(std::size_t size) {
   schedule_grant();
 }
 
+bool TransferLimiter::can_grant_permit() const {
+  return !waiters_.empty() &&
+         permit_count_ < kBasePermitCount + (waiters_.size() / kWaitersPerExtraPermit);
+}
+
 void TransferLimiter::schedule_grant() {
-  if (waiters_.empty() || permit_count_ == kMaxPermitCount) return;
+  if (!can_grant_permit()) return;
   const MonotonicTime now = loop_.get_monotonic_time();
   timer_->start_timer(grant_times_.empty() ? Duration::zero()
                                            : std::max(grant_times_.front(), now) - now);
+}
+
+void TransferLimiter::grant_due_permits() {
+  for (std::size_t count = 1 + (waiters_.size() / kWaitersPerExtraPermit); count > 0; --count) {
+    if (!can_grant_permit()) return;
+    if (!grant_times_.empty() && grant_times_.front() > loop_.get_monotonic_time()) break;
+    grant_permit();
+  }
+  schedule_grant();
 }
 
 void TransferLimiter::grant_permit() {
@@ -42,7 +58,6 @@ void TransferLimiter::grant_permit() {
   waiters_.pop_front();
   if (!grant_times_.empty()) grant_times_.pop_front();
   ++permit_count_;
-  schedule_grant();
   on_acquired(Permit(nullptr, lifetime_.guard_callback([this](void* /*unused*/) {
     --permit_count_;
     schedule_grant();

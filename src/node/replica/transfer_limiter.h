@@ -23,7 +23,9 @@ class TransferLimiter {
   void charge_bytes(std::size_t size);
 
  private:
+  bool can_grant_permit() const;
   void schedule_grant();
+  void grant_due_permits();
   void grant_permit();
 
   io::EventLoop& loop_;

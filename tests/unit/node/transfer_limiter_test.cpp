@@ -24,5 +24,20 @@ TEST(TransferLimiter, SpacesTheGrantsAfterConcurrentChunks) {
   }
 }
 
+TEST(TransferLimiter, ThousandsOfTransfersGetMorePermitsAtTheSameRate) {
+  environment::World world;
+  TransferLimiter limiter(world.add_machine("node").start_process().get_loop(), 1000);
+  std::vector<TransferLimiter::Permit> permits;
+  for (int index = 0; index < 2000; ++index) {
+    limiter.acquire_permit(
+        [&](TransferLimiter::Permit permit) { permits.push_back(std::move(permit)); });
+  }
+  world.run_for(500ms);
+  ASSERT_EQ(permits.size(), 19);
+  for (; !permits.empty(); permits.pop_back()) limiter.charge_bytes(1000);
+  world.run_for(3500ms);
+  EXPECT_EQ(permits.size(), 3);
+}
+
 }  // namespace
 }  // namespace vrlog::node
