@@ -14,8 +14,11 @@
 namespace vrlog::io {
 namespace {
 
-constexpr off_t kStepSize = 2 << 20;
-constexpr Duration kStepInterval = 10ms;
+// Faster discards show in the p99 of WAL writes; see journal/background-disk-work.md.
+constexpr off_t kStepSize = 1 << 20;
+constexpr Duration kStepInterval = 20ms;
+// A step grows by kStepSize for each such backlog, so deletion keeps up with any append rate.
+constexpr off_t kBacklogPerStep = off_t{4} << 30;
 constexpr std::int64_t kMaxQueuedFileCount = 512;
 
 // The kernel grants a write lease only on a file that has no other open descriptor.
@@ -41,12 +44,15 @@ class Truncator {
   void add_file(Descriptor file, off_t size) {
     if (file_count_ >= std::min(kMaxQueuedFileCount, ::sysconf(_SC_OPEN_MAX) / 32)) return;
     ++file_count_;
-    worker_.enqueue_task([this, file = std::move(file), size]() mutable {
-      while (size > 0 && !is_stopping_ && has_spare_space(file)) {
-        size = (size - 1) / kStepSize * kStepSize;
-        if (::ftruncate(file.get(), size) != 0) break;
+    backlog_size_ += size;
+    worker_.enqueue_task([this, file = std::move(file), size] {
+      for (off_t end = size; end > 0 && !is_stopping_ && has_spare_space(file);) {
+        const off_t extra_step_count = backlog_size_ / kBacklogPerStep;
+        end = std::max<off_t>(((end - 1) / kStepSize) - extra_step_count, 0) * kStepSize;
+        if (::ftruncate(file.get(), end) != 0) break;
         std::this_thread::sleep_for(kStepInterval);
       }
+      backlog_size_ -= size;
       --file_count_;
     });
   }
@@ -54,6 +60,7 @@ class Truncator {
  private:
   std::atomic<bool> is_stopping_ = false;
   std::atomic<std::int64_t> file_count_ = 0;
+  std::atomic<off_t> backlog_size_ = 0;
   WorkerPool worker_{"vrlog-truncate", 1};
 };
 
