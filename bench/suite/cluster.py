@@ -157,6 +157,12 @@ class VrlogCluster(Cluster):
         if self.get_data_directory(1).exists():
             self.run_dev(self.cpus, "down")
 
+    def restart_with_cold_cache(self) -> None:
+        super().restart_with_cold_cache()
+        # A client that starts earlier has its requests forwarded until it refreshes its metadata.
+        poll_until(lambda: all(partition["leader"] == partition["replicas"][0]
+                               for partition in self.list_partitions()), "the primaries to return")
+
     def list_pids(self) -> list[int]:
         paths = (self.directory / f"node-{node_id}/pid" for node_id in self.node_ids)
         return [int(path.read_text()) for path in paths if path.exists()]
