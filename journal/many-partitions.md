@@ -26,8 +26,46 @@ of all nodes per offered append, so it understates the cost of a run that fell b
 
 Changes 1, 2 and 3 were not measured separately. The expected gain at 24 partitions did not appear.
 
+## Checkpoints
+
+Eight-second runs hid the real limit. With three pinned nodes and 10,000 partitions, a 35 s run was
+steady for 22 s and then collapsed, when the WAL had made its first lap.
+
+The ring advances by about 4.3 MB/s, and each group took a checkpoint every three eighths of it: by
+arithmetic about 900 a second on each node, plus 166 periodic ones. They came in bursts of 1,250. A
+checkpoint passes through the bulk threads twice, so a burst did all its segment syncs before it
+finished any, and a full ring requested every group at once. (Padding had moved the head faster still,
+which is why the WAL spaces its writes when hundreds of groups are active.)
+
+| Option | Result |
+|---|---|
+| Write the checkpoint without a rename | A script with the same system calls and 12 writers: 1,100-1,500 a second, against 1,110-1,270. Not built. |
+| Reuse the previous checkpoint file | 1,360-1,640 a second. Not built: too little, and it adds a stored file. |
+| One `syncfs` for many checkpoints | Not measured. It waits for other programs' data, and reports errors only since Linux 5.8. |
+| Transparent huge pages for the heap | No gain: p50 9.3 ms against 8.8 ms. The guess was that TLB misses dominate. |
+| Rotation | Chosen. |
+
+In rotation, the head's position decides whose turn it is, so the rate is even and each group's period
+can be three quarters of the capacity. Neighbouring record slots finish together, and their states share
+one write of the table. Any checkpoint now postpones the periodic one. In the same commit, small blocks
+may fill three quarters of the write buffer: at one quarter, each append had become a file write.
+These parts were not measured separately.
+
+| Beside other work on the disk | Before | After |
+|---|---|---|
+| 10,000 partitions at 7,500/s, one run: p50; p99 | 24 ms; 23 s | 8.8 ms; 59 ms |
+| Its view changes on one node | 254 | 0 |
+| 600 partitions, closed loop of 100-record batches, two runs: appends/s | 329,000 and 379,000 | 630,000 and 765,000 |
+| Its p99 | 1,475 and 541 ms | 260 and 221 ms |
+
+## Rebuild
+
+A wiped node with 10,000 small replicas had refilled 5,975 after 28 s. Its learners make each event-loop
+iteration long, and the limiter granted one of four permits in each. With one more permit for each 128
+waiting transfers, all were in sync after 18 s (one run each).
+
 ## What remains
 
-At 10,000 partitions, the bulk I/O threads take 28% of a node's CPU. `ShardStore::reclaim_space` scans
-every replica after each checkpoint, and `FormatLevels::poll_shards` for each node report. A Fetch
-still decodes and encodes every partition that it names.
+At 10,000 partitions the shard is 66% busy even without a consumer or checkpoints, and its profile is
+flat. A Fetch still decodes and encodes every partition that it names, which takes about a fifth of the
+node's CPU. Ticks and heartbeats take an eighth, in stalls of up to 8 ms.
