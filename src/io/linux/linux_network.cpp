@@ -15,8 +15,9 @@
 namespace vrlog::io {
 namespace {
 
-// Bounds an iteration, and with it the time for which clients can delay replication.
-constexpr std::size_t kMaxClientReadsPerIteration = 128;
+// Bounds an iteration, and with it the time for which clients can delay replication and
+// responses. See journal/client-scheduling.md.
+constexpr std::size_t kMaxClientReadsPerIteration = 32;
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr Duration kAcceptRetryDelay = 50ms;
 // Connections are refused only once no descriptor has become free for this many retries.
