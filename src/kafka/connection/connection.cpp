@@ -87,7 +87,8 @@ std::size_t Connection::dispatch_frames(Bytes input) {
       incomplete_frame_size_ = frame_size;
       break;
     }
-    if (!dispatch_frame(Buffer::copy_from(remainder.first(frame_size)))) return input.size();
+    Buffer frame = context_.frame_allocator.copy_frame(remainder.first(frame_size));
+    if (!dispatch_frame(std::move(frame))) return input.size();
     position += frame_size;
   }
   return position;

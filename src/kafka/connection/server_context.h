@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/lifetime.h"
+#include "kafka/connection/frame_allocator.h"
 #include "kafka/protocol/produce.h"
 #include "kafka/security/password_checker.h"
 #include "kafka/server.h"
@@ -80,6 +81,7 @@ class ServerContext {
   Backend& backend;
   ServerStatistics statistics;
   PasswordChecker password_checker{loop};
+  FrameAllocator frame_allocator;
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.
   std::uint64_t reserved_input_size = 0;
   // Every Produce request reuses these, so that it allocates no strings or vectors.

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/buffer.h"
+
+namespace vrlog::kafka {
+
+// Copies small request frames into shared blocks, which saves an allocation for each request.
+// One pending request keeps its whole block alive, so the number of blocks is limited.
+class FrameAllocator {
+ public:
+  static constexpr std::size_t kBlockSize = std::size_t{16} << 10U;
+  static constexpr std::size_t kMaxBlockCount = 128;
+  static constexpr std::size_t kMaxSharedFrameSize = 1024;
+
+  // The copy has its own allocation if frame exceeds kMaxSharedFrameSize or all blocks are in use.
+  Buffer copy_frame(Bytes frame);
+
+ private:
+  struct Block {
+    std::shared_ptr<void> permit;
+    std::array<std::uint8_t, kBlockSize> bytes;
+  };
+
+  // Each live Block holds a copy.
+  std::shared_ptr<void> block_permit_ = std::make_shared<bool>();
+  std::shared_ptr<Block> block_;
+  MutableBytes free_bytes_;
+};
+
+}  // namespace vrlog::kafka
