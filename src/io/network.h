@@ -36,6 +36,9 @@ class StreamHandler {
   virtual std::size_t handle_input(Bytes input) = 0;
   // Limits the next read from the socket, so that a handler that lacks memory can pause early.
   virtual std::size_t get_read_limit() const { return SIZE_MAX; }
+  // Called after handle_input: whether the client probably holds back requests. A loop with more
+  // ready streams than it reads in one iteration prefers the next input of such a stream.
+  virtual bool is_input_urgent() const { return false; }
   // The output queue became empty after the socket had refused some of it.
   virtual void handle_output_drained() {}
   // The peer closed or reset the connection, or it failed. No other callback follows.

@@ -168,9 +168,18 @@ void LinuxNetwork::read_streams() {
 }
 
 void LinuxNetwork::run_ready_streams(WorkLists& lists, std::size_t max_count) {
-  for (std::size_t count = std::min(lists.ready.size(), max_count); count > 0; --count) {
-    EventTarget* target = poller_.find_target(lists.ready.front());
-    lists.ready.pop_front();
+  const std::size_t ready_count = lists.ready.size();
+  // Urgent streams leave half of max_count to the others, which therefore never starve.
+  const std::size_t urgent_count =
+      std::min(lists.urgent.size(), max_count - std::min(ready_count, max_count / 2));
+  run_first_streams(lists.urgent, urgent_count);
+  run_first_streams(lists.ready, std::min(ready_count, max_count - urgent_count));
+}
+
+void LinuxNetwork::run_first_streams(ReadyQueue& queue, std::size_t count) {
+  for (; count > 0; --count) {
+    EventTarget* target = poller_.find_target(queue.front());
+    queue.pop_front();
     if (target != nullptr) static_cast<LinuxStream*>(target)->run_callbacks();
   }
 }
@@ -189,9 +198,6 @@ void LinuxNetwork::flush_streams(StreamKind kind) {
   write_buffer_.truncate(0);
 }
 
-bool LinuxNetwork::has_work() const {
-  return !peers_.ready.empty() || !peers_.unflushed.empty() || !clients_.ready.empty() ||
-         !clients_.unflushed.empty();
-}
+bool LinuxNetwork::has_work() const { return peers_.has_work() || clients_.has_work(); }
 
 }  // namespace vrlog::io

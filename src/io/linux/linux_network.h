@@ -40,9 +40,14 @@ class LinuxNetwork final : public Network {
   // A shared buffer that grew past this size is freed after use.
   static constexpr std::size_t kMaxRetainedBufferSize = std::size_t{2} << 20U;
 
+  using ReadyQueue = std::deque<EventTarget::Token>;
+
   struct WorkLists {
-    std::deque<EventTarget::Token> ready;
+    ReadyQueue urgent;
+    ReadyQueue ready;
     std::vector<EventTarget::Token> unflushed;
+
+    bool has_work() const { return !urgent.empty() || !ready.empty() || !unflushed.empty(); }
   };
 
   WorkLists& get_work_lists(StreamKind kind) {
@@ -52,6 +57,7 @@ class LinuxNetwork final : public Network {
     return kind == StreamKind::kPeer ? options_.peer_tls : options_.client_tls;
   }
   void run_ready_streams(WorkLists& lists, std::size_t max_count);
+  void run_first_streams(ReadyQueue& queue, std::size_t count);
 
   EventLoop& loop_;
   Poller& poller_;

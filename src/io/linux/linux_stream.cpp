@@ -202,6 +202,7 @@ void LinuxStream::read_input() {
     const Token token = get_token();
     consumed_size = handler_.handle_input(buffer);
     if (poller.find_target(token) == nullptr) return;
+    is_urgent_ = handler_.is_input_urgent();
   }
   retain_input(std::move(buffer), consumed_size);
   if (!result && is_paused_) {
@@ -380,7 +381,8 @@ void LinuxStream::append_to_backlog(Buffer buffer) {
 
 void LinuxStream::mark_ready() {
   if (std::exchange(is_in_ready_list_, true)) return;
-  network_.get_work_lists(socket_.kind).ready.push_back(get_token());
+  LinuxNetwork::WorkLists& lists = network_.get_work_lists(socket_.kind);
+  (is_urgent_ ? lists.urgent : lists.ready).push_back(get_token());
 }
 
 void LinuxStream::mark_unflushed() {

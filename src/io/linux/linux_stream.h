@@ -72,6 +72,7 @@ class LinuxStream final : public Stream, public EventTarget {
   StreamHandler& handler_;
   State state_ = State::kConnecting;
   HandshakeStep handshake_step_ = HandshakeStep::kNone;
+  bool is_urgent_ = false;
   bool is_in_ready_list_ = false;
   bool is_in_unflushed_list_ = false;
   bool is_readable_ = false;

@@ -61,6 +61,7 @@ class Connection final : public io::StreamHandler {
 
   std::size_t handle_input(Bytes input) override;
   std::size_t get_read_limit() const override;
+  bool is_input_urgent() const override { return pipeline_.is_producer_window_full(); }
   void handle_output_drained() override;
   void handle_close(const Error& reason) override;
 

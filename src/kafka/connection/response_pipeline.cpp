@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "kafka/connection/connection.h"
+#include "partition/producer_table.h"
 #include "partition/record_batch.h"
 #include "partition/requests.h"
 
@@ -79,6 +80,10 @@ void overwrite_result(std::uint8_t* output, ApiVersion version, KafkaError error
 
 bool ResponsePipeline::is_full() const {
   return appends_.size() >= kMaxPendingAppendCount || pending_batch_size_ >= kMaxPendingBatchSize;
+}
+
+bool ResponsePipeline::is_producer_window_full() const {
+  return appends_.size() >= partition::kProducerWindowSize;
 }
 
 // Inlining the codec saves about 45 ns a request (journal/kafka-produce-path.md).

@@ -28,6 +28,8 @@ class ResponsePipeline {
 
   // The pipeline must not be destroyed while the router can still call back.
   bool has_pending_appends() const { return !appends_.empty(); }
+  // Whether an idempotent producer may have to wait for a response before it sends another request.
+  bool is_producer_window_full() const;
   // A request is waiting for its batches to be decompressed, and no other may be dispatched.
   bool is_validating() const { return validator_ != nullptr; }
   // Returns the frame of that request, which has had no effect.

@@ -46,6 +46,7 @@ struct RecordingHandler final : StreamHandler {
   std::unique_ptr<Stream> stream;
   std::size_t message_size = 1;
   std::size_t read_limit = SIZE_MAX;
+  bool is_urgent = false;
   std::string input;
   int drained_count = 0;
   std::optional<Error> close_reason;
@@ -58,6 +59,7 @@ struct RecordingHandler final : StreamHandler {
     return size;
   }
   std::size_t get_read_limit() const override { return read_limit; }
+  bool is_input_urgent() const override { return is_urgent; }
   void handle_output_drained() override { ++drained_count; }
   void handle_close(const Error& reason) override { close_reason = reason; }
 };

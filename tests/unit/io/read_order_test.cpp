@@ -1,0 +1,61 @@
+#include <deque>
+
+#include "loop_fixture.h"
+
+namespace vrlog::io {
+namespace {
+
+// Many server streams with retained input, which become ready as soon as they are resumed.
+class ReadOrderTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kStreamCount = 100;
+
+  void connect_streams(const std::function<bool(std::size_t index)>& is_urgent) {
+    const auto attach = [&](std::unique_ptr<Socket> socket) {
+      RecordingHandler& server = servers.emplace_back();
+      server.stream = loop->get_network().attach_socket(std::move(socket), server);
+      server.message_size = 2;
+      server.is_urgent = is_urgent(servers.size() - 1);
+      server.on_input = [this, &server, index = servers.size() - 1] {
+        read_order.push_back(index);
+        server.stream->set_input_paused(true);
+      };
+    };
+    const auto listener = loop->get_network().listen_on(port.address, StreamKind::kClient, attach);
+    for (RecordingHandler& client : clients) {
+      client.stream = loop->get_network().connect_to(port.address, StreamKind::kClient, client);
+      client.stream->write_bytes(to_bytes("a"));
+    }
+    ASSERT_TRUE(run_loops_until({loop.get()}, [&] { return read_order.size() == kStreamCount; }));
+    read_order.clear();
+  }
+
+  void resume_streams_and_run_iteration() {
+    for (const RecordingHandler& server : servers) server.stream->set_input_paused(false);
+    loop->request_stop();
+    loop->run_until_stopped();
+  }
+
+  ReservedPort port;
+  std::unique_ptr<LinuxEventLoop> loop = create_event_loop({}).value();
+  std::array<RecordingHandler, kStreamCount> clients;
+  std::deque<RecordingHandler> servers;
+  std::vector<std::size_t> read_order;
+};
+
+TEST_F(ReadOrderTest, UrgentStreamOvertakesReadyStreams) {
+  connect_streams([](std::size_t index) { return index == kStreamCount - 1; });
+  resume_streams_and_run_iteration();
+  EXPECT_LT(read_order.size(), kStreamCount);
+  EXPECT_THAT(read_order, testing::Contains(kStreamCount - 1));
+}
+
+TEST_F(ReadOrderTest, UrgentStreamsDoNotStarveOthers) {
+  connect_streams([](std::size_t index) { return index != kStreamCount - 1; });
+  resume_streams_and_run_iteration();
+  EXPECT_LT(read_order.size(), kStreamCount);
+  EXPECT_THAT(read_order, testing::Contains(kStreamCount - 1));
+}
+
+}  // namespace
+}  // namespace vrlog::io
