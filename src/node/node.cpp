@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "node/client_balancer.h"
 #include "node/cluster_verifier.h"
 #include "node/condition_waiter.h"
 #include "node/directory_check.h"
@@ -93,6 +94,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard->get_exchange().connect_shards(exchanges, shard_count);
       shard->set_format_level(directory.node.format_level);
     }
+    balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
     for (Shard* shard : all_shards_.shards) shard->apply_metadata(agent_->get_metadata());
     return {};
@@ -232,16 +234,20 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   // Runs adopt on the shard or frontend that will serve a new client connection.
   void assign_client(Function<void(Shard&)> adopt) {
     const std::size_t number = client_count_++;
-    const std::size_t shard_count = shards_.shards.size();
-    get_shard(number % shard_count)
-        .post_task([=, this, adopt = std::move(adopt)](Shard& shard) mutable {
-          const std::size_t client_count = shard.get_server().get_statistics().connection_count;
-          if (options_.frontend_count == 0 || client_count < options_.max_shard_client_count) {
-            adopt(shard);
-          } else {
-            get_shard(shard_count + (number % options_.frontend_count)).post_task(std::move(adopt));
-          }
+    get_shard(balancer_->choose_shard(number))
+        .post_task([this, number, adopt = std::move(adopt)](Shard& shard) mutable {
+          const std::size_t index = balancer_->choose_loop(number, count_clients(shard));
+          if (index == shard.get_index()) return adopt(shard);
+          get_shard(index).post_task(
+              [this, index, adopt = std::move(adopt)](Shard& frontend) mutable {
+                adopt(frontend);
+                balancer_->record_client_count(index, count_clients(frontend));
+              });
         });
+  }
+
+  static std::size_t count_clients(Shard& shard) {
+    return shard.get_server().get_statistics().connection_count;
   }
 
   void set_draining(bool is_draining) const {
@@ -366,6 +372,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::unique_ptr<control::Agent> agent_;
   std::unique_ptr<io::Listener> client_listener_;
   Function<void(ExportedConnection)> on_exported_;
+  std::optional<ClientBalancer> balancer_;
   std::size_t client_count_ = 0;
   bool is_rolled_back_ = false;
 };
