@@ -48,13 +48,6 @@ class UringWriter final : public FileWriter {
     return !has_failed_;
   }
 
-  void wait_for_write(Duration timeout) override {
-    if (std::ranges::count(writes_, nullptr, &FileWrite::file) == kQueueDepth) return;
-    io_uring_cqe* completion = nullptr;
-    __kernel_timespec kernel_timeout{.tv_nsec = timeout.count()};
-    ::io_uring_wait_cqe_timeout(&ring_, &completion, &kernel_timeout);
-  }
-
  private:
   void reap_writes() {
     io_uring_cqe* completion = nullptr;

@@ -18,8 +18,6 @@ class FileWriter {
 
   // Returns false, and leaves write unchanged, if the kernel does not accept it.
   virtual bool submit_write(FileWrite& write) = 0;
-  // Returns at once if no write is in progress.
-  virtual void wait_for_write(Duration timeout) = 0;
 };
 
 // Fails if the kernel or a seccomp filter refuses io_uring.

@@ -16,10 +16,6 @@
 namespace vrlog::io {
 namespace {
 
-// Experiment: while a WAL write is in progress, input does not wake the loop for up to this long.
-// 1 ms saves CPU and costs latency; see journal/append-path.md.
-constexpr Duration kMaxWriteWait = 0ms;
-
 class EpollEventLoop final : public LinuxEventLoop {
  public:
   EpollEventLoop(LoopOptions options, Descriptor epoll, Descriptor timer, Descriptor wakeup)
@@ -87,11 +83,7 @@ class EpollEventLoop final : public LinuxEventLoop {
 
  private:
   void run_iteration() {
-    const bool should_sleep = prepare_to_sleep();
-    if (kMaxWriteWait > 0ms && should_sleep && kernel_writer_) {
-      kernel_writer_->wait_for_write(kMaxWriteWait);
-    }
-    poller_.collect_events(should_sleep);
+    poller_.collect_events(prepare_to_sleep());
     {
       const std::lock_guard lock(mutex_);
       is_sleeping_ = false;

@@ -13,9 +13,6 @@ constexpr Duration kCachePinDuration = 3s;
 constexpr Duration kMaxLearnerTransferDelay = 250ms;
 constexpr std::size_t kPinnedCacheFactor = 4;
 constexpr std::uint32_t kPeriodsPerProbeAnswer = 10;
-// Experiment: appends wait until the group's previous entry is applied, so that entries are fewer
-// and larger. See journal/client-scheduling.md.
-constexpr bool kProposesOneEntryAtATime = false;
 
 }  // namespace
 
@@ -339,10 +336,6 @@ void HostedReplica::handle_request(RoutedRequest& request, ReplyAddress reply_ad
 
 void HostedReplica::admit_requests() {
   auto& requests = admission_.get_requests();
-  if (kProposesOneEntryAtATime && !requests.empty() && requests.back().request.is_ordered &&
-      std::pair(*leading_view_, replica_.get_applied_id().op) < last_proposal_) {
-    return;
-  }
   while (!requests.empty() && can_propose()) {
     const std::size_t max_size = std::min(kMaxPackedSize, context_.max_command_size / 2);
     std::size_t count = 0;
