@@ -35,7 +35,7 @@ TEST(TransferLimiter, ThousandsOfTransfersGetMorePermitsAtTheSameRate) {
   world.run_for(500ms);
   ASSERT_EQ(permits.size(), 19);
   for (; !permits.empty(); permits.pop_back()) limiter.charge_bytes(1000);
-  world.run_for(3500ms);
+  world.run_for(3s);
   EXPECT_EQ(permits.size(), 3);
 }
 
