@@ -14,10 +14,14 @@ def list_segments(cluster, node_id):
 
 
 def test_retention_frees_disk_and_keeps_offsets(cluster):
+    def is_within_retention(node_id):
+        """Segments vary in size. Without the oldest, less than 2 MiB (18,100 lines) must remain."""
+        offsets = [int(path.name.split(".")[0]) for path in list_segments(cluster, node_id)]
+        return len(offsets) > 1 and len(LINES) - offsets[1] < 18_100
+
     cluster.create_topic("events", config={"segment.bytes": "1MiB", "retention.bytes": "2MiB"})
     cluster.produce_lines("events", LINES)
-    wait_until(lambda: all(len(list_segments(cluster, node_id)) <= 3 for node_id in (1, 2, 3)),
-               "deletion by size")
+    wait_until(lambda: all(map(is_within_retention, cluster.node_ids)), "deletion by size")
     retained_lines = cluster.consume_lines("events")
     assert 17_000 < len(retained_lines) < 28_000
     assert retained_lines == LINES[-len(retained_lines):]
