@@ -27,28 +27,30 @@ void toggle_checksum(MutableBytes batch, GroupId group) {
   batch_field::BaseOffset::store(batch.data(), static_cast<std::int64_t>(field ^ checksum.value));
 }
 
-// Returns no bytes if the read fails.
+// Returns the bytes that precede the first unreadable sector.
 BufferBuilder read_range(io::File& file, std::uint64_t position, std::size_t size) {
+  constexpr std::size_t kSectorSize = 512;
   BufferBuilder bytes(size);
-  for (std::size_t start = 0; start < size && start == bytes.size(); start += kMaxDeviceReadSize) {
-    const std::size_t length = std::min(size - start, kMaxDeviceReadSize);
+  for (bool has_failed = false; bytes.size() < size;) {
+    const std::size_t start = bytes.size();
+    const std::size_t length =
+        std::min(size - start, has_failed ? kSectorSize - ((position + start) % kSectorSize)
+                                          : kMaxDeviceReadSize);
     const Result<std::size_t> count =
         file.read_at(position + start, {bytes.extend(length), length});
-    bytes.truncate(count ? start + *count : 0);
+    bytes.truncate(start + count.value_or(0));
+    if (count ? *count < length : std::exchange(has_failed, true)) break;
+    if (!count) hit_probe<"segment.read_error">();
   }
   return bytes;
 }
 
-// Reads up to max_size bytes, or the first batch if that is larger or the rest unreadable.
+// Reads up to max_size bytes, or the first batch if that is larger.
 BufferBuilder read_stored_bytes(io::File& file, SegmentLayout layout, std::uint64_t position,
                                 std::size_t max_size) {
   const std::uint64_t available_size = std::max(file.get_size().value_or(0), position) - position;
   BufferBuilder bytes =
       read_range(file, position, std::min(std::max(max_size, kBatchHeaderSize), available_size));
-  if (bytes.empty() && available_size > 0) {
-    hit_probe<"segment.read_error">();
-    bytes = read_range(file, position, kBatchHeaderSize);
-  }
   if (bytes.size() < kBatchHeaderSize) return bytes;
   const std::size_t first_size = layout == kCompactLayout
                                      ? std::min(read_compact_size_limit(bytes), available_size)

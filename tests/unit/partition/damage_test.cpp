@@ -67,6 +67,26 @@ TEST_F(Damage, RepairsUnreadableSector) {
   expect_repair(Offset{24});
 }
 
+TEST_F(Damage, RepairsEachUnreadableSectorOfCompactSegment) {
+  primary.set_format(3);
+  primary.append_batches(24);
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(primary.write_checkpoint());
+  world.run_for(1min);
+  const std::string path = primary.list_files(".2.segment").front();
+  for (std::size_t position = 0; position < 2500; position += 512) {
+    primary.file_system.mark_unreadable(path, position);
+    primary.run_scrub_pass();
+    // A repair of one batch must not stop before the unreadable sector.
+    for (int attempt = 0; attempt < 24; ++attempt) {
+      if (const auto range = primary.get_store().find_damaged_range()) {
+        ASSERT_TRUE(primary.repair_chunk(backup.read_chunk(range->start, 1).value()));
+      }
+    }
+    EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches()) << position;
+  }
+}
+
 class MissingSegment : public Damage, public testing::WithParamInterface<int> {};
 
 INSTANTIATE_TEST_SUITE_P(FirstMiddleLast, MissingSegment, testing::Values(0, 2, 4));
