@@ -120,15 +120,21 @@ std::size_t RecordTable::count_damaged_copies() const {
   return std::ranges::count_if(damaged_blocks_, [](const auto& blocks) { return !blocks.empty(); });
 }
 
-void RecordTable::ignore_slots_from(std::uint32_t slot_count) {
-  for (std::set<std::uint32_t>& blocks : damaged_blocks_) {
-    blocks.erase(blocks.lower_bound(slot_count / kSlotsPerBlock), blocks.end());
+void RecordTable::discard_slots_from(std::uint32_t slot_count) {
+  max_file_size_ = slot_count * kSlotSize;
+  image_.resize(max_file_size_);
+  for (auto* blocks_by_copy : {&damaged_blocks_, &outvoted_blocks_}) {
+    for (std::set<std::uint32_t>& blocks : *blocks_by_copy) {
+      blocks.erase(blocks.lower_bound(slot_count / kSlotsPerBlock), blocks.end());
+    }
   }
 }
 
 Result<> RecordTable::repair_copies(io::Disk& disk) {
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     files_.push_back(TRY(disk.open_file(get_copy_path(copy), kDirectWriteOptions)));
+    if (TRY(files_.back()->get_size()) > max_file_size_)
+      TRY(files_.back()->set_size(max_file_size_));
     // The previous process may have ended between a write and its cache flush.
     TRY(files_.back()->sync_data());
   }

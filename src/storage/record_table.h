@@ -47,9 +47,9 @@ class RecordTable {
   Result<std::vector<OpenedSlot>> read_slots(io::Disk& disk, format::VersionRange versions);
   // The number of copies in which read_slots found a damaged slot.
   std::size_t count_damaged_copies() const;
-  // Excludes the slots from slot_count onwards from repair. An interrupted growth leaves them in
-  // only some copies, and completing it would need disk space.
-  void ignore_slots_from(std::uint32_t slot_count);
+  // Makes repair_copies remove the slots from slot_count onwards, which an interrupted growth left.
+  // Completing it would need disk space, and a change of format would not convert them.
+  void discard_slots_from(std::uint32_t slot_count);
   // Opens or creates the files, and makes all copies of each opened slot equal.
   Result<> repair_copies(io::Disk& disk);
 
@@ -87,6 +87,8 @@ class RecordTable {
   std::uint64_t table_id_;
   std::uint64_t sequence_ = 0;
   std::vector<std::uint8_t> image_;
+  // repair_copies truncates a longer file.
+  std::uint64_t max_file_size_ = UINT64_MAX;
   std::map<std::uint32_t, StagedSlot> staged_;
   std::vector<std::shared_ptr<io::File>> files_;
   std::array<std::set<std::uint32_t>, kCopyCount> damaged_blocks_;

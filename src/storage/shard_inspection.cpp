@@ -86,7 +86,7 @@ class ShardInspector {
       image_.record = *record;
     }
     slots.resize(image_.record.slot_count);
-    image_.table->ignore_slots_from(image_.record.slot_count);
+    image_.table->discard_slots_from(image_.record.slot_count);
     for (std::uint32_t index = 1; index < slots.size(); ++index) {
       if (!slots[index].content || !add_slot(index, *slots[index].content)) {
         image_.lost_slots.push_back(index);

@@ -170,10 +170,8 @@ void ShardStore::adopt_checkpoint(ReplicaSlot& slot) {
   const LiveReplica& replica = *slot.live;
   format::CheckpointId newest = replica.submitted.state.checkpoint;
   for (const LiveReplica::Checkpoint& file : replica.checkpoints) {
-    const Op op = file.id.entry.op;
-    if (file.is_written && op > newest.entry.op && op <= replica.index.get_applied_op()) {
-      newest = file.id;
-    }
+    // That of a state transfer is beyond the applied entries, but no other can cover them.
+    if (file.is_written && file.id.entry.op > newest.entry.op) newest = file.id;
   }
   // A group without queued entries can write its own state.
   if (newest == replica.submitted.state.checkpoint ||

@@ -39,7 +39,6 @@ class WalIndex {
   // Forgets the unapplied entries that cannot follow the last applied one in the log of log_view.
   void drop_abandoned_entries(format::EpochView log_view);
 
-  Op get_applied_op() const { return applied_; }
   std::uint64_t get_unapplied_size() const { return unapplied_size_; }
   const std::deque<WalEntry>& get_unapplied_entries() const { return unapplied_; }
   // Returns kNoWalPosition if the checkpoint covers every applied entry.

@@ -200,6 +200,18 @@ TEST_F(ShardStoreTest, FullRingDoesNotDeadlockOnItsOwnCheckpoint) {
   verify_restart();
 }
 
+TEST_F(ShardStoreTest, FullRingDoesNotDeadlockOnATransferredCheckpoint) {
+  create_groups(1);
+  for (int index = 0; index < 100; ++index) host->append_entry(make_group(0), 10'000);
+  world.run_for(1s);
+  ASSERT_FALSE(host->is_idle());
+  const format::EntryId entry{.op = Op{200}};
+  host->get_store().write_checkpoint(make_group(0), entry, {},
+                                     {make_checkpoint_content(entry), host->version},
+                                     [](format::CheckpointId) {});
+  EXPECT_TRUE(world.run_until([&] { return host->is_idle(); }));
+}
+
 TEST_F(ShardStoreTest, KeepsOnlyTheDurableCheckpointFile) {
   create_groups(1);
   for (int index = 0; index < 5; ++index) {
@@ -273,6 +285,8 @@ TEST_F(ShardStoreTest, FullDiskBootsAfterAnInterruptedTableGrowth) {
   get_files().set_capacity(get_files().get_used_bytes());
   verify_restart();
   EXPECT_THAT(directory.findings, testing::IsEmpty());
+  // A change of format would not convert the slots that the shard's record does not count.
+  EXPECT_EQ(get_files().get_file_size("/data/shard-0/records-0"), io::kBlockSize);
 }
 
 TEST_F(ShardStoreTest, CreationWaitsForSpace) {
