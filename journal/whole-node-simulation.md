@@ -30,3 +30,21 @@ and 8,000 seeds. The learner has to miss the commit for longer than its removal 
 A seed takes 20 to 45 ms of one core on a loaded machine. Slowing each producer after 25 batches in
 nine seeds of ten, together with replacing a `std::ranges::copy` that took 12% of the profile, cut the
 time of the uniform version from about 39 to 23 ms.
+
+## The first long run with real format versions
+
+15,000 seeds passed once formats 2 and 3 existed, so releases 1.0.0 to 1.2.0 were cut. That was too few:
+35 of the next 800,000 failed. Release 1.2.1 has the fixes, and none changes a format.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 25 | The size of a compact batch is known only as an upper bound, so its read could reach an unreadable sector after it. The intact batch was then repaired forever. | A failed read returns the sectors before the failure. |
+| 3 | A full WAL needed the checkpoint of a state transfer, whose durable record waited behind queued entries. | Storage adopts that checkpoint too, as it did those of applied entries. |
+| 2 | An interrupted growth of the record table left slots that no format change converted. | Boot truncates them. |
+| 2 | A rolled-back disk rejoined its epoch, committed the reconfiguration again, and led view 0 of the next epoch a second time. | The rule for restored disks now applies after every boot. |
+| 1 | A founder first heard of its group in epoch 1 and became a learner. Another member had an undecidable tail, so the view change waited for that founder forever. | The founder is created as an empty restored replica. |
+| 2 | The checker was wrong; see `regression_seeds.txt`. | |
+
+The model had checked rollbacks and reconfiguration only apart. Together they reproduce the fourth row in
+1,945 states, and they showed a second defect that no seed had reached: a strict replica joined a deposed
+primary although a member had reported a later epoch. It now joins no view below any that was reported.

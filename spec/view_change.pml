@@ -49,7 +49,8 @@ inline enter_view(distance) {
   }
 }
 
-#ifdef BUG_RESTORED_REPLICA_RECOVERS_AT_END_OF_EPOCH
+#if defined(BUG_RESTORED_REPLICA_RECOVERS_AT_END_OF_EPOCH) || \
+    defined(BUG_STRICT_REPLICA_IS_CONFIRMED_AT_END_OF_EPOCH)
 #define ends_epoch 0
 #else
 #define ends_epoch (!get_epoch(self.view) && (self.log & reconfigure_entries) != 0)
@@ -66,7 +67,7 @@ inline install_log(target_log) {
   self.log_view = self.view;
   self.is_head_unknown = 0;
   self.is_restored = self.is_restored && ends_epoch;
-  is_unconfirmed = is_unconfirmed && _pid != FAULTY;
+  is_unconfirmed = is_unconfirmed && (_pid != FAULTY || ends_epoch);
   is_normal[_pid] = 1
 }
 
@@ -99,8 +100,11 @@ inline select_log(voter) {
 #endif
 #ifdef BUG_STRICT_REPLICA_JOINS_ANY_FRESH_VIEW
 #define has_strict_quorum 1
-#else
+#elif defined(BUG_STRICT_REPLICA_JOINS_ENDED_EPOCH)
 #define has_strict_quorum (_pid != FAULTY || !is_unconfirmed || has_all_reports)
+#else
+#define has_strict_quorum \
+  (_pid != FAULTY || !is_unconfirmed || (has_all_reports && self.view >= view_floor))
 #endif
 
 inline receive_start_view(head) {

@@ -367,7 +367,7 @@ class Replica {
   bool is_head_unknown_;
   bool is_restored_;
   std::optional<MembershipEpoch> confirmed_epoch_;
-  // The replica is new, or has joined a view since it booted.
+  // The replica is new, or has joined a view since it booted whose log did not end its epoch.
   bool is_confirmed_;
   bool is_diverged_ = false;
   bool is_sealed_;

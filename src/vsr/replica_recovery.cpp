@@ -102,7 +102,7 @@ bool Replica::may_join_view() const {
   if (is_restored_) return is_above_view_floor();
   // A deposed primary's StartView is fresh too. Only other members know a forgotten promise.
   return is_confirmed_ || options_.cold_start_quorum != ColdStartQuorum::kStrict || !is_member() ||
-         count_reported_members() >= get_strict_quorum_size(membership_);
+         (count_reported_members() >= get_strict_quorum_size(membership_) && view_ >= view_floor_);
 }
 
 void Replica::mark_restored(MonotonicTime now) {

@@ -160,16 +160,15 @@ void Replica::advance_view_change() {
 void Replica::enter_normal_status() {
   const Op head = log_.get_head().op;
   if (is_head_unknown_) hit_probe<"vsr.unknown_head_recovered">();
-  if (is_restored_) {
-    // If this log ends the epoch, the replica may have acted in the next one and forgotten it.
-    const format::Entry* last = log_.find_entry(head);
-    is_restored_ = head > commit_ && last->kind == format::EntryKind::kReconfigure;
-    hit_probe<"vsr.restored_replica_joined">();
+  if (is_restored_) hit_probe<"vsr.restored_replica_joined">();
+  // If this log ends the epoch, the replica may have acted in the next one and forgotten it.
+  if (head == commit_ || log_.find_entry(head)->kind != format::EntryKind::kReconfigure) {
+    is_restored_ = false;
+    is_confirmed_ = true;
   }
   recorded_head_.reset();
   lost_head_.reset();
   is_head_unknown_ = false;
-  is_confirmed_ = true;
   log_view_ = view_;
   writes_.mark_log_replaced();
   staged_.discard_prepared_before(view_);

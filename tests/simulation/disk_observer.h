@@ -16,6 +16,7 @@ class DiskObserver {
   void observe_boot(const storage::DataDirectory& directory);
   // A fault has changed or lost durable bytes.
   void mark_damaged() { is_intact_ = false; }
+  void observe_restore() { logs_.record_restore(node_); }
   bool is_intact() const { return is_intact_; }
   // Returns the file position of the last write with entries to the WAL at path.
   std::uint64_t get_last_wal_position(const std::string& path) { return last_wal_positions_[path]; }

@@ -41,8 +41,15 @@ void LogChecker::record_removal(NodeId node, GroupId group) {
   const format::DurableState* state = find_state(node, group);
   // Only later topics are ever deleted.
   if (state == nullptr || group.topic > kFirstUserTopic) return;
+  // A late founder that counted toward no majority becomes a new incarnation.
+  if (state->damage.is_restored) return;
   logs_[group].removed_replicas.insert(state->identity);
   logs_[group].check_members_exist(group);
+}
+
+void LogChecker::record_restore(NodeId node) {
+  for (auto& [group, log] : logs_)
+    std::erase_if(log.removed_replicas, [&](format::Member member) { return member.node == node; });
 }
 
 void LogChecker::GroupLog::check_members_exist(GroupId group) const {
@@ -113,6 +120,16 @@ format::EpochView LogChecker::find_highest_view(GroupId group) {
   for (const auto& [node, state] : logs_[group].states)
     view = std::max(view, {state.membership.epoch, state.view});
   return view;
+}
+
+format::EntryId LogChecker::find_head_in_view(GroupId group, format::EntryId id,
+                                              format::EpochView view) {
+  while (id.op > Op{}) {
+    const format::Entry& entry = logs_[group].entries.at(id).entry;
+    if (entry.prepared_in <= view) break;
+    id = {id.op - 1, entry.parent};
+  }
+  return id;
 }
 
 bool LogChecker::is_abandoned(GroupId group, format::EntryId id) {

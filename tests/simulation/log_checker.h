@@ -16,6 +16,10 @@ class LogChecker {
   void record_durable_state(NodeId node, const format::DurableState& state);
   // An intact disk deletes a replica. Unless its topic is deleted, it must never be a member again.
   void record_removal(NodeId node, GroupId group);
+  // An old copy of a disk can hold replicas that it had deleted.
+  void record_restore(NodeId node);
+  // Returns the last entry of the log up to id that was prepared in view or earlier.
+  format::EntryId find_head_in_view(GroupId group, format::EntryId id, format::EpochView view);
   // source names the evidence, for the message.
   void record_commit(GroupId group, format::EntryId id, std::string_view source);
   // A client has learned that the record containing text is at offset.

@@ -88,7 +88,10 @@ void MessageChecker::check_message(Sender sender, const vsr::PrepareOk& prepare_
         "promise 1: node={} acknowledged op={} of group={} before it was durable", sender.node,
         prepare_ok.head.op, prepare_ok.group);
   auto& acknowledged = promises_[{prepare_ok.group, state->identity}].acknowledged;
-  acknowledged = std::max(acknowledged, {prepare_ok.view, prepare_ok.head});
+  // Entries of later views were fetched after their commit, so this view cannot count them.
+  acknowledged = std::max(
+      acknowledged, {prepare_ok.view,
+                     logs_.find_head_in_view(prepare_ok.group, prepare_ok.head, prepare_ok.view)});
 }
 
 const format::DurableState* MessageChecker::check_action(Sender sender, GroupId group,

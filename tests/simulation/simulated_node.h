@@ -18,7 +18,10 @@ class SimulatedNode final : private node::NodeEnvironment {
 
   NodeId get_id() const { return options_.node_id; }
   Sender get_sender() const { return {get_id(), boot_number_, restore_count_}; }
-  void count_restore() { ++restore_count_; }
+  void count_restore() {
+    ++restore_count_;
+    disk_observer_.observe_restore();
+  }
   environment::Machine& get_machine() const { return machine_; }
   DiskObserver& get_disk_observer() { return disk_observer_; }
   // Changes apply from the next boot.

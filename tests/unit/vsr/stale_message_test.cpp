@@ -203,6 +203,21 @@ TEST_F(StaleMessages, RestoredReplicaStaysRecoveringAcrossTheEndOfAnEpoch) {
   EXPECT_EQ(replica->get_role(), Role::kRecovering);
 }
 
+TEST_F(StaleMessages, BootedReplicaDoesNotLeadTheFirstViewOfTheNextEpoch) {
+  format::Membership membership = make_membership(1);
+  std::swap(membership.members[0], membership.members[1]);
+  const format::EntryId id = store_first_entry(format::EntryKind::kReconfigure,
+                                               format::encode_value(membership, format::kFormat1));
+  start_replica();
+  report_views(0);
+  deliver_message(kNode3, make_heartbeat(kNode3, 2, StartView{.head = id}));
+  Heartbeat heartbeat = make_heartbeat(kNode3, 2);
+  heartbeat.commit = id;
+  deliver_message(kNode3, heartbeat);
+  EXPECT_EQ(replica->get_membership(), membership);
+  EXPECT_EQ(replica->get_role(), Role::kViewChange);
+}
+
 TEST_F(StaleMessages, StrictReplicaHearsEveryMemberBeforeItJoins) {
   options.cold_start_quorum = ColdStartQuorum::kStrict;
   start_replica();
@@ -210,6 +225,16 @@ TEST_F(StaleMessages, StrictReplicaHearsEveryMemberBeforeItJoins) {
   EXPECT_EQ(replica->get_role(), Role::kViewChange);
   deliver_message(kNode3, make_heartbeat(kNode3, 0));
   EXPECT_EQ(replica->get_role(), Role::kBackup);
+}
+
+TEST_F(StaleMessages, StrictReplicaJoinsNoViewOfAnEpochThatAMemberHasLeft) {
+  options.cold_start_quorum = ColdStartQuorum::kStrict;
+  start_replica();
+  Heartbeat heartbeat = make_heartbeat(kNode3, 0);
+  heartbeat.view.epoch = MembershipEpoch{1};
+  deliver_message(kNode3, heartbeat);
+  deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
+  EXPECT_EQ(replica->get_role(), Role::kViewChange);
 }
 
 TEST(LogSelection, OffersOnlyTheHighestIntactLog) {
