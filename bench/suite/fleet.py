@@ -1,4 +1,4 @@
-"""Measures the control plane with hundreds of nodes on this machine. See docs/control-plane.md."""
+"""Measures the control plane with hundreds of nodes on this machine. See docs/fleet.md."""
 
 import argparse
 import asyncio
@@ -172,7 +172,9 @@ def measure_client_burst(fleet: Fleet) -> None:
     start_time = time.monotonic()
     starts = range(0, len(addresses), CLIENTS_PER_PROCESS)
     # Real clients have their own CPUs, so these run at a lower priority.
-    with ProcessPoolExecutor(len(starts), initializer=os.nice, initargs=(10,)) as pool:
+    # With TLS, a process that gets no CPU would exceed the nodes' authentication_timeout.
+    process_count = max(1, len(os.sched_getaffinity(0)) // 3) if fleet.credentials else len(starts)
+    with ProcessPoolExecutor(process_count, initializer=os.nice, initargs=(10,)) as pool:
         for burst in [pool.submit(run_client_burst, addresses[start:start + CLIENTS_PER_PROCESS],
                                   fleet.credentials, "three") for start in starts]:
             burst.result()
@@ -222,10 +224,21 @@ def measure_growth(fleet: Fleet) -> None:
     fleet.run_dev("up", "--nodes", node_count)
     fleet.wait_for_status(is_healthy=True, live_node_count=node_count)
 
+    status_errors: list[BenchmarkError] = []
+
+    def is_complete() -> bool:
+        # On a saturated machine, a node can lose its control session for longer than a call waits.
+        try:
+            return bool(fleet.query_admin("rebalance", "status")["is_complete"])
+        except BenchmarkError as error:
+            status_errors.append(error)
+            return False
+
     def rebalance_fleet() -> None:
         moves = fleet.query_admin("rebalance", "start")["moves"]
-        print_figure(f"Rebalance onto {node_count} nodes, s", measure_seconds(lambda: poll_until(
-            lambda: fleet.query_admin("rebalance", "status")["is_complete"], "the rebalance")))
+        print_figure(f"Rebalance onto {node_count} nodes, s",
+                     measure_seconds(lambda: poll_until(is_complete, "the rebalance")))
+        print_figure("Failed `rebalance status` commands", len(status_errors))
         partitions = fleet.list_partitions()
         sizes = {(entry["topic"], entry["partition"]): entry["stored_bytes"]
                  for entry in partitions}
