@@ -1,5 +1,7 @@
 """Background load from stock Kafka clients, with a checked history."""
 
+import functools
+import itertools
 import json
 import math
 import os
@@ -7,6 +9,8 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
 
 from faults.checker import PartitionHistory, find_violations
 from faults.client_context import Record
@@ -18,6 +22,12 @@ from harness.commands import SOURCE_DIRECTORY, wait_until
 # A history that lacks the events of one of these clients would pass some checks trivially.
 CLIENTS = (*PRODUCERS, "confluent-tail", "python-tail", "replay", "lister", "searcher",
            "committer", "member", "sampler")
+MIN_PARALLEL_CHECK_SIZE = 100 << 20
+
+
+def check_partition(history_path: Path, partition: str, retention_seconds: float) -> list[str]:
+    return find_violations(PartitionHistory(read_events(history_path, partition),
+                                            retention_seconds))
 
 
 class Workload:
@@ -112,8 +122,9 @@ class Workload:
             else type(event).__name__ for event in read_events(self.history_path))
 
     def check_history(self) -> None:
-        violations = [
-            violation for partition, retention_seconds in self.retention_seconds.items()
-            for violation in find_violations(
-                PartitionHistory(read_events(self.history_path, partition), retention_seconds))]
+        is_large = self.history_path.stat().st_size >= MIN_PARALLEL_CHECK_SIZE
+        with ProcessPoolExecutor(4) if is_large else ThreadPoolExecutor(1) as executor:
+            violations = list(itertools.chain.from_iterable(executor.map(
+                functools.partial(check_partition, self.history_path), self.partitions,
+                self.retention_seconds.values())))
         assert not violations, "\n".join([f"violations in {self.history_path}:", *violations])
