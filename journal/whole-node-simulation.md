@@ -48,3 +48,9 @@ time of the uniform version from about 39 to 23 ms.
 The model had checked rollbacks and reconfiguration only apart. Together they reproduce the fourth row in
 1,945 states, and they showed a second defect that no seed had reached: a strict replica joined a deposed
 primary although a member had reported a later epoch. It now joins no view below any that was reported.
+
+About 3 million further seeds found two more. The full WAL could still stall if entries were queued between a
+checkpoint and its record; a record that waits in a full WAL now triggers the adoption. And a node that was rolled
+back while the control group was down issued a producer ID twice, so two producers shared their sequences. Waiting
+for the control group would be exact, but would stop new producers during its outage. The node now skips a random
+distance in its block.

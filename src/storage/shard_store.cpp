@@ -103,6 +103,8 @@ void ShardStore::write_state(const format::DurableState& state, Task on_durable)
   // The groups of a handover request their writes together. If the idle ones went first, the others
   // would wait for that whole batch while their clients are stalled. See journal/view-change.md.
   records_.delay_next_batch();
+  // The state may name the checkpoint that frees the space for the entries before it.
+  if (wal_.is_full()) schedule_reclaim();
   waiting_states_.emplace(slot.live->last_sequence,
                           slot.live->lifetime.guard_callback(
                               [this, &slot, state, on_durable = std::move(on_durable)]() mutable {

@@ -17,6 +17,9 @@ ProducerIdAllocator::ProducerIdAllocator(AgentContext& context, MetadataCache& c
   const auto file =
       parse_node_file<ProducerIdFile>(options.producer_id_file, options.node.format_versions);
   if (file && file->disk_id == options.node.disk_id) reservation_ = *file;
+  // A disk that was rolled back has forgotten its later reservations. A random gap avoids them.
+  reservation_.reserved_count +=
+      context.loop.generate_random() % (1 + ((kBlockSize - reservation_.reserved_count) / 16));
   next_index_ = reservation_.reserved_count;
   timer_->start_timer(kRegistrationTimeout);
   watch_metadata();
@@ -62,7 +65,7 @@ void ProducerIdAllocator::reserve_ids() {
   is_writing_ = true;
   file_version_ = cache_.get_published()->formats.level;
   ProducerIdFile file = reservation_;
-  file.reserved_count += kReservationSize;
+  file.reserved_count = std::min(file.reserved_count + kReservationSize, kBlockSize);
   context_.host.write_node_file(kProducerIdFileName, format::encode_frame(file, file_version_),
                                 lifetime_.guard_callback([this, file] {
                                   is_writing_ = false;

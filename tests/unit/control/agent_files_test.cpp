@@ -112,6 +112,18 @@ TEST_F(AgentFiles, ProducerIdsAreUniqueAcrossCrashesWithNoControlGroup) {
   EXPECT_EQ(error_count, 0);
 }
 
+TEST_F(AgentFiles, ProducerIdsAreUniqueAfterARollbackWithNoControlGroup) {
+  allocate_ids(1);
+  const auto old_files = host.files;
+  for (int boot = 0; boot < 2; ++boot) {
+    host.files = old_files;
+    start_agent({.id = kNode, .disk_id = DiskId{kNode.value}});
+    allocate_ids(10);
+    host.complete_writes();
+  }
+  EXPECT_EQ(issued_ids.size(), 21);
+}
+
 TEST_F(AgentFiles, ARestoredDiskIssuesNoProducerIdUntilItRegisters) {
   start_agent({.id = kNode, .disk_id = DiskId{99}});
   allocate_ids(1);
