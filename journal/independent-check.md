@@ -118,6 +118,9 @@ covers nodes, which needs no new field. It also keeps a delayed release from end
 | The revert to format 1 is repeated with `--format-version=1` if its refusal says so | As strict: it follows the fix of a defect in the command, and still requires format 1. |
 | The soak sends `cluster verify` to the node that runs the current build | The older releases keep defect 11. All replicas are still compared. |
 | With older releases, the soak ends a permit that has lasted 30 s | They keep defect 12. The report counts each case as `stuck_permit`, and a run without them has no such step. |
+| The retention test waits for the retained offsets, not for at most three segments | As strict: the bounds on the consumed records are unchanged. |
+| The simulator takes no fetched entry of a later view for a promise, and forgets a disk's deletions when it is restored | Right in both cases. |
+| It lets a late founder on an intact disk count as restored | Slightly wider than needed: it exempts any replica that is first written in a later epoch. |
 
 ## Soak runs
 
