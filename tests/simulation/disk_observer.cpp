@@ -44,7 +44,10 @@ void DiskObserver::observe_record_slots(const environment::DiskOperation& operat
     const auto slot = format::parse_frame(bytes.slice(start, storage::kSlotSize), {})
                           .and_then(format::decode_frame<storage::RecordSlot>);
     const auto* record = slot ? std::get_if<storage::ReplicaRecord>(&slot->content) : nullptr;
-    if (record != nullptr) observe_state(record->state);
+    if (record != nullptr) {
+      observe_state(record->state);
+      record_durable_view(record->state);
+    }
     const auto* tombstone = slot ? std::get_if<storage::ReplicaTombstone>(&slot->content) : nullptr;
     if (tombstone != nullptr && is_intact_) logs_.record_removal(node_, tombstone->group);
   }
@@ -59,9 +62,8 @@ void DiskObserver::observe_state(const format::DurableState& state) {
                                                      : previous->damage.is_restored;
     CHECK((!state.damage.is_restored || is_late_founder) && state.damage.lost_heads.empty(),
           "node={} reports damage of group={} on an intact disk", node_, state.group);
-    CHECK(previous == nullptr || previous->identity != state.identity ||
-              std::tie(previous->membership.epoch, previous->view) <=
-                  std::tie(state.membership.epoch, state.view),
+    CHECK((durable_views_[{state.group, state.identity}] <=
+           format::EpochView{state.membership.epoch, state.view}),
           "promise 3: node={} lowered the durable view of group={} to {}.{}", node_, state.group,
           state.membership.epoch, state.view);
   }
@@ -75,6 +77,19 @@ void DiskObserver::check_recorded_log(const storage::RecoveredReplica& replica) 
        id = {id.op - 1, parents[id]}) {
     CHECK(parents.contains(id), "promise 1: node={} lost op={} of group={} on an intact disk",
           node_, id.op, replica.group);
+  }
+}
+
+void DiskObserver::record_durable_view(const format::DurableState& state) {
+  format::EpochView& view = durable_views_[{state.group, state.identity}];
+  view = std::max(view, {state.membership.epoch, state.view});
+}
+
+void DiskObserver::observe_boot_end(const storage::DataDirectory& directory) {
+  for (const storage::RecoveredShard& shard : directory.shards) {
+    for (const storage::RecoveredReplica& replica : shard.replicas) {
+      if (replica.state) record_durable_view(*replica.state);
+    }
   }
 }
 

@@ -14,6 +14,8 @@ class DiskObserver {
   void observe_operation(const environment::DiskOperation& operation);
   // Adds the writes that completed during a crash. An intact disk must have lost nothing.
   void observe_boot(const storage::DataDirectory& directory);
+  // The boot has synced the records of directory. Until then, a power loss can undo the last write.
+  void observe_boot_end(const storage::DataDirectory& directory);
   // A fault has changed or lost durable bytes.
   void mark_damaged() { is_intact_ = false; }
   void observe_restore() { logs_.record_restore(node_); }
@@ -31,10 +33,12 @@ class DiskObserver {
   void observe_record_slots(const environment::DiskOperation& operation);
   void check_recorded_log(const storage::RecoveredReplica& replica);
   void observe_state(const format::DurableState& state);
+  void record_durable_view(const format::DurableState& state);
 
   NodeId node_;
   LogChecker& logs_;
   bool is_intact_ = true;
+  std::map<std::pair<GroupId, format::Member>, format::EpochView> durable_views_;
   std::map<std::string, std::uint64_t> last_wal_positions_;
   // A write that wraps around the ring arrives in two parts.
   std::map<std::pair<std::string, storage::WalPosition>, PartialWrite> partial_writes_;

@@ -72,6 +72,7 @@ void SimulatedNode::boot_process() {
   auto node = node::Node::boot_node(options_, process_->get_loops(), *this);
   if (!process_->is_alive()) return;
   if (node) {
+    if (directory) disk_observer_.observe_boot_end(*directory);
     node_ = &process_->own_object(*std::move(node));
   } else {
     const ErrorCode code = node.error().code;
