@@ -147,3 +147,23 @@ In seed 6, one listing had the end offset as its start, and the next had the rig
 It took 5.5 s, just over `request_hold_timeout`. librdkafka's `rd_kafka_query_watermark_offsets` sends two
 requests, lets the second one's success overwrite the first one's error, and then sets `low = high`.
 That cause was inferred from its source, not from a packet capture.
+
+### With real releases
+
+These ran on one machine, and mixed 1.0.0, 1.1.0 and 1.2.0 with the build of the time. A *walk* is a temporary variant
+that changes to a random format in every round, and deletes the compact records that block a revert.
+
+| Seed | Minutes | Rounds | Acknowledged | Result |
+|---|---|---|---|---|
+| 13, before the fix of defect 6 | 8 | | | Defect 6 |
+| 11 and 12 | 10 each | 107 | 694,938 | Passed |
+| 21 to 23, first walk | Under 9 | | | Ended by the variant, which expected a revert to raise the format of groups below its target |
+| 21 and 22, walk | 12 each | 79 | 951,559 | Passed |
+| 41, one shard and `rereplication_delay = "1s"` | 15 | 74 | 593,114 | Passed |
+| 42, 640 further active partitions | 12 | 41 | 457,473 | Passed |
+| 31 | 39 | 190 | 1,568,496 | Defect 11. The partial history has no violation. |
+| 24, walk | 3 | 7 | | Defect 12 |
+| 31 and the walk of 24, after both fixes | 18 each | 148 | 1,438,491 | Passed |
+| 51 and 52 | 9 and 8 | 90 | 688,072 | Passed |
+
+`docs/guarantees.md` has the runs of release 1.2.1.
