@@ -54,3 +54,8 @@ checkpoint and its record; a record that waits in a full WAL now triggers the ad
 back while the control group was down issued a producer ID twice, so two producers shared their sequences. Waiting
 for the control group would be exact, but would stop new producers during its outage. The node now skips a random
 distance in its block.
+
+On release 1.2.1, 4 of 3,300,000 new seeds failed. Three were wrong expectations about forgotten views; after their
+correction, 1,200,000 of those seeds ran again and passed. In the fourth (31983658) a late founder was still empty when
+another member lost its disk. The group waits, because an empty founder cannot be told from an old disk. We left
+that as a limit.
