@@ -41,18 +41,23 @@ generator. Cells give the range over the guests.
   disks. The experiment chose the majority by node ID, not by measured speed.
 - **jemalloc and mimalloc** made no consistent difference for single records. jemalloc lowered batched
   throughput by 17 to 19%.
-- **Reading 32 connections an iteration instead of 128** gave no consistent gain.
+- **Reading 32 connections an iteration instead of 128** gave no consistent gain here. It did later, in an
+  open loop ([client-scheduling.md](client-scheduling.md)).
+- **Ignoring input during a WAL write** (commit `7c9e5c3`, since removed), to wake once for each write.
+  In one run each, CPU went from 238 to 205 us and p50 from 0.83 to 1.2 ms. With the wait limited to
+  150 us they were 225 us and 1.1 ms.
+- **Overlapping small WAL writes** in a cluster: p50 0.78 ms and 239 us, against 0.69 to 0.75 ms and
+  225 to 228 us in two unchanged runs.
+- **Smaller changes** beside those two runs, one run each. None came near either target:
+  `IORING_SETUP_COOP_TASKRUN` 0.72 ms and 226 us, pinned loops 0.69 and 219, Reno 0.68 and 217, a heap
+  that grows in steps of 16 MiB 0.69 and 220, and the same with huge pages 0.71 and 214.
 
 ## What bounds it now
 
 - At 7,500 appends/s about 70% of the CPU is in the kernel. `send` is 31% of the profile, `epoll_wait`
-  19% and submitting the write 15%.
+  19% and submitting the write 15%. An append takes up to six sends, and most wake an idle virtual CPU.
+  The consumer accounts for about 30 us.
 - At peak the nodes use 5.3 of their 6 cores. A receive and a send cost about 10 us together
   ([event-loop.md](event-loop.md)), and at most five requests share them.
-- Batches are written twice, to the WAL and to a segment. They reach about half of the disk's bandwidth,
-  so the disk is the limit.
-
-## Not tried yet
-
-Writing large batches once, straight to segments; direct I/O for segments; moving a connection to the
-shard of its partitions. The first may change the formats, so it must precede release 1.0.
+- Batches are written twice, to the WAL and to a segment, so the disk is the limit.
+  [segment-writes.md](segment-writes.md) compares direct segment writes and writing them once.

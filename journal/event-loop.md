@@ -22,8 +22,10 @@ commit cannot do.) It is 21 to 24% slower only in the form that holds no buffer.
 
 In a profile of the epoll case, client included, 94% of the samples are inside system calls, and 66% are
 in `tcp_sendmsg`, which on loopback includes the receiver's TCP processing. Submitting socket operations
-through io_uring would save the system-call entry but none of that, so I did not build it. The remaining
-gain is in carrying more requests per `recv` and `send`.
+through io_uring would save the system-call entry but none of that, so I did not build it. An echo server
+(`637a7ba`) later confirmed this. In medians of 5 interleaved runs it took 9.4 us against 9.9 for epoll
+with 1 connection, and 9.5 against 9.5 with 1,000. The remaining gain is in carrying more requests per
+`recv` and `send`.
 
 ## Decision
 

@@ -1,0 +1,35 @@
+# How records reach their segments
+
+## Problem
+
+Every record is written twice: to the WAL before it commits, and to its segment afterwards. The second
+write takes half of the disk's bandwidth, and WAL writes wait behind it in the device. At first a
+checkpoint synced tens of megabytes of dirty pages at once, and all groups took theirs together.
+
+## Options
+
+1. **Paced write-back.** Segments are written through the page cache and sent to the device in steps of
+   256 KiB, one log at a time (`2ea2287`). Checkpoints are staggered (`7a003e0`).
+2. **Direct I/O for segments.** The last block is padded and written again later.
+3. **Writing large batches once.** A batch of 32 KiB or more is synced in its segment before it commits,
+   and the WAL gets only a reference. The prototype has no recovery and no truncation.
+
+Commit `3304f08` has prototypes of options 2 and 3, and `af095ff` removes them. The measurements of that
+time were lost, including the separate gains of `2ea2287` and `7a003e0`. These are new, with the prototypes
+applied to `c0972c7`: the reference set-up, 500 records a request, a closed loop, one run of 2 s each.
+
+| Variant | Appends/s | p99, ms | Device, MB/s | Device writes/s |
+|---|---|---|---|---|
+| Paced write-back, two runs | 3.36 M and 2.63 M | 97 and 150 | 2,221 and 1,741 | 13,000 and 10,000 |
+| The same in steps of 1 MiB | 2.98 M | 107 | 1,976 | 11,000 |
+| The same with a 512 MiB WAL | 3.00 M | 141 | 1,990 | 7,000 |
+| Direct I/O | 2.25 M | 221 | 1,491 | 9,000 |
+| Written once | 3.31 M | 25 | 1,134 | 25,000 |
+
+## Decision
+
+Option 1. Direct I/O was slower. I expected writing once to double the rate, and it stayed within the
+spread of option 1: it halves the bytes, but needs a sync for each partition instead of one for the shard,
+so the count of device writes doubles. Its p99 was much better, and it would gain more on a disk that is
+limited by bandwidth alone. It puts uncommitted records in segments, so it needs a new format version,
+truncation of segments, and recovery across two files.
