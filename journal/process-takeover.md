@@ -50,6 +50,29 @@ request raced with the close.
 | SIGKILL | 17 to 23 ms | 137 to 180 ms |
 | SIGSTOP for 2 s | 505 to 524 ms | The whole pause: librdkafka keeps waiting on the silent connection. |
 
+## Variation between runs
+
+Every run of the case `roll` on release 1.2.1 on one guest, in order. Steal is the CPU time that the host withheld
+from the whole guest. A compiler ran on one core during the third set. No run had a client error in the sets that
+printed the count (all but the third).
+
+| Set | Steal, cores | Security | Steady p99, ms | p99.9, ms | Longest stall, ms |
+|---|---|---|---|---|---|
+| 3 runs on 32 CPUs | 1.0 | None | 6.8 to 9.3 | 11 to 21 | 16 to 31 |
+| | 1.0 | TLS, SASL, systemd | 32 to 57 | 54 to 120 | 87 to 207 |
+| 2 runs on 12 CPUs | 0.2 | None | 3.0 to 4.7 | 13 to 17 | 17 to 27 |
+| | 0.2 | TLS, SASL | 8.0 to 10.6 | 23 to 25 | 35 to 43 |
+| 4 runs under `top` | 0.1 to 2.7 | None; TLS and SASL | 5.8; 9.2 to 17 | Not printed | Not printed |
+| 3 runs on 12 CPUs, in `docs/performance.md` | 0.04 | None | 2.1 to 3.4 | 11 to 32 | 15 to 38 |
+| | 0.04 | TLS, SASL, systemd | 3.1 to 11.4 | 12 to 26 | 25 to 37 |
+
+The second row looked like a regression, but commit `cf1dabb` was about as slow when it alternated with the second
+set (steady p99 4.1 to 12 ms, p99.9 18 to 26 ms). An hour earlier that commit had reached a p99.9 of 6.5 and 7.1 ms
+in its best two plain runs, and I did not alternate the two builds without TLS. Each shard thread is about 75% busy
+at this load, which leaves little room when the host is slow. Why TLS suffers more is not established.
+
+systemd was a user instance of release 252, run by root, with the sandbox of the packaged unit.
+
 ## Other choices
 
 - The preflight runs in the process that becomes the successor, so the checked binary is the one that boots.
