@@ -55,7 +55,9 @@ back while the control group was down issued a producer ID twice, so two produce
 for the control group would be exact, but would stop new producers during its outage. The node now skips a random
 distance in its block.
 
-On release 1.2.1, 4 of 3,300,000 new seeds failed. Three were wrong expectations about forgotten views; after their
-correction, 1,200,000 of those seeds ran again and passed. In the fourth (31983658) a late founder was still empty when
+On release 1.2.1, 4 of 3,300,000 new seeds failed. Two were wrong expectations of the checker. In the third (33144158)
+a restored replica had acted in view 0 of an epoch that no member of its old epoch had stored, and then acted in
+the old one again. It stays recovering, so nothing is lost. We first exempted that case; the second reader found
+the check weaker, so it is strict again and the seed still fails. In the fourth (31983658) a late founder was still empty when
 another member lost its disk. The group waits, because an empty founder cannot be told from an old disk. We left
-that as a limit.
+both as limits.

@@ -115,11 +115,10 @@ bool LogChecker::has_stored_entry(NodeId node, GroupId group, format::EntryId id
          (found != log.entries.end() && found->second.nodes.contains(node));
 }
 
-format::EpochView LogChecker::find_highest_view(GroupId group,
-                                                const format::Membership& membership) {
+format::EpochView LogChecker::find_highest_view(GroupId group) {
   format::EpochView view;
   for (const auto& [node, state] : logs_[group].states) {
-    if (membership.find_member(node) != nullptr)
+    if (state.membership.contains(state.identity))
       view = std::max(view, {state.membership.epoch, state.view});
   }
   return view;

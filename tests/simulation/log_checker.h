@@ -28,8 +28,8 @@ class LogChecker {
   // Returns the last state that node stored, or null.
   const format::DurableState* find_state(NodeId node, GroupId group) const;
   bool has_stored_entry(NodeId node, GroupId group, format::EntryId id);
-  // Returns the highest view that the disk of any node of membership holds now.
-  format::EpochView find_highest_view(GroupId group, const format::Membership& membership);
+  // Returns the highest view that any member holds now.
+  format::EpochView find_highest_view(GroupId group);
   // Returns whether the log that ends at id conflicts with the committed one.
   bool is_abandoned(GroupId group, format::EntryId id);
 

@@ -110,9 +110,9 @@ const format::DurableState* MessageChecker::check_action(Sender sender, GroupId 
   const Sender previous = std::exchange(promises.sender, sender);
   if (previous != sender) promises.view_before_boot = promises.highest_view;
   if (previous.restore_count != sender.restore_count) {
-    // A restored replica asks the members of its epoch, so it cannot recall a view that none has.
+    // A view that only the replaced disk had stored never started, and nothing can recall it.
     promises.highest_view = promises.view_before_boot =
-        std::min(promises.highest_view, logs_.find_highest_view(group, state->membership));
+        std::min(promises.highest_view, logs_.find_highest_view(group));
   }
   CHECK(view >= promises.view_before_boot,
         "promise 3: node={} acted in view={} of group={}, and in view={} before its restart",
