@@ -62,6 +62,27 @@ The histories of the completed runs had no violation. The 8.2 s stall came at a 
 700 nodes on one disk; its cause was not isolated. In the simulated environment, the median idle node
 sends 16.1 kB/s at 30 nodes and 15.7 kB/s at 1,000.
 
+## On a quiet machine
+
+[docs/fleet.md](../docs/fleet.md#one-machine) has the figures. They show that a control failover does not disturb
+appends. The rebalance remains the most expensive operation, because one machine pays for every node's copy of
+each change.
+
+- Each new membership is its own delta, and every node copied the topic's partition list for each. In a rebalance
+  from 600 to 700 nodes on 12 cores, that was 3.7% of the profile's samples. `f48833c` copies it once for each
+  update. The rebalance took 3.9 s before and 2.9 s after, in one run each; two earlier runs beside more load had
+  taken 11 s and 41 s, so that difference proves little.
+- From 1,000 to 1,166 nodes with 10,000 partitions, one run ended when `rebalance status` reached no control
+  primary, and one at its time limit. Planning on the primary's event loop was the first suspect, wrongly: it takes
+  47 ms. With 300 nodes and 10,000 partitions on 12 cores it took 41 s, the cores were 3% idle, and the profile was
+  flat; `make_snapshot`, for the metadata file, was the highest of vrlog's functions. The large case was not
+  profiled. A log of deltas instead of that file would be a format change.
+- The ratio of bytes moved was 1.07 to 1.98 when the load began only seconds before the rebalance, and 0.77 to
+  0.96 after the benchmark's earlier steps had stored data. The likely cause is that the plan sees almost empty
+  partitions, while the ratio uses their sizes afterwards.
+- With TLS, 400 of 40,000 clients in 40 low-priority processes lost their connection, which is one process's limit
+  of concurrent handshakes. It probably got no CPU within `authentication_timeout`.
+
 ## Remaining costs
 
 - Placing a topic and planning a rebalance run on the control primary's first shard.
