@@ -19,6 +19,29 @@ range of three runs.
 | The same, open loop | p99 3.2 ms at 32,000/s, and 17 ms at 162,000/s |
 | 500 records a request | 2.88 M/s (2.52 to 3.10) |
 
+## Release 1.2.1 against the baseline
+
+Both ran alternately on one guest, with the suite and generator of release 1.2.1 (`2d62659`) and
+`--duration 3 --warmup 1`; median and range of three runs. The host was overloaded during the baseline's
+third `single` and the release's third run, and no rate of `single` then met 10 ms.
+
+| Case | Baseline | Release 1.2.1 | Ratio |
+|---|---|---|---|
+| p50 at 7,500 appends/s, ms | 0.94 (0.89 to 0.96) | 0.74 (0.73 to 2.0) | 0.79 |
+| p99 at that rate, ms | 1.63 (1.57 to 1.70) | 1.31 (1.25 to 9.6) | 0.80 |
+| CPU for each append, us | 414 (404 to 415) | 226 (204 to 230) | 0.55 |
+| Single records, 1 in flight, thousands/s | 190 (117 to 219) | 208 (122 to 218) | 1.09 |
+| The same, 5 in flight | 642 (358 to 706) | 625 (451 to 727) | 0.97 |
+| The same, open loop with p99 <= 10 ms | 70 (none to 96) | 145 (none to 156) | 2.1 |
+| 500 records a request, millions/s | 3.12 (2.94 to 3.15) | 2.30 (2.21 to 2.79) | 0.74 |
+| Their p99, ms | 38 (36 to 41) | 141 (121 to 203) | 3.7 |
+
+Latency, CPU and the open loop improved ([append-path.md](append-path.md),
+[client-scheduling.md](client-scheduling.md)), and the closed loop is unchanged. Batches got worse. The
+default of one shard explains the p99 and about 9% of the rate, by the comparison in append-path.md. The
+rest was not separated; [paced write-back](segment-writes.md) and a disk roofline that was 14% lower in the
+release's runs are the candidates.
+
 ## Three machines
 
 Three 2-core servers and one generator, 2 ms or more apart; 50,000 appends/s on 24 partitions for 75 s,
