@@ -81,7 +81,8 @@ each change.
   0.96 after the benchmark's earlier steps had stored data. The likely cause is that the plan sees almost empty
   partitions, while the ratio uses their sizes afterwards.
 - With TLS, 400 of 40,000 clients in 40 low-priority processes lost their connection, which is one process's limit
-  of concurrent handshakes. It probably got no CPU within `authentication_timeout`.
+  of concurrent handshakes. It probably got no CPU within `authentication_timeout`. The benchmark now uses fewer
+  processes; its one run at that size reached its time limit in the burst.
 
 ## Remaining costs
 
