@@ -122,7 +122,7 @@ covers nodes, which needs no new field. It also keeps a delayed release from end
 | The simulator takes no fetched entry of a later view for a promise, and forgets a disk's deletions when it is restored | Right in both cases. |
 | It lets a late founder on an intact disk count as restored | Slightly wider than needed: it exempts any replica that is first written in a later epoch. |
 | It counts a view as durable only once it is written or a boot has synced it | Right: a power loss during that boot can still undo the write. |
-| It exempts a view that no other member of a restored replica's epoch had stored | Weaker: such a view can have started, in a later epoch. It is a wider limit of promise 3, now documented. |
+| It exempts a view that no other member of a restored replica's epoch had stored | Weaker: such a view can have started, in a later epoch. The change was withdrawn, except for views that only learners hold. One seed still fails, and is a documented limit of promise 3. |
 
 ## Soak runs
 
