@@ -52,7 +52,8 @@ request raced with the close.
 
 ## Variation between runs
 
-Every run of the case `roll` on release 1.2.1 on one guest, in order. Steal is the CPU time that the host withheld
+Every run of the case `roll` on release 1.2.1 on the ordinary guest of `docs/performance.md`,
+in order. Steal is the CPU time that the host withheld
 from the whole guest. A compiler ran on one core during the third set. No run had a client error in the sets that
 printed the count (all but the third).
 
@@ -63,13 +64,19 @@ printed the count (all but the third).
 | 2 runs on 12 CPUs | 0.2 | None | 3.0 to 4.7 | 13 to 17 | 17 to 27 |
 | | 0.2 | TLS, SASL | 8.0 to 10.6 | 23 to 25 | 35 to 43 |
 | 4 runs under `top` | 0.1 to 2.7 | None; TLS and SASL | 5.8; 9.2 to 17 | Not printed | Not printed |
-| 3 runs on 12 CPUs, in `docs/performance.md` | 0.04 | None | 2.1 to 3.4 | 11 to 32 | 15 to 38 |
+| 3 runs on 12 CPUs | 0.04 | None | 2.1 to 3.4 | 11 to 32 | 15 to 38 |
 | | 0.04 | TLS, SASL, systemd | 3.1 to 11.4 | 12 to 26 | 25 to 37 |
 
 The second row looked like a regression, but commit `cf1dabb` was about as slow when it alternated with the second
 set (steady p99 4.1 to 12 ms, p99.9 18 to 26 ms). An hour earlier that commit had reached a p99.9 of 6.5 and 7.1 ms
 in its best two plain runs, and I did not alternate the two builds without TLS. Each shard thread is about 75% busy
-at this load, which leaves little room when the host is slow. Why TLS suffers more is not established.
+at this load, which leaves little room when the host is slow.
+
+A guest with CPU priority then met every target without TLS (p99.9 5.6 to 7.2 ms), so those misses came from the
+machine. `concurrent-roll` had a p99.9 of 8.0 ms there, against 15.5 ms. With TLS, SASL and systemd, however, its
+steady p99 was still 5 to 14 ms. I suspected TLS, but on a second such guest, without systemd, TLS raised the steady
+p99 only from 1.7 to 2.1 ms through librdkafka, and left it at 1.5 ms with the native driver. The next suspect, not
+tested, is the cost of the unit's system call filters on a busy shard thread.
 
 systemd was a user instance of release 252, run by root, with the sandbox of the packaged unit.
 
