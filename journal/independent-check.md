@@ -84,7 +84,7 @@ of its compact records converts and runs 1.0.0.
 
 ## Defects that soaks of mixed releases found
 
-Both are in releases 1.0.0 to 1.2.0, and are fixed in 1.2.1.
+The first two are fixed in 1.2.1. The third is not.
 
 **11. `cluster verify` reported different records that were equal.** Each member checksums whole reads until it
 has passed 16 MiB. A read that stopped at damage moved one member's end offset, and the comparison took that for a
@@ -96,6 +96,12 @@ repetition was granted, the node restarted, and the original arrived 15 ms after
 process got a permit of its own, which ends only with a restart or after 5 minutes. Sending the process ID with the
 request would be refused by older primaries. The fence that protects topics and users from abandoned requests now
 covers nodes, which needs no new field. It also keeps a delayed release from ending a later permit.
+
+**13. Scattered damage is repaired at two ranges a second.** It ended the soak of 1.2.1 after 55 minutes. Every boot and
+change of layout starts a segment, and all of one node's segments were truncated. Reads find those ranges one at a time.
+`RecordRepair` waits 500 ms whenever it knows of no damage, and a range that is found meanwhile does not wake it. The log
+shows one successful repair every 500 ms for each group, until `cluster verify` gave up after 10 s. The fix is to resume an
+idle repair in `run_periodic_tasks`. It has not been made, and the soak has not been repeated.
 
 ## Tests that were changed after a failure
 
