@@ -121,6 +121,7 @@ idle repair in `run_periodic_tasks`. It has not been made, and the soak has not 
 | The limit on buffered input rose from 128 to 138 MiB | Right: it follows from the budget, two completing requests and one read a connection. The cap on address space is unchanged. |
 | The test of defect 1 frees two disks, not one | Follows the fix of defect 4, after which one disk with space accepts no append. |
 | The ListOffsets client sends two queries instead of calling `get_watermark_offsets` | The checks are unchanged; see the soak of seed 6 below. |
+| Three upgrade tests that require zero errors give `vrlog-bench` 10 s request and former-leader timeouts | A change of timing: the generator left a former leader after 200 ms, which stock clients do not, and counted that as an error. The assertions are unchanged, but a stall of that length no longer fails these tests. |
 | The revert to format 1 is repeated with `--format-version=1` if its refusal says so | As strict: it follows the fix of a defect in the command, and still requires format 1. |
 | The soak sends `cluster verify` to the node that runs the current build | The older releases keep defect 11. All replicas are still compared. |
 | With older releases, the soak ends a permit that has lasted 30 s | They keep defect 12. The report counts each case as `stuck_permit`, and a run without them has no such step. |
