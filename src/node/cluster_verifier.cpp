@@ -8,7 +8,7 @@ namespace vrlog::node {
 namespace {
 
 constexpr std::size_t kConcurrentGroupCount = 32;
-constexpr std::uint64_t kBytesPerCall = 16 << 20;
+constexpr std::uint64_t kMaxBytesPerCall = 16 << 20;
 // How long a member may be unreachable, behind or under repair before that counts as a difference.
 constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kRetryDelay = 50ms;
@@ -96,7 +96,7 @@ class ClusterVerifier::GroupComparison {
 
   void checksum_records() {
     if (position_ >= *end_) return finish_comparison({});
-    call_members(ChecksumRecords{.range = {position_, *end_}, .max_size = kBytesPerCall},
+    call_members(ChecksumRecords{.range = {position_, *end_}, .max_size = bytes_per_call_},
                  &GroupComparison::align_checksums);
   }
 
@@ -118,6 +118,7 @@ class ClusterVerifier::GroupComparison {
     run_->record_count += replies.front().end - position_;
     position_ = replies.front().end;
     progress_time_ = verifier_.loop_.get_monotonic_time();
+    bytes_per_call_ = kMaxBytesPerCall;
     checksum_records();
   }
 
@@ -127,6 +128,9 @@ class ClusterVerifier::GroupComparison {
     if (verifier_.loop_.get_monotonic_time() - progress_time_ > timeout) {
       return finish_comparison(reason);
     }
+    // Damage anywhere fails a whole call. A single read ends before it, and shows a repair's
+    // progress.
+    bytes_per_call_ = 1;
     timer_->start_timer(kRetryDelay);
   }
 
@@ -150,6 +154,7 @@ class ClusterVerifier::GroupComparison {
   // The records below position_ are equal or expired.
   Offset position_;
   std::optional<Offset> end_;
+  std::uint64_t bytes_per_call_ = kMaxBytesPerCall;
   MonotonicTime progress_time_;
 };
 

@@ -178,6 +178,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     context_.host.report_fatal_error(error);
   }
   void handle_backlog_change() override { context_.host.resume_applying(); }
+  void handle_damage() override { context_.host.request_repair(); }
 
   Context context_;
   LogState& log_ = context_.state.log;

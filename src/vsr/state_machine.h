@@ -51,6 +51,8 @@ class StateMachineHost {
   virtual void request_checkpoint() {}
   // StateMachine::is_backlogged returned true and may now return false.
   virtual void resume_applying() {}
+  // RecordStore::find_damaged_range has a range to report. It can be called inside load_snapshot.
+  virtual void request_repair() {}
 };
 
 // The offsets [start, end).

@@ -219,10 +219,19 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
   expire_requests(now);
   checkpointer_.handle_tick(now);
   if (!transfer_) state_repair_.review_digests();
+  repair_records();
+}
+
+// The damage that boot finds waits for the first periodic tasks.
+void HostedReplica::request_repair() {
+  if (!is_closed_ && period_count_ > 0) repair_records();
+}
+
+void HostedReplica::repair_records() {
   vsr::RecordStore* records = machine_->get_record_store();
   if (records == nullptr || !records->find_damaged_range()) {
     repair_.reset();
-  } else if (!repair_) {
+  } else if (!repair_ || repair_->is_finished()) {
     repair_ = std::make_unique<RecordRepair>(context_, replica_, *records);
   }
 }

@@ -114,12 +114,14 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void report_fatal_error(const Error& error) override;
   void request_checkpoint() override { checkpointer_.request_checkpoint(); }
   void resume_applying() override { schedule_advance(); }
+  void request_repair() override;
 
   MonotonicTime get_time() const { return context_.loop.get_monotonic_time(); }
   Result<> load_snapshot(const ReplicaSnapshot& snapshot);
   Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot) const;
   void install_snapshot(Result<ReplicaSnapshot> snapshot);
   void repair_state(NodeId donor);
+  void repair_records();
   void advance_replica();
   void apply_entries();
   bool can_start_leading() const;

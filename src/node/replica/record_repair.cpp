@@ -33,7 +33,8 @@ void RecordRepair::read_chunk() {
   std::erase_if(peers, [&](format::Member peer) { return peer.node == context_.options.node_id; });
   if (!damage || peers.empty()) {
     permit_.reset();
-    retry_timer_->start_timer(kRetryDelay);
+    is_finished_ = !damage;
+    if (damage) retry_timer_->start_timer(kRetryDelay);
     return;
   }
   const NodeId donor = peers[member_index_ % peers.size()].node;

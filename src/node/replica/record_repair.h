@@ -11,6 +11,9 @@ class RecordRepair {
  public:
   RecordRepair(ReplicaContext& context, const vsr::Replica& protocol, vsr::RecordStore& records);
 
+  // It has found no more damage, and does nothing further.
+  bool is_finished() const { return is_finished_; }
+
  private:
   void request_chunk();
   void read_chunk();
@@ -21,6 +24,7 @@ class RecordRepair {
   vsr::RecordStore& records_;
   std::size_t member_index_ = 0;
   std::size_t failure_count_ = 0;
+  bool is_finished_ = false;
   TransferLimiter::Permit permit_;
   std::unique_ptr<io::Timer> retry_timer_;
   Lifetime lifetime_;

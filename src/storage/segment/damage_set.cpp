@@ -11,8 +11,11 @@ using Interval = boost::icl::right_open_interval<std::int64_t>;
 
 struct DamageSet::Intervals : boost::icl::interval_set<std::int64_t, std::less, Interval> {};
 
-DamageSet::DamageSet(const SegmentTable& table, SegmentStatistics& statistics)
-    : table_(table), statistics_(statistics), intervals_(std::make_unique<Intervals>()) {}
+DamageSet::DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage)
+    : table_(table),
+      statistics_(statistics),
+      on_damage_(std::move(on_damage)),
+      intervals_(std::make_unique<Intervals>()) {}
 
 DamageSet::~DamageSet() = default;
 
@@ -28,6 +31,7 @@ void DamageSet::add_range(OffsetInterval range) {
                 table_.get_name(table_.find_segment(range.start).start).get_data_path());
   }
   intervals_->add(Interval(range.start.value, range.end.value));
+  on_damage_();
 }
 
 void DamageSet::remove_range(OffsetInterval range) {

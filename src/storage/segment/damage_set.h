@@ -11,7 +11,8 @@ namespace vrlog::storage {
 // It only directs repair: reads verify every batch, whether or not it is in this set.
 class DamageSet {
  public:
-  DamageSet(const SegmentTable& table, SegmentStatistics& statistics);
+  // on_damage runs inside add_range.
+  DamageSet(const SegmentTable& table, SegmentStatistics& statistics, Task on_damage);
   ~DamageSet();
 
   void add_range(OffsetInterval range);
@@ -24,6 +25,7 @@ class DamageSet {
 
   const SegmentTable& table_;
   SegmentStatistics& statistics_;
+  Task on_damage_;
   std::unique_ptr<Intervals> intervals_;
 };
 

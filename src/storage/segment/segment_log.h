@@ -12,6 +12,8 @@ class SegmentListener {
   virtual void handle_segment_error(const Error& error) = 0;
   // is_backlogged returned true and may now return false.
   virtual void handle_backlog_change() = 0;
+  // find_damaged_range has a range to report.
+  virtual void handle_damage() {}
 };
 
 // Returns the offsets of batches, or kInvalidArgument unless they are whole and consecutive.
