@@ -58,6 +58,15 @@ distance in its block.
 On release 1.2.1, 4 of 3,300,000 new seeds failed. Two were wrong expectations of the checker. In the third (33144158)
 a restored replica had acted in view 0 of an epoch that no member of its old epoch had stored, and then acted in
 the old one again. It stays recovering, so nothing is lost. We first exempted that case; the second reader found
-the check weaker, so it is strict again and the seed still fails. In the fourth (31983658) a late founder was still empty when
-another member lost its disk. The group waits, because an empty founder cannot be told from an old disk. We left
-both as limits.
+the check weaker, so it is strict again. In the fourth (31983658) a late founder was still empty when
+another member lost its disk. The group waited, because an empty founder cannot be told from an old disk.
+
+Release 1.2.2 fixes both. Each seed took its old path up to the changed decision, and then passed.
+
+- **33144158.** One option was to act in a new epoch only after an old member has stored it. That would stop an intact
+  majority of five when the two other old members fail. Instead, the restored replica asks the next epoch's members
+  before it installs a log that ends the epoch. It needs them in that epoch anyway, so no recoverable group waits longer.
+- **31983658.** Our guess that the founder must count as restored was wrong. A detected restore changes the disk ID, and
+  with it the founding incarnation, so only an undetected rollback is left, which the rules for every boot cover. What
+  the founder lacks is the entry that opened the epoch, and it now fetches that before it votes. Both exemptions of the
+  checker for late founders are gone. None of 3,000 seeds had created a late founder, so a fault now aims at it.

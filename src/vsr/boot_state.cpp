@@ -5,8 +5,8 @@ namespace vrlog::vsr {
 format::DurableState make_founder_state(GroupId group, format::Member identity,
                                         const format::Membership& membership,
                                         FormatVersion version) {
-  CHECK(membership.epoch == MembershipEpoch{} && membership.contains(identity),
-        "group={} epoch={} node={}", group, membership.epoch, identity.node);
+  CHECK(membership.contains(identity), "group={} epoch={} node={}", group, membership.epoch,
+        identity.node);
   return {
       .group = group, .identity = identity, .format_version = version, .membership = membership};
 }

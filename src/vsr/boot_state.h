@@ -34,7 +34,7 @@ struct BootState {
   std::uint64_t boot_id = 0;
 };
 
-// Returns the first durable state of identity, a member of membership epoch 0.
+// Returns the first durable state of identity, a member of epoch 0 and of membership.
 format::DurableState make_founder_state(GroupId group, format::Member identity,
                                         const format::Membership& membership,
                                         FormatVersion version);

@@ -32,7 +32,8 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       is_restored_(boot.durable.damage.is_restored),
       // A disk that is rolled back to before a replica existed founds it a second time.
       is_confirmed_(boot.is_new &&
-                    (options.cold_start_quorum != ColdStartQuorum::kStrict || !is_member())),
+                    (!is_member() || (membership_.epoch == MembershipEpoch{} &&
+                                      options.cold_start_quorum != ColdStartQuorum::kStrict))),
       is_sealed_(boot.durable.is_sealed),
       view_floor_(view_),
       writes_(std::move(boot.durable)),

@@ -169,6 +169,8 @@ class Replica {
     // The log to install: a StartView's, or the one that this replica selected as the primary.
     std::optional<ChainTarget> target;
     NodeId target_source;
+    // The members of the next epoch whose reports the installation of target waits for.
+    std::vector<NodeId> awaited_next_members;
     // On a backup, the highest ops that the primary has announced.
     Op primary_head;
     Op primary_commit;
@@ -304,6 +306,8 @@ class Replica {
   std::size_t count_reported_members() const;
   bool is_above_view_floor() const;
   bool may_join_view() const;
+  std::vector<NodeId> list_awaited_next_members(const format::Entry* head) const;
+  void adopt_opened_epoch();
   void mark_sealed();
   void stop_diverged_replica(NodeId node, Op op);
 

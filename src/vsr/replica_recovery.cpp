@@ -2,6 +2,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "vsr/log_selection.h"
+#include "vsr/protocol_entry.h"
 #include "vsr/replica.h"
 
 namespace vrlog::vsr {
@@ -115,6 +116,38 @@ void Replica::mark_restored(MonotonicTime now) {
   writes_.mark_state_changed();
   leave_normal_status("the disk is an old copy");
   advance_protocol();
+}
+
+// If head ends the epoch, an old disk may have acted in the next one, with only the members of that
+// epoch as witnesses. Their reports raise view_floor_. Returns nothing once enough have reported.
+std::vector<NodeId> Replica::list_awaited_next_members(const format::Entry* head) const {
+  const bool is_strict = !is_confirmed_ && options_.cold_start_quorum == ColdStartQuorum::kStrict;
+  if (!(is_restored_ || is_strict) || !is_member() || head == nullptr || head->op <= commit_ ||
+      head->kind != format::EntryKind::kReconfigure) {
+    return {};
+  }
+  const format::Membership next = get_next_membership(*head);
+  if (!next.contains(identity_)) return {};
+  std::vector<NodeId> nodes;
+  for (const format::Member& member : next.members) {
+    const Peer* peer = peers_.find_peer(member.node);
+    if (member != identity_ && (peer == nullptr || !peer->has_reported_view))
+      nodes.push_back(member.node);
+  }
+  if (!is_restored_ && next.members.size() - nodes.size() >= get_strict_quorum_size(next))
+    return {};
+  return nodes;
+}
+
+// A founder that was created in a later epoch has a log_view of epoch 0, and no vote, until it
+// holds the entry that opened that epoch. Its log has only committed entries, as in enter_epoch.
+void Replica::adopt_opened_epoch() {
+  if (!is_member() || log_view_.epoch == view_.epoch ||
+      applied_state_.membership.epoch < view_.epoch)
+    return;
+  hit_probe<"vsr.late_founder_caught_up">();
+  log_view_ = {.epoch = view_.epoch};
+  writes_.mark_log_replaced();
 }
 
 bool Replica::needs_new_incarnation() const {

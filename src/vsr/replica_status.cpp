@@ -30,6 +30,7 @@ ReplicaStatus Replica::get_status() const {
       status.awaited_nodes.push_back(peer.node);
     }
   }
+  if (!current_.awaited_next_members.empty()) status.awaited_nodes = current_.awaited_next_members;
   if (!status.awaited_nodes.empty()) {
     status.wait_reason += fmt::format("; the members on nodes [{}] are unreachable or replaced",
                                       fmt::join(status.awaited_nodes, ", "));

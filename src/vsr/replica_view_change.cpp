@@ -79,6 +79,7 @@ VoteScope Replica::get_vote_scope() const {
 
 std::optional<DoViewChange> Replica::make_vote() const {
   if (log_view_ == view_ || !is_view_durable() || !is_member() || is_diverged_ ||
+      get_durable_state().log_view.epoch < view_.epoch ||
       (is_restored_ && !is_above_view_floor()) || needs_epoch_confirmation()) {
     return std::nullopt;
   }
@@ -135,6 +136,8 @@ const StartView* Replica::find_start_view() const {
 
 void Replica::advance_view_change() {
   repair_holes();
+  adopt_opened_epoch();
+  current_.awaited_next_members.clear();
   if (is_view_primary()) {
     select_target();
   } else if (!may_join_view()) {
@@ -147,8 +150,11 @@ void Replica::advance_view_change() {
   }
   if (!current_.target) return;
   auto chain = staged_.trace_chain(*current_.target, log_, commit_);
-  if (!chain || !splice_chain(*std::move(chain))) return;
+  if (!chain) return;
   const format::EntryId head = current_.target->head;
+  current_.awaited_next_members =
+      list_awaited_next_members(chain->empty() ? log_.find_entry(head.op) : &chain->back());
+  if (!current_.awaited_next_members.empty() || !splice_chain(*std::move(chain))) return;
   const Op last_op = log_.contains(head) ? std::max(head.op, commit_) : commit_;
   // Later entries of this view may have been acknowledged before.
   const format::Entry* next = log_.find_entry(last_op + 1);

@@ -57,10 +57,7 @@ void DiskObserver::observe_state(const format::DurableState& state) {
   const format::DurableState* previous = logs_.find_state(node_, state.group);
   if (previous != nullptr && *previous == state) return;
   if (is_intact_) {
-    // A founder that first hears of its group in a later epoch cannot rule out an old disk.
-    const bool is_late_founder = previous == nullptr ? state.membership.epoch > MembershipEpoch{}
-                                                     : previous->damage.is_restored;
-    CHECK((!state.damage.is_restored || is_late_founder) && state.damage.lost_heads.empty(),
+    CHECK(!state.damage.is_restored && state.damage.lost_heads.empty(),
           "node={} reports damage of group={} on an intact disk", node_, state.group);
     CHECK((durable_views_[{state.group, state.identity}] <=
            format::EpochView{state.membership.epoch, state.view}),

@@ -275,6 +275,22 @@ void FaultInjector::retarget_move(std::uint64_t partition) {
   }
 }
 
+// One node first hears of the topic after its groups have had time to change their members.
+void FaultInjector::delay_founder() {
+  const SimulatedNode& node = cluster_.choose_node();
+  log_info("event=simulator_injects fault=late_founder node={}", node.get_id());
+  set_isolated(node, true);
+  for (std::uint32_t partition = 0; partition < plan_.partition_count; ++partition) {
+    world_.schedule_event(random_.generate_duration(100ms, 400ms),
+                          [this, partition] { move_partition(partition); });
+  }
+  world_.schedule_event(extend_faults(random_.generate_duration(700ms, 2s)), [this, &node] {
+    // Without this, the connections would deliver the first metadata.
+    node.get_machine().kill_processes();
+    set_isolated(node, false);
+  });
+}
+
 void FaultInjector::add_admin_operations() {
   add_fault("partition_move", 5, [this](SimulatedNode&) {
     const std::uint64_t partition = random_.generate_below(plan_.partition_count);

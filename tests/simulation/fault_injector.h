@@ -11,6 +11,8 @@ class FaultInjector {
  public:
   FaultInjector(environment::World& world, const Plan& plan, Cluster& cluster, Task append_batches);
 
+  // Precedes the creation of the topic.
+  void delay_founder();
   void inject_fault();
   // Runs the world until every fault has ended.
   void end_faults();

@@ -41,8 +41,6 @@ void LogChecker::record_removal(NodeId node, GroupId group) {
   const format::DurableState* state = find_state(node, group);
   // Only later topics are ever deleted.
   if (state == nullptr || group.topic > kFirstUserTopic) return;
-  // A late founder that counted toward no majority becomes a new incarnation.
-  if (state->damage.is_restored) return;
   logs_[group].removed_replicas.insert(state->identity);
   logs_[group].check_members_exist(group);
 }

@@ -87,6 +87,8 @@ class Simulation {
     cluster_.repeat_admin_call("cluster.status", json::object(), [&](const Result<json>& status) {
       return status && status->at("live_node_count") == plan_.node_count;
     });
+    if (plan_.node_count > plan_.replica_count && random_.generate_bool(0.25))
+      injector_.delay_founder();
     const json config{{"segment.bytes", std::to_string(plan_.segment_size)},
                       {"retention.ms", "-1"},
                       {"retention.bytes",

@@ -96,13 +96,10 @@ void ReplicaSet::reconcile_replica(GroupId group) {
       create_replica(
           vsr::make_founder_state(group, founder, membership, assignment->founding_format_version));
     } else if (membership.contains(founder) && membership.members.size() > 1) {
-      // The member missed the founding, or its disk is old. A view change may need every member.
+      // The member missed the founding, or its disk was rolled back. It starts as after a boot.
       hit_probe<"node.late_founder_created">();
-      create_replica({.group = group,
-                      .identity = founder,
-                      .format_version = metadata_->find_topic(group.topic)->format_version,
-                      .membership = membership,
-                      .damage = {.is_restored = true}});
+      create_replica(vsr::make_founder_state(group, founder, membership,
+                                             metadata_->find_topic(group.topic)->format_version));
     } else {
       create_learner(group);
     }
@@ -259,8 +256,7 @@ void ReplicaSet::create_replica(const format::DurableState& state,
     if (is_closing_) return;
     log_info("event=replica_created group={} incarnation={:x}", state.group,
              state.identity.incarnation);
-    const Result<> opened =
-        open_replica({.durable = state, .is_new = !state.damage.is_restored}, checkpoint);
+    const Result<> opened = open_replica({.durable = state, .is_new = true}, checkpoint);
     if (!opened) {
       handle_fatal_error(opened.error());
       return;

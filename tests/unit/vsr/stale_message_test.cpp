@@ -203,6 +203,75 @@ TEST_F(StaleMessages, RestoredReplicaStaysRecoveringAcrossTheEndOfAnEpoch) {
   EXPECT_EQ(replica->get_role(), Role::kRecovering);
 }
 
+class ForgottenEpoch : public StaleMessages {
+ protected:
+  // The other members start a view whose log ends with the addition of nodes 4 and 5.
+  void expect_wait_for_new_members() {
+    format::Membership membership = make_membership(1);
+    membership.members.insert(membership.members.end(), {{kNode4}, {kNode5}});
+    const format::EntryId id = store_first_entry(
+        format::EntryKind::kReconfigure, format::encode_value(membership, format::kFormat1));
+    start_replica();
+    report_views(0);
+    deliver_message(kNode3, make_heartbeat(kNode3, 2, StartView{.head = id}));
+    EXPECT_NE(replica->get_role(), Role::kBackup);
+    EXPECT_THAT(replica->get_status().awaited_nodes, testing::ElementsAre(kNode4, kNode5));
+  }
+
+  // The second heartbeat is fresh.
+  void report_epoch(NodeId sender, std::uint32_t epoch) {
+    sent_heartbeats.try_emplace(sender);
+    for (int count = 0; count < 2; ++count) {
+      Heartbeat heartbeat = make_heartbeat(sender, 0);
+      heartbeat.view.epoch = MembershipEpoch{epoch};
+      deliver_message(sender, heartbeat);
+    }
+  }
+};
+
+TEST_F(ForgottenEpoch, RestoredReplicaJoinsOnceEveryNewMemberHasReported) {
+  boot.durable.damage.is_restored = true;
+  expect_wait_for_new_members();
+  report_epoch(kNode4, 0);
+  EXPECT_EQ(replica->get_role(), Role::kRecovering);
+  report_epoch(kNode5, 0);
+  EXPECT_EQ(replica->get_role(), Role::kBackup);
+}
+
+TEST_F(ForgottenEpoch, RestoredReplicaDoesNotJoinAnEpochThatANewMemberHasLeft) {
+  boot.durable.damage.is_restored = true;
+  expect_wait_for_new_members();
+  report_epoch(kNode4, 1);
+  report_epoch(kNode5, 0);
+  EXPECT_EQ(replica->get_role(), Role::kRecovering);
+}
+
+TEST_F(ForgottenEpoch, StrictReplicaJoinsOnceFourOfFiveHaveReported) {
+  options.cold_start_quorum = ColdStartQuorum::kStrict;
+  expect_wait_for_new_members();
+  report_epoch(kNode4, 0);
+  EXPECT_EQ(replica->get_role(), Role::kBackup);
+}
+
+TEST_F(StaleMessages, LateFounderVotesOnlyWithTheEntryThatOpenedItsEpoch) {
+  const format::EntryId id = store_first_entry(
+      format::EntryKind::kReconfigure, format::encode_value(make_membership(1), format::kFormat1));
+  const Buffer frame = std::exchange(boot.entries, {}).front().frame;
+  boot.durable.membership = make_membership(1);
+  boot.is_new = true;
+  start_replica();
+  Heartbeat heartbeat = make_heartbeat(kNode3, 2);
+  heartbeat.view.epoch = MembershipEpoch{1};
+  deliver_message(kNode3, heartbeat);
+  EXPECT_FALSE(sent_heartbeats.at(kNode3).view_message);
+  deliver_message(kNode3, Entries{.commit = id.op, .entries = {frame}});
+  ASSERT_NE(replica->take_committed_entry(), nullptr);
+  deliver_message(kNode1, make_heartbeat(kNode1, 0));
+  const DoViewChange expected_vote{.log_view = {.epoch = MembershipEpoch{1}}, .head = id};
+  EXPECT_THAT(sent_heartbeats.at(kNode3).find_message<DoViewChange>(),
+              testing::Pointee(expected_vote));
+}
+
 TEST_F(StaleMessages, BootedReplicaDoesNotLeadTheFirstViewOfTheNextEpoch) {
   format::Membership membership = make_membership(1);
   std::swap(membership.members[0], membership.members[1]);
