@@ -1,12 +1,11 @@
 #include "kafka/coordinator/coordinator.h"
 
 #include <list>
-#include <ranges>
 #include <set>
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "kafka/coordinator/consumer_group.h"
+#include "kafka/coordinator/query_fence.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -16,13 +15,9 @@ using namespace protocol;
 // Longer than the default retention of records.
 constexpr std::uint32_t kOffsetRetentionHours = 35 * 24;
 constexpr std::size_t kMaxGroupCount = 20'000;
-constexpr std::size_t kMaxPartSize = std::size_t{4} << 20U;
 
 // Requests change the primary's ConsumerGroup objects at once, and their responses wait until the
 // resulting changes are applied. Reads are answered from the applied state at that same point.
-//
-// A query can arrive long after its client has abandoned it. One that would undo a change that is
-// newer than its FencingToken is refused.
 class Coordinator final : public vsr::StateMachine {
  public:
   Coordinator(const io::Clock& clock, vsr::StateMachineHost& host,
@@ -50,7 +45,7 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void start_leading() override {
-    start_version_ = deletion_version_ = assign_version();
+    fence_.start_leading();
     hour_end_time_ = clock_.get_monotonic_time() + 1h;
     for (const auto& [group_id, group] : state_.groups) {
       if (!group.record.members.empty()) get_group(group_id);
@@ -73,7 +68,7 @@ class Coordinator final : public vsr::StateMachine {
     requester.token = decoded->token;
     std::visit(
         [&]<typename Query>(Query& query) {
-          if (get_required_version(query) <= requester.token.latest_version) {
+          if (!fence_.would_undo_change(query, requester.token.latest_version)) {
             return handle_query(query, requester);
           }
           hit_probe<"kafka.outdated_fencing_token">();
@@ -106,82 +101,8 @@ class Coordinator final : public vsr::StateMachine {
   }
 
  private:
-  struct ActiveGroup : ConsumerGroup {
-    using ConsumerGroup::ConsumerGroup;
-
-    // The number of the proposal that holds the group's latest change.
-    std::uint64_t last_proposal = 0;
-    // Replaces entries of StoredGroup::origins, which lacks the unapplied changes.
-    OriginMap origins;
-  };
-
-  CoordinatorVersion assign_version() { return {host_.get_leader_epoch(), ++version_sequence_}; }
-
-  // Returns the origins of a group's offsets, the newer map first.
-  std::vector<const OriginMap*> list_origin_maps(const std::string& group_id) const {
-    std::vector<const OriginMap*> maps;
-    if (groups_.contains(group_id)) maps.push_back(&groups_.at(group_id).origins);
-    if (state_.groups.contains(group_id)) maps.push_back(&state_.groups.at(group_id).origins);
-    return maps;
-  }
-
-  // Returns the origin of each offset that query would replace.
-  std::vector<CommitOrigin> list_replaced_origins(const CommitQuery& query) const {
-    const std::vector<const OriginMap*> maps = list_origin_maps(query.group_id);
-    std::vector<CommitOrigin> origins;
-    for (const GroupId partition : std::views::keys(query.offsets)) {
-      const auto map =
-          std::ranges::find_if(maps, [&](const auto* entry) { return entry->contains(partition); });
-      origins.push_back(map == maps.end() ? CommitOrigin{deletion_version_}
-                                          : (*map)->at(partition));
-    }
-    return origins;
-  }
-
-  // These return the version of the latest change that the query could undo. Member IDs and
-  // generations fence the queries that have no overload.
-  CoordinatorVersion get_required_version(const auto& /*query*/) const { return {}; }
-
-  CoordinatorVersion get_required_version(const CommitQuery& query) const {
-    CoordinatorVersion version;
-    for (const CommitOrigin& origin : list_replaced_origins(query)) {
-      version = std::max(version, origin.version);
-    }
-    return version;
-  }
-
-  CoordinatorVersion get_required_version(const DeleteQuery& query) const {
-    CoordinatorVersion version;
-    for (const OriginMap* origins : list_origin_maps(query.group_id)) {
-      for (const auto& [partition, origin] : *origins) version = std::max(version, origin.version);
-    }
-    return version;
-  }
-
-  // Without a member ID, a join replaces and a leave removes whichever member has the instance ID.
-  CoordinatorVersion get_static_member_version(const std::string& group_id,
-                                               const auto& member) const {
-    const auto group = groups_.find(group_id);
-    if (!member.member_id.empty() || !member.instance_id || group == groups_.end()) return {};
-    return std::max(start_version_, group->second.get_join_version(*member.instance_id));
-  }
-
-  CoordinatorVersion get_required_version(const JoinQuery& query) const {
-    return get_static_member_version(query.group_id, query);
-  }
-
-  CoordinatorVersion get_required_version(const LeaveGroupRequest& request) const {
-    CoordinatorVersion version;
-    for (const LeavingMember& member : request.members) {
-      version = std::max(version, get_static_member_version(request.group_id, member));
-    }
-    return version;
-  }
-
   // A change has at most two parts of this size, so it fits in an entry.
-  std::size_t get_max_part_size() const {
-    return std::min<std::size_t>(kMaxPartSize, host_.get_max_command_size() / 3);
-  }
+  std::size_t get_max_part_size() const { return host_.get_max_command_size() / 3; }
 
   ActiveGroup& get_group(const std::string& group_id) {
     touched_groups_.insert(group_id);
@@ -205,7 +126,7 @@ class Coordinator final : public vsr::StateMachine {
       return replies_.add_response(requester, JoinGroupResponse{.error = error});
     ConsumerGroup& group = get_group(query.group_id);
     group.join_member(query, std::move(requester));
-    group.set_join_version(query.new_member_id, assign_version());
+    group.set_join_version(query.new_member_id, fence_.assign_version());
   }
 
   void handle_query(const SyncGroupRequest& request, Requester& requester) {
@@ -232,7 +153,7 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const VersionQuery& /*query*/, Requester& requester) {
-    requester.send_response(VersionResponse{.version = assign_version()});
+    requester.send_response(VersionResponse{.version = fence_.assign_version()});
   }
 
   KafkaError admit_commit(const CommitQuery& query, FormatVersion version) {
@@ -241,19 +162,12 @@ class Coordinator final : public vsr::StateMachine {
     }
     KafkaError error = check_creation(query.group_id);
     if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
-    if (error != kNoError || query.member_id.empty()) return error;
-    // This also fences a connection whose node cannot see that the client has left it.
-    const auto is_newer_connection = [&](const CommitOrigin& origin) {
-      return origin.member_checksum == query.origin.member_checksum &&
-             origin.connection_version > query.origin.connection_version;
-    };
-    return std::ranges::any_of(list_replaced_origins(query), is_newer_connection)
-               ? kSupersededConnection
-               : kNoError;
+    if (error != kNoError) return error;
+    return fence_.is_superseded(query) ? kSupersededConnection : kNoError;
   }
 
   void handle_query(CommitQuery& query, Requester& requester) {
-    query.origin = {assign_version(), requester.token.connection_version};
+    query.origin = {fence_.assign_version(), requester.token.connection_version};
     if (!query.member_id.empty()) {
       query.origin.member_checksum =
           compute_checksum(to_bytes(query.member_id), Checksum(query.generation));
@@ -294,8 +208,8 @@ class Coordinator final : public vsr::StateMachine {
       // An unrecorded change must not recreate the group after its deletion.
       record_group_change(query.group_id, groups_.at(query.group_id));
       changes_.emplace_back(GroupDeleted{query.group_id});
-      deletion_version_ = assign_version();
-      set_origins(query.group_id, state_.groups.at(query.group_id).offsets, {deletion_version_});
+      set_origins(query.group_id, state_.groups.at(query.group_id).offsets,
+                  {fence_.record_deletion()});
     }
     replies_.add_response(requester, response);
   }
@@ -324,8 +238,7 @@ class Coordinator final : public vsr::StateMachine {
     if (!group.take_change()) return;
     const GroupRecord& record = group.get_record();
     log_info("event=consumer_group_changed group_id={:?} phase={} generation={} member_count={}",
-             group_id, format::get_enumerator_name(record.phase).substr(1), record.generation,
-             record.members.size());
+             group_id, get_phase_name(record.phase), record.generation, record.members.size());
     GroupChanged change{group_id, record};
     // The host's limit can decrease. The members then have to rejoin after the next failover.
     if (format::get_encoded_size(change, host_.get_format_version()) >
@@ -389,12 +302,7 @@ class Coordinator final : public vsr::StateMachine {
   // Shared, because proposal callbacks can outlive this object.
   std::shared_ptr<std::uint64_t> finished_proposal_count_ = std::make_shared<std::uint64_t>();
   MonotonicTime hour_end_time_;
-  // Never reset, because a replica can resume leading in one leader epoch.
-  std::uint64_t version_sequence_ = 0;
-  // Above the versions of all earlier primaries.
-  CoordinatorVersion start_version_;
-  // No group was deleted after this version.
-  CoordinatorVersion deletion_version_;
+  QueryFence fence_{host_, state_, groups_};
 };
 
 }  // namespace

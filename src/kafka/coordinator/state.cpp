@@ -1,16 +1,12 @@
 #include "kafka/coordinator/state.h"
 
 namespace vrlog::kafka {
-namespace {
 
 using namespace protocol;
 
-// Kafka's state names are the enumerators without their prefix.
 std::string get_phase_name(GroupPhase phase) {
   return std::string(format::get_enumerator_name(phase).substr(1));
 }
-
-}  // namespace
 
 const Buffer* MemberRecord::find_metadata(std::string_view protocol_name) const {
   const auto match = std::ranges::find(protocols, protocol_name, &GroupProtocol::name);

@@ -14,6 +14,9 @@ namespace vrlog::kafka {
 enum class GroupPhase : std::uint8_t { kEmpty, kPreparingRebalance, kCompletingRebalance, kStable };
 BOOST_DESCRIBE_ENUM(GroupPhase, kEmpty, kPreparingRebalance, kCompletingRebalance, kStable)
 
+// Returns Kafka's name of the state, such as "Stable".
+std::string get_phase_name(GroupPhase phase);
+
 struct MemberRecord {
   // Present for a static member.
   std::optional<std::string> instance_id;

@@ -1,0 +1,66 @@
+#include "kafka/coordinator/query_fence.h"
+
+#include <ranges>
+
+namespace vrlog::kafka {
+
+std::vector<const OriginMap*> QueryFence::list_origin_maps(const std::string& group_id) const {
+  std::vector<const OriginMap*> maps;
+  if (groups_.contains(group_id)) maps.push_back(&groups_.at(group_id).origins);
+  if (state_.groups.contains(group_id)) maps.push_back(&state_.groups.at(group_id).origins);
+  return maps;
+}
+
+bool QueryFence::replaces_origin(const CommitQuery& query, auto predicate) const {
+  const std::vector<const OriginMap*> maps = list_origin_maps(query.group_id);
+  return std::ranges::any_of(std::views::keys(query.offsets), [&](GroupId partition) {
+    const auto map =
+        std::ranges::find_if(maps, [&](const auto* entry) { return entry->contains(partition); });
+    return predicate(map == maps.end() ? CommitOrigin{deletion_version_} : (*map)->at(partition));
+  });
+}
+
+// Without a member ID, a join replaces and a leave removes whichever member has the instance ID.
+CoordinatorVersion QueryFence::get_static_member_version(const std::string& group_id,
+                                                         const auto& member) const {
+  const auto group = groups_.find(group_id);
+  if (!member.member_id.empty() || !member.instance_id || group == groups_.end()) return {};
+  return std::max(start_version_, group->second.get_join_version(*member.instance_id));
+}
+
+bool QueryFence::would_undo_change(const CommitQuery& query,
+                                   CoordinatorVersion known_version) const {
+  return replaces_origin(
+      query, [&](const CommitOrigin& origin) { return origin.version > known_version; });
+}
+
+bool QueryFence::would_undo_change(const DeleteQuery& query,
+                                   CoordinatorVersion known_version) const {
+  for (const OriginMap* origins : list_origin_maps(query.group_id)) {
+    for (const auto& [partition, origin] : *origins) {
+      if (origin.version > known_version) return true;
+    }
+  }
+  return false;
+}
+
+bool QueryFence::would_undo_change(const JoinQuery& query, CoordinatorVersion known_version) const {
+  return get_static_member_version(query.group_id, query) > known_version;
+}
+
+bool QueryFence::would_undo_change(const protocol::LeaveGroupRequest& request,
+                                   CoordinatorVersion known_version) const {
+  return std::ranges::any_of(request.members, [&](const protocol::LeavingMember& member) {
+    return get_static_member_version(request.group_id, member) > known_version;
+  });
+}
+
+bool QueryFence::is_superseded(const CommitQuery& query) const {
+  if (query.member_id.empty()) return false;
+  return replaces_origin(query, [&](const CommitOrigin& origin) {
+    return origin.member_checksum == query.origin.member_checksum &&
+           origin.connection_version > query.origin.connection_version;
+  });
+}
+
+}  // namespace vrlog::kafka

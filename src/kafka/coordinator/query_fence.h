@@ -1,0 +1,65 @@
+#pragma once
+
+#include "kafka/coordinator/consumer_group.h"
+#include "vsr/state_machine.h"
+
+namespace vrlog::kafka {
+
+// A group that the primary holds in memory.
+struct ActiveGroup : ConsumerGroup {
+  using ConsumerGroup::ConsumerGroup;
+
+  // The number of the proposal that holds the group's latest change.
+  std::uint64_t last_proposal = 0;
+  // Replaces entries of StoredGroup::origins, which lacks the unapplied changes.
+  OriginMap origins;
+};
+
+// A query can reach the primary long after its client has abandoned it. This class assigns the
+// versions of changes, and finds the queries that are too old to execute.
+class QueryFence {
+ public:
+  QueryFence(const vsr::StateMachineHost& host, const CoordinatorState& state,
+             const std::map<std::string, ActiveGroup>& groups)
+      : host_(host), state_(state), groups_(groups) {}
+
+  void start_leading() { start_version_ = deletion_version_ = assign_version(); }
+  CoordinatorVersion assign_version() { return {host_.get_leader_epoch(), ++version_sequence_}; }
+  // Returns the version of a group's deletion.
+  CoordinatorVersion record_deletion() { return deletion_version_ = assign_version(); }
+
+  // Each returns whether the query would undo a change after known_version. Member IDs and
+  // generations fence the queries that have no overload.
+  bool would_undo_change(const auto& /*query*/, CoordinatorVersion /*known_version*/) const {
+    return false;
+  }
+  bool would_undo_change(const CommitQuery& query, CoordinatorVersion known_version) const;
+  bool would_undo_change(const DeleteQuery& query, CoordinatorVersion known_version) const;
+  bool would_undo_change(const JoinQuery& query, CoordinatorVersion known_version) const;
+  bool would_undo_change(const protocol::LeaveGroupRequest& request,
+                         CoordinatorVersion known_version) const;
+
+  // Returns whether the member has committed one of the offsets on a newer connection. This also
+  // fences a connection whose node cannot see that the client has left it.
+  bool is_superseded(const CommitQuery& query) const;
+
+ private:
+  // Returns the origins of a group's offsets, the newer map first.
+  std::vector<const OriginMap*> list_origin_maps(const std::string& group_id) const;
+  // Returns whether query would replace an offset whose origin satisfies predicate.
+  bool replaces_origin(const CommitQuery& query, auto predicate) const;
+  CoordinatorVersion get_static_member_version(const std::string& group_id,
+                                               const auto& member) const;
+
+  const vsr::StateMachineHost& host_;
+  const CoordinatorState& state_;
+  const std::map<std::string, ActiveGroup>& groups_;
+  // Never reset, because a replica can resume leading in one leader epoch.
+  std::uint64_t version_sequence_ = 0;
+  // Above the versions of all earlier primaries.
+  CoordinatorVersion start_version_;
+  // No group was deleted after this version.
+  CoordinatorVersion deletion_version_;
+};
+
+}  // namespace vrlog::kafka
