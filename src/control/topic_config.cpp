@@ -1,12 +1,11 @@
 #include "control/topic_config.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <array>
 #include <charconv>
 #include <span>
 
+#include "base/topic_name.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -123,17 +122,11 @@ TopicConfig make_topic_config(const TopicSettings& settings) {
 }
 
 Result<> validate_topic_name(const std::string& name) {
-  constexpr std::size_t kMaxNameLength = 249;
-  const bool has_valid_characters = std::ranges::all_of(name, [](unsigned char character) {
-    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
-           character == '-';
-  });
-  if (name.empty() || name.size() > kMaxNameLength || !has_valid_characters || name == "." ||
-      name == "..") {
+  if (!is_valid_topic_name(name)) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "topic name {:?} is invalid: use 1 to {} ASCII letters, digits, '.', '_' or '-'",
-        name.substr(0, kMaxNameLength + 1), kMaxNameLength);
+        name.substr(0, kMaxTopicNameLength + 1), kMaxTopicNameLength);
   }
   if (name == kControlTopicName || name == kConsumerGroupTopicName) {
     return make_error(ErrorCode::kInvalidArgument, "topic name {:?} is reserved", name);

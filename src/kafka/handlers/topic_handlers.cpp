@@ -1,7 +1,6 @@
-#include <absl/strings/ascii.h>
-
 #include <set>
 
+#include "base/topic_name.h"
 #include "kafka/handlers/handlers.h"
 
 namespace vrlog::kafka {
@@ -29,15 +28,6 @@ tl::unexpected<Refusal> refuse_access(const TopicAccess& access, const std::stri
 tl::unexpected<Refusal> refuse_assignments() {
   return refuse_change(kInvalidReplicaAssignment,
                        "vrlog places replicas itself; use `vrlog partition move` afterwards");
-}
-
-bool is_valid_topic_name(std::string_view name) {
-  const auto is_legal = [](char character) {
-    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
-           character == '-';
-  };
-  return !name.empty() && name.size() <= 249 && name != "." && name != ".." &&
-         std::ranges::all_of(name, is_legal);
 }
 
 KafkaError to_kafka_error(ErrorCode code) {
