@@ -37,7 +37,7 @@ class AgentHost {
   virtual void confirm_topic_settings() {}
   // Each element replaces the leader table's entry for its group.
   virtual void publish_leaders(std::vector<LeaderInfo> changes) = 0;
-  // Replaces the set of nodes that the control primary takes for down. It is empty while no control
+  // Replaces the set of nodes that the control primary considers down. It is empty while no control
   // primary is reachable.
   virtual void publish_down_nodes(std::set<NodeId> down_nodes) = 0;
 
@@ -62,10 +62,8 @@ struct AgentOptions {
 
 struct AgentStatistics {
   std::uint64_t session_count = 0;
-  std::uint64_t heartbeat_count = 0;
   std::uint64_t delta_count = 0;
   std::uint64_t snapshot_count = 0;
-  std::uint64_t metadata_write_count = 0;
   std::uint64_t leader_lookup_count = 0;
 };
 

@@ -8,7 +8,7 @@ namespace vrlog::control {
 
 struct ControlOptions {
   Duration heartbeat_interval = 500ms;
-  // The control primary takes a node for down, and a node tries another control node, after this
+  // The control primary considers a node down, and a node tries another control node, after this
   // long with no message. A closed connection has the same effect at once.
   Duration session_timeout = 2s;
   // How long an admin operation waits for a control primary. One that only reads waits for

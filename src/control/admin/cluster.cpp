@@ -100,7 +100,7 @@ void add_node_status(const ClusterView& view, Json& status, std::vector<std::str
   std::vector<NodeId> permit_holders;
   for (const auto& node : view.list_nodes()) {
     nodes.push_back(make_node_json(view, *node));
-    if (view.get_down_nodes().contains(node->id)) {
+    if (view.is_down(node->id)) {
       down_nodes.push_back(node->id);
     } else if (!view.is_up(node->id)) {
       unknown_nodes.push_back(node->id);
@@ -194,7 +194,7 @@ Json make_builds_json(const ClusterView& view) {
 Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
   const std::uint32_t max_groups = TRY(arguments.get_value<std::uint32_t>("max_groups", 100));
   const ClusterMetadata& metadata = view.get_metadata();
-  const bool has_quorum = view.control_primary != NodeId{};
+  const bool has_quorum = view.has_control_quorum();
   Json status{{"cluster_id", fmt::format("{:016x}", metadata.cluster_id)},
               {"metadata_version", metadata.version},
               {"has_control_quorum", has_quorum},

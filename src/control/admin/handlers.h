@@ -13,8 +13,9 @@ Handler get_cluster_status;
 Handler create_topic, alter_topic, delete_topic, list_topics, describe_topic,
     create_consumer_offsets;
 // moves.cpp
-Handler set_control_nodes, move_partition, seal_partition, get_rebalance_plan, start_rebalance,
-    get_rebalance_status, pause_rebalance;
+Handler set_control_nodes, move_partition, seal_partition;
+// rebalance.cpp
+Handler get_rebalance_plan, start_rebalance, get_rebalance_status, pause_rebalance;
 // nodes.cpp
 Handler drain_node, undrain_node, decommission_node, confirm_rack_loss;
 // upgrades.cpp

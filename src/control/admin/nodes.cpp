@@ -100,7 +100,7 @@ Result<Json> confirm_rack_loss(ClusterView& view, const Arguments& arguments) {
   std::set<NodeId> nodes;
   for (const auto& node : view.list_nodes()) {
     if (node->rack != rack) continue;
-    if (!view.get_down_nodes().contains(node->id)) {
+    if (!view.is_down(node->id)) {
       return make_error(ErrorCode::kFailedPrecondition, "node {} of rack {:?} is not down",
                         node->id, rack);
     }

@@ -141,14 +141,13 @@ Result<Json> list_topics(ClusterView& view, const Arguments& arguments) {
     if (includes_internal || !topic.is_internal())
       topics.push_back(make_topic_json(topic, topic.partitions.size()));
   }
-  return Json{{"has_control_quorum", view.control_primary != NodeId{}},
-              {"topics", std::move(topics)}};
+  return Json{{"has_control_quorum", view.has_control_quorum()}, {"topics", std::move(topics)}};
 }
 
 Result<Json> describe_topic(ClusterView& view, const Arguments& arguments) {
   const auto topic = TRY(get_topic(view, TRY(arguments.get_value<std::string>("name"))));
   Json json = make_topic_json(*topic, topic->partitions.size());
-  json["has_control_quorum"] = view.control_primary != NodeId{};
+  json["has_control_quorum"] = view.has_control_quorum();
   for (const EffectiveSetting& setting : list_effective_settings(topic->settings)) {
     json["effective_config"][setting.name] = setting.value;
   }

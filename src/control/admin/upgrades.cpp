@@ -29,7 +29,7 @@ Json make_format_progress_json(const ClusterView& view, FormatVersion version,
   json["format_version"] = version;
   json["down_nodes"] = Json::array();
   for (const auto& node : view.list_nodes()) {
-    if (view.get_down_nodes().contains(node->id)) json["down_nodes"].push_back(node->id);
+    if (view.is_down(node->id)) json["down_nodes"].push_back(node->id);
   }
   return json;
 }
@@ -37,7 +37,7 @@ Json make_format_progress_json(const ClusterView& view, FormatVersion version,
 // A node that died during its upgrade would otherwise hold its permit forever.
 void release_abandoned_permits(ClusterView& view) {
   for (const NodeId node : list_permit_holders(view.get_metadata())) {
-    if (view.get_down_nodes().contains(node)) release_permit(view, node);
+    if (view.is_down(node)) release_permit(view, node);
   }
 }
 
@@ -160,14 +160,13 @@ Result<Json> get_upgrade_status(ClusterView& view, const Arguments& /*arguments*
   const bool has_newer_format = newest > get_active_versions(metadata).min;
   const std::vector<std::string> blockers =
       has_newer_format ? list_finalize_blockers(view, newest) : std::vector<std::string>();
-  Json status{
-      {"has_control_quorum", view.control_primary != NodeId{}},
-      {"format_level", metadata.formats.level},
-      {"format_floor", metadata.formats.floor},
-      {"max_common_format_version", get_common_versions(view).max},
-      {"can_finalize", has_newer_format && blockers.empty() && view.control_primary != NodeId{}},
-      {"finalize_blockers", blockers},
-      {"builds", make_builds_json(view)}};
+  Json status{{"has_control_quorum", view.has_control_quorum()},
+              {"format_level", metadata.formats.level},
+              {"format_floor", metadata.formats.floor},
+              {"max_common_format_version", get_common_versions(view).max},
+              {"can_finalize", has_newer_format && blockers.empty() && view.has_control_quorum()},
+              {"finalize_blockers", blockers},
+              {"builds", make_builds_json(view)}};
   add_roll_status(view, status);
   add_format_status(view, status);
   return status;

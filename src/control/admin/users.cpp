@@ -159,8 +159,7 @@ Result<Json> list_users(ClusterView& view, const Arguments& /*arguments*/) {
   Json users = Json::array();
   for (const auto& [name, user] : view.get_metadata().users)
     users.push_back(make_user_json(name, *user));
-  return Json{{"has_control_quorum", view.control_primary != NodeId{}},
-              {"users", std::move(users)}};
+  return Json{{"has_control_quorum", view.has_control_quorum()}, {"users", std::move(users)}};
 }
 
 }  // namespace vrlog::control

@@ -156,7 +156,7 @@ void Discovery::query_seed(const io::Address& address, SeedCallback on_done,
     }
     const ErrorCode code = peer.error().code;
     const Error error{code, fmt::format("seed {}: {}", address, peer.error().message)};
-    // A node that has joined outlasts a seed that is wrong.
+    // A misconfigured seed must not stop a node that has joined.
     if (cache_.get_cluster_id() == ClusterId{} &&
         (code == ErrorCode::kRefused || code == ErrorCode::kUnsupportedVersion)) {
       context_.refuse_join(error);

@@ -91,7 +91,6 @@ void MetadataCache::write_file() {
   is_write_required_ = false;
   is_write_scheduled_ = false;
   write_timer_->cancel_timer();
-  ++context_.statistics.metadata_write_count;
   auto on_durable = [this, metadata = std::make_shared<const ClusterMetadata>(latest_)] {
     if (context_.options.cluster_id != ClusterId{} || context_.is_stopped) {
       finish_write(metadata);

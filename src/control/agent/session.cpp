@@ -198,7 +198,6 @@ void Session::send_heartbeat() {
       changes.withdrawn_groups.push_back(group);
     }
   }
-  ++context_.statistics.heartbeat_count;
   context_.transport.send_request(target_, Heartbeat{session_id_, std::move(changes)});
 }
 

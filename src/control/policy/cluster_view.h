@@ -64,6 +64,8 @@ class ClusterView {
 
   const NodeObservation& get_observation(NodeId node) const;
   bool is_up(NodeId node) const { return get_observation(node).liveness == Liveness::kUp; }
+  bool is_down(NodeId node) const { return down_nodes_.contains(node); }
+  bool has_control_quorum() const { return control_primary != NodeId{}; }
   const std::set<NodeId>& get_down_nodes() const { return down_nodes_; }
   const std::set<GroupId>& get_mismatched_groups() const { return mismatched_groups_; }
   const GroupObservation* find_last_report(GroupId group) const;

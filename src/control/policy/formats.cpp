@@ -61,7 +61,7 @@ std::string find_unconverted_node(const ClusterView& view) {
   const FormatState& formats = view.get_metadata().formats;
   for (const auto& node : view.list_nodes()) {
     const NodeReport& report = view.get_observation(node->id).report;
-    if (!view.get_down_nodes().contains(node->id) &&
+    if (!view.is_down(node->id) &&
         (report.converted_version < formats.change_version ||
          report.format_level != formats.level || report.format_floor != formats.floor)) {
       return fmt::format("node {} has not made format level {} and floor {} durable", node->id,
@@ -168,7 +168,7 @@ format::VersionRange get_active_versions(const ClusterMetadata& metadata,
 std::vector<std::string> list_finalize_blockers(const ClusterView& view, FormatVersion version) {
   std::vector<std::string> blockers;
   for (const auto& node : view.list_nodes()) {
-    if (view.get_down_nodes().contains(node->id)) {
+    if (view.is_down(node->id)) {
       blockers.push_back(fmt::format("node {} is down (start or decommission it)", node->id));
     } else if (!node->format_versions.contains(version)) {
       blockers.push_back(fmt::format("node {} runs release {:?}, which supports only {}", node->id,

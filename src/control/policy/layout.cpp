@@ -8,7 +8,7 @@ std::vector<NodeId> list_eligible_nodes(const ClusterView& view, std::size_t rep
   std::vector<NodeId> active_nodes = list_active_nodes(metadata);
   std::vector<NodeId> usable_nodes = active_nodes;
   std::erase_if(usable_nodes, [&](NodeId node) {
-    return view.get_down_nodes().contains(node) || view.get_observation(node).report.is_disk_full;
+    return view.is_down(node) || view.get_observation(node).report.is_disk_full;
   });
   if (usable_nodes.size() < replica_count ||
       count_racks(metadata, usable_nodes) <

@@ -16,7 +16,7 @@ bool has_permit(const ClusterMetadata& metadata, NodeId node) {
 
 // Returns true only if every group of node is known to work without it.
 bool is_voting_nowhere(const ClusterView& view, NodeId node) {
-  if (view.get_down_nodes().contains(node)) return true;
+  if (view.is_down(node)) return true;
   const std::vector<GroupId>& groups = view.list_groups(node);
   return !groups.empty() && std::ranges::all_of(groups, [&](GroupId group) {
     const GroupObservation* report = view.find_serving_report(group);

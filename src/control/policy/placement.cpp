@@ -5,7 +5,7 @@
 namespace vrlog::control {
 namespace {
 
-// Deals out the ring's nodes in passes, each of which gives every node one more replica.
+// Assigns the ring's nodes in passes, each of which gives every node one more replica.
 class NodeQueue {
  public:
   NodeQueue(const Layout& layout, std::size_t origin) : layout_(layout), origin_(origin) {

@@ -60,7 +60,7 @@ bool can_change_targets(const ClusterView& view, const Assignment& assignment,
   const std::vector<NodeId>& old_targets = assignment.target_nodes;
   const auto is_dropped_learner = [&](NodeId node) {
     return assignment.membership.find_member(node) == nullptr &&
-           std::ranges::count(new_targets, node) == 0 && !view.get_down_nodes().contains(node);
+           std::ranges::count(new_targets, node) == 0 && !view.is_down(node);
   };
   return 2 * std::ranges::count_if(old_targets, is_dropped_learner) < std::ssize(old_targets);
 }

@@ -39,7 +39,7 @@ void Primary::handle_register(Sender sender, const Register& request) {
   nodes_by_connection_[sender.connection] = node;
   sessions_[node] = {
       .id = request.session_id, .connection = sender.connection, .last_heard_time = view_.now};
-  if (view_.get_down_nodes().contains(node)) {
+  if (view_.is_down(node)) {
     log_info("event=node_up node={}", node);
     has_liveness_changed_ = true;
   }
@@ -61,8 +61,7 @@ void Primary::handle_register(Sender sender, const Register& request) {
 // is refused if the registered one is still sending heartbeats well after its first request.
 std::optional<SessionEnd> Primary::find_identity_conflict(const NodeRegistration& node) {
   const NodeInfo* known = view_.get_metadata().find_node(node.id);
-  if (known == nullptr || known->process_id == node.process_id ||
-      view_.get_down_nodes().contains(node.id) ||
+  if (known == nullptr || known->process_id == node.process_id || view_.is_down(node.id) ||
       (known->peer_address == node.peer_address &&
        (known->disk_id == node.disk_id || !view_.is_up(node.id)))) {
     return std::nullopt;

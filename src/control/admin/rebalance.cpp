@@ -1,0 +1,79 @@
+#include "control/policy/rebalance.h"
+#include "control/admin/handlers.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr std::uint64_t kDefaultRebalanceRate = std::uint64_t{64} << 20U;
+constexpr std::size_t kMaxListedGroupCount = 100;
+
+Json make_plan_json(const ClusterView& view, const std::vector<Move>& plan) {
+  Json moves = Json::array();
+  std::uint64_t total_size = 0;
+  std::size_t primary_change_count = 0;
+  for (const Move& move : plan) {
+    const Topic* topic = view.get_metadata().find_topic(move.group.topic);
+    if (move.old_targets.front() != move.new_targets.front()) ++primary_change_count;
+    const std::vector<NodeId> sinks = list_added_nodes(move);
+    const std::vector<NodeId> sources =
+        list_added_nodes({move.group, move.new_targets, move.old_targets});
+    for (std::size_t index = 0; index < sinks.size(); ++index) {
+      total_size += view.get_stored_size(move.group);
+      moves.push_back({{"topic", topic->name},
+                       {"partition", move.group.partition},
+                       {"from", sources[index]},
+                       {"to", sinks[index]},
+                       {"bytes", view.get_stored_size(move.group)}});
+    }
+  }
+  Json json{{"move_count", moves.size()},
+            {"move_bytes", total_size},
+            {"primary_change_count", primary_change_count}};
+  json["moves"] = std::move(moves);
+  return json;
+}
+
+}  // namespace
+
+Result<Json> get_rebalance_plan(ClusterView& view, const Arguments& /*arguments*/) {
+  return make_plan_json(view, plan_rebalance(view));
+}
+
+Result<Json> start_rebalance(ClusterView& view, const Arguments& arguments) {
+  const std::uint64_t rate = TRY(arguments.get_value("bytes_per_second", kDefaultRebalanceRate));
+  view.pending_moves = plan_rebalance(view);
+  view.change_metadata({.rebalance = RebalanceState{.is_running = true, .bytes_per_second = rate}});
+  return make_plan_json(view, *view.pending_moves);
+}
+
+Result<Json> get_rebalance_status(ClusterView& view, const Arguments& /*arguments*/) {
+  const RebalanceState& state = view.get_metadata().rebalance;
+  std::size_t pending_count = 0;
+  std::uint64_t pending_size = 0;
+  for (const Move& move : view.pending_moves.value_or(std::vector<Move>())) {
+    const std::size_t copy_count = list_added_nodes(move).size();
+    pending_count += copy_count;
+    pending_size += copy_count * view.get_stored_size(move.group);
+  }
+  Json groups = Json::array();
+  std::size_t moving_count = 0;
+  view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
+    if (assignment.is_sealed || !assignment.is_moving()) return;
+    if (++moving_count <= kMaxListedGroupCount) groups.push_back(make_partition_json(view, group));
+  });
+  return Json{{"is_running", state.is_running},
+              {"is_complete", !state.is_running && pending_count == 0 && moving_count == 0},
+              {"bytes_per_second", state.bytes_per_second},
+              {"pending_move_count", pending_count},
+              {"pending_bytes", pending_size},
+              {"moving_group_count", moving_count},
+              {"moving_groups", std::move(groups)}};
+}
+
+Result<Json> pause_rebalance(ClusterView& view, const Arguments& arguments) {
+  RebalanceState state = view.get_metadata().rebalance;
+  if (std::exchange(state.is_running, false)) view.change_metadata({.rebalance = state});
+  return get_rebalance_status(view, arguments);
+}
+
+}  // namespace vrlog::control
