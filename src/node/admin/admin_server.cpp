@@ -85,8 +85,7 @@ class HttpAdminServer final : public AdminServer {
       log_info("event=admin_request operation={:?} client={:?}", operation,
                request.certificate_name);
     }
-    return call_operation(operation, TRY(decode_admin_arguments(request.body)), respond,
-                          std::identity{});
+    return call_operation(operation, TRY(decode_admin_arguments(request.body)), respond);
   }
 
   Result<> serve_metrics(Responder& respond) {
@@ -111,12 +110,11 @@ class HttpAdminServer final : public AdminServer {
     return {};
   }
 
-  Result<> call_operation(const std::string& operation, const Json& arguments, Responder& respond,
-                          auto convert_result) {
+  Result<> call_operation(const std::string& operation, const Json& arguments, Responder& respond) {
     return post_to_node(respond, [=](Node& node, Responder responder) {
       node.call_admin(operation, arguments,
-                      [=, responder = std::move(responder)](Result<Json> result) mutable {
-                        responder(encode_admin_result(convert_result(std::move(result))));
+                      [=, responder = std::move(responder)](const Result<Json>& result) mutable {
+                        responder(encode_admin_result(result));
                       });
     });
   }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "io/linux/openssl.h"
 #include "node/admin/http_transport.h"
 
 namespace vrlog::node {
@@ -22,12 +23,8 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr auto kAwaitErrorCode = asio::as_tuple(asio::use_awaitable);
 
 std::string get_certificate_name(TlsStream& stream) {
-  std::array<char, 256> name{};
-  if (const X509* certificate = SSL_get0_peer_certificate(stream.native_handle())) {
-    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
-                              name.size());
-  }
-  return name.data();
+  const X509* certificate = SSL_get0_peer_certificate(stream.native_handle());
+  return certificate != nullptr ? io::get_common_name(*certificate) : "";
 }
 
 HttpRequest convert_request(http::request<http::string_body> message,

@@ -1,87 +1,14 @@
 #include "node/admin/metrics.h"
 
-#include <openssl/pem.h>
-#include <unistd.h>
 #include <nlohmann/json.hpp>
 
-#include <ctime>
-#include <fstream>
-
-#include "io/linux/linux_event_loop.h"
+#include "node/admin/metric_set.h"
 #include "node/node_status.h"
 
 namespace vrlog::node {
 namespace {
 
 using Json = nlohmann::json;
-
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
-// Samples with the same name and labels add up, which sums the shards of a node.
-class MetricSet {
- public:
-  void add_counter(std::string_view name, std::string_view help, double value) {
-    add_sample(fmt::format("{}_total", name), {"counter", help}, "", value);
-  }
-
-  void add_gauge(const std::string& name, std::string_view help, double value,
-                 const std::string& labels = "") {
-    add_sample(name, {"gauge", help}, labels.empty() ? "" : "{" + labels + "}", value);
-  }
-
-  void add_histogram(const std::string& name, std::string_view help,
-                     const LatencyHistogram& latency) {
-    const Family family{"histogram", help};
-    double count = 0;
-    for (std::size_t index = 0; index < latency.buckets.size(); ++index) {
-      const std::string bound =
-          index + 1 == latency.buckets.size()
-              ? "+Inf"
-              : fmt::to_string(to_seconds(LatencyHistogram::get_upper_bound(index)));
-      count += latency.buckets[index];
-      add_sample(name, family, fmt::format("_bucket{{le=\"{}\"}}", bound), count);
-    }
-    add_sample(name, family, "_sum", to_seconds(latency.sum));
-    add_sample(name, family, "_count", count);
-  }
-
-  std::string format_text() const {
-    std::string text;
-    for (const auto& [name, family] : families_) {
-      text += fmt::format("# HELP vrlog_{0} {1}\n# TYPE vrlog_{0} {2}\n", name, family.help,
-                          family.type);
-      for (const auto& [suffix, value] : family.samples) {
-        text += fmt::format("vrlog_{}{} {}\n", name, suffix, value);
-      }
-    }
-    return text;
-  }
-
- private:
-  struct Sample {
-    std::string suffix;
-    double value = 0;
-  };
-
-  struct Family {
-    std::string_view type;
-    std::string_view help;
-    std::vector<Sample> samples;
-  };
-
-  void add_sample(const std::string& name, const Family& family, const std::string& suffix,
-                  double value) {
-    std::vector<Sample>& samples = families_.try_emplace(name, family).first->second.samples;
-    const auto sample = std::ranges::find(samples, suffix, &Sample::suffix);
-    if (sample == samples.end()) {
-      samples.push_back({suffix, value});
-    } else {
-      sample->value += value;
-    }
-  }
-
-  std::map<std::string, Family> families_;
-};
 
 void add_client_metrics(MetricSet& set, const kafka::ServerStatistics& kafka,
                         const RouterStatistics& router) {
@@ -230,16 +157,6 @@ void merge_responses(Node& node, std::span<const char* const> operations, Json s
                   });
 }
 
-std::optional<std::time_t> read_expiry_time(const std::string& certificate_file) {
-  const std::shared_ptr<BIO> file(BIO_new_file(certificate_file.c_str(), "re"), BIO_free);
-  const std::shared_ptr<X509> certificate(
-      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
-  std::tm time{};
-  if (!certificate || !ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time))
-    return std::nullopt;
-  return timegm(&time);
-}
-
 }  // namespace
 
 void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_done) {
@@ -254,34 +171,6 @@ void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_
             [text = format_node_metrics(statistics), on_done = std::move(on_done)](
                 const Json& status) mutable { on_done(text + format_cluster_metrics(status)); });
       });
-}
-
-std::string format_process_metrics(const NodeConfig& config) {
-  const NodeOptions& options = config.options;
-  MetricSet set;
-  set.add_gauge("build_info", "The running binary.", 1,
-                fmt::format("node_id=\"{}\",version={:?},build_id={:?}", options.node_id,
-                            options.build_version, options.build_id));
-  set.add_gauge("max_format_version", "The highest format version of the running binary.",
-                options.format_versions.max.value);
-  set.add_counter("cpu_seconds", "CPU time of the process.",
-                  static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-  if (std::uint64_t virtual_pages = 0, resident_pages = 0;
-      std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages) {
-    set.add_gauge("resident_memory_bytes", "Resident memory.", resident_pages * getpagesize());
-  }
-  if (const auto space = io::get_linux_disk().get_space(options.data_directory)) {
-    set.add_gauge("disk_size_bytes", "The size of the data file system.", space->total_bytes);
-    set.add_gauge("disk_available_bytes", "Its available space.", space->available_bytes);
-  }
-  for (const auto& [kind, path] :
-       {std::pair{"node", config.tls_certificate_file}, std::pair{"ca", config.tls_ca_file}}) {
-    if (const auto time = path.empty() ? std::nullopt : read_expiry_time(path)) {
-      set.add_gauge("certificate_expiry_timestamp_seconds", "When the certificate expires.", *time,
-                    fmt::format("certificate={:?}", kind));
-    }
-  }
-  return set.format_text();
 }
 
 }  // namespace vrlog::node
