@@ -57,6 +57,27 @@ Json make_response(const SalvageRecords::Reply& reply) {
       {"damage_end_offset", reply.damage_end ? Json(reply.damage_end->value) : Json()}};
 }
 
+// partition has the members topic and partition.
+void seal_group(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
+                const Json& partition, Function<void(Result<Json>)> on_done) {
+  const Result<GroupId> group = parse_group(metadata, partition);
+  if (!group) return on_done(tl::make_unexpected(group.error()));
+  const auto unsealed_nodes = std::make_shared<std::set<std::uint32_t>>();
+  const Completion completion([unsealed_nodes, on_done = std::move(on_done)]() mutable {
+    on_done(Json{{"unsealed_nodes", *unsealed_nodes}});
+  });
+  for (const auto& [node, info] : metadata.nodes) {
+    if (!metadata.find_assignment(*group)->includes_node(node)) continue;
+    caller.call_replica(node, *group, SealReplica{},
+                        [unsealed_nodes, id = node.value, finish_part = completion.add_part()](
+                            const Result<SealReplica::Reply>& reply) mutable {
+                          if (!reply) unsealed_nodes->insert(id);
+                          finish_part();
+                        });
+  }
+  completion.seal_parts();
+}
+
 }  // namespace
 
 void read_replica(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
@@ -76,22 +97,7 @@ void seal_replicas(ReplicaCaller& caller, const control::ClusterMetadata& metada
     return on_done(make_error(ErrorCode::kInvalidArgument,
                               "the arguments must be topic, partition and force=true"));
   }
-  const Result<GroupId> group = parse_group(metadata, arguments);
-  if (!group) return on_done(tl::make_unexpected(group.error()));
-  const auto unsealed_nodes = std::make_shared<std::set<std::uint32_t>>();
-  const Completion completion([unsealed_nodes, on_done = std::move(on_done)]() mutable {
-    on_done(Json{{"unsealed_nodes", *unsealed_nodes}});
-  });
-  for (const auto& [node, info] : metadata.nodes) {
-    if (!metadata.find_assignment(*group)->includes_node(node)) continue;
-    caller.call_replica(node, *group, SealReplica{},
-                        [unsealed_nodes, id = node.value, finish_part = completion.add_part()](
-                            const Result<SealReplica::Reply>& reply) mutable {
-                          if (!reply) unsealed_nodes->insert(id);
-                          finish_part();
-                        });
-  }
-  completion.seal_parts();
+  seal_group(caller, metadata, arguments, std::move(on_done));
 }
 
 void seal_partition(ReplicaCaller& caller, control::Agent& agent, const Json& arguments,
@@ -99,15 +105,12 @@ void seal_partition(ReplicaCaller& caller, control::Agent& agent, const Json& ar
   auto on_committed = [&caller, &agent,
                        on_done = std::move(on_done)](Result<Json> partition) mutable {
     if (!partition) return on_done(std::move(partition));
-    const Json replica_arguments{{"topic", partition->at("topic")},
-                                 {"partition", partition->at("partition")},
-                                 {"force", true}};
-    seal_replicas(caller, *agent.get_metadata(), replica_arguments,
-                  [partition = *std::move(partition),
-                   on_done = std::move(on_done)](Result<Json> response) mutable {
-                    if (response) response->update(partition);
-                    on_done(std::move(response));
-                  });
+    seal_group(
+        caller, *agent.get_metadata(), *partition,
+        [partition = *partition, on_done = std::move(on_done)](Result<Json> response) mutable {
+          if (response) response->update(partition);
+          on_done(std::move(response));
+        });
   };
   agent.call_admin("partition.seal", arguments, std::move(on_committed));
 }

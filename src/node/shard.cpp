@@ -1,5 +1,7 @@
 #include "node/shard.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "node/loop_callback.h"
 #include "node/replica/replica_service.h"
@@ -164,15 +166,14 @@ std::vector<NodeId> Shard::list_replica_peers() const {
 void Shard::check_peers(Task on_done) {
   // In a larger cluster, only the nodes that share a group with this shard are checked.
   constexpr std::size_t kMaxFullyCheckedNodeCount = 16;
-  const bool checks_all = view_.metadata->nodes.size() <= kMaxFullyCheckedNodeCount;
-  std::vector<NodeId> nodes;
-  for (const auto& [id, node] : view_.metadata->nodes) {
-    if (id != options_.node_id &&
-        (checks_all || network_->is_connected(id, net::Lane::kReplication)) &&
-        !view_.down_nodes.contains(id) && !backend_.has_just_exited(id)) {
-      nodes.push_back(id);
-    }
-  }
+  const auto all_nodes = std::views::keys(view_.metadata->nodes);
+  std::vector<NodeId> nodes = all_nodes.size() <= kMaxFullyCheckedNodeCount
+                                  ? std::vector(all_nodes.begin(), all_nodes.end())
+                                  : list_replica_peers();
+  std::erase_if(nodes, [this](NodeId node) {
+    return node == options_.node_id || view_.down_nodes.contains(node) ||
+           backend_.has_just_exited(node);
+  });
   router_.get_liveness_checker().check_nodes(nodes, std::move(on_done));
 }
 

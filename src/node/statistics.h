@@ -15,7 +15,6 @@ namespace vrlog::node {
 
 struct RouterStatistics {
   std::uint64_t forwarded_request_count = 0;
-  std::uint64_t resubmitted_request_count = 0;
   std::uint64_t failed_request_count = 0;
 };
 

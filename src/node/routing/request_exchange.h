@@ -37,8 +37,6 @@ class RequestExchange {
   void handle_forwarded_requests(net::ConnectionId connection, ForwardedRequests forwarded);
 
  private:
-  using ReplySink = Function<void(std::vector<RoutedReply>&)>;
-
   void execute_requests(std::vector<RoutedRequest>& requests,
                         const OutboxPointer<RoutedReply>& reply_outbox);
   // Returns an outbox on this shard for replies that receiver sends on its connection.

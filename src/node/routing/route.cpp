@@ -140,7 +140,6 @@ void Route::requeue_request(PendingRequest& pending) {
   pending.node = {};
   if (!pending.request.is_ordered) pending.deadline.reset();
   has_waiting_requests_ = true;
-  ++context_.statistics.resubmitted_request_count;
 }
 
 void Route::fail_ordered_requests() {
