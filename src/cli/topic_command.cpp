@@ -52,14 +52,6 @@ void print_description(const Json& topic) {
                                          "stored_bytes", "health", "reason"});
 }
 
-std::vector<Parameter> make_partition_parameters(const std::vector<Parameter>& others) {
-  std::vector<Parameter> parameters{
-      {"topic", make_positional("TOPIC", "The topic.")},
-      {"partition", make_positional("PARTITION", "The partition's index.", ValueType::kInteger)}};
-  parameters.insert(parameters.end(), others.begin(), others.end());
-  return parameters;
-}
-
 }  // namespace
 
 Command make_topic_command() {
@@ -88,31 +80,6 @@ Command make_topic_command() {
         "Delete a topic and all its records.",
         {name},
         make_line_printer("Deleted topic {name}.")}});
-}
-
-Command make_partition_command() {
-  const auto move_parameters = make_partition_parameters(
-      {{"from", {"--from", "The node that gives up its replica.", ValueType::kPositive}},
-       {"to", {"--to", "The node that receives it.", ValueType::kPositive}},
-       {"nodes",
-        make_list("--nodes", "Instead of --from and --to: all nodes, the preferred primary first.",
-                  ValueType::kPositive)},
-       {"force", {"--force", "Allow two replicas in one rack.", ValueType::kFlag}}});
-  const auto seal_parameters = make_partition_parameters(
-      {{"force", {"--force", "Seal it although it has a primary.", ValueType::kFlag}}});
-  Command group = make_admin_group(
-      "partition", "Manage one partition.",
-      {{"partition.move", "Move a partition's replicas, and wait until they have moved.",
-        move_parameters,
-        make_line_printer("Partition {partition} of {topic} is on nodes {target_nodes}."),
-        call_until_complete, "1d"},
-       {"partition.seal", "Make a partition that has lost its majority permanently read-only.",
-        seal_parameters,
-        make_line_printer("Sealed partition {partition} of {topic}. Replicas that did not answer: "
-                          "{unsealed_nodes}.")}});
-  group.subcommands.push_back(make_salvage_command());
-  group.subcommands.push_back(make_delete_records_command());
-  return group;
 }
 
 }  // namespace vrlog::cli

@@ -106,17 +106,15 @@ Result<> create_node(const Path& cluster_directory, const Layout& layout, const 
 }  // namespace
 
 std::vector<Option> make_layout_options() {
-  return {{"--nodes", "The number of nodes (default 3). A larger one adds nodes.",
-           ValueType::kPositive},
-          {"--racks", "The number of racks (default 3).", ValueType::kPositive},
-          {"--base-port", "Node 1's Kafka port (default 9092). Each node takes three ports.",
-           ValueType::kPositive},
-          {"--secure", "Create certificates in DIR/tls, and require TLS and authentication.",
-           ValueType::kFlag},
-          {.name = "--set",
-           .description = "A setting for the node.toml of each new node. Repeatable.",
-           .type = ValueType::kKeyValue,
-           .is_list = true}};
+  return {
+      {"--nodes", "The number of nodes (default 3). A larger one adds nodes.",
+       ValueType::kPositive},
+      {"--racks", "The number of racks (default 3).", ValueType::kPositive},
+      {"--base-port", "Node 1's Kafka port (default 9092). Each node takes three ports.",
+       ValueType::kPositive},
+      {"--secure", "Create certificates in DIR/tls, and require TLS and authentication.",
+       ValueType::kFlag},
+      make_list("--set", "A setting for the node.toml of each new node.", ValueType::kKeyValue)};
 }
 
 Result<std::vector<LocalNode>> create_missing_nodes(const Path& cluster_directory,

@@ -1,5 +1,7 @@
 #include "cli/kafka/producer.h"
 
+#include "partition/producer_table.h"
+
 namespace vrlog::cli {
 
 Result<> Producer::acquire_producer_id() {
@@ -20,7 +22,8 @@ Result<> Producer::append_records(const PartitionRecords& records,
                                                .producer_epoch = identity_.producer_epoch,
                                                .base_sequence = sequence});
     batches.push_back({index, batch});
-    sequence = (sequence + batch_records.size()) & INT32_MAX;
+    sequence =
+        partition::advance_sequence(sequence, static_cast<std::int32_t>(batch_records.size()));
   }
   return client_.run_with_retries([&] {
     return client_.call_leaders<protocol::ProduceRequest>(topic_, batches, [](const auto&) {});
