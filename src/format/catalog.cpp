@@ -26,16 +26,4 @@ Checksum Catalog::compute_fingerprint(FormatVersion version) const {
   return compute_checksum(to_bytes(describe_version(version)));
 }
 
-Result<nlohmann::json> Catalog::dump_frame(const Frame& frame) const {
-  const Envelope& envelope = frame.envelope;
-  for (const auto& [name, schema] : schemas_) {
-    if (schema.frame_type != envelope.type || !schema.exists_in(envelope.version)) continue;
-    const Buffer body = frame.bytes.slice(kEnvelopeSize, envelope.body_length);
-    nlohmann::json value = TRY(schema.dump_body(body, envelope.version));
-    return nlohmann::json{
-        {"type", name}, {"format_version", envelope.version.value}, {"value", std::move(value)}};
-  }
-  return make_error(ErrorCode::kCorruption, "unknown frame type={:#x}", envelope.type);
-}
-
 }  // namespace vrlog::format

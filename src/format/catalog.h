@@ -94,8 +94,6 @@ class Catalog {
   // Two builds agree on what version means if, and only if, their fingerprints are equal.
   Checksum compute_fingerprint(FormatVersion version) const;
 
-  Result<nlohmann::json> dump_frame(const Frame& frame) const;
-
  private:
   void add_schema(const std::string& name, const Schema& schema);
 

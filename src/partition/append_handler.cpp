@@ -91,7 +91,6 @@ Status AppendHandler::get_refusal_status() const {
 }
 
 void AppendHandler::refuse_batch(BatchView batch, Responder& responder) {
-  ++context_.statistics.refused_batches;
   has_unsequenced_refusal_ |= !batch.is_idempotent() && !context_.host.is_sealed();
   responder.send_reply(AppendReply{.status = get_refusal_status()});
 }
@@ -159,12 +158,10 @@ AppendReply AppendHandler::resolve_batch(BatchView batch) {
   const Offset start_offset = context_.state.log.get_low_watermark();
   if (const ProducerBatch* original = producers.find_original(batch)) {
     hit_probe<"partition.duplicate_batch">();
-    ++context_.statistics.duplicate_batches;
     return {.base_offset = original->base_offset,
             .append_time = original->append_time,
             .start_offset = start_offset};
   }
-  ++context_.statistics.refused_batches;
   const Status status = producers.classify_error(batch, context_.get_log_time());
   return {.status = status == Status::kRetry ? get_refusal_status() : status,
           .start_offset = start_offset};

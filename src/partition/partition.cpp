@@ -155,7 +155,6 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
       segments_.seal_segment();
     }
     TRY(segments_.append_batches(command.batches, log_.layouts.back().layout));
-    context_.statistics.appended_records += log_.end_offset - first_offset;
     context_.statistics.appended_bytes += command.batches.size();
     fetch_handler_.wake_fetches();
     return {};

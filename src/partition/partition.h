@@ -11,11 +11,8 @@ namespace vrlog::partition {
 
 struct PartitionStatistics {
   // Counted on every replica, when an entry is applied.
-  std::uint64_t appended_records = 0;
   std::uint64_t appended_bytes = 0;
   // Counted on the primary.
-  std::uint64_t duplicate_batches = 0;
-  std::uint64_t refused_batches = 0;
   std::uint64_t fetched_bytes = 0;
   // Current values.
   std::uint64_t producer_count = 0;

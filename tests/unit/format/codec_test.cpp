@@ -110,8 +110,8 @@ TEST(Catalog, DerivesFingerprintAndJsonFromFieldList) {
   EXPECT_THAT(catalog.describe_version(kFormat1), testing::Not(HasSubstr("note")));
   EXPECT_THAT(catalog.describe_version(kNextFormat), HasSubstr("note:bytes"));
   EXPECT_NE(catalog.compute_fingerprint(kFormat1), catalog.compute_fingerprint(kNextFormat));
-  const Frame frame = parse_frame(encode_frame(make_sample(), kFormat1)).value();
-  EXPECT_EQ(catalog.dump_frame(frame).value()["value"]["offset"], -7);
+  const Buffer body = encode_value(make_sample(), kFormat1);
+  EXPECT_EQ(catalog.get_schemas().at("Sample").dump_body(body, kFormat1).value()["offset"], -7);
 }
 
 TEST(FormatSupport, RefusesDisjointRangeAndDifferentFingerprint) {
