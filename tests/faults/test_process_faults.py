@@ -5,9 +5,11 @@ import shutil
 import time
 
 import pytest
+from kafka.protocol.fetch import FetchRequest
 
 from faults import damage, node_faults
 from faults.loop_disk import DISK_SIZE
+from faults.produce_connection import KafkaConnection
 from faults.workload import Workload
 from harness.commands import wait_until
 
@@ -91,3 +93,28 @@ def test_checker_reports_real_data_loss(start_fault_cluster):
     wait_until(lambda: workload.try_append(1), "an append")
     with pytest.raises(AssertionError, match="find_reused_offsets"):
         workload.check_history()
+
+
+def test_leader_epoch_rises_through_crashes_and_moves(start_fault_cluster):
+    """A change of members starts again at view 0."""
+    def append_batch():
+        cluster.wait_until_recovered()
+        cluster.produce_lines("events", ["value"])
+
+    def fetch_leader_epoch(offset):
+        with KafkaConnection(cluster.get_kafka_address(1), 120) as connection:
+            connection.send_request(FetchRequest[4](-1, 0, 0, 1, 0, [("events", [(0, offset, 1)])]))
+            batch = connection.read_response().topics[0][1][0][-1]
+        return batch and int.from_bytes(batch[12:16], "big")
+
+    cluster = start_fault_cluster(6, partition_count=1)
+    target_lists = ["1,2,3", "4,5,6", "1,2,3"]
+    for targets in target_lists:
+        cluster.run_admin("partition", "move", "events", 0, "--nodes", targets)
+        append_batch()
+        with node_faults.kill_nodes(cluster, cluster.node_ids):
+            pass
+        append_batch()
+    epochs = [wait_until(lambda: fetch_leader_epoch(offset), f"the batch at {offset=}")
+              for offset in range(2 * len(target_lists))]
+    assert epochs == sorted(set(epochs))

@@ -1,7 +1,11 @@
 """Old and new releases in one cluster, before any format changes."""
 
+import random
+
 import pytest
 
+from faults import damage
+from faults.produce_connection import append_record
 from golden_corpus import consume_in_group
 from harness.commands import VRLOG, VRLOG_BENCH, wait_until
 from release_binaries import RELEASES, get_binary
@@ -93,3 +97,21 @@ def test_upgrade_by_refill_keeps_membership(start_release):
     assert list_members() == expected_members
     assert cluster.list_active_nodes() == [2, 3, 4]
     cluster.finish_and_verify()
+
+
+@pytest.mark.parametrize("damaged_binary", [VRLOG, get_binary("1.2.1")], ids=["current", "1.2.1"])
+def test_verify_waits_for_the_repair_of_scattered_damage(start_cluster, damaged_binary):
+    """Release 1.2.1 repairs about two segments a second, which outlasts verify's retry timeout."""
+    segment_count = 50
+    cluster = start_cluster(scrub_interval="1d")
+    cluster.create_topic("events", config={"segment.bytes": "1KiB"})
+    for _ in range(segment_count):
+        assert append_record(cluster, 2, bytes(1100)) == 0
+    cluster.run_admin("cluster", "verify")
+    cluster.run_dev("stop", 1)
+    assert damage.damage_directory(cluster.get_node_directory(1) / "data", "segment_truncated",
+                                   random.Random(1)) == segment_count
+    cluster.run_dev("start", "--binary", damaged_binary, 1)
+    result = cluster.query_admin("cluster", "verify", node_id=3)
+    assert result["record_count"] == segment_count
+    assert cluster.read_log(1).count("event=segment_damaged") >= segment_count
