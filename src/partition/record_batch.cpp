@@ -6,10 +6,10 @@ namespace vrlog::partition {
 namespace {
 
 using storage::kBatchHeaderSize;
+using storage::kBatchMagic;
+using storage::kCompressionMask;
 
-constexpr std::uint16_t kCompressionMask = 0x07;
 constexpr std::uint16_t kLogAppendTimeBit = 0x08;
-constexpr std::uint8_t kMagic = 2;
 
 std::uint32_t compute_batch_crc(Bytes batch) {
   return compute_crc32c(batch.subspan(batch_field::Crc::kEnd));
@@ -138,9 +138,9 @@ tl::expected<void, BatchError> validate_framing(Bytes bytes, const BatchLimits& 
   }
   if (bytes.empty()) return make_batch_error(Status::kInvalidRecord, "the request has no batch");
   if (bytes.size() >= batch_field::Magic::kEnd &&
-      batch_field::Magic::load(bytes.data()) != kMagic) {
+      batch_field::Magic::load(bytes.data()) != kBatchMagic) {
     return make_batch_error(Status::kInvalidRecord, "magic={} is not supported; use magic={}",
-                            batch_field::Magic::load(bytes.data()), kMagic);
+                            batch_field::Magic::load(bytes.data()), kBatchMagic);
   }
   const std::size_t size = bytes.size() < kBatchHeaderSize ? 0 : BatchView(bytes).get_size();
   if (size < kBatchHeaderSize || size > bytes.size()) {
@@ -269,7 +269,7 @@ Buffer build_batch(std::span<const Record> records, const BatchOptions& options)
   batch_field::BaseOffset::store(header, 0);
   batch_field::Length::store(header, batch.size() - batch_field::Length::kEnd);
   batch_field::PartitionLeaderEpoch::store(header, -1);
-  batch_field::Magic::store(header, kMagic);
+  batch_field::Magic::store(header, kBatchMagic);
   batch_field::Attributes::store(header, static_cast<std::uint16_t>(options.compression));
   batch_field::LastOffsetDelta::store(header, records.size() - 1);
   batch_field::BaseTimestamp::store(header, records.front().timestamp);
@@ -286,7 +286,7 @@ Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> v
   while (!batches.empty()) {
     const std::size_t remaining_size = batches.size();
     const std::optional<BatchView> batch = storage::take_batch(batches);
-    if (!batch || batch_field::Magic::load(batch->get_bytes().data()) != kMagic ||
+    if (!batch || batch_field::Magic::load(batch->get_bytes().data()) != kBatchMagic ||
         !has_valid_crc(batch->get_bytes()) || get_compression(*batch) > Compression::kZstd) {
       return make_error(ErrorCode::kCorruption,
                         "the batch at remaining_size={} has an invalid header or CRC",

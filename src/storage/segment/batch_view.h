@@ -46,8 +46,16 @@ using RecordCount = BatchField<std::int32_t, 57>;
 }  // namespace batch_field
 
 inline constexpr std::size_t kBatchHeaderSize = batch_field::RecordCount::kEnd;
+inline constexpr std::uint8_t kBatchMagic = 2;
+// The bits of Attributes that name the codec.
+inline constexpr std::uint16_t kCompressionMask = 0x07;
 // No setting admits a larger batch, so a larger length in a file is damage.
 inline constexpr std::size_t kMaxStoredBatchSize = std::size_t{16} << 20U;
+
+// The seed of a stored batch's checksum, so that a batch of another group fails the check.
+inline Checksum get_checksum_seed(GroupId group) {
+  return Checksum{(std::uint64_t{group.topic.value} << 32U) | group.partition};
+}
 
 // Reads the header of the batch that starts at a given address. It owns nothing.
 class BatchView {

@@ -24,7 +24,6 @@ enum Flag : std::uint8_t {
 };
 
 constexpr std::size_t kChecksumSize = 4;
-constexpr std::uint8_t kMagic = 2;
 // A record's attributes, timestamp delta and offset delta.
 constexpr std::array<std::uint8_t, 3> kRecordPrefix{};
 constexpr std::array<std::uint8_t, 1> kNoRecordHeaders{};
@@ -89,7 +88,6 @@ struct Payload {
 
 Payload split_records(BatchView batch) {
   const Bytes records = batch.get_bytes().subspan(kBatchHeaderSize);
-  constexpr std::uint16_t kCompressionMask = 7;
   Reader reader{records};
   const std::uint64_t record_size = decode_zigzag(reader.read_varint());
   if (batch.get_record_count() == 1 &&
@@ -133,8 +131,9 @@ void append_records(BufferBuilder& output, const Payload& payload) {
 
 // Kafka's CRC omits these fields, so the stored checksum is the CRC XOR their hash.
 std::uint32_t hash_location(BatchView batch, GroupId group) {
-  const Checksum seed{(std::uint64_t{group.topic.value} << 32U) | group.partition};
-  return compute_checksum(batch.get_bytes().first(field::PartitionLeaderEpoch::kEnd), seed).value;
+  return compute_checksum(batch.get_bytes().first(field::PartitionLeaderEpoch::kEnd),
+                          get_checksum_seed(group))
+      .value;
 }
 
 std::int16_t predict_producer_epoch(std::int64_t producer_id) { return producer_id < 0 ? -1 : 0; }
@@ -270,7 +269,7 @@ std::uint64_t read_compact_size_limit(Bytes stored) {
   const std::uint32_t crc = compute_crc32c(batch.subspan(field::Crc::kEnd));
   field::BaseOffset::store(batch.data(), offset.value);
   field::Length::store(batch.data(), batch.size() - field::Length::kEnd);
-  field::Magic::store(batch.data(), kMagic);
+  field::Magic::store(batch.data(), kBatchMagic);
   field::Crc::store(batch.data(), crc);
   if (!reader.has_failed && starts_with_batch(batch) &&
       boost::endian::load_little_u32(stored.data()) ==

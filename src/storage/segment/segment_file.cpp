@@ -21,8 +21,8 @@ std::string format_path(const SegmentName& name, const char* suffix) {
 
 // Converts the base offset field of batch between its plain and its stored form.
 void toggle_checksum(MutableBytes batch, GroupId group) {
-  const Checksum seed{(std::uint64_t{group.topic.value} << 32U) | group.partition};
-  const Checksum checksum = compute_checksum(batch.subspan(batch_field::BaseOffset::kEnd), seed);
+  const Checksum checksum =
+      compute_checksum(batch.subspan(batch_field::BaseOffset::kEnd), get_checksum_seed(group));
   const auto field = static_cast<std::uint64_t>(batch_field::BaseOffset::load(batch.data()));
   batch_field::BaseOffset::store(batch.data(), static_cast<std::int64_t>(field ^ checksum.value));
 }
