@@ -41,6 +41,10 @@ Result<> run_admin_command(const AdminCommand& command, const Arguments& argumen
 
 }  // namespace
 
+Parameter make_rack_force_parameter() {
+  return {"force", {"--force", "Allow two replicas in one rack.", ValueType::kFlag}};
+}
+
 Result<Json> call_once(AdminCall& call) {
   Result<Json> response;
   TRY(wait_until_done(call.arguments.get_duration("--timeout"), [&]() -> Result<std::string> {

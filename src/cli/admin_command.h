@@ -11,6 +11,9 @@ struct Parameter {
   Option option;
 };
 
+// The --force of the commands that move replicas.
+Parameter make_rack_force_parameter();
+
 struct AdminCall {
   AdminClient client;
   const Arguments& arguments;

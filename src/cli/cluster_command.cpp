@@ -63,7 +63,7 @@ Command make_cluster_command() {
         check_verification},
        {"cluster.set_control_nodes",
         "Move the control group.",
-        {control_nodes},
+        {control_nodes, make_rack_force_parameter()},
         make_line_printer("The control group is on nodes {control_nodes}."),
         call_until_complete,
         "10m"},

@@ -105,7 +105,6 @@ void print_node_status(Json status) {
 
 Command make_node_command() {
   const Parameter id{"node_id", make_positional("ID", "The node.", ValueType::kPositive)};
-  const Parameter force{"force", {"--force", "Allow two replicas in one rack.", ValueType::kFlag}};
   Command command = make_admin_group(
       "node", "Run, upgrade and retire a node.",
       {{"node.status", "Show the node at --admin and its replicas.", {}, print_node_status},
@@ -126,7 +125,7 @@ Command make_node_command() {
         make_line_printer("Confirmed {replica_count} waiting replicas.")},
        {"node.decommission",
         "Move all replicas off a node, alive or not, and remove it.",
-        {id, force},
+        {id, make_rack_force_parameter()},
         make_line_printer("Node {node_id} is removed from the cluster."),
         call_until_complete,
         "1d"}});

@@ -21,7 +21,7 @@ Command make_partition_command() {
        {"nodes",
         make_list("--nodes", "Instead of --from and --to: all nodes, the preferred primary first.",
                   ValueType::kPositive)},
-       {"force", {"--force", "Allow two replicas in one rack.", ValueType::kFlag}}});
+       make_rack_force_parameter()});
   const auto seal_parameters = make_partition_parameters(
       {{"force", {"--force", "Seal it although it has a primary.", ValueType::kFlag}}});
   Command group = make_admin_group(

@@ -80,6 +80,15 @@ def test_replica_count_partition_and_control_group_change(start_cluster):
         check_records(cluster, load)
 
 
+def test_control_group_moves_to_fewer_racks_only_with_force(start_cluster):
+    cluster = start_cluster(4, "--racks=3")
+    wait_until_settled(cluster)
+    command = ("cluster", "set-control-nodes", "--control-nodes=1,2,4")
+    assert "fewer racks" in cluster.run_admin(*command, expected_status=1).stderr
+    cluster.run_admin(*command, "--force")
+    assert wait_for_status(cluster, moving_group_count=0)["control_nodes"] == [1, 2, 4]
+
+
 def test_lost_node_is_rebuilt_and_a_lost_rack_needs_confirmation(start_cluster):
     cluster = start_cluster(8, "--racks=4", rereplication_delay="2s")
     cluster.create_topic("events", 8)
