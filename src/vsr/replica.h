@@ -121,8 +121,6 @@ class Replica {
 
   // Names more nodes to ask for the log, in case all members that this replica knows have left.
   void add_membership_hint(const format::Membership& membership, MonotonicTime now);
-  // A peer has proved that this disk is an old copy.
-  void mark_restored(MonotonicTime now);
   // The disk is or may be an old copy, and this replica is its epoch's only member, so no other
   // member can tell it that the epoch has ended. It starts no view until the host calls
   // confirm_epoch. With ColdStartQuorum::kMajority and no evidence of a restore, the wait also ends

@@ -106,18 +106,6 @@ bool Replica::may_join_view() const {
          (count_reported_members() >= get_strict_quorum_size(membership_) && view_ >= view_floor_);
 }
 
-void Replica::mark_restored(MonotonicTime now) {
-  advance_clock(now);
-  if (is_restored_) return;
-  log_warning("event=replica_restored group={} view={}", group_, view_);
-  is_restored_ = true;
-  confirmed_epoch_.reset();
-  view_floor_ = std::max(view_floor_, view_);
-  writes_.mark_state_changed();
-  leave_normal_status("the disk is an old copy");
-  advance_protocol();
-}
-
 // If head ends the epoch, an old disk may have acted in the next one, with only the members of that
 // epoch as witnesses. Their reports raise view_floor_. Returns nothing once enough have reported.
 std::vector<NodeId> Replica::list_awaited_next_members(const format::Entry* head) const {

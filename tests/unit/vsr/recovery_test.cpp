@@ -119,14 +119,14 @@ TEST_F(Recovery, WipedOrRestoredMemberReturnsAsANewIncarnation) {
   }
 }
 
-TEST_F(Recovery, PrimaryThatIsProvedRestoredStopsLeading) {
+TEST_F(Recovery, RestoredPrimaryDoesNotResumeLeading) {
   SimulatedGroup& group = start_group();
   const format::Member previous = get_disk(kNode1).state.identity;
   group.get_node(kNode3).pause_process(10ms);
-  group.get_node(kNode1).call_replica([](Replica& replica, MonotonicTime now) {
-    replica.mark_restored(now);
-    EXPECT_EQ(replica.get_role(), Role::kRecovering);
-  });
+  group.kill_process(kNode1);
+  get_disk(kNode1).state.damage.is_restored = true;
+  start_nodes({kNode1});
+  EXPECT_EQ(group.get_replica(kNode1).get_role(), Role::kRecovering);
   EXPECT_FALSE(group.commit_command(9ms));
   expect_convergence();
   EXPECT_TRUE(group.reported_membership.contains(previous));
