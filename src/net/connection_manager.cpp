@@ -122,7 +122,6 @@ Result<> ConnectionManager::handle_frame(Connection& connection, const format::F
         frame, [&](const auto& message) { handle_message(connection, message); });
   }
   connection.time_since_use = {};
-  ++statistics_.received_frame_count;
   statistics_.received_bytes += frame.bytes.size();
   return host_.handle_frame({connection.remote.identity, *connection.remote.lane, connection.id},
                             frame);
@@ -218,7 +217,6 @@ void ConnectionManager::write_frames(Connection& connection, Buffer frames) {
   }
   connection.time_since_output = {};
   connection.time_since_use = {};
-  ++statistics_.sent_frame_count;
   statistics_.sent_bytes += frames.size();
   connection.stream->write_buffer(std::move(frames));
 }

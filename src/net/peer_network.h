@@ -52,9 +52,7 @@ class PeerHost {
 
 struct PeerStatistics {
   std::uint64_t connection_count = 0;
-  std::uint64_t sent_frame_count = 0;
   std::uint64_t sent_bytes = 0;
-  std::uint64_t received_frame_count = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t disconnection_count = 0;
   std::uint64_t queue_overflow_count = 0;

@@ -144,7 +144,6 @@ void FetchHandler::start_timer(MonotonicTime deadline) {
 }
 
 void FetchHandler::finish_fetch(Iterator fetch, Status status, Buffer batches) {
-  context_.statistics.fetched_bytes += batches.size();
   fetches_.extract(fetch).mapped().responder.send_reply(make_reply(status), std::move(batches));
 }
 

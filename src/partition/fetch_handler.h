@@ -19,7 +19,6 @@ class FetchHandler {
   // Every waiting fetch reads again, because records were repaired.
   void retry_fetches();
   void stop_leading();
-  std::size_t get_pending_count() const { return fetches_.size(); }
 
  private:
   // The wait token, and a sequence number.

@@ -33,7 +33,6 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     PartitionStatistics statistics = context_.statistics;
     statistics.producer_count = context_.state.producers.get_size();
     statistics.segment_count = segments_.get_segment_count();
-    statistics.waiting_fetch_count = fetch_handler_.get_pending_count();
     return statistics;
   }
 

@@ -12,12 +12,9 @@ namespace vrlog::partition {
 struct PartitionStatistics {
   // Counted on every replica, when an entry is applied.
   std::uint64_t appended_bytes = 0;
-  // Counted on the primary.
-  std::uint64_t fetched_bytes = 0;
   // Current values.
   std::uint64_t producer_count = 0;
   std::uint64_t segment_count = 0;
-  std::uint64_t waiting_fetch_count = 0;
 };
 
 // The state machine of one replica of a data partition. requests.h defines its operations. The

@@ -10,7 +10,6 @@ struct StorageStatistics {
   std::uint64_t wal_write_count = 0;
   std::uint64_t wal_written_bytes = 0;
   std::uint64_t wal_entry_count = 0;
-  std::uint64_t wal_marker_count = 0;
   std::uint64_t wal_relocated_entry_count = 0;
   // How often a write had to wait for space in the ring.
   std::uint64_t wal_full_count = 0;

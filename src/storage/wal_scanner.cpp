@@ -255,7 +255,6 @@ class WalScanner {
       }
       if (!is_gap && old_block < range.end) {
         hit_probe<"storage.wal_torn_write_discarded">();
-        scan_.has_incomplete_write = true;
         return range.start;
       }
       // Wholly damaged blocks before old_block may have been complete writes.

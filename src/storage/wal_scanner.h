@@ -37,7 +37,6 @@ struct WalScan {
   std::uint64_t record_sequence = 0;
   // The versions of the summaries and entries from the tail on.
   std::set<FormatVersion> versions;
-  bool has_incomplete_write = false;
   // The ring has overwritten the recorded tail, so the record is out of date.
   bool is_tail_overwritten = false;
 };

@@ -161,7 +161,6 @@ void WalWriter::write_marker() {
   const std::size_t size = get_write_size(get_summary_size(summary_.current.heads.size()));
   is_full_ = wal_.head + size > wal_.tail + wal_.geometry.get_capacity();
   if (is_full_) return;
-  ++statistics_.wal_marker_count;
   start_write(entries_, 0);
 }
 

@@ -34,7 +34,6 @@ class StateMachineHost {
   virtual FormatVersion get_format_version() const = 0;
   // The leader epoch as of the last applied entry.
   virtual LeaderEpoch get_leader_epoch() const = 0;
-  virtual const format::Membership& get_membership() const = 0;
   // While this is true the state machine refuses requests that add retained data.
   virtual bool is_disk_full() const = 0;
   // Once this is true the state machine acknowledges no append, not even a duplicate.

@@ -104,7 +104,6 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void confirm_leadership(vsr::ProposalCallback on_outcome) override;
   std::size_t get_max_command_size() const override { return context_.max_command_size; }
   FormatVersion get_format_version() const override { return replica_.get_format_version(); }
-  const format::Membership& get_membership() const override { return replica_.get_membership(); }
   bool is_disk_full() const override {
     return context_.store.is_disk_full() || replica_.depends_on_full_peer();
   }

@@ -4,7 +4,6 @@
 #include "node/replica/replica_caller.h"
 #include "node/replica/transfer_limiter.h"
 #include "node/statistics.h"
-#include "storage/segment/segment_cache.h"
 #include "storage/shard_store.h"
 
 namespace vrlog::node {
@@ -34,7 +33,6 @@ struct ReplicaContext {
   net::PeerNetwork& network;
   ReplicaCaller& caller;
   storage::ShardStore& store;
-  storage::SegmentCache& segment_cache;
   TransferLimiter& limiter;
   ReplicaOwner& owner;
   // Each replica's share of NodeOptions::entry_cache_size.

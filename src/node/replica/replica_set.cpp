@@ -24,7 +24,6 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard
                .network = dependencies.network,
                .caller = dependencies.caller,
                .store = store_,
-               .segment_cache = segment_cache_,
                .limiter = limiter_,
                .owner = *this,
                .entry_cache_share = dependencies.options.entry_cache_size,

@@ -14,6 +14,7 @@
 #include "node/statistics.h"
 #include "partition/partition.h"
 #include "storage/data_directory.h"
+#include "storage/segment/segment_cache.h"
 #include "vsr/node_monitor.h"
 
 namespace vrlog::node {

@@ -35,7 +35,6 @@ struct SegmentStatistics {
   std::uint64_t written_bytes = 0;
   std::uint64_t write_count = 0;
   std::uint64_t sync_count = 0;
-  std::uint64_t tail_read_bytes = 0;
   std::uint64_t file_read_bytes = 0;
   std::uint64_t index_load_count = 0;
   std::uint64_t scrubbed_bytes = 0;

@@ -145,7 +145,6 @@ void SegmentLog::continue_read(Offset offset, PendingRead read) {
   if (offset < table_.get_start() || offset >= table_.get_end()) return read.finish_read();
   if (tail_.contains(offset)) {
     Buffer batches = tail_.read_batches(offset, read.remaining_size);
-    cache_.get_statistics().tail_read_bytes += batches.size();
     if (read.pieces.empty()) return read.on_done(std::move(batches));
     read.add_piece(batches);
     return read.finish_read();

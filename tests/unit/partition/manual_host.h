@@ -31,7 +31,6 @@ class ManualHost : public vsr::StateMachineHost {
   }
   FormatVersion get_format_version() const override { return format_version; }
   LeaderEpoch get_leader_epoch() const override { return leader_epoch; }
-  const format::Membership& get_membership() const override { return membership; }
   bool is_disk_full() const override { return is_full; }
   bool is_sealed() const override { return has_seal; }
   bool has_current_settings() const override { return has_control_session; }
@@ -48,7 +47,6 @@ class ManualHost : public vsr::StateMachineHost {
   }
 
   std::deque<Proposal> proposals;
-  format::Membership membership;
   LeaderEpoch leader_epoch;
   FormatVersion format_version = format::kFormat1;
   bool is_full = false;
