@@ -218,12 +218,14 @@ class ForgottenEpoch : public StaleMessages {
     EXPECT_THAT(replica->get_status().awaited_nodes, testing::ElementsAre(kNode4, kNode5));
   }
 
-  // The second heartbeat is fresh.
+  // The second heartbeat is fresh. Both are those of a suspended learner, which claims to hear
+  // nobody.
   void report_epoch(NodeId sender, std::uint32_t epoch) {
     sent_heartbeats.try_emplace(sender);
     for (int count = 0; count < 2; ++count) {
       Heartbeat heartbeat = make_heartbeat(sender, 0);
       heartbeat.view.epoch = MembershipEpoch{epoch};
+      heartbeat.hears_receiver = false;
       deliver_message(sender, heartbeat);
     }
   }
