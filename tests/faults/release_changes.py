@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
 from pathlib import Path
+from typing import Any
 
 from faults.cluster import FaultCluster
 from faults.record_deletions import RecordDeleter
@@ -18,8 +19,16 @@ BLOCKER_PATTERN = re.compile(r"/(\d+) uses DeleteRecords inside a batch.* offset
 
 
 @cache
+def describe_build(binary: Path) -> Any:
+    return json.loads(run_command(binary, "version", "--json").stdout)
+
+
+def get_version(binary: Path) -> tuple[int, ...]:
+    return tuple(map(int, describe_build(binary)["version"].split(".")))
+
+
 def list_formats(binary: Path) -> range:
-    build = json.loads(run_command(binary, "version", "--json").stdout)
+    build = describe_build(binary)
     return range(build["min_format_version"], build["max_format_version"] + 1)
 
 
