@@ -50,6 +50,8 @@ class File {
   virtual void release_cache(std::uint64_t /*end_position*/) {}
   virtual Result<> set_size(std::uint64_t size) = 0;
   virtual Result<std::uint64_t> get_size() = 0;
+  // Returns the first position at which a write needs disk space.
+  virtual Result<std::uint64_t> find_first_hole() { return get_size(); }
   virtual Result<FileIdentity> get_identity() = 0;
 };
 

@@ -58,7 +58,7 @@ class WalScanner {
       if (write.range.start < scan_.head) report_damage(write);
     }
     if (last_write_end_ != scan_.head) scan_.last_write = {};
-    find_erasable_ranges();
+    find_erasable_ranges(file_ == nullptr ? 0 : TRY(file_->find_first_hole()));
     return std::move(scan_);
   }
 
@@ -301,10 +301,13 @@ class WalScanner {
     scan_.damaged_writes.push_back(std::move(damaged));
   }
 
-  void find_erasable_ranges() {
+  void find_erasable_ranges(std::uint64_t first_hole) {
     std::vector<WalRange>& ranges = scan_.erasable_ranges;
-    for (WalPosition block = record_.tail; block < get_scanned_end(); block += io::kBlockSize) {
-      const BlockState state = get_block_state(block);
+    for (WalPosition block = record_.tail; block < get_ring_end(); block += io::kBlockSize) {
+      const bool may_be_missing = (block % geometry_.size) + io::kBlockSize > first_hole;
+      const BlockState state = block < get_scanned_end()
+                                   ? get_block_state(block)
+                                   : BlockState{.has_damaged = may_be_missing};
       if (state.has_current ? block < scan_.head : !state.has_damaged) continue;
       if (ranges.empty() || ranges.back().end != block) ranges.push_back({.start = block});
       ranges.back().end = block + io::kBlockSize;

@@ -1,6 +1,7 @@
 """Disks that stall, fail or have no space."""
 
 import contextlib
+import os
 import shutil
 import time
 
@@ -129,3 +130,17 @@ def test_nothing_is_acknowledged_while_a_majority_of_disks_is_stalled(start_faul
         wait_until(lambda: append_record(cluster, node_id) == 0, "an append")
         with node_faults.stall_disks(cluster, list(set(cluster.node_ids) - {node_id})):
             assert append_record(cluster, node_id) != 0
+
+
+def test_truncated_wal_needs_no_space_after_its_repair(start_fault_cluster):
+    """The file ends beyond the range that boot scans."""
+    wal_size = 8 << 20
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, wal_size=wal_size)
+    paths = sorted(cluster.get_data_directory(1).glob("shard-*/wal"))
+    with node_faults.kill_nodes(cluster, [1]):
+        for path in paths:
+            os.truncate(path, wal_size // 2)
+    cluster.wait_until_recovered()
+    for path in paths:
+        with path.open("rb") as file:
+            assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == wal_size

@@ -151,6 +151,14 @@ Result<std::uint64_t> LinuxFile::get_size() {
   return size;
 }
 
+Result<std::uint64_t> LinuxFile::find_first_hole() {
+  // SEEK_HOLE fails for an empty file.
+  if (TRY(get_size()) == 0) return 0;
+  const off_t position = ::lseek(descriptor_.get(), 0, SEEK_HOLE);
+  if (position < 0) return make_system_error("find a hole in", path_);
+  return position;
+}
+
 Result<FileIdentity> LinuxFile::get_identity() {
   struct statx status{};
   TRY(check_status(::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status),

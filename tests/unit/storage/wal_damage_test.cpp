@@ -152,5 +152,13 @@ TEST_F(WalDamageTest, TruncatedFileIsRewrittenAndUsable) {
   EXPECT_THAT(get_recovered_ops(1), ElementsAre(1));
 }
 
+TEST_F(WalDamageTest, TruncationBeyondTheScannedRangeIsRewritten) {
+  write_entries({0});
+  get_files().truncate_file(kWalPath, kMinWalSize - io::kBlockSize - 1);
+  restart_node();
+  EXPECT_EQ(get_damage(0), LogDamage{});
+  EXPECT_EQ(get_files().get_file_size(kWalPath), kMinWalSize);
+}
+
 }  // namespace
 }  // namespace vrlog::storage
