@@ -205,9 +205,6 @@ void FaultInjector::add_disk_faults() {
   });
   add_fault("full_disk", 1, [this](SimulatedNode& node) {
     environment::FileSystem& files = node.get_machine().get_file_system();
-    // An empty or truncated directory needs space to boot.
-    if (&node == &unreliable_disk_.get_node() && plan_.profile != Profile::kCrash)
-      node.allow_error(ErrorCode::kNoSpace);
     files.set_capacity(files.get_used_bytes() + choose_value(random_, {0, 512 << 10}));
     schedule_repair([&files] { files.set_capacity(std::uint64_t{1} << 40U); });
   });

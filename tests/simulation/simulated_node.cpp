@@ -99,7 +99,10 @@ void SimulatedNode::stop_node(const Error& error) {
                                    error.code == ErrorCode::kUnsupportedVersion &&
                                    booted_versions_ != new_build_versions_;
   if (is_rollback_refused) install_build(Build::kNew);
-  CHECK(is_retired_ || is_rollback_refused || allowed_errors_.contains(error.code),
+  // An empty or truncated directory needs space to boot.
+  const bool needs_space =
+      error.code == ErrorCode::kNoSpace && node_ == nullptr && !disk_observer_.is_intact();
+  CHECK(is_retired_ || is_rollback_refused || needs_space || allowed_errors_.contains(error.code),
         "node={} stopped: {}", get_id(), error.message);
   process_->interrupt_process();
 }
