@@ -5,6 +5,7 @@
 #include <CLI/Formatter.hpp>
 
 #include "cli/command.h"
+#include "node/process/channel.h"
 
 namespace vrlog::cli {
 namespace {
@@ -66,9 +67,7 @@ int run_selected_command(const CLI::App& parser, const Command& command, const s
   if (std::fflush(stdout) != 0) throw fmt::system_error(errno, "cannot write to standard output");
   if (result) return EXIT_SUCCESS;
   fmt::print(stderr, "vrlog: {}\n", result.error().message);
-  const bool is_refusal = result.error().code == ErrorCode::kRefused ||
-                          result.error().code == ErrorCode::kUnsupportedVersion;
-  return is_refusal && command.can_refuse_boot ? EX_CONFIG : EXIT_FAILURE;
+  return node::is_refusal(result.error()) && command.can_refuse_boot ? EX_CONFIG : EXIT_FAILURE;
 }
 
 }  // namespace

@@ -21,8 +21,8 @@ inline constexpr std::size_t kMaxProducerCount = 100'000;
 inline constexpr std::int64_t kSequenceGapTimeoutMs = 30'000;
 
 // Returns the sequence after record_count records, modulo 2^31.
-constexpr std::int32_t advance_sequence(std::int32_t sequence, std::int32_t record_count) {
-  return static_cast<std::int32_t>((std::int64_t{sequence} + record_count) & INT32_MAX);
+constexpr std::int32_t advance_sequence(std::int32_t sequence, std::int64_t record_count) {
+  return static_cast<std::int32_t>((sequence + record_count) & INT32_MAX);
 }
 
 static_assert(advance_sequence(INT32_MAX, 2) == 1);

@@ -1,6 +1,7 @@
 #include "kafka/connection/refusal_tracker.h"
 
 #include "base/probe.h"
+#include "partition/producer_table.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -8,10 +9,8 @@ namespace {
 using namespace protocol;
 
 // Sequences wrap from 2^31 - 1 to 0.
-constexpr std::int32_t wrap_sequence(std::int64_t sequence) { return sequence & INT32_MAX; }
-
-constexpr bool is_at_or_after(std::int64_t sequence, std::int64_t reference) {
-  return wrap_sequence(sequence - reference) <= INT32_MAX / 2;
+constexpr bool is_at_or_after(std::int32_t sequence, std::int32_t reference) {
+  return partition::advance_sequence(sequence, -std::int64_t{reference}) <= INT32_MAX / 2;
 }
 
 static_assert(is_at_or_after(0, INT32_MAX) && !is_at_or_after(INT32_MAX, 0));
@@ -36,7 +35,7 @@ KafkaError RefusalTracker::check_predecessor(const BatchIdentity& batch) {
 KafkaError RefusalTracker::update_refusal(const BatchIdentity& batch, KafkaError error) {
   const std::pair key(batch.group, batch.producer_id);
   const std::int32_t next_sequence =
-      wrap_sequence(std::int64_t{batch.base_sequence} + batch.record_count);
+      partition::advance_sequence(batch.base_sequence, batch.record_count);
   const auto iterator = refusals_.find(key);
   if (iterator == refusals_.end() || iterator->second.producer_epoch != batch.producer_epoch) {
     if (batch.producer_id >= 0 && is_retriable(error)) {
