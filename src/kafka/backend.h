@@ -101,6 +101,8 @@ class Backend {
 
   // Runs on_done once describe_partition reflects the exit of any peer that preceded this call.
   virtual void check_peers(Task on_done) { on_done(); }
+  // Returns whether any peer has refused a connection after time.
+  virtual bool was_peer_down_since(MonotonicTime /*time*/) const { return false; }
   // group is a partition of a visible topic or of kConsumerGroupTopic.
   virtual PartitionInfo describe_partition(GroupId group) = 0;
   // Returns whether to pass requests for group to the router, which may forward them. Otherwise the

@@ -17,7 +17,8 @@ struct ClusterView {
       std::make_shared<const control::ClusterMetadata>();
   absl::flat_hash_map<GroupId, control::LeaderInfo> leaders;
   std::set<NodeId> down_nodes;
-  // When the process of each node last reset a replication connection or a liveness probe.
+  // When the process of each node last reset a replication connection or a liveness probe. A new
+  // replication connection removes the entry.
   std::map<NodeId, MonotonicTime> reset_times;
   // When each node last refused a replication connection.
   std::map<NodeId, MonotonicTime> refusal_times;

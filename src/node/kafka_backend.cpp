@@ -162,6 +162,11 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   return info;
 }
 
+bool KafkaBackend::was_peer_down_since(MonotonicTime time) const {
+  return std::ranges::any_of(view_.refusal_times,
+                             [time](const auto& refusal) { return refusal.second > time; });
+}
+
 bool KafkaBackend::has_just_exited(NodeId node) const {
   const auto reset = view_.reset_times.find(node);
   return reset != view_.reset_times.end() &&

@@ -41,6 +41,7 @@ class KafkaBackend final : public kafka::Backend {
   const kafka::TopicInfo* find_topic_by_id(TopicId id) const override;
   std::vector<kafka::TopicSetting> list_topic_settings(TopicId id) const override;
   void check_peers(Task on_done) override { peer_check_(std::move(on_done)); }
+  bool was_peer_down_since(MonotonicTime time) const override;
   kafka::PartitionInfo describe_partition(GroupId group) override;
   bool should_serve(GroupId group, bool can_follow_hint) override;
   std::uint32_t get_coordinator_partition_count() override;

@@ -132,6 +132,13 @@ void Shard::run_on_home_shard(GroupId group, Action action) {
   }
 }
 
+template <typename Action>
+void Shard::post_to_all_loops(const Action& action) {
+  for (std::uint32_t index = 0; index < position_.count + options_.frontend_count; ++index) {
+    node_.get_shard(index).post_task(action);
+  }
+}
+
 HostedReplica* Shard::find_replica(GroupId group) const {
   return storage_ ? storage_->replicas.find_replica(group) : nullptr;
 }
@@ -221,6 +228,9 @@ void Shard::pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Sock
 void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
   if (position_.index == 0) node_.get_agent().handle_connected(peer);
   if (lane != net::Lane::kReplication || !storage_) return;
+  post_to_all_loops([node = peer.node_id](Shard& shard) {
+    if (shard.view_.reset_times.erase(node) > 0) ++shard.view_.generation;
+  });
   storage_->replicas.broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.handle_peer_connected(peer.node_id, now);
   });
@@ -235,10 +245,7 @@ void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   } else if (disconnection.lane == net::Lane::kBulk) {
     caller_.handle_disconnection(disconnection.node);
   } else if (disconnection.was_reset && storage_) {
-    for (std::uint32_t index = 0; index < position_.count + options_.frontend_count; ++index) {
-      node_.get_shard(index).post_task(
-          [disconnection](Shard& shard) { shard.record_reset(disconnection); });
-    }
+    post_to_all_loops([disconnection](Shard& shard) { shard.record_reset(disconnection); });
     storage_->replicas.broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
       protocol.handle_peer_reset(disconnection.node, now);
     });

@@ -85,6 +85,8 @@ class Shard final : net::PeerHost, RequestHandler {
   // Runs action(shard) on the shard of group: at once if that is this shard.
   template <typename Action>
   void run_on_home_shard(GroupId group, Action action);
+  template <typename Action>
+  void post_to_all_loops(const Action& action);
   HostedReplica* find_replica(GroupId group) const;
   void call_local_replica(GroupId group, const CallArguments& arguments, CallCallback on_done);
   std::vector<NodeId> list_candidates(GroupId group);

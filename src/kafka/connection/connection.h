@@ -38,6 +38,7 @@ class Connection final : public io::StreamHandler {
   Session& get_session() { return session_; }
   FetchWaits& get_fetch_waits();
   bool is_authenticated() const;
+  MonotonicTime get_accept_time() const { return accept_time_; }
   // Records a Metadata response, and returns the time of the previous one.
   std::optional<MonotonicTime> exchange_metadata_time(MonotonicTime now) {
     return std::exchange(metadata_time_, now);

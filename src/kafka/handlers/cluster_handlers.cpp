@@ -10,6 +10,8 @@ namespace {
 using namespace protocol;
 
 constexpr Duration kMinPollingInterval = 50ms;
+// For a connection that was opened after the last outage, whose client may not have seen it.
+constexpr Duration kMinNewConnectionPollingInterval = 900ms;
 constexpr Duration kMaxPollingInterval = 3500ms;
 
 std::string format_cluster_id(const Backend& backend) {
@@ -92,13 +94,19 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
   return response;
 }
 
+// librdkafka repeats its request every second while it has no connection to a leader. Requests in
+// quicker succession come from one disconnection, or from a client that is starting.
+bool is_polling_interval(const Call& call, Duration interval) {
+  if (interval < kMinPollingInterval || interval > kMaxPollingInterval) return false;
+  return interval >= kMinNewConnectionPollingInterval ||
+         call.context.backend.was_peer_down_since(call.get_connection().get_accept_time());
+}
+
 // A fleet of clients sends equal requests, so they share one encoded body.
 void send_metadata(const CallPointer& call, const MetadataRequest& request) {
-  // librdkafka repeats its request every second while it has no connection to a leader. Requests
-  // in quicker succession come from one disconnection.
   const MonotonicTime now = call->context.loop.get_monotonic_time();
   const Duration interval = now - call->get_connection().exchange_metadata_time(now).value_or(now);
-  const bool is_polling = interval >= kMinPollingInterval && interval <= kMaxPollingInterval;
+  const bool is_polling = is_polling_interval(*call, interval);
   const RequestFrame& frame = call->frame;
   std::string key =
       fmt::format("{} {} {} {}{}", frame.version, is_polling, call->user_name.size(),
