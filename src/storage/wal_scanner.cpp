@@ -49,6 +49,7 @@ class WalScanner {
         is_head_recorded_(record_.phase != WalPhase::kOpen) {}
 
   Result<WalScan> scan_ring() {
+    has_damage_ = file_ == nullptr || TRY(file_->find_first_hole()) < geometry_.size;
     TRY(read_writes());
     scan_.head = find_head();
     discard_undecidable_writes();
@@ -58,7 +59,7 @@ class WalScanner {
       if (write.range.start < scan_.head) report_damage(write);
     }
     if (last_write_end_ != scan_.head) scan_.last_write = {};
-    find_erasable_ranges(file_ == nullptr ? 0 : TRY(file_->find_first_hole()));
+    find_erasable_ranges();
     return std::move(scan_);
   }
 
@@ -74,7 +75,8 @@ class WalScanner {
 
   // A write that left no trace can be followed by one that did, at most one window later.
   WalPosition get_scan_limit() const {
-    if (record_.phase == WalPhase::kErasing) return get_ring_end();
+    // Damage that remained ahead of the head would look like a lost write after a later crash.
+    if (record_.phase == WalPhase::kErasing || has_damage_) return get_ring_end();
     const std::uint64_t lookahead = is_head_recorded_ ? 0 : geometry_.get_window_size();
     return std::min(get_ring_end(),
                     std::max(active_end_, declared_position_) + lookahead + io::kBlockSize);
@@ -113,6 +115,7 @@ class WalScanner {
     if (state.has_current || state.has_damaged) {
       active_end_ = std::max(active_end_, position + io::kBlockSize);
     }
+    has_damage_ |= state.has_damaged;
     get_block_state(position) = state;
     return current;
   }
@@ -301,13 +304,10 @@ class WalScanner {
     scan_.damaged_writes.push_back(std::move(damaged));
   }
 
-  void find_erasable_ranges(std::uint64_t first_hole) {
+  void find_erasable_ranges() {
     std::vector<WalRange>& ranges = scan_.erasable_ranges;
-    for (WalPosition block = record_.tail; block < get_ring_end(); block += io::kBlockSize) {
-      const bool may_be_missing = (block % geometry_.size) + io::kBlockSize > first_hole;
-      const BlockState state = block < get_scanned_end()
-                                   ? get_block_state(block)
-                                   : BlockState{.has_damaged = may_be_missing};
+    for (WalPosition block = record_.tail; block < get_scanned_end(); block += io::kBlockSize) {
+      const BlockState state = get_block_state(block);
       if (state.has_current ? block < scan_.head : !state.has_damaged) continue;
       if (ranges.empty() || ranges.back().end != block) ranges.push_back({.start = block});
       ranges.back().end = block + io::kBlockSize;
@@ -329,6 +329,7 @@ class WalScanner {
   WalPosition active_end_ = 0;
   WalPosition last_write_end_ = 0;
   bool is_head_recorded_;
+  bool has_damage_ = false;
   WalScan scan_;
 };
 

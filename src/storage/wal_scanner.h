@@ -31,7 +31,6 @@ struct WalScan {
   // The last writes, from head, if they may be either torn or damaged.
   std::optional<DamagedWrite> undecidable_writes;
   // Everything beyond head that is not from an earlier lap, and wholly damaged blocks before it.
-  // That includes what a truncation removed, so that no later write needs disk space.
   std::vector<WalRange> erasable_ranges;
   WalWriteHeads last_write;
   // The highest WalSummary::record_sequence.

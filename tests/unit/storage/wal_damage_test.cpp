@@ -160,5 +160,15 @@ TEST_F(WalDamageTest, TruncationBeyondTheScannedRangeIsRewritten) {
   EXPECT_EQ(get_files().get_file_size(kWalPath), kMinWalSize);
 }
 
+TEST_F(WalDamageTest, AnyDamageExtendsTheRepairToTheWholeRing) {
+  write_entries({0});
+  constexpr std::uint64_t kLastSector = kMinWalSize - kSectorSize;
+  get_files().flip_bit(kWalPath, io::kBlockSize - 1);
+  get_files().overwrite_bytes(kWalPath, kLastSector, std::vector<std::uint8_t>(kSectorSize));
+  restart_node();
+  const Buffer content = get_files().read_file(kWalPath);
+  EXPECT_LT(std::ranges::count(Bytes(content).subspan(kLastSector), 0), kSectorSize);
+}
+
 }  // namespace
 }  // namespace vrlog::storage
