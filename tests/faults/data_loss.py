@@ -6,7 +6,7 @@ import shutil
 from faults import damage
 from faults.cluster import FaultCluster
 from faults.node_faults import kill_nodes
-from faults.release_changes import list_formats
+from faults.release_changes import get_version, list_formats
 from harness.commands import VRLOG, run_command
 from harness.upgrade import upgrade_node
 
@@ -15,9 +15,16 @@ REFUSED_STATUS = 78
 
 def damage_node(cluster: FaultCluster, node_id: int, kind: str, generator: random.Random) -> None:
     data_directory = cluster.get_data_directory(node_id)
+    binary = cluster.get_running_binary(node_id)
     with kill_nodes(cluster, [node_id]):
         damage.damage_directory(data_directory, kind, generator)
         run_command("sync", "--file-system", data_directory)
+        # An earlier release rewrites only the part of a truncated WAL that its boot scans.
+        if kind == "wal_truncated" and get_version(binary) < (1, 2, 2):
+            upgrade_node(cluster, node_id, VRLOG)
+            cluster.start_node(node_id)
+            cluster.run_dev("kill", node_id)
+            upgrade_node(cluster, node_id, binary)
 
 
 def list_backup_formats(cluster: FaultCluster, node_id: int) -> list[int]:

@@ -19,7 +19,7 @@ from faults.background import repeat_in_background
 from faults.cluster import FaultCluster, run_cluster
 from faults.idle_connections import IdleConnections
 from faults.record_deletions import RecordDeleter
-from faults.release_changes import ReleaseChanger, get_version, list_formats
+from faults.release_changes import ReleaseChanger, list_formats
 from faults.topic_changes import TopicChanger
 from faults.workload import Workload
 from harness.admin_http import read_metrics
@@ -35,8 +35,6 @@ OTHER_FAULTS = [node_faults.pause_nodes, node_faults.stall_disks, node_faults.sl
 FRONTEND_NODE_IDS = [2, 4, MEASURED_NODE_ID]
 MIN_ROUND_COUNT = 8
 WAL_SIZE = 12 << 20
-# The time that a node may take to exit after a failed write.
-EXIT_DELAY_SECONDS = 1
 
 
 class FaultInjector:
@@ -86,30 +84,8 @@ class FaultInjector:
                 if node_ids := self.generator.sample(candidates, node_count):
                     unaffected_ids = sorted(set(unaffected_ids) - set(node_ids))
                     self.log_fault(inject_fault.__name__, node_ids)
-                    if inject_fault is node_faults.fill_disks:
-                        faults.enter_context(self.restart_after_wal_allocation(node_ids))
                     faults.enter_context(inject_fault(self.cluster, node_ids))
                     time.sleep(self.generator.choice([0, 0.1, 0.6, 1, 2, 6]))
-
-    @contextlib.contextmanager
-    def restart_after_wal_allocation(self, node_ids: list[int]) -> Iterator[None]:
-        """Before 1.2.2, boot can leave a truncated WAL short, and a full disk then stops the node.
-
-        It restarts only a node that runs such a release, has such a WAL, and logs that error.
-        """
-        affected_ids = [
-            node_id for node_id in node_ids
-            if get_version(self.cluster.get_running_binary(node_id)) < (1, 2, 2)
-            and any(path.stat().st_blocks * 512 < WAL_SIZE
-                    for path in self.cluster.get_data_directory(node_id).glob("shard-*/wal"))]
-        yield
-        for node_id in affected_ids:
-            time.sleep(EXIT_DELAY_SECONDS)
-            if not self.cluster.is_running(node_id):
-                log_tail = self.cluster.read_log(node_id)[-4000:]
-                assert "/wal: No space left on device" in log_tail, f"node {node_id}: {log_tail}"
-                self.log_fault("wal_allocation_exit", node_id)
-                self.cluster.start_node(node_id)
 
     def choose_network_fault(self) -> contextlib.AbstractContextManager[None]:
         node_ids = self.generator.sample(self.cluster.node_ids, len(self.cluster.node_ids))
