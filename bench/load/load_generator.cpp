@@ -1,6 +1,16 @@
 #include "bench/load/load_generator.h"
 
 namespace vrlog::bench {
+namespace {
+
+// A partition is backlogged if its producers have this many times their window outstanding.
+constexpr std::uint64_t kBacklogWindowCount = 16;
+// After this many consecutive appends to backlogged partitions, the next ones would only be queued
+// too. A wakeup for each would take the CPU that the responses need. See journal/overload.md.
+constexpr std::uint64_t kMinBackloggedAppendCount = 64;
+constexpr Duration kBackloggedTimerInterval = 1ms;
+
+}  // namespace
 
 LoadGenerator::LoadGenerator(Recorder& recorder, Driver& driver, const ProducerOptions& options,
                              Assignment assignment)
@@ -60,16 +70,27 @@ void LoadGenerator::submit_due_appends(Timestamp now) {
     const Timestamp scheduled_time = start_time_ + arrivals_->get_next_time();
     if (scheduled_time >= end_time_) return;
     if (scheduled_time > now || append_count == kMaxAppendsPerIteration) {
-      return timer_->start_timer(scheduled_time - recorder_.get_time());
+      const bool should_coalesce =
+          scheduled_time > now && backlogged_append_count_ >= kMinBackloggedAppendCount;
+      return timer_->start_timer(scheduled_time - recorder_.get_time() +
+                                 (should_coalesce ? kBackloggedTimerInterval : Duration::zero()));
     }
     arrivals_->advance_time();
     recorder_.add_sample(
         {kNoPartition, Metric::kLateness, get_latency_bucket(now - scheduled_time)});
     const std::uint32_t key = keys_.generate_key(random_);
-    const std::vector<Route>& routes = partitions_[keys_.get_partition(key)].routes;
-    const Route route = routes[random_() % routes.size()];
+    const PartitionState& partition = partitions_[keys_.get_partition(key)];
+    backlogged_append_count_ = is_backlogged(partition) ? backlogged_append_count_ + 1 : 0;
+    const Route route = partition.routes[random_() % partition.routes.size()];
     submit_append(producers_[route.producer_index], route.partition_index, key, scheduled_time);
   }
+}
+
+bool LoadGenerator::is_backlogged(const PartitionState& partition) const {
+  const std::uint64_t window_size =
+      std::uint64_t{options_.max_in_flight} *
+      std::max(options_.batch_record_count, options_.max_batch_record_count);
+  return partition.outstanding_count > kBacklogWindowCount * window_size * partition.routes.size();
 }
 
 void LoadGenerator::spend_credit(ProducerState& producer, Timestamp now) {

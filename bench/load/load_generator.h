@@ -59,6 +59,7 @@ class LoadGenerator final : public ProducerHost {
 
   void handle_timer();
   void submit_due_appends(Timestamp now);
+  bool is_backlogged(const PartitionState& partition) const;
   void spend_credit(ProducerState& producer, Timestamp now);
   void submit_append(ProducerState& producer, std::size_t partition_index, std::uint32_t key,
                      Timestamp scheduled_time);
@@ -74,6 +75,8 @@ class LoadGenerator final : public ProducerHost {
   std::vector<ProducerState> producers_;
   Timestamp start_time_;
   Timestamp end_time_;
+  // The number of consecutive appends that went to a backlogged partition.
+  std::uint64_t backlogged_append_count_ = 0;
   std::unique_ptr<io::Timer> timer_;
 };
 

@@ -67,6 +67,15 @@ struct SimulatedRun : Runtime {
 
 struct RunTest : testing::Test, SimulatedRun {};
 
+TEST_F(RunTest, BackloggedGeneratorSubmitsEveryAppendAtMostOneIntervalLate) {
+  options.producers.schedule = {{100ms, 100'000}, {1h, 0}};
+  options.producers.has_uniform_arrivals = true;
+  const Json report = measure_clean_run();
+  EXPECT_EQ(report["total"]["acknowledged_count"], 10'000);
+  EXPECT_GT(report["total"]["lateness"]["p50_ms"], 0.25);
+  EXPECT_LT(report["total"]["lateness"]["max_ms"], 1.25);
+}
+
 TEST_F(RunTest, OpenLoopFollowsItsSchedule) {
   options.producers.schedule = {{500ms, 200}, {500ms, 0}, {500ms, 2000}};
   options.producers.has_uniform_arrivals = true;
