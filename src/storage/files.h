@@ -25,8 +25,12 @@ std::optional<GroupId> parse_replica_name(const std::string& name);
 // Uninitialized memory that is aligned for direct I/O.
 class AlignedBuffer {
  public:
+  static constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
+
   AlignedBuffer() = default;
   explicit AlignedBuffer(std::size_t size);
+  // Rounds min_size up to a multiple of kHugePageSize, and uses huge pages if the kernel has any.
+  static AlignedBuffer allocate_huge_pages(std::size_t min_size);
 
   MutableBytes get_bytes() const { return {data_.get(), size_}; }
   Buffer share_prefix(std::size_t size) const { return {data_, size}; }

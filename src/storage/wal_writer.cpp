@@ -7,8 +7,13 @@
 namespace vrlog::storage {
 namespace {
 
-// A write takes no further entry beyond this size, so that copying overlaps the previous write.
-constexpr std::size_t kPreferredWriteSize = 1 << 20;
+// A write takes half of the queued bytes, within these limits. Copying the rest then overlaps it,
+// and a node that has fallen behind its peers writes more at a time than they do.
+constexpr std::size_t kMinWriteSizeLimit = 1 << 20;
+constexpr std::size_t kMaxWriteSizeLimit = 4 << 20;
+// A device's queue needs a descriptor for each physically contiguous part of a write, and that of a
+// virtual disk can have only 256. See journal/batched-appends.md.
+constexpr std::size_t kMinHugePageWriteSize = 64 << 10;
 // Padding is a small part of a write of this size.
 constexpr std::size_t kMaxDelayedSize = 4 * io::kBlockSize;
 
@@ -144,13 +149,15 @@ bool WalWriter::write_entries(Queue& queue, std::uint64_t usable_size) {
   const std::size_t head_size = get_summary_size(1) - get_summary_size(0);
   const std::size_t max_count = std::min(queue.size(), get_max_entry_count());
   std::size_t payload_size = get_summary_size(summary_.current.heads.size());
+  const std::size_t size_limit =
+      std::clamp(queued_size_ / 2, kMinWriteSizeLimit, kMaxWriteSizeLimit);
   std::size_t count = 0;
   for (; count < max_count; ++count) {
     payload_size += queue[count].entry.frame.size() + head_size;
     const std::size_t write_size = get_write_size(payload_size);
     if (count == 0) is_full_ = wal_.head + write_size > space_end;
     if (wal_.head + write_size > std::min(space_end, window_end)) break;
-    if (count > 0 && write_size > kPreferredWriteSize) break;
+    if (count > 0 && write_size > size_limit) break;
   }
   if (count > 0) start_write(queue, count);
   return count > 0;
@@ -249,7 +256,10 @@ AlignedBuffer WalWriter::take_buffer(std::size_t size) {
   const auto spare = std::ranges::find_if(spare_buffers_, [&](const AlignedBuffer& buffer) {
     return buffer.get_bytes().size() >= size && !buffer.is_shared();
   });
-  if (spare == spare_buffers_.end()) return AlignedBuffer(std::bit_ceil(size));
+  if (spare == spare_buffers_.end()) {
+    return size < kMinHugePageWriteSize ? AlignedBuffer(std::bit_ceil(size))
+                                        : AlignedBuffer::allocate_huge_pages(size);
+  }
   AlignedBuffer buffer = std::move(*spare);
   spare_buffers_.erase(spare);
   return buffer;
@@ -289,7 +299,10 @@ void WalWriter::handle_marker_timeout() {
     start_marker_timer();
     return;
   }
-  spare_buffers_.clear();
+  // Single huge pages are kept, because allocating one can wait for the kernel to compact memory.
+  std::erase_if(spare_buffers_, [](const AlignedBuffer& buffer) {
+    return buffer.get_bytes().size() != AlignedBuffer::kHugePageSize;
+  });
   is_marker_due_ = true;
   schedule_flush();
 }
