@@ -18,8 +18,8 @@ struct StorageOptions {
   // While a write is in flight, another starts only once this many bytes are queued. Overlapping
   // small writes costs CPU and gains no latency; see journal/wal-writes-in-flight.md.
   std::uint64_t min_overlapping_write_size = 128 << 10;
-  // From this many groups with applied entries in the WAL, they take checkpoints in rotation.
-  std::int64_t min_rotation_group_count = 256;
+  // From this many groups with applied entries in the WAL, their checkpoints share state writes.
+  std::size_t min_batching_group_count = 256;
   // An idle shard declares its last write durable after one to two times this delay.
   Duration marker_delay = 50ms;
   // The disk is full while fewer bytes than this are available.

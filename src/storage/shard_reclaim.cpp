@@ -1,8 +1,7 @@
-// Freeing WAL space. Once an entry is three eighths of the ring behind the head, an applied one is
-// covered by a checkpoint and an unapplied one is written again. The tail then moves past it.
-// With hundreds of active groups, checkpoints dominate the disk's load. The groups then take them
-// in rotation instead: less often, at an even rate, and in the order of their record slots.
+// Freeing WAL space. An old entry is covered by a checkpoint if it is applied, and is written again
+// otherwise. The tail then moves past it.
 #include "base/probe.h"
+#include "storage/checkpoint_schedule.h"
 #include "storage/shard_store.h"
 
 namespace vrlog::storage {
@@ -11,11 +10,10 @@ namespace {
 // reclaim_space visits every slot. Above this count, a delay bounds its share of the shard's time.
 constexpr std::size_t kMaxUndelayedSlotCount = 200;
 constexpr Duration kReclaimDelayPerSlot = 10us;
-constexpr std::uint64_t kStepsPerRotation = 128;
 
-// Each active group takes a checkpoint whenever the head advances by max_age, and at a low rate
-// that distance is mostly padding. Returns the interval at which writes of one block leave
-// kTimePerCheckpoint for each group. See journal/many-partitions.md.
+// Each active group takes a checkpoint in each lap of the ring, and at a low rate the ring is
+// mostly padding. Returns the interval at which writes of one block leave kTimePerCheckpoint for
+// each group while the head advances by max_age. See journal/many-partitions.md.
 Duration compute_min_write_interval(std::int64_t active_count, std::uint64_t max_age) {
   constexpr Duration kTimePerCheckpoint = 10ms;
   // A shorter interval would save few writes, because a write itself takes about half of it.
@@ -42,72 +40,40 @@ void ShardStore::reclaim_space() {
   if (is_closing_ || has_failed_) return;
   const WalGeometry& geometry = wal_.get_geometry();
   const WalPosition head = wal_.get_head();
-  if (head - last_reclaim_head_ >= geometry.size / 32) {
+  if (has_head_advanced()) {
     last_reclaim_head_ = head;
-    // WAL writes would wait behind the syncs of all groups. Eight steps spread those over a quarter
-    // of the ring, and the groups then stay out of phase.
-    checkpoint_quota_ = (live_slots_.size() + 7) / 8;
     space_.poll_space();
   }
-  std::int64_t active_count = 0;
+  std::vector<ActiveGroup> active_groups;
   for (auto& [group, slot] : slots_) {
     if (!slot.live) continue;
-    active_count += slot.live->index.get_oldest_applied_position() != kNoWalPosition ? 1 : 0;
+    const WalPosition position = slot.live->index.get_oldest_applied_position();
+    if (position != kNoWalPosition) {
+      active_groups.push_back({group, slot.index, position, slot.live->is_checkpoint_requested});
+    }
     slot.live->index.drop_abandoned_entries(slot.live->durable.log_view);
     if (wal_.is_full()) adopt_checkpoint(slot);
   }
   const WalPosition purge_position = purges_.empty() ? 0 : purges_.back().position;
   const std::uint64_t max_age = geometry.size / 8 * 3;
-  wal_.set_min_write_interval(compute_min_write_interval(active_count, max_age));
-  is_rotating_ = active_count >= std::max(min_rotation_group_count_, std::ssize(slots_) / 4);
+  wal_.set_min_write_interval(compute_min_write_interval(std::ssize(active_groups), max_age));
+  has_many_active_groups_ = active_groups.size() >= min_batching_group_count_;
   // Rewriting entries that fill most of the space they span would gain nothing and never end.
   const std::uint64_t max_unapplied_age =
       std::clamp((unapplied_size_ / 4 * 5) + (geometry.size / 8), max_age, geometry.size);
   relocate_entries(std::max(purge_position, head - max_unapplied_age));
   advance_tail();
-  std::uint64_t urgent_age = wal_.is_full() ? max_age : geometry.size / 8 * 5;
-  if (is_rotating_) {
-    urgent_age = geometry.get_capacity() / 8 * 7;
-    checkpoint_quota_ = wal_.is_full() ? compute_paced_quota(head - max_age) : 0;
-  }
-  if (!purges_.empty()) checkpoint_quota_ = compute_paced_quota(purge_position);
-  request_checkpoints(std::max(purge_position, head - max_age), head - urgent_age);
+  const CheckpointLimits limits{
+      .head = head,
+      .max_age = geometry.get_capacity() / 4 * 3,
+      .needed_position = std::max(purge_position, wal_.is_full() ? head - max_age : 0)};
+  for (const GroupId group : select_due_groups(active_groups, limits)) request_checkpoint(group);
   finish_purges();
 }
 
-std::size_t ShardStore::compute_paced_quota(WalPosition limit) const {
-  const std::size_t max_count = 1 + (live_slots_.size() / 32);
-  const std::size_t count = std::ranges::count_if(live_slots_, [&](const auto& item) {
-    const LiveReplica& replica = *item.second->live;
-    return replica.is_checkpoint_requested && replica.index.get_oldest_applied_position() < limit;
-  });
-  return max_count - std::min(count, max_count);
-}
-
-void ShardStore::advance_rotation() {
-  const WalPosition head = wal_.get_head();
-  if (!is_rotating_ || slots_.empty()) {
-    rotation_head_ = head;
-    return;
-  }
-  const std::uint64_t size_per_slot =
-      1 + (wal_.get_geometry().get_capacity() / 4 * 3 / slots_.size());
-  const std::uint64_t due_count = (head - rotation_head_) / size_per_slot;
-  if (due_count <= slots_.size() / kStepsPerRotation) return;
-  rotation_head_ += due_count * size_per_slot;
-  std::vector<GroupId> groups;
-  auto next = slots_.upper_bound(last_rotated_group_);
-  for (std::size_t count = std::min(due_count, slots_.size()); count > 0; --count, ++next) {
-    if (next == slots_.end()) next = slots_.begin();
-    last_rotated_group_ = next->first;
-    if (find_unrequested_position(next->second) != kNoWalPosition) groups.push_back(next->first);
-  }
-  for (const GroupId group : groups) request_checkpoint(group);
-}
-
-WalPosition ShardStore::find_unrequested_position(const ReplicaSlot& slot) {
-  if (!slot.live || slot.live->is_checkpoint_requested) return kNoWalPosition;
-  return slot.live->index.get_oldest_applied_position();
+bool ShardStore::has_head_advanced() const {
+  const std::uint64_t step_count = has_many_active_groups_ ? 128 : 32;
+  return wal_.get_head() - last_reclaim_head_ >= record_.wal.size / step_count;
 }
 
 void ShardStore::request_checkpoint(GroupId group) {
@@ -149,23 +115,6 @@ void ShardStore::relocate_entries(WalPosition limit) {
   }
 }
 
-void ShardStore::request_checkpoints(WalPosition limit, WalPosition urgent_limit) {
-  std::vector<std::pair<WalPosition, GroupId>> candidates;
-  for (const auto& [group, slot] : slots_) {
-    const WalPosition position = find_unrequested_position(slot);
-    if (position < limit) candidates.emplace_back(position, group);
-  }
-  std::ranges::sort(candidates);
-  for (const auto& [position, group] : candidates) {
-    if (checkpoint_quota_ > 0) {
-      --checkpoint_quota_;
-    } else if (position >= urgent_limit) {
-      return;
-    }
-    request_checkpoint(group);
-  }
-}
-
 void ShardStore::adopt_checkpoint(ReplicaSlot& slot) {
   const LiveReplica& replica = *slot.live;
   format::CheckpointId newest = replica.submitted.state.checkpoint;
@@ -188,7 +137,7 @@ void ShardStore::advance_tail() {
   const WalGeometry& geometry = wal_.get_geometry();
   if (is_tail_advancing_) return;
   const WalPosition tail = find_oldest_position();
-  if (tail - wal_.get_tail() < (needs_space_now() ? 1 : geometry.size / 16)) return;
+  if (tail - wal_.get_tail() < (needs_space_now() ? 1 : geometry.size / 32)) return;
   is_tail_advancing_ = true;
   // The indexes already count rewritten entries at their new position.
   run_when_wal_durable([this, tail] {

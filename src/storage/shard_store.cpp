@@ -49,7 +49,7 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
              [this](bool is_full) { listener_.handle_disk_full_changed(is_full); }),
       table_growth_(loop, [this](const Error& error) { handle_file_error(error); }),
       free_slots_(std::move(image->free_slots)),
-      min_rotation_group_count_(image->options.min_rotation_group_count) {
+      min_batching_group_count_(image->options.min_batching_group_count) {
   if (!image->scan.versions.empty()) newest_version_ = *image->scan.versions.rbegin();
   wal_.set_format_level(level_);
   max_entry_size_ = wal_.get_max_entry_size();
@@ -262,11 +262,7 @@ void ShardStore::handle_wal_progress() {
        waiting_tasks_.pop_front()) {
     waiting_tasks_.front().second();
   }
-  if (wal_.is_full() || !purges_.empty() ||
-      wal_.get_head() - last_reclaim_head_ >= record_.wal.size / 32) {
-    schedule_reclaim();
-  }
-  if (!is_closing_) advance_rotation();
+  if (wal_.is_full() || !purges_.empty() || has_head_advanced()) schedule_reclaim();
   notify_backlog_cleared();
   continue_closing();
   if (std::exchange(notified_sequence_, sequence) < sequence) {

@@ -169,18 +169,12 @@ class ShardStore {
   void reclaim_space();
   WalPosition find_oldest_position() const;
   void relocate_entries(WalPosition limit);
-  // Asks the groups with applied entries below urgent_limit, and the oldest of those below limit.
-  void request_checkpoints(WalPosition limit, WalPosition urgent_limit);
-  // Returns kNoWalPosition unless the group has applied entries and no requested checkpoint.
-  static WalPosition find_unrequested_position(const ReplicaSlot& slot);
   void request_checkpoint(GroupId group);
-  // Returns the quota that keeps only a few checkpoints of entries below limit in progress.
-  std::size_t compute_paced_quota(WalPosition limit) const;
-  // Asks the next groups, so that each is asked once in three quarters of the ring's capacity.
-  void advance_rotation();
+  // Whether the head is far enough from last_reclaim_head_ for further checkpoints to be due.
+  bool has_head_advanced() const;
   bool needs_space_now() const;
   // Whether the work that follows a checkpoint can wait for that of other groups.
-  bool can_batch_checkpoints() const { return is_rotating_ && !needs_space_now(); }
+  bool can_batch_checkpoints() const { return has_many_active_groups_ && !needs_space_now(); }
   void adopt_checkpoint(ReplicaSlot& slot);
   void advance_tail();
   void finish_purges();
@@ -214,13 +208,8 @@ class ShardStore {
   std::deque<std::pair<WalPosition, Task>> waiting_tasks_;
   bool is_tail_advancing_ = false;
   WalPosition last_reclaim_head_ = 0;
-  // The checkpoints that may still be requested before the head advances by another step.
-  std::size_t checkpoint_quota_ = 0;
-  std::int64_t min_rotation_group_count_;
-  bool is_rotating_ = false;
-  // Where advance_rotation continues.
-  WalPosition rotation_head_ = wal_.get_head();
-  GroupId last_rotated_group_;
+  std::size_t min_batching_group_count_;
+  bool has_many_active_groups_ = false;
   std::vector<Task> batched_checkpoints_;
   std::unique_ptr<io::Timer> checkpoint_batch_timer_ =
       loop_.create_timer([this] { report_batched_checkpoints(); });

@@ -123,8 +123,8 @@ TEST_F(ShardStoreTest, ManyActiveGroupsFillTheBlocksOfTheRing) {
   verify_restart();
 }
 
-// Enough active groups for checkpoints in rotation.
-class CheckpointRotationTest : public ShardStoreTest {
+// Enough active groups for batches of checkpoints.
+class ManyActiveGroupsTest : public ShardStoreTest {
  protected:
   static constexpr std::uint32_t kGroupCount = 400;
   static constexpr std::uint64_t kWalSize = 4 << 20;
@@ -150,7 +150,7 @@ class CheckpointRotationTest : public ShardStoreTest {
   std::uint32_t entry_count_ = 0;
 };
 
-TEST_F(CheckpointRotationTest, TakesFewCheckpointsAtAnEvenRate) {
+TEST_F(ManyActiveGroupsTest, TakesFewCheckpointsAtAnEvenRate) {
   append_entries(kWalSize, 1ms);
   const StorageStatistics initial = get_statistics();
   for (int step = 0; step < 16; ++step) {
@@ -165,7 +165,7 @@ TEST_F(CheckpointRotationTest, TakesFewCheckpointsAtAnEvenRate) {
   verify_restart();
 }
 
-TEST_F(CheckpointRotationTest, FullRingRecovers) {
+TEST_F(ManyActiveGroupsTest, FullRingRecovers) {
   append_entries(kWalSize, 1ms);
   append_entries(2 * kWalSize, 10us);
   append_entries(kWalSize / 2, 1ms);
@@ -174,7 +174,7 @@ TEST_F(CheckpointRotationTest, FullRingRecovers) {
   verify_restart();
 }
 
-TEST_F(CheckpointRotationTest, SurvivesRemovalsAndPowerLossesWithUnreportedCheckpoints) {
+TEST_F(ManyActiveGroupsTest, SurvivesRemovalsAndPowerLossesWithUnreportedCheckpoints) {
   for (int round = 0; round < 4; ++round) {
     append_entries(kWalSize / 3, 1ms);
     // Long enough for the entries to become durable, but not for a batch of checkpoints.

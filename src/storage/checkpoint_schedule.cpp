@@ -1,0 +1,74 @@
+#include "storage/checkpoint_schedule.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+
+namespace vrlog::storage {
+namespace {
+
+constexpr std::size_t kMinBatchCount = 128;
+
+// Groups in neighbouring slots. They are due together, so their states share a write of the table.
+struct Batch {
+  WalPosition position = kNoWalPosition;
+  std::vector<GroupId> groups;
+};
+
+// Returns the groups without a requested checkpoint, oldest batch first.
+std::vector<Batch> make_batches(std::span<const ActiveGroup> groups) {
+  // A power of two keeps the boundaries when the group count changes.
+  const std::size_t slot_count = std::bit_floor(std::max(groups.size() / kMinBatchCount, 1UL));
+  std::map<std::size_t, Batch> batches_by_index;
+  for (const ActiveGroup& active : groups) {
+    if (active.is_checkpoint_requested) continue;
+    Batch& batch = batches_by_index[active.slot_index / slot_count];
+    batch.position = std::min(batch.position, active.position);
+    batch.groups.push_back(active.group);
+  }
+  std::vector<Batch> batches;
+  batches.reserve(batches_by_index.size());
+  for (auto& [index, batch] : batches_by_index) batches.push_back(std::move(batch));
+  std::ranges::stable_sort(batches, {}, &Batch::position);
+  return batches;
+}
+
+// Returns how many groups must start now, so that the others can follow at an even rate and none
+// exceeds max_age. That rate serves all groups in 7/8 of max_age, so groups that are out of phase
+// never start early.
+std::int64_t count_late_groups(std::span<const Batch> batches, std::size_t active_count,
+                               const CheckpointLimits& limits) {
+  const std::uint64_t spacing = 1 + (limits.max_age / 8 * 7 / active_count);
+  std::int64_t late_count = 0;
+  std::int64_t older_count = 0;
+  for (const Batch& batch : batches) {
+    const std::uint64_t slack =
+        limits.max_age - std::min(limits.head - batch.position, limits.max_age);
+    const auto later_start_count = static_cast<std::int64_t>((slack + spacing - 1) / spacing);
+    late_count = std::max(late_count, older_count + 1 - later_start_count);
+    older_count += std::ssize(batch.groups);
+  }
+  return late_count;
+}
+
+}  // namespace
+
+std::vector<GroupId> select_due_groups(std::span<const ActiveGroup> groups,
+                                       const CheckpointLimits& limits) {
+  if (groups.empty()) return {};
+  const std::vector<Batch> batches = make_batches(groups);
+  const std::int64_t late_count = count_late_groups(batches, groups.size(), limits);
+  const std::int64_t max_needed_count =
+      1 + (std::ssize(groups) / 32) - std::ranges::count_if(groups, [&](const ActiveGroup& active) {
+        return active.is_checkpoint_requested && active.position < limits.needed_position;
+      });
+  std::vector<GroupId> due_groups;
+  for (const Batch& batch : batches) {
+    const bool is_needed = batch.position < limits.needed_position;
+    if (std::ssize(due_groups) >= std::max(late_count, is_needed ? max_needed_count : 0)) break;
+    due_groups.insert(due_groups.end(), batch.groups.begin(), batch.groups.end());
+  }
+  return due_groups;
+}
+
+}  // namespace vrlog::storage
