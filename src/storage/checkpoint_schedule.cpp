@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #include "storage/checkpoint_schedule.h"
 
 #include <algorithm>
@@ -39,7 +38,7 @@ std::vector<Batch> make_batches(std::span<const ActiveGroup> groups) {
 // never start early.
 std::int64_t count_late_groups(std::span<const Batch> batches, std::size_t active_count,
                                const CheckpointLimits& limits) {
-  const std::uint64_t spacing = KNOB(NOSTAG,0) ? 1 : 1 + (limits.max_age / 8 * 7 / active_count);
+  const std::uint64_t spacing = 1 + (limits.max_age / 8 * 7 / active_count);
   std::int64_t late_count = 0;
   std::int64_t older_count = 0;
   for (const Batch& batch : batches) {

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 // Freeing WAL space. An old entry is covered by a checkpoint if it is applied, and is written again
 // otherwise. The tail then moves past it.
 #include "base/probe.h"
@@ -12,9 +11,9 @@ namespace {
 constexpr std::size_t kMaxUndelayedSlotCount = 200;
 constexpr Duration kReclaimDelayPerSlot = 10us;
 
-// Each active group takes a checkpoint in each lap of the ring, and at a low rate the ring is mostly
-// padding. Returns the interval at which writes of one block leave kTimePerCheckpoint for each
-// group while the head advances by max_age. See journal/many-partitions.md.
+// Each active group takes a checkpoint in each lap of the ring, and at a low rate the ring is
+// mostly padding. Returns the interval at which writes of one block leave kTimePerCheckpoint for
+// each group while the head advances by max_age. See journal/many-partitions.md.
 Duration compute_min_write_interval(std::int64_t active_count, std::uint64_t max_age) {
   constexpr Duration kTimePerCheckpoint = 10ms;
   // A shorter interval would save few writes, because a write itself takes about half of it.
@@ -66,7 +65,7 @@ void ShardStore::reclaim_space() {
   advance_tail();
   const CheckpointLimits limits{
       .head = head,
-      .max_age = geometry.get_capacity() / 16 * KNOB(PER,12),
+      .max_age = geometry.get_capacity() / 4 * 3,
       .needed_position = std::max(purge_position, wal_.is_full() ? head - max_age : 0)};
   for (const GroupId group : select_due_groups(active_groups, limits)) request_checkpoint(group);
   finish_purges();
@@ -138,7 +137,7 @@ void ShardStore::advance_tail() {
   const WalGeometry& geometry = wal_.get_geometry();
   if (is_tail_advancing_) return;
   const WalPosition tail = find_oldest_position();
-  if (tail - wal_.get_tail() < (needs_space_now() ? 1 : geometry.size / KNOB(TA,16))) return;
+  if (tail - wal_.get_tail() < (needs_space_now() ? 1 : geometry.size / 32)) return;
   is_tail_advancing_ = true;
   // The indexes already count rewritten entries at their new position.
   run_when_wal_durable([this, tail] {

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #include "storage/wal_writer.h"
 
 #include <bit>
@@ -112,7 +111,7 @@ void WalWriter::schedule_flush() {
 
 bool WalWriter::can_start_write() const {
   const auto count = std::ranges::count(writes_, true, &StartedWrite::has_entries);
-  return count == 0 || (count < KNOB(WF,2) &&
+  return count == 0 || (count < options_.max_wal_writes_in_flight &&
                         queued_size_ >= options_.min_overlapping_write_size);
 }
 
@@ -141,9 +140,6 @@ void WalWriter::flush_queues() {
     hit_probe<"storage.wal_full">();
     ++statistics_.wal_full_count;
   }
-  static thread_local MonotonicTime since;
-  if (is_full_ && !was_full) since = loop_.get_monotonic_time();
-  if (!is_full_ && was_full) fprintf(stderr, "FULL %ld\n", (loop_.get_monotonic_time() - since) / 1ms);
   if (is_full_ != was_full) callbacks_.on_progress();
 }
 
@@ -153,7 +149,8 @@ bool WalWriter::write_entries(Queue& queue, std::uint64_t usable_size) {
   const std::size_t head_size = get_summary_size(1) - get_summary_size(0);
   const std::size_t max_count = std::min(queue.size(), get_max_entry_count());
   std::size_t payload_size = get_summary_size(summary_.current.heads.size());
-  const std::size_t size_limit = KNOB(FIX,0) ? kMinWriteSizeLimit : std::clamp(queued_size_ / 2, kMinWriteSizeLimit, kMaxWriteSizeLimit);
+  const std::size_t size_limit =
+      std::clamp(queued_size_ / 2, kMinWriteSizeLimit, kMaxWriteSizeLimit);
   std::size_t count = 0;
   for (; count < max_count; ++count) {
     payload_size += queue[count].entry.frame.size() + head_size;
@@ -260,7 +257,7 @@ AlignedBuffer WalWriter::take_buffer(std::size_t size) {
     return buffer.get_bytes().size() >= size && !buffer.is_shared();
   });
   if (spare == spare_buffers_.end()) {
-    return !KNOB(HW,1) || size < kMinHugePageWriteSize ? AlignedBuffer(std::bit_ceil(size))
+    return size < kMinHugePageWriteSize ? AlignedBuffer(std::bit_ceil(size))
                                         : AlignedBuffer::allocate_huge_pages(size);
   }
   AlignedBuffer buffer = std::move(*spare);

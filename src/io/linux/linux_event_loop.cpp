@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #include "io/linux/linux_event_loop.h"
 
 #include <sys/epoll.h>
@@ -164,7 +163,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   NetworkWorkers network_workers_;
   WorkerPool write_pool_{"vrlog-wal", 8};
   std::array<WorkerPool, 4> disk_pools_{
-      {{"vrlog-durable", 16}, {"vrlog-read", 4}, {"vrlog-bulk", (size_t)KNOB(BT,4)}, {"vrlog-codec", 2}}};
+      {{"vrlog-durable", 16}, {"vrlog-read", 4}, {"vrlog-bulk", 8}, {"vrlog-codec", 2}}};
 };
 
 }  // namespace

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #include "storage/segment/segment_cache.h"
 
 namespace vrlog::storage {
@@ -35,7 +34,7 @@ void MemoryAccount::evict_items(std::size_t max_size, MonotonicTime min_time) {
 }
 
 SegmentCache::SegmentCache(io::EventLoop& loop, SegmentOptions options)
-    : loop_(loop), options_(options), timer_(loop.create_timer([this] { handle_timer(); })) { options_.write_size *= KNOB(SW,1); }
+    : loop_(loop), options_(options), timer_(loop.create_timer([this] { handle_timer(); })) {}
 
 void SegmentCache::charge_written_block(CacheItem& block) {
   written_.charge_item(block, loop_.get_monotonic_time());
@@ -92,12 +91,8 @@ void SegmentCache::start_writes() {
   while (is_backlogged() && !waiting_writers_.empty()) {
     schedule_write(waiting_writers_.front(), true);
   }
-  static thread_local MonotonicTime since; static thread_local bool was;
-  if (is_backlogged() && !was) since = loop_.get_monotonic_time();
-  if (!is_backlogged() && was) fprintf(stderr, "BACK %ld\n", (loop_.get_monotonic_time() - since) / 1ms);
-  was = is_backlogged();
   const bool has_pressure = has_write_pressure();
-  while (write_permit_.use_count() - 1 < (has_pressure ? KNOB(CW,4) : KNOB(CW1,1))) {
+  while (write_permit_.use_count() - 1 < (has_pressure ? kMaxConcurrentWriteCount : 1)) {
     auto& writers = due_writers_.empty() && has_pressure ? waiting_writers_ : due_writers_;
     if (writers.empty()) return;
     WriteTrigger& writer = writers.front();

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #include "storage/segment/segment_writer.h"
 
 #include "base/log.h"
@@ -40,19 +39,19 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
     return {};
   }
   TRY(make_error_final(file->sync_data()));
-  if (!KNOB(NOREL,0)) file->release_cache(uncached_size);
+  file->release_cache(uncached_size);
   if (!std::exchange(segment->is_name_durable, true)) {
     TRY(make_error_final(disk.sync_directory(segment->name.directory)));
   }
-  if (index && !KNOB(NOIDX,0)) store_index(disk, segment->name, *index);
+  if (index) store_index(disk, segment->name, *index);
   return {};
 }
 
 Result<> SegmentWriter::Job::write_back(io::File& file) const {
   const std::uint64_t end = segment->end.position / io::kBlockSize * io::kBlockSize;
-  if (KNOB(NOWB,0) || end - segment->written_back_size < kMinWriteBackSize) return {};
+  if (end - segment->written_back_size < kMinWriteBackSize) return {};
   const std::uint64_t start = std::exchange(segment->written_back_size, end);
-  return should_write_back ? file.write_back(start, end - start) : Result<>{};
+  return file.write_back(start, end - start);
 }
 
 SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, TailBuffer& tail,
@@ -140,7 +139,7 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
   Job job{.batches = {.end = {.offset = written_end_}}, .should_sync = true};
   const bool is_write_awaited = !waiters_.empty() && written_end_ < waiters_.back().end;
   if (is_write_awaited || (is_write_due && written_end_ < table_.get_end())) {
-    const std::size_t factor = cache_.has_write_pressure() ? KNOB(PF,8) : 1;
+    const std::size_t factor = cache_.has_write_pressure() ? kPressureWriteFactor : 1;
     UnwrittenBatches batches = tail_.get_unwritten(factor * options.write_size);
     const Offset base_offset = batches.segment_base;
     if (!segment_ || (segment_->name.base_offset != base_offset && segment_->unsynced_size == 0)) {
@@ -156,7 +155,6 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
     return std::nullopt;
   }
   job.segment = segment_;
-  job.should_write_back = !KNOB(PWB,0) || !cache_.has_write_pressure();
   const std::uint64_t file_size = job.batches.end.position;
   job.uncached_size = file_size - std::min<std::uint64_t>(file_size, options.page_cache_window);
   job.permit = cache_.acquire_file_permit();

@@ -59,7 +59,6 @@ class SegmentWriter {
     std::shared_ptr<void> permit;
     UnwrittenBatches batches;
     bool should_sync = false;
-    bool should_write_back = false;
     std::uint64_t uncached_size = 0;
     std::optional<SegmentIndex> index;
 
