@@ -5,10 +5,10 @@ namespace vrlog::kafka {
 Buffer FrameAllocator::copy_frame(Bytes frame) {
   if (frame.size() > kMaxSharedFrameSize) return Buffer::copy_from(frame);
   if (frame.size() > free_bytes_.size()) {
-    const std::size_t block_count = block_permit_.use_count() - 1;
-    if (block_count >= kMaxBlockCount) return Buffer::copy_from(frame);
+    Permit permit = block_permits_.acquire_permit(kMaxBlockCount);
+    if (!permit) return Buffer::copy_from(frame);
     block_ = std::make_shared_for_overwrite<Block>();
-    block_->permit = block_permit_;
+    block_->permit = std::move(permit);
     free_bytes_ = block_->bytes;
   }
   std::uint8_t* const copy = std::exchange(free_bytes_, free_bytes_.subspan(frame.size())).data();

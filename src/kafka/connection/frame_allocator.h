@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/buffer.h"
+#include "base/permit_pool.h"
 
 namespace vrlog::kafka {
 
@@ -20,12 +21,11 @@ class FrameAllocator {
 
  private:
   struct Block {
-    std::shared_ptr<void> permit;
+    Permit permit;
     std::array<std::uint8_t, kBlockSize> bytes;
   };
 
-  // Each live Block holds a copy.
-  std::shared_ptr<void> block_permit_ = std::make_shared<bool>();
+  PermitPool block_permits_;
   std::shared_ptr<Block> block_;
   MutableBytes free_bytes_;
 };

@@ -3,7 +3,7 @@
 namespace vrlog::storage {
 namespace {
 
-constexpr int kMaxConcurrentWriteCount = 4;
+constexpr std::size_t kMaxConcurrentWriteCount = 4;
 // Bounds the system calls for logs with little traffic. Their batches are durable in the WAL.
 constexpr int kMaxWritersPerInterval = 256;
 constexpr std::size_t kMaxSmallBlockSize = 8 << 10;
@@ -67,8 +67,8 @@ void SegmentCache::enforce_limits() {
   start_writes();
 }
 
-std::shared_ptr<void> SegmentCache::acquire_file_permit() const {
-  return get_open_file_count() < options_.max_open_files ? file_permit_ : nullptr;
+Permit SegmentCache::acquire_file_permit() const {
+  return file_permits_.acquire_permit(options_.max_open_files);
 }
 
 void SegmentCache::start_timer() {
@@ -92,12 +92,13 @@ void SegmentCache::start_writes() {
     schedule_write(waiting_writers_.front(), true);
   }
   const bool has_pressure = has_write_pressure();
-  while (write_permit_.use_count() - 1 < (has_pressure ? kMaxConcurrentWriteCount : 1)) {
+  const std::size_t max_write_count = has_pressure ? kMaxConcurrentWriteCount : 1;
+  while (Permit permit = write_permits_.acquire_permit(max_write_count)) {
     auto& writers = due_writers_.empty() && has_pressure ? waiting_writers_ : due_writers_;
     if (writers.empty()) return;
     WriteTrigger& writer = writers.front();
     writers.pop_front();
-    writer.callback(write_permit_);
+    writer.callback(std::move(permit));
   }
 }
 

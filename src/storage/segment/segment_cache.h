@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/permit_pool.h"
 #include "io/event_loop.h"
 
 namespace vrlog::storage {
@@ -89,14 +90,12 @@ class MemoryAccount {
   std::size_t item_count_ = 0;
 };
 
-// The right to have one background write in flight. Destroying it returns the right.
-using WritePermit = std::shared_ptr<void>;
-
-// A callback that runs once for each registration. Destroying it cancels the registration.
+// A callback that runs once for each registration, with the permit for one background write.
+// Destroying it cancels the registration.
 struct WriteTrigger : AutoUnlinkHook {
-  explicit WriteTrigger(Function<void(WritePermit)> task) : callback(std::move(task)) {}
+  explicit WriteTrigger(Function<void(Permit)> task) : callback(std::move(task)) {}
 
-  Function<void(WritePermit)> callback;
+  Function<void(Permit)> callback;
   bool is_due = false;
 };
 
@@ -112,7 +111,7 @@ class SegmentCache {
   std::size_t get_memory_size() const {
     return unwritten_.get_size() + written_.get_size() + indexes_.get_size();
   }
-  std::size_t get_open_file_count() const { return file_permit_.use_count() - 1; }
+  std::size_t get_open_file_count() const { return file_permits_.get_permit_count(); }
   bool is_backlogged() const { return unwritten_.get_size() > options_.write_buffer_size; }
 
   // The remaining functions are for the segment logs.
@@ -128,7 +127,7 @@ class SegmentCache {
   // Evicts blocks and starts writes as the sizes require.
   void enforce_limits();
   // Returns the right to keep one file open, or null.
-  std::shared_ptr<void> acquire_file_permit() const;
+  Permit acquire_file_permit() const;
 
  private:
   void start_timer();
@@ -143,8 +142,8 @@ class SegmentCache {
   MemoryAccount indexes_;
   IntrusiveList<WriteTrigger> due_writers_;
   IntrusiveList<WriteTrigger> waiting_writers_;
-  WritePermit write_permit_ = std::make_shared<bool>();
-  std::shared_ptr<void> file_permit_ = std::make_shared<bool>();
+  PermitPool write_permits_;
+  PermitPool file_permits_;
   std::unique_ptr<io::Timer> timer_;
   bool is_timer_running_ = false;
 };

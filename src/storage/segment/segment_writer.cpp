@@ -61,7 +61,7 @@ SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, Tai
       tail_(tail),
       on_job_done_(std::move(on_job_done)),
       queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)),
-      trigger_([this](WritePermit permit) { start_job(std::move(permit)); }) {}
+      trigger_([this](Permit permit) { start_job(std::move(permit)); }) {}
 
 void SegmentWriter::schedule_write() {
   if (cache_.has_write_pressure()) due_end_ = table_.get_end();
@@ -94,7 +94,7 @@ void SegmentWriter::discard_below(Offset offset) {
   notify_waiters();
 }
 
-void SegmentWriter::start_job(WritePermit permit) {
+void SegmentWriter::start_job(Permit permit) {
   if (is_busy_ || is_stopped_) return;
   if (!segment_) {
     // Any unsynced bytes belong to a discarded segment.

@@ -48,7 +48,7 @@ class SegmentWriter {
     Cursor end;
     std::size_t unsynced_size = 0;
     std::size_t stored_point_count = 1;
-    std::shared_ptr<void> permit;
+    Permit permit;
     std::unique_ptr<io::File> file;
     std::uint64_t written_back_size = 0;
     bool is_name_durable = false;
@@ -56,7 +56,7 @@ class SegmentWriter {
 
   struct Job {
     std::shared_ptr<OpenSegment> segment;
-    std::shared_ptr<void> permit;
+    Permit permit;
     UnwrittenBatches batches;
     bool should_sync = false;
     std::uint64_t uncached_size = 0;
@@ -73,7 +73,7 @@ class SegmentWriter {
   };
 
   // Without a permit, it starts only a job that a waiter needs or that repeats a failed one.
-  void start_job(WritePermit permit = nullptr);
+  void start_job(Permit permit = nullptr);
   std::optional<Job> plan_job(bool is_write_due);
   void handle_failure(const Error& error);
   void notify_waiters();
@@ -85,7 +85,7 @@ class SegmentWriter {
   std::unique_ptr<io::DiskQueue> queue_;
   WriteTrigger trigger_;
   // Held during a job that the cache has started. A job that a caller waits for needs none.
-  WritePermit write_permit_;
+  Permit write_permit_;
   // Exists from a write that found no space until one that succeeds.
   std::unique_ptr<io::Timer> retry_timer_;
   std::shared_ptr<OpenSegment> segment_;

@@ -86,11 +86,10 @@ TEST_F(Segments, FailedWriteBackIsFatal) {
 
 TEST_F(Segments, CacheStartsOneWriteAtATimeUntilTheBufferFills) {
   storage::SegmentCache& cache = *primary.cache;
-  std::vector<storage::WritePermit> permits;
+  std::vector<Permit> permits;
   std::list<storage::WriteTrigger> writers;
   for (int index = 0; index < 8; ++index) {
-    writers.emplace_back(
-        [&](storage::WritePermit permit) { permits.push_back(std::move(permit)); });
+    writers.emplace_back([&](Permit permit) { permits.push_back(std::move(permit)); });
     cache.schedule_write(writers.back(), index < 3);
   }
   cache.enforce_limits();
