@@ -34,11 +34,11 @@ std::vector<Batch> make_batches(std::span<const ActiveGroup> groups) {
 }
 
 // Returns how many groups must start now, so that the others can follow at an even rate and none
-// exceeds max_age. That rate serves all groups in 7/8 of max_age, so groups that are out of phase
+// exceeds max_age. That rate serves all groups in 15/16 of max_age, so groups that are out of phase
 // never start early.
 std::int64_t count_late_groups(std::span<const Batch> batches, std::size_t active_count,
                                const CheckpointLimits& limits) {
-  const std::uint64_t spacing = 1 + (limits.max_age / 8 * 7 / active_count);
+  const std::uint64_t spacing = 1 + (limits.max_age / 16 * 15 / active_count);
   std::int64_t late_count = 0;
   std::int64_t older_count = 0;
   for (const Batch& batch : batches) {
@@ -57,9 +57,10 @@ std::vector<GroupId> select_due_groups(std::span<const ActiveGroup> groups,
                                        const CheckpointLimits& limits) {
   if (groups.empty()) return {};
   const std::vector<Batch> batches = make_batches(groups);
-  const std::int64_t late_count = count_late_groups(batches, groups.size(), limits);
+  const std::int64_t late_count =
+      count_late_groups(batches, groups.size() + limits.recently_active_count, limits);
   const std::int64_t max_needed_count =
-      1 + (std::ssize(groups) / 32) - std::ranges::count_if(groups, [&](const ActiveGroup& active) {
+      limits.needed_concurrency - std::ranges::count_if(groups, [&](const ActiveGroup& active) {
         return active.is_checkpoint_requested && active.position < limits.needed_position;
       });
   std::vector<GroupId> due_groups;

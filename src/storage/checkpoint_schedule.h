@@ -24,9 +24,13 @@ struct CheckpointLimits {
   WalPosition head = 0;
   // A group is due at the latest when its position is this far behind head.
   std::uint64_t max_age = 0;
-  // The space below this position is needed even if head does not advance. Its groups are due in
-  // order, a thirty-second of all groups at a time.
+  // The groups that were due within max_age and have applied nothing since. They count for the
+  // rate, which would otherwise fall with each checkpoint and make all remaining groups late.
+  std::size_t recently_active_count = 0;
+  // The space below needed_position is needed even if head does not advance. Its groups are due in
+  // order, needed_concurrency at a time.
   WalPosition needed_position = 0;
+  std::int64_t needed_concurrency = 1;
 };
 
 // Returns the due groups that have no requested checkpoint, oldest first.

@@ -10,12 +10,14 @@ namespace {
 // reclaim_space visits every slot. Above this count, a delay bounds its share of the shard's time.
 constexpr std::size_t kMaxUndelayedSlotCount = 200;
 constexpr Duration kReclaimDelayPerSlot = 10us;
+// A full ring has no writes that concurrent checkpoints could delay.
+constexpr std::int64_t kFullRingConcurrency = 8;
 
-// Each active group takes a checkpoint in each lap of the ring, and at a low rate the ring is
-// mostly padding. Returns the interval at which writes of one block leave kTimePerCheckpoint for
-// each group while the head advances by max_age. See journal/many-partitions.md.
+// Each active group takes a checkpoint whenever the head advances by max_age, and at a low rate
+// that distance is mostly padding. Returns the interval at which writes of one block leave
+// kTimePerCheckpoint for each group. See journal/many-partitions.md.
 Duration compute_min_write_interval(std::int64_t active_count, std::uint64_t max_age) {
-  constexpr Duration kTimePerCheckpoint = 10ms;
+  constexpr Duration kTimePerCheckpoint = 17'500us;
   // A shorter interval would save few writes, because a write itself takes about half of it.
   constexpr Duration kMinInterval = 500us;
   constexpr Duration kMaxInterval = 3ms;
@@ -44,31 +46,41 @@ void ShardStore::reclaim_space() {
     last_reclaim_head_ = head;
     space_.poll_space();
   }
-  std::vector<ActiveGroup> active_groups;
   for (auto& [group, slot] : slots_) {
     if (!slot.live) continue;
-    const WalPosition position = slot.live->index.get_oldest_applied_position();
-    if (position != kNoWalPosition) {
-      active_groups.push_back({group, slot.index, position, slot.live->is_checkpoint_requested});
-    }
     slot.live->index.drop_abandoned_entries(slot.live->durable.log_view);
     if (wal_.is_full()) adopt_checkpoint(slot);
   }
   const WalPosition purge_position = purges_.empty() ? 0 : purges_.back().position;
   const std::uint64_t max_age = geometry.size / 8 * 3;
-  wal_.set_min_write_interval(compute_min_write_interval(std::ssize(active_groups), max_age));
-  has_many_active_groups_ = active_groups.size() >= min_batching_group_count_;
   // Rewriting entries that fill most of the space they span would gain nothing and never end.
   const std::uint64_t max_unapplied_age =
       std::clamp((unapplied_size_ / 4 * 5) + (geometry.size / 8), max_age, geometry.size);
   relocate_entries(std::max(purge_position, head - max_unapplied_age));
   advance_tail();
-  const CheckpointLimits limits{
-      .head = head,
-      .max_age = geometry.get_capacity() / 4 * 3,
-      .needed_position = std::max(purge_position, wal_.is_full() ? head - max_age : 0)};
-  for (const GroupId group : select_due_groups(active_groups, limits)) request_checkpoint(group);
+  request_checkpoints(std::max(purge_position, wal_.is_full() ? head - max_age : 0));
   finish_purges();
+}
+
+void ShardStore::request_checkpoints(WalPosition needed_position) {
+  CheckpointLimits limits{.head = wal_.get_head(),
+                          .max_age = wal_.get_geometry().get_capacity() / 4 * 3,
+                          .needed_position = needed_position,
+                          .needed_concurrency = (wal_.is_full() ? kFullRingConcurrency : 1) +
+                                                (std::ssize(slots_) / 32)};
+  std::vector<ActiveGroup> groups;
+  for (const auto& [group, slot] : slots_) {
+    if (!slot.live) continue;
+    const WalPosition position = slot.live->index.get_oldest_applied_position();
+    if (position != kNoWalPosition) {
+      groups.push_back({group, slot.index, position, slot.live->is_checkpoint_requested});
+    } else if (limits.head - slot.live->checkpoint_request_head < limits.max_age) {
+      ++limits.recently_active_count;
+    }
+  }
+  wal_.set_min_write_interval(compute_min_write_interval(std::ssize(groups), limits.max_age));
+  has_many_active_groups_ = groups.size() >= min_batching_group_count_;
+  for (const GroupId group : select_due_groups(groups, limits)) request_checkpoint(group);
 }
 
 bool ShardStore::has_head_advanced() const {
@@ -78,7 +90,9 @@ bool ShardStore::has_head_advanced() const {
 
 void ShardStore::request_checkpoint(GroupId group) {
   if (!live_slots_.contains(group)) return;
-  get_live_slot(group).live->is_checkpoint_requested = true;
+  LiveReplica& replica = *get_live_slot(group).live;
+  replica.is_checkpoint_requested = true;
+  replica.checkpoint_request_head = wal_.get_head();
   listener_.handle_checkpoint_needed(group);
 }
 

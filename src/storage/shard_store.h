@@ -103,6 +103,8 @@ class ShardStore {
     };
     std::vector<Checkpoint> checkpoints;
     bool is_checkpoint_requested = false;
+    // The head of the WAL at the last request.
+    WalPosition checkpoint_request_head = 0;
     bool is_directory_synced = false;
     Lifetime lifetime;
   };
@@ -169,6 +171,8 @@ class ShardStore {
   void reclaim_space();
   WalPosition find_oldest_position() const;
   void relocate_entries(WalPosition limit);
+  // Requests the checkpoints that select_due_groups chooses.
+  void request_checkpoints(WalPosition needed_position);
   void request_checkpoint(GroupId group);
   // Whether the head is far enough from last_reclaim_head_ for further checkpoints to be due.
   bool has_head_advanced() const;
