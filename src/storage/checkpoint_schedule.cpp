@@ -13,6 +13,8 @@ constexpr std::size_t kMinBatchCount = 128;
 struct Batch {
   WalPosition position = kNoWalPosition;
   std::vector<GroupId> groups;
+
+  auto operator<=>(const Batch&) const = default;
 };
 
 // Returns the groups without a requested checkpoint, oldest batch first.
@@ -29,7 +31,7 @@ std::vector<Batch> make_batches(std::span<const ActiveGroup> groups) {
   std::vector<Batch> batches;
   batches.reserve(batches_by_index.size());
   for (auto& [index, batch] : batches_by_index) batches.push_back(std::move(batch));
-  std::ranges::stable_sort(batches, {}, &Batch::position);
+  std::ranges::sort(batches);
   return batches;
 }
 

@@ -13,6 +13,12 @@ constexpr Duration kReclaimDelayPerSlot = 10us;
 // A full ring has no writes that concurrent checkpoints could delay.
 constexpr std::int64_t kFullRingConcurrency = 8;
 
+// The rest of capacity takes the writes during a checkpoint, which are dozens even at a low rate.
+std::uint64_t compute_max_applied_age(std::uint64_t capacity) {
+  constexpr std::uint64_t kMinHeadroom = 128 * io::kBlockSize;
+  return capacity - std::clamp(kMinHeadroom, capacity / 4, capacity / 2);
+}
+
 // Each active group takes a checkpoint whenever the head advances by max_age, and at a low rate
 // that distance is mostly padding. Returns the interval at which writes of one block leave
 // kTimePerCheckpoint for each group. See journal/many-partitions.md.
@@ -64,7 +70,7 @@ void ShardStore::reclaim_space() {
 
 void ShardStore::request_checkpoints(WalPosition needed_position) {
   CheckpointLimits limits{.head = wal_.get_head(),
-                          .max_age = wal_.get_geometry().get_capacity() / 4 * 3,
+                          .max_age = compute_max_applied_age(wal_.get_geometry().get_capacity()),
                           .needed_position = needed_position,
                           .needed_concurrency = (wal_.is_full() ? kFullRingConcurrency : 1) +
                                                 (std::ssize(slots_) / 32)};
