@@ -188,7 +188,7 @@ void LinuxNetwork::flush_streams(StreamKind kind) {
   std::vector<EventTarget::Token>& unflushed = get_work_lists(kind).unflushed;
   for (const EventTarget::Token token : unflushed) {
     if (EventTarget* target = poller_.find_target(token)) {
-      static_cast<LinuxStream*>(target)->flush_output();
+      static_cast<LinuxStream*>(target)->flush_iteration_output();
       if (record_buffer_.size() > kMaxRetainedBufferSize) record_buffer_ = {};
     }
   }

@@ -15,6 +15,9 @@ constexpr std::size_t kMaxReadSize = std::size_t{256} << 10U;
 constexpr std::size_t kLargeInputSize = std::size_t{64} << 10U;
 // Copying a smaller buffer costs less than another iovec.
 constexpr std::size_t kMinSharedOutputSize = 1024;
+// The most bytes that a client's stream sends in one iteration. A fast reader would otherwise keep
+// the thread copying a large response for milliseconds.
+constexpr std::size_t kMaxClientSendSize = std::size_t{256} << 10U;
 
 }  // namespace
 
@@ -171,7 +174,8 @@ void LinuxStream::run_callbacks() {
     return handler_.handle_close(std::exchange(failure_, {}));
   }
   if (state_ != State::kOpen) return;
-  if (should_report_drained_ && backlog_size_ == 0) {
+  if (new_output_size_ > 0 || (is_writable_ && backlog_size_ > 0)) mark_unflushed();
+  if (should_report_drained_ && get_queued_output_size() == 0) {
     should_report_drained_ = false;
     const Poller& poller = network_.poller_;
     const Token token = get_token();
@@ -283,19 +287,47 @@ void LinuxStream::retain_input(BufferBuilder buffer, std::size_t consumed_size) 
   network_.read_buffer_ = std::move(buffer);
 }
 
-void LinuxStream::flush_output() {
+void LinuxStream::flush_iteration_output() {
+  flush_output(socket_.kind == StreamKind::kClient ? kMaxClientSendSize : SIZE_MAX);
+}
+
+void LinuxStream::flush_output(std::size_t max_size) {
+  send_budget_ = max_size;
   is_in_unflushed_list_ = false;
+  std::vector<Buffer> postponed;
   if (state_ == State::kConnecting || state_ == State::kOpen) {
     send_backlog();
     if (socket_.tls) {
+      if (new_output_size_ > max_size) postponed = take_output_after(max_size);
       send_encrypted();
     } else {
       send_plaintext();
     }
-    if (should_report_drained_ && backlog_size_ == 0) mark_ready();
+    // A socket that stays writable gets no further event.
+    if (backlog_size_ == 0 ? should_report_drained_ : is_writable_) mark_ready();
   }
   new_output_.clear();
   new_output_size_ = 0;
+  for (Buffer& buffer : postponed) {
+    new_output_size_ += buffer.size();
+    new_output_.push_back({.buffer = std::move(buffer)});
+    should_report_drained_ = true;
+    mark_ready();
+  }
+}
+
+std::vector<Buffer> LinuxStream::take_output_after(std::size_t kept_size) {
+  std::vector<Buffer> rest;
+  for (Chunk& chunk : new_output_) {
+    const Bytes bytes = get_chunk_bytes(chunk);
+    const std::size_t size = std::min(kept_size, bytes.size());
+    kept_size -= size;
+    if (size == bytes.size()) continue;
+    const Buffer buffer = chunk.buffer.empty() ? Buffer::copy_from(bytes) : chunk.buffer;
+    rest.push_back(buffer.slice(size, bytes.size() - size));
+    chunk = {.buffer = buffer.slice(0, size)};
+  }
+  return rest;
 }
 
 Bytes LinuxStream::get_chunk_bytes(const Chunk& chunk) const {
@@ -329,7 +361,7 @@ void LinuxStream::send_encrypted() {
 }
 
 void LinuxStream::send_backlog() {
-  while (is_writable_ && backlog_size_ > 0) {
+  while (is_writable_ && send_budget_ > 0 && backlog_size_ > 0) {
     Pieces pieces;
     for (const Buffer& buffer : socket_.output) {
       if (pieces.size() == IOV_MAX) break;
@@ -349,15 +381,17 @@ void LinuxStream::send_backlog() {
 
 std::size_t LinuxStream::send_pieces(const Pieces& pieces) {
   std::size_t sent_size = 0;
-  for (std::size_t index = 0; is_writable_ && index < pieces.size();) {
+  for (std::size_t index = 0; is_writable_ && send_budget_ > 0 && index < pieces.size();) {
     std::array<iovec, IOV_MAX> vectors;
     msghdr message{.msg_iov = vectors.data()};
     std::size_t size = 0;
-    for (; index < pieces.size() && message.msg_iovlen < vectors.size(); ++index) {
-      vectors[message.msg_iovlen++] = {const_cast<std::uint8_t*>(pieces[index].data()),
-                                       pieces[index].size()};
-      size += pieces[index].size();
+    while (index < pieces.size() && message.msg_iovlen < vectors.size() && size < send_budget_) {
+      const Bytes piece = pieces[index++];
+      const std::size_t length = std::min(piece.size(), send_budget_ - size);
+      vectors[message.msg_iovlen++] = {const_cast<std::uint8_t*>(piece.data()), length};
+      size += length;
     }
+    send_budget_ -= size;
     const int descriptor = socket_.descriptor.get();
     const ssize_t count = message.msg_iovlen == 1
                               ? ::send(descriptor, vectors[0].iov_base, size, MSG_NOSIGNAL)

@@ -30,7 +30,8 @@ class LinuxStream final : public Stream, public EventTarget {
   void handle_events(std::uint32_t events) override;
   // Reads once, and reports whatever is due to the handler, which may destroy the stream.
   void run_callbacks();
-  void flush_output();
+  // Sends the queued output, or as much of it as one iteration allows.
+  void flush_iteration_output();
 
  private:
   using Pieces = absl::InlinedVector<Bytes, 64>;
@@ -56,6 +57,9 @@ class LinuxStream final : public Stream, public EventTarget {
   Result<> receive_bytes(BufferBuilder& output);
   void retain_input(BufferBuilder buffer, std::size_t consumed_size);
 
+  void flush_output(std::size_t max_size = SIZE_MAX);
+  // Removes and returns the new output that follows its first kept_size bytes.
+  std::vector<Buffer> take_output_after(std::size_t kept_size);
   Bytes get_chunk_bytes(const Chunk& chunk) const;
   void send_plaintext();
   void send_encrypted();
@@ -85,6 +89,8 @@ class LinuxStream final : public Stream, public EventTarget {
   std::vector<Chunk> new_output_;
   std::size_t new_output_size_ = 0;
   std::size_t backlog_size_ = 0;
+  // What the running flush_output may still send.
+  std::size_t send_budget_ = 0;
   LinuxSocket socket_;
   Address remote_address_;
   std::vector<SocketAddress> candidates_;

@@ -107,6 +107,20 @@ class ConnectionFixture : public testing::Test {
     return run_loops_until({client_loop.get(), server_loop.get()}, is_done, timeout);
   }
 
+  void expect_large_output_in_slices() {
+    constexpr std::size_t kSliceSize = 256 << 10;
+    const std::string expected = make_pattern(3'000'000);
+    server.stream->write_buffer(Buffer::copy_from(to_bytes(expected).first(2'000'000)));
+    server.stream->write_bytes(to_bytes(expected).subspan(2'000'000));
+    std::size_t previous_size = expected.size();
+    ASSERT_TRUE(run_until([&] {
+      const std::size_t size = server.stream->get_queued_output_size();
+      EXPECT_LE(std::exchange(previous_size, size), size + kSliceSize);
+      return client.input.size() >= expected.size() && server.drained_count > 0;
+    }));
+    EXPECT_TRUE(client.input == expected);
+  }
+
   ReservedPort port;
   std::unique_ptr<LinuxEventLoop> client_loop;
   std::unique_ptr<LinuxEventLoop> server_loop;

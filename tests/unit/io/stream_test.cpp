@@ -30,6 +30,11 @@ TEST_F(StreamTest, PreservesOrderOfMixedWritesThroughBackPressure) {
   EXPECT_EQ(client.stream->get_queued_output_size(), 0);
 }
 
+TEST_F(StreamTest, SendsLargeOutputOverSeveralIterations) {
+  connect_streams();
+  expect_large_output_in_slices();
+}
+
 TEST_F(StreamTest, ReadsAtMostReadLimitAndContinuesWithoutNewInput) {
   connect_streams();
   server.read_limit = 100;

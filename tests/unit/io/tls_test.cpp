@@ -59,6 +59,13 @@ class TlsStreamTest : public ConnectionFixture {
   std::string server_file = write_certificate(directory.get_path("server.pem"), "localhost");
 };
 
+TEST_F(TlsStreamTest, SendsLargeOutputOverSeveralIterations) {
+  connect_streams(make_options(client_file, server_file), make_options(server_file, client_file));
+  client.stream->write_bytes(to_bytes("request"));
+  ASSERT_TRUE(run_until([&] { return server.input == "request"; }));
+  expect_large_output_in_slices();
+}
+
 TEST_F(TlsStreamTest, ContinuesAfterEachExportUnderLoad) {
   connect_streams(make_options(client_file, server_file), make_options(server_file, client_file));
   const std::string expected = make_pattern(12'000'000);
