@@ -14,11 +14,8 @@
 namespace vrlog::io {
 namespace {
 
-// Faster discards show in the p99 of WAL writes; see journal/background-disk-work.md.
 constexpr off_t kStepSize = 1 << 20;
-constexpr Duration kStepInterval = 20ms;
-// A step grows by kStepSize for each such backlog, so deletion keeps up with any append rate.
-constexpr off_t kBacklogPerStep = off_t{4} << 30;
+constexpr Duration kPollInterval = 20ms;
 constexpr std::int64_t kMaxQueuedFileCount = 512;
 
 // The kernel grants a write lease only on a file that has no other open descriptor.
@@ -31,11 +28,6 @@ bool is_last_reference(const Descriptor& file) {
          ::fcntl(file.get(), F_SETLEASE, F_UNLCK) == 0;
 }
 
-bool has_spare_space(const Descriptor& file) {
-  struct statvfs space{};
-  return ::fstatvfs(file.get(), &space) == 0 && space.f_bavail > space.f_blocks / 10;
-}
-
 // Truncates unlinked files one at a time. Closing a file early frees its remainder at once.
 class Truncator {
  public:
@@ -44,27 +36,51 @@ class Truncator {
   void add_file(Descriptor file, off_t size) {
     if (file_count_ >= std::min(kMaxQueuedFileCount, ::sysconf(_SC_OPEN_MAX) / 32)) return;
     ++file_count_;
-    backlog_size_ += size;
+    initial_backlog_size_ = backlog_size_ += size;
     worker_.enqueue_task([this, file = std::move(file), size] {
-      for (off_t end = size; end > 0 && !is_stopping_ && has_spare_space(file);) {
-        const off_t extra_step_count = backlog_size_ / kBacklogPerStep;
-        end = std::max<off_t>(((end - 1) / kStepSize) - extra_step_count, 0) * kStepSize;
-        if (::ftruncate(file.get(), end) != 0) break;
-        std::this_thread::sleep_for(kStepInterval);
-      }
-      backlog_size_ -= size;
+      backlog_size_ -= truncate_file(file, size);
       --file_count_;
     });
   }
 
  private:
+  // Returns the size that remains.
+  off_t truncate_file(const Descriptor& file, off_t size) {
+    for (off_t allowed_size = size; size > 0 && !is_stopping_;) {
+      struct statvfs space{};
+      if (::fstatvfs(file.get(), &space) != 0 || space.f_bavail <= space.f_blocks / 10) break;
+      const std::int64_t rate =
+          compute_truncation_rate({file_count_, backlog_size_, initial_backlog_size_},
+                                  static_cast<std::int64_t>(space.f_bavail * space.f_frsize));
+      allowed_size = std::max<off_t>(allowed_size - (rate / (1s / kPollInterval)), 0);
+      const off_t new_size = (allowed_size + kStepSize - 1) / kStepSize * kStepSize;
+      if (new_size < size) {
+        if (::ftruncate(file.get(), new_size) != 0) break;
+        backlog_size_ -= std::exchange(size, new_size) - new_size;
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return size;
+  }
+
   std::atomic<bool> is_stopping_ = false;
   std::atomic<std::int64_t> file_count_ = 0;
   std::atomic<off_t> backlog_size_ = 0;
+  std::atomic<off_t> initial_backlog_size_ = 0;
   WorkerPool worker_{"vrlog-truncate", 1};
 };
 
 }  // namespace
+
+std::int64_t compute_truncation_rate(const RemovalBacklog& backlog, std::int64_t available_size) {
+  constexpr std::int64_t kMinRate = 4 << 20;
+  constexpr std::int64_t kDrainSeconds = 120;
+  constexpr std::int64_t kRatePerSquaredFileCount = 64 << 10;
+  // The last two terms bound the open descriptors, and the space that the backlog withholds.
+  return std::max({kMinRate, backlog.initial_size / kDrainSeconds,
+                   backlog.file_count * backlog.file_count * kRatePerSquaredFileCount,
+                   backlog.size - (available_size / 16)});
+}
 
 Result<> remove_path_gradually(const std::string& path) {
   Descriptor file(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));

@@ -17,6 +17,20 @@ std::size_t count_descriptors() {
   return std::distance(fs::directory_iterator("/proc/self/fd"), {});
 }
 
+constexpr std::int64_t kMiB = 1 << 20;
+constexpr std::int64_t kAmpleSize = kMiB << 20;
+
+TEST(FileRemoval, RateDrainsTheBacklogInTwoMinutes) {
+  EXPECT_EQ(compute_truncation_rate({1, 2 * kMiB, 2 * kMiB}, kAmpleSize), 4 * kMiB);
+  EXPECT_EQ(compute_truncation_rate({5, 1200 * kMiB, 1200 * kMiB}, kAmpleSize), 10 * kMiB);
+  EXPECT_EQ(compute_truncation_rate({1, kMiB, 1200 * kMiB}, kAmpleSize), 10 * kMiB);
+}
+
+TEST(FileRemoval, RateRisesWithManyFilesOrLittleSpace) {
+  EXPECT_GE(compute_truncation_rate({40, 80 * kMiB, 80 * kMiB}, kAmpleSize), 80 * kMiB);
+  EXPECT_GE(compute_truncation_rate({5, 1200 * kMiB, 1200 * kMiB}, 1024 * kMiB), 1024 * kMiB);
+}
+
 TEST(FileRemoval, KeepsContentsThatAreStillReferencedAndClosesEveryFile) {
   constexpr std::size_t kFileSize = 8 << 20;
   std::string directory = fs::temp_directory_path() / "file-removal-XXXXXX";
