@@ -7,6 +7,7 @@
 
 #include "base/permit_pool.h"
 #include "io/event_loop.h"
+#include "storage/segment/read_scheduler.h"
 
 namespace vrlog::storage {
 
@@ -25,6 +26,9 @@ struct SegmentOptions {
   std::size_t sync_size = std::size_t{8} << 20U;
   // The newest bytes of a segment that are left in the page cache after a sync.
   std::size_t page_cache_window = std::size_t{8} << 20U;
+  // A larger read waits for the ReadScheduler, and bypasses the page cache unless its bytes were
+  // written recently. Seeks are smaller.
+  std::size_t max_small_read_size = std::size_t{128} << 10U;
   // The distance between index points, and the memory for the indexes of sealed segments.
   std::size_t index_interval = std::size_t{128} << 10U;
   std::size_t index_cache_size = std::size_t{4} << 20U;
@@ -115,6 +119,7 @@ class SegmentCache {
   bool is_backlogged() const { return unwritten_.get_size() > options_.write_buffer_size; }
 
   // The remaining functions are for the segment logs.
+  ReadScheduler& get_read_scheduler() { return read_scheduler_; }
   void charge_unwritten_block(CacheItem& block) { unwritten_.charge_item(block); }
   void charge_written_block(CacheItem& block);
   // Evicts other indexes if the cache is full.
@@ -137,6 +142,7 @@ class SegmentCache {
   io::EventLoop& loop_;
   SegmentOptions options_;
   SegmentStatistics statistics_;
+  ReadScheduler read_scheduler_{loop_};
   MemoryAccount unwritten_;
   MemoryAccount written_;
   MemoryAccount indexes_;

@@ -12,8 +12,6 @@ namespace {
 constexpr const char* kDataSuffix = "segment";
 constexpr const char* kIndexSuffix = "index";
 constexpr std::size_t kScanSize = std::size_t{1} << 20U;
-// A WAL write waits in the device for the reads before it. Read-ahead would make those megabytes.
-constexpr std::size_t kMaxDeviceReadSize = std::size_t{256} << 10U;
 
 std::string format_path(const SegmentName& name, const char* suffix) {
   return fmt::format("{}/{:020}.{}.{}", name.directory, name.base_offset, name.layout, suffix);
@@ -25,41 +23,6 @@ void toggle_checksum(MutableBytes batch, GroupId group) {
       compute_checksum(batch.subspan(batch_field::BaseOffset::kEnd), get_checksum_seed(group));
   const auto field = static_cast<std::uint64_t>(batch_field::BaseOffset::load(batch.data()));
   batch_field::BaseOffset::store(batch.data(), static_cast<std::int64_t>(field ^ checksum.value));
-}
-
-// Returns the bytes that precede the first unreadable sector.
-BufferBuilder read_range(io::File& file, std::uint64_t position, std::size_t size) {
-  constexpr std::size_t kSectorSize = 512;
-  BufferBuilder bytes(size);
-  for (bool has_failed = false; bytes.size() < size;) {
-    const std::size_t start = bytes.size();
-    const std::size_t length =
-        std::min(size - start, has_failed ? kSectorSize - ((position + start) % kSectorSize)
-                                          : kMaxDeviceReadSize);
-    const Result<std::size_t> count =
-        file.read_at(position + start, {bytes.extend(length), length});
-    bytes.truncate(start + count.value_or(0));
-    if (count ? *count < length : std::exchange(has_failed, true)) break;
-    if (!count) hit_probe<"segment.read_error">();
-  }
-  return bytes;
-}
-
-// Reads up to max_size bytes, or the first batch if that is larger.
-BufferBuilder read_stored_bytes(io::File& file, SegmentLayout layout, std::uint64_t position,
-                                std::size_t max_size) {
-  const std::uint64_t available_size = std::max(file.get_size().value_or(0), position) - position;
-  BufferBuilder bytes =
-      read_range(file, position, std::min(std::max(max_size, kBatchHeaderSize), available_size));
-  if (bytes.size() < kBatchHeaderSize) return bytes;
-  const std::size_t first_size = layout == kCompactLayout
-                                     ? std::min(read_compact_size_limit(bytes), available_size)
-                                     : BatchView(bytes).get_size();
-  if (first_size <= bytes.size() ||
-      first_size > std::min(available_size, kMaxStoredBatchSize + kMaxCompactHeaderSize)) {
-    return bytes;
-  }
-  return read_range(file, position, first_size);
 }
 
 Result<Cursor> write_compact_batches(io::File& file, GroupId group, Cursor cursor,
@@ -77,23 +40,30 @@ Result<Cursor> write_compact_batches(io::File& file, GroupId group, Cursor curso
   return cursor;
 }
 
-VerifiedBatches expand_batches(Bytes stored, GroupId group, Cursor cursor, Offset limit,
-                               std::size_t max_size) {
-  BufferBuilder batches(std::min(max_size + io::kBlockSize, 2 * stored.size()));
-  while (cursor.offset < limit) {
-    const std::size_t start = batches.size();
-    const std::size_t size =
-        expand_compact_batch(batches, stored, cursor.context, group, cursor.offset);
-    // max_size may have cut any batch but the first. A read that starts there decides.
-    if (size == 0 && start == 0) return {.end = cursor, .is_damaged = true};
-    if (size == 0 || (start > 0 && batches.size() > max_size)) {
-      batches.truncate(start);
-      break;
-    }
-    cursor.advance_past_compact(BatchView(Bytes(batches).subspan(start)), size);
-    stored = stored.subspan(size);
+// Returns an unverified bound of the stored size of the next batch. It exceeds the size of the
+// restored batch by at most kMaxCompactHeaderSize.
+std::size_t peek_size_limit(SequentialReader& reader, SegmentLayout layout) {
+  const Bytes header = reader.peek_bytes(kBatchHeaderSize);
+  if (header.size() < kBatchHeaderSize) return header.size();
+  return std::min(
+      layout == kCompactLayout ? read_compact_size_limit(header) : BatchView(header).get_size(),
+      kMaxStoredBatchSize + kMaxCompactHeaderSize);
+}
+
+// Appends the batch at the start of stored to output, and returns its stored size. Returns 0, and
+// appends nothing, unless it is the intact batch at cursor.
+std::size_t restore_batch(BufferBuilder& output, Bytes stored, const SegmentName& name,
+                          const Cursor& cursor) {
+  if (name.layout == kCompactLayout) {
+    return expand_compact_batch(output, stored, cursor.context, name.group, cursor.offset);
   }
-  return {.batches = batches.finish(), .end = cursor};
+  if (!starts_with_batch(stored)) return 0;
+  const std::size_t start = output.size();
+  output.append(BatchView(stored).get_bytes());
+  const MutableBytes batch = MutableBytes(output).subspan(start);
+  toggle_checksum(batch, name.group);
+  if (BatchView(batch).get_base_offset() != cursor.offset) output.truncate(start);
+  return output.size() - start;
 }
 
 }  // namespace
@@ -166,29 +136,37 @@ Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor sta
 }
 
 Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cursor start,
-                                     Offset limit, std::size_t max_size) {
+                                     Offset limit, std::size_t max_size, ReadMethod method) {
+  // The margin covers the header of the first batch that does not fit.
+  const std::size_t expected_size = max_size + kMaxCompactHeaderSize;
+  SequentialReader reader = TRY(SequentialReader::open_file(disk, name.get_data_path(),
+                                                            start.position, expected_size, method));
   VerifiedBatches result{.end = start};
-  auto opened = disk.open_file(name.get_data_path(), {.should_read_ahead = false});
-  BufferBuilder bytes;
-  if (opened || opened.error().code != ErrorCode::kNotFound) {
-    bytes = read_stored_bytes(*TRY(std::move(opened)), name.layout, start.position, max_size);
-  }
-  if (name.layout == kCompactLayout)
-    return expand_batches(bytes, name.group, start, limit, max_size);
-  while (result.end.offset < limit && !result.is_damaged) {
-    const MutableBytes rest = MutableBytes(bytes).subspan(result.end.position - start.position);
-    const BatchView batch(rest);
-    if (!starts_with_batch(rest)) {
-      // max_size may have cut any batch but the first. A read that starts there decides.
-      result.is_damaged = rest.size() == bytes.size();
+  BufferBuilder batches(std::min(max_size + io::kBlockSize, 2 * reader.get_expected_size()));
+  while (result.end.offset < limit) {
+    const std::size_t size = batches.size();
+    const std::size_t size_limit = peek_size_limit(reader, name.layout);
+    if (size > 0 && size + size_limit > expected_size) break;
+    const std::size_t stored_size =
+        restore_batch(batches, reader.peek_bytes(size_limit), name, result.end);
+    result.is_damaged = stored_size == 0;
+    if (result.is_damaged || (size > 0 && batches.size() > max_size)) {
+      batches.truncate(size);
       break;
     }
-    toggle_checksum(rest.first(batch.get_size()), name.group);
-    result.is_damaged = batch.get_base_offset() != result.end.offset;
-    if (!result.is_damaged) result.end.advance_past(batch);
+    reader.skip_bytes(stored_size);
+    const BatchView batch(Bytes(batches).subspan(size));
+    if (name.layout == kCompactLayout) {
+      result.end.advance_past_compact(batch, stored_size);
+    } else {
+      result.end.advance_past(batch);
+    }
   }
-  bytes.truncate(result.end.position - start.position);
-  result.batches = bytes.finish();
+  // A buffered read decides: it isolates an unreadable sector, and sees what a repair sees.
+  if (method.is_direct && result.is_damaged) {
+    return read_batches(disk, name, start, limit, max_size);
+  }
+  result.batches = batches.finish();
   return result;
 }
 

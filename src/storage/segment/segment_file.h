@@ -8,6 +8,7 @@
 #include "io/disk.h"
 #include "storage/segment/batch_view.h"
 #include "storage/segment/compact_batch.h"
+#include "storage/segment/sequential_reader.h"
 
 // The layout of a segment file. The functions that take a Disk or a File block.
 //
@@ -101,7 +102,7 @@ struct VerifiedBatches {
 // Reads and verifies the batches from start that are below limit: one, and then up to max_size
 // bytes. An error, such as too many open files, says nothing about the segment.
 Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cursor start,
-                                     Offset limit, std::size_t max_size);
+                                     Offset limit, std::size_t max_size, ReadMethod method = {});
 
 // Passes each batch from start to visitor. Returns where it stopped: at limit, or at damage.
 Result<Cursor> scan_batches(io::Disk& disk, const SegmentName& name, Cursor start, Offset limit,

@@ -128,6 +128,7 @@ Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
     tail_.add_batch(batch, table_.get_last_base_offset());
     batches = batches.subspan(batch.get_size());
   }
+  cache_.get_read_scheduler().record_append();
   writer_.schedule_write();
   return {};
 }

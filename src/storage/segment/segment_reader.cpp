@@ -4,6 +4,9 @@ namespace vrlog::storage {
 namespace {
 
 constexpr std::size_t kMaxHintCount = 16;
+// Smaller device reads delay a WAL write less, and larger ones reach more bandwidth.
+constexpr std::size_t kAppendingStepSize = std::size_t{128} << 10U;
+constexpr std::size_t kIdleStepSize = std::size_t{2} << 20U;
 
 // Reads the batch that contains offset and its successors, verifying all batches from start.
 struct ReadJob {
@@ -13,11 +16,12 @@ struct ReadJob {
   Offset limit;
   std::size_t max_size = 0;
   std::size_t index_interval = 0;
+  ReadMethod method;
 
   Result<VerifiedBatches> operator()(io::Disk& disk) {
     while (true) {
       const std::size_t read_size = max_size + (start.offset == offset ? 0 : index_interval);
-      VerifiedBatches result = TRY(read_batches(disk, name, start, limit, read_size));
+      VerifiedBatches result = TRY(read_batches(disk, name, start, limit, read_size, method));
       if (result.end.offset > offset || result.is_damaged) return trim_result(std::move(result));
       start = result.end;
     }
@@ -141,13 +145,50 @@ void SegmentReader::start_read(Location location, Offset offset, std::size_t max
     if (is_damaged) return get_index(offset, std::move(finish));
     finish(nullptr);
   };
-  queue_->submit_job(ReadJob{.name = table_.get_name(location.segment_base),
-                             .start = location.cursor,
-                             .offset = offset,
-                             .limit = limit,
-                             .max_size = max_size,
-                             .index_interval = cache_.get_options().index_interval},
-                     std::move(on_read));
+  ReadJob job{.name = table_.get_name(location.segment_base),
+              .start = location.cursor,
+              .offset = offset,
+              .limit = limit,
+              .max_size = max_size,
+              .index_interval = cache_.get_options().index_interval};
+  if (max_size <= cache_.get_options().max_small_read_size) {
+    return queue_->submit_job(std::move(job), std::move(on_read));
+  }
+  job.method = choose_read_method(location);
+  waiting_reads_.emplace_back(
+      [this, job = std::move(job), on_read = std::move(on_read)](Task notify_scheduler) mutable {
+        queue_->submit_job(std::move(job),
+                           [notify_scheduler = std::move(notify_scheduler),
+                            on_read = std::move(on_read)](Result<VerifiedBatches> result) mutable {
+                             notify_scheduler();
+                             on_read(std::move(result));
+                           });
+      });
+  cache_.get_read_scheduler().schedule_read(
+      lifetime_.guard_callback(std::bind_front(&SegmentReader::start_waiting_read, this)));
+}
+
+ReadMethod SegmentReader::choose_read_method(const Location& location) const {
+  const SegmentOptions& options = cache_.get_options();
+  const std::uint64_t active_size = table_.get_active_size();
+  const bool is_cached =
+      active_size > 0 && location.segment_base == table_.get_last_base_offset() &&
+      location.cursor.position + options.page_cache_window + options.sync_size >= active_size;
+  return {
+      .is_direct = !is_cached,
+      .step_size = cache_.get_read_scheduler().is_appending() ? kAppendingStepSize : kIdleStepSize};
+}
+
+void SegmentReader::start_waiting_read(Task on_done) {
+  // wait_for_jobs has started the read. The scheduler continues after kMaxReadInterval.
+  if (waiting_reads_.empty()) return;
+  waiting_reads_.front()(std::move(on_done));
+  waiting_reads_.pop_front();
+}
+
+void SegmentReader::wait_for_jobs(Task task) {
+  while (!waiting_reads_.empty()) start_waiting_read([] {});
+  run_after_jobs(*queue_, std::move(task));
 }
 
 Result<SegmentReader::FileBatches> SegmentReader::finish_read(Location location, Offset offset,

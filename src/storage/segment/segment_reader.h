@@ -1,7 +1,9 @@
 #pragma once
 
+#include <list>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "storage/segment/damage_set.h"
 #include "storage/segment/segment_writer.h"
 
@@ -39,7 +41,7 @@ class SegmentReader {
   void skip_to_timestamp(Offset start, std::int64_t timestamp,
                          Function<void(Result<Offset>)> on_done);
 
-  void wait_for_jobs(Task task) { run_after_jobs(*queue_, std::move(task)); }
+  void wait_for_jobs(Task task);
 
   // Returns the end of the written part of the segment that contains offset.
   Offset get_file_limit(Offset offset) const;
@@ -52,6 +54,8 @@ class SegmentReader {
   // segment is damaged or unwritten there. It is valid during the callback.
   void get_index(Offset offset, Function<void(Result<const SegmentIndex*>)> on_done);
   void start_read(Location location, Offset offset, std::size_t max_size, ReadCallback on_done);
+  ReadMethod choose_read_method(const Location& location) const;
+  void start_waiting_read(Task on_done);
   Result<FileBatches> finish_read(Location location, Offset offset, Offset limit,
                                   Result<VerifiedBatches> result);
   Result<> check_retained(Offset offset) const;
@@ -63,6 +67,9 @@ class SegmentReader {
   std::unique_ptr<io::DiskQueue> queue_;
   // Where recent reads ended, oldest first. A sequential reader continues there with no index.
   std::vector<Location> hints_;
+  // Large reads that wait for the ReadScheduler.
+  std::list<ReadScheduler::ReadStarter> waiting_reads_;
+  Lifetime lifetime_;
 };
 
 }  // namespace vrlog::storage

@@ -1,0 +1,91 @@
+#include "storage/segment/sequential_reader.h"
+
+#include <deque>
+#include <mutex>
+
+#include "base/probe.h"
+
+namespace vrlog::storage {
+namespace {
+
+constexpr std::size_t kSectorSize = 512;
+
+constexpr std::size_t round_up_to_block(std::size_t size) {
+  return (size + io::kBlockSize - 1) / io::kBlockSize * io::kBlockSize;
+}
+
+// A direct read into a reused huge page causes no page fault, and its device request has one
+// segment. The pool grows to the highest number of concurrent reads. It is thread-safe.
+class HugePagePool {
+ public:
+  std::shared_ptr<AlignedBuffer> acquire_page() {
+    const std::lock_guard lock(mutex_);
+    if (free_pages_.empty()) {
+      pages_.push_back(AlignedBuffer::allocate_huge_pages(AlignedBuffer::kHugePageSize));
+      free_pages_.push_back(&pages_.back());
+    }
+    AlignedBuffer* page = free_pages_.back();
+    free_pages_.pop_back();
+    return {page, std::bind_front(&HugePagePool::release_page, this)};
+  }
+
+ private:
+  void release_page(AlignedBuffer* page) {
+    const std::lock_guard lock(mutex_);
+    free_pages_.push_back(page);
+  }
+
+  std::mutex mutex_;
+  std::deque<AlignedBuffer> pages_;
+  std::vector<AlignedBuffer*> free_pages_;
+};
+
+}  // namespace
+
+Result<SequentialReader> SequentialReader::open_file(io::Disk& disk, const std::string& path,
+                                                     std::uint64_t position,
+                                                     std::size_t expected_size, ReadMethod method) {
+  SequentialReader reader;
+  auto file = disk.open_file(path, {.is_direct = method.is_direct, .should_read_ahead = false});
+  if (!file && file.error().code == ErrorCode::kNotFound) return reader;
+  reader.file_ = TRY(std::move(file));
+  reader.method_ = method;
+  reader.position_ = method.is_direct ? position % io::kBlockSize : 0;
+  reader.file_position_ = position - reader.position_;
+  reader.readable_end_ =
+      std::max(reader.file_->get_size().value_or(0), position) - reader.file_position_;
+  reader.expected_end_ = std::min(reader.position_ + expected_size, reader.readable_end_);
+  reader.reserve_memory(reader.expected_end_);
+  return reader;
+}
+
+void SequentialReader::reserve_memory(std::size_t size) {
+  if (size <= memory_.size()) return;
+  size = round_up_to_block(size);
+  static HugePagePool pool;
+  std::shared_ptr<AlignedBuffer> buffer = method_.is_direct && size <= AlignedBuffer::kHugePageSize
+                                              ? pool.acquire_page()
+                                              : std::make_shared<AlignedBuffer>(size);
+  std::copy_n(memory_.data(), end_, buffer->get_bytes().data());
+  memory_ = buffer->get_bytes();
+  buffer_ = std::move(buffer);
+}
+
+void SequentialReader::read_until(std::size_t needed_end) {
+  const std::size_t max_end = std::min(std::max(needed_end, expected_end_), readable_end_);
+  reserve_memory(max_end);
+  while (end_ < std::min(needed_end, readable_end_)) {
+    const std::uint64_t position = file_position_ + end_;
+    const std::size_t size = std::min(
+        max_end - end_, has_failed_ ? kSectorSize - (position % kSectorSize) : method_.step_size);
+    const Result<std::size_t> count = file_->read_at(
+        position, memory_.subspan(end_, method_.is_direct ? round_up_to_block(size) : size));
+    end_ += count.value_or(0);
+    if (!count) hit_probe<"segment.read_error">();
+    if (count ? *count < size : std::exchange(has_failed_, true) || method_.is_direct) {
+      readable_end_ = end_;
+    }
+  }
+}
+
+}  // namespace vrlog::storage
