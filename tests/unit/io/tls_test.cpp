@@ -137,6 +137,8 @@ TEST_F(TlsStreamTest, KeyUpdateRequestsDoNotGrowBacklog) {
   server.stream = server_loop->get_network().attach_socket(std::move(socket), server);
   client.stream->set_input_paused(true);
   server.stream->write_bytes(to_bytes(make_pattern(30'000'000)));
+  // Encryption enlarges the output, and takes one iteration for each 256 KiB.
+  ASSERT_TRUE(run_until([iteration_count = 0]() mutable { return ++iteration_count > 200; }));
   RecordCipher cipher = RecordCipher::create_cipher(0x1301, traffic).value();
   std::size_t previous_size = SIZE_MAX;
   for (std::size_t count = 1; count <= 100; ++count) {
