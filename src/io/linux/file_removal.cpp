@@ -14,7 +14,8 @@
 namespace vrlog::io {
 namespace {
 
-constexpr off_t kStepSize = 1 << 20;
+constexpr off_t kMaxImmediateSize = 1 << 20;
+constexpr off_t kStepSize = 256 << 10;
 constexpr Duration kPollInterval = 20ms;
 constexpr std::int64_t kMaxQueuedFileCount = 512;
 
@@ -88,7 +89,7 @@ Result<> remove_path_gradually(const std::string& path) {
   const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : 0;
   // All shards use one disk, so they share the rate.
   static Truncator truncator;
-  if (size > kStepSize && is_last_reference(file)) truncator.add_file(std::move(file), size);
+  if (size > kMaxImmediateSize && is_last_reference(file)) truncator.add_file(std::move(file), size);
   return {};
 }
 
