@@ -10,6 +10,7 @@
 #include "base/function.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "io/network.h"
 #include "kafka/security/account.h"
 
