@@ -22,7 +22,13 @@ class Timer {
 };
 
 // Each priority has its own worker threads, so bulk work never delays a durable record.
-enum class DiskPriority : std::uint8_t { kAgreement, kRead, kBackground, kDecompression };
+enum class DiskPriority : std::uint8_t {
+  kAgreement,
+  kRead,
+  kBackground,
+  kDecompression,
+  kWriteBack
+};
 
 // Runs blocking jobs off the event loop, one at a time and in order. Different queues run
 // concurrently, and a queue is cheap. A job must own or share everything that it touches.

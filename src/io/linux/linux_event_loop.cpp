@@ -162,8 +162,11 @@ class EpollEventLoop final : public LinuxEventLoop {
   // Last, because their threads post tasks until they are joined.
   NetworkWorkers network_workers_;
   WorkerPool write_pool_{"vrlog-wal", 8};
-  std::array<WorkerPool, 4> disk_pools_{
-      {{"vrlog-durable", 16}, {"vrlog-read", 4}, {"vrlog-bulk", 8}, {"vrlog-codec", 2}}};
+  std::array<WorkerPool, 5> disk_pools_{{{"vrlog-durable", 16},
+                                         {"vrlog-read", 4},
+                                         {"vrlog-bulk", 4},
+                                         {"vrlog-codec", 2},
+                                         {"vrlog-segment", 4}}};
 };
 
 }  // namespace

@@ -61,6 +61,7 @@ SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, Tai
       tail_(tail),
       on_job_done_(std::move(on_job_done)),
       queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)),
+      write_back_queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kWriteBack)),
       trigger_([this](Permit permit) { start_job(std::move(permit)); }) {}
 
 void SegmentWriter::schedule_write() {
@@ -92,6 +93,12 @@ void SegmentWriter::discard_below(Offset offset) {
   written_end_ = std::max(written_end_, offset);
   synced_end_ = std::max(synced_end_, offset);
   notify_waiters();
+}
+
+void SegmentWriter::wait_for_job(Task task) {
+  run_after_jobs(*write_back_queue_, [this, task = std::move(task)]() mutable {
+    run_after_jobs(*queue_, std::move(task));
+  });
 }
 
 void SegmentWriter::start_job(Permit permit) {
@@ -129,7 +136,7 @@ void SegmentWriter::start_job(Permit permit) {
     schedule_write();
     on_job_done_(result);
   };
-  queue_->submit_job(*std::move(job), std::move(on_done));
+  (write_permit_ ? write_back_queue_ : queue_)->submit_job(*std::move(job), std::move(on_done));
 }
 
 std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {

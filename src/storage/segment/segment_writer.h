@@ -38,7 +38,7 @@ class SegmentWriter {
   // Gives up the batches below offset, which is the base of a segment or the end of the log.
   void discard_below(Offset offset);
   // Runs task once the job in flight has ended.
-  void wait_for_job(Task task) { run_after_jobs(*queue_, std::move(task)); }
+  void wait_for_job(Task task);
   void stop_writing() { is_stopped_ = true; }
 
  private:
@@ -83,6 +83,8 @@ class SegmentWriter {
   TailBuffer& tail_;
   Function<void(const Result<>&)> on_job_done_;
   std::unique_ptr<io::DiskQueue> queue_;
+  // For the jobs that the cache starts. Under load they would occupy the threads of checkpoints.
+  std::unique_ptr<io::DiskQueue> write_back_queue_;
   WriteTrigger trigger_;
   // Held during a job that the cache has started. A job that a caller waits for needs none.
   Permit write_permit_;
