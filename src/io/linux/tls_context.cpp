@@ -1,6 +1,5 @@
 #include "io/linux/tls_context.h"
 
-#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
@@ -11,20 +10,6 @@ Result<> check_loaded(int status, std::string_view role, const std::string& path
   if (status == 1) return {};
   return make_error(ErrorCode::kInvalidArgument, "load TLS {} {}: {}", role, path,
                     take_openssl_error());
-}
-
-// For a certificate file without a chain, libssl would build one from the CA file in every
-// handshake and send its root too, which the peer decodes in vain. See journal/tls-takeover.md.
-void build_chain(SSL_CTX& context) {
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(&context, &chain);
-  if (chain != nullptr) return;
-  // It is for the peer to reject an incomplete or expired chain.
-  constexpr long kFlags = SSL_BUILD_CHAIN_FLAG_NO_ROOT | SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR;
-  if (SSL_CTX_build_cert_chain(&context, kFlags) > 0) {
-    SSL_CTX_set_mode(&context, SSL_MODE_NO_AUTO_CHAIN);
-  }
-  ERR_clear_error();
 }
 
 // OpenSSL parses a certificate's extensions at first use, and publishes them with atomics that
@@ -72,7 +57,6 @@ Result<> TlsContext::reload_files() {
         SSL_CTX_use_PrivateKey_file(context, files_.key_file.c_str(), SSL_FILETYPE_PEM), "key",
         files_.key_file));
     TRY(check_loaded(SSL_CTX_check_private_key(context), "key", files_.key_file));
-    build_chain(*context);
   }
   parse_extensions(*context);
   const std::lock_guard lock(mutex_);

@@ -1,8 +1,5 @@
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
-#include <openssl/x509v3.h>
-
-#include <fstream>
 
 #include "io/linux/linux_socket.h"
 #include "io/linux/tls_context.h"
@@ -22,23 +19,8 @@ Buffer seal_text(RecordCipher& cipher, ContentType type, std::string_view text) 
   return record.finish();
 }
 
-void sign_certificate(X509& certificate, const std::string& issuer_file) {
-  const std::shared_ptr<BIO> file(BIO_new_file(issuer_file.c_str(), "r"), BIO_free);
-  const std::shared_ptr<X509> issuer(PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr),
-                                     X509_free);
-  const std::shared_ptr<EVP_PKEY> key(
-      PEM_read_bio_PrivateKey(file.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
-  const std::shared_ptr<X509_EXTENSION> constraints(
-      X509V3_EXT_conf_nid(nullptr, nullptr, NID_basic_constraints, "CA:TRUE"), X509_EXTENSION_free);
-  X509_set_version(&certificate, X509_VERSION_3);
-  X509_add_ext(&certificate, constraints.get(), -1);
-  X509_set_issuer_name(&certificate, X509_get_subject_name(issuer.get()));
-  X509_sign(&certificate, key.get(), EVP_sha256());
-}
-
-// Writes a key and a certificate to one file. Without issuer_file, it is its own authority.
-std::string write_certificate(const std::string& path, const std::string& name,
-                              const std::string& issuer_file = "") {
+// Writes a key and a self-signed certificate, which is its own authority, to one file.
+std::string write_certificate(const std::string& path, const std::string& name) {
   const std::shared_ptr<EVP_PKEY> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
   const std::shared_ptr<X509> certificate(X509_new(), X509_free);
   X509_NAME* subject = X509_get_subject_name(certificate.get());
@@ -48,7 +30,6 @@ std::string write_certificate(const std::string& path, const std::string& name,
   X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
   X509_set_pubkey(certificate.get(), key.get());
   X509_sign(certificate.get(), key.get(), EVP_sha256());
-  if (!issuer_file.empty()) sign_certificate(*certificate, issuer_file);
   const std::shared_ptr<BIO> file(BIO_new_file(path.c_str(), "w"), BIO_free);
   PEM_write_bio_X509(file.get(), certificate.get());
   PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
@@ -129,17 +110,6 @@ TEST_F(TlsStreamTest, RefusesUntrustedMissingAndMisnamedCertificates) {
   EXPECT_THAT(expect_refusal(), HasSubstr("alert"));
   connect_streams(host_verifier, make_options(server_file, "", TlsVerification::kServerHost));
   EXPECT_THAT(expect_refusal(), HasSubstr("IP address mismatch"));
-}
-
-TEST_F(TlsStreamTest, SendsIntermediateCertificateOfCaFile) {
-  const std::string root_file = write_certificate(directory.get_path("root.pem"), "root");
-  const std::string ca_file = write_certificate(directory.get_path("ca.pem"), "middle", root_file);
-  write_certificate(server_file, "localhost", ca_file);
-  std::ofstream(ca_file, std::ios::app) << std::ifstream(root_file).rdbuf();
-  connect_streams(make_options("", root_file, TlsVerification::kServerHost),
-                  make_options(server_file, ca_file, TlsVerification::kServerHost), "localhost");
-  server.stream->write_bytes(to_bytes("ready"));
-  EXPECT_TRUE(run_until([&] { return client.input == "ready"; }));
 }
 
 TEST_F(TlsStreamTest, DeliversRetainedInputBeforeCloseNotify) {
