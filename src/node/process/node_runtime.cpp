@@ -52,7 +52,9 @@ Result<io::LoopOptions> make_loop_options(const NodeConfig& config) {
                     config.tls_certificate_file, name, expected_name);
 }
 
-NodeRuntime::~NodeRuntime() {
+NodeRuntime::~NodeRuntime() { stop_threads(); }
+
+void NodeRuntime::stop_threads() {
   admin_server_.reset();
   for (const auto& loop : loops_) loop->request_stop();
   for (std::thread& thread : threads_) thread.join();
@@ -152,6 +154,13 @@ void NodeRuntime::prepare_to_exit() {
     node.export_connections([](ExportedConnection /*connection*/) {}, on_done);
   }));
   log_failure(release_storage());
+}
+
+// Runs no destructor: freeing the heap would take a core from the successor while its primaries
+// return. See journal/process-takeover.md.
+void NodeRuntime::exit_after_takeover() {
+  stop_threads();
+  std::_Exit(EXIT_SUCCESS);
 }
 
 std::vector<std::filesystem::file_time_type> NodeRuntime::read_certificate_times() const {

@@ -38,6 +38,8 @@ class NodeRuntime final : private NodeEnvironment {
   Result<> release_storage();
   // Moves primaries and clients to other nodes before an exit that has no successor.
   void prepare_to_exit();
+  // Requires that a successor has the storage and the clients.
+  [[noreturn]] void exit_after_takeover();
 
   // Loads the TLS files again if they have changed, or if is_forced.
   void reload_certificates(bool is_forced);
@@ -48,6 +50,7 @@ class NodeRuntime final : private NodeEnvironment {
 
  private:
   void stop_node(const Error& error) override;
+  void stop_threads();
 
   // Runs start(node, on_done) on the first shard, and returns what it passes to on_done.
   template <typename Value>

@@ -60,7 +60,7 @@ Result<> serve_until_stopped(NodeProcess& process) {
     if (Result<Channel> command = accept_upgrade_channel(process.upgrade_listener); !command) {
       log_warning("event=upgrade_refused reason={:?}", command.error().message);
     } else if (TRY(serve_upgrade(process, *std::move(command)))) {
-      return {};
+      process.runtime.exit_after_takeover();
     }
   }
   log_info("event=process_draining");
