@@ -12,7 +12,16 @@ struct NetworkWorkers {
   WorkerPool resolver{"vrlog-resolve", 4};
   // Separate, so that a burst of clients takes at most one core and delays no peer.
   WorkerPool client_handshakes{"vrlog-tls", 1};
-  WorkerPool peer_handshakes{"vrlog-peer-tls", 2};
+  WorkerPool peer_handshakes{"vrlog-peer-tls", 2, ThreadClass::kComputation};
+  // A burst of peers runs at full priority, so that it ends within handshake_timeout.
+  WorkerPool peer_handshake_overflow{"vrlog-peer-tls", 2};
+
+  WorkerPool& select_handshake_pool(StreamKind kind) {
+    constexpr std::size_t kMaxWaitingCount = 16;
+    if (kind != StreamKind::kPeer) return client_handshakes;
+    return peer_handshakes.count_waiting_tasks() < kMaxWaitingCount ? peer_handshakes
+                                                                    : peer_handshake_overflow;
+  }
 };
 
 // The streams and listeners of one loop, and the buffers that they share.

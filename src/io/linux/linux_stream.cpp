@@ -249,8 +249,7 @@ void LinuxStream::start_handshake_step(Bytes records) {
       stream->handle_events(EPOLLIN);
     }
   };
-  WorkerPool& pool = socket_.kind == StreamKind::kPeer ? network_.workers_.peer_handshakes
-                                                       : network_.workers_.client_handshakes;
+  WorkerPool& pool = network_.workers_.select_handshake_pool(socket_.kind);
   // A connection that is closed while it waits costs nothing more.
   pool.enqueue_task([&loop = network_.loop_, resume_input,
                      weak_handshake = std::weak_ptr(socket_.tls->get_handshake())] {

@@ -90,8 +90,14 @@ void WorkerPool::enqueue_task(Task task) {
   has_work_.notify_one();
 }
 
+std::size_t WorkerPool::count_waiting_tasks() {
+  const std::lock_guard lock(mutex_);
+  return tasks_.size();
+}
+
 void WorkerPool::run_worker() {
   ::pthread_setname_np(::pthread_self(), thread_name_);
+  set_thread_class(thread_class_);
   std::unique_lock lock(mutex_);
   while (true) {
     has_work_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });

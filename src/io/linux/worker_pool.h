@@ -7,25 +7,31 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "io/linux/thread_class.h"
 
 namespace vrlog::io {
 
 // Runs blocking tasks. It starts a thread only when a task finds none idle.
 class WorkerPool {
  public:
-  WorkerPool(const char* thread_name, std::size_t max_thread_count)
-      : thread_name_(thread_name), max_thread_count_(max_thread_count) {}
+  WorkerPool(const char* thread_name, std::size_t max_thread_count,
+             ThreadClass thread_class = ThreadClass::kDefault)
+      : thread_name_(thread_name),
+        max_thread_count_(max_thread_count),
+        thread_class_(thread_class) {}
   // Waits for the running tasks and drops the others.
   ~WorkerPool();
 
-  // Thread-safe.
+  // Both are thread-safe.
   void enqueue_task(Task task);
+  std::size_t count_waiting_tasks();
 
  private:
   void run_worker();
 
   const char* thread_name_;
   std::size_t max_thread_count_;
+  ThreadClass thread_class_;
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::deque<Task> tasks_;

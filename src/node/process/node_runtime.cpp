@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "io/linux/thread_class.h"
 #include "io/linux/tls_context.h"
 #include "net/identity.h"
 #include "node/process/channel.h"
@@ -80,6 +81,7 @@ Result<> NodeRuntime::boot_node() {
   for (const auto& loop : loops_) {
     threads_.emplace_back([&loop = *loop, name = fmt::format("vrlog-shard-{}", threads_.size())] {
       ::pthread_setname_np(::pthread_self(), name.c_str());
+      io::set_thread_class(io::ThreadClass::kEventLoop);
       loop.run_until_stopped();
     });
   }

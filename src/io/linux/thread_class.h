@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+namespace vrlog::io {
+
+// How a thread competes for a core with the other threads of its node.
+enum class ThreadClass : std::uint8_t {
+  kDefault,
+  // Preempts a default thread when it wakes.
+  kEventLoop,
+  // Runs for microseconds between blocking writes, and preempts an event loop when it wakes.
+  kDurableWriter,
+  // Computes for milliseconds. It preempts no thread, and gets a quarter of a contended core.
+  kComputation,
+};
+
+// Applies to the calling thread. It is a hint: time slices need Linux 6.12, and a process with a
+// scheduling policy other than the default keeps it. See journal/process-takeover.md.
+void set_thread_class(ThreadClass thread_class);
+
+}  // namespace vrlog::io

@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <future>
+#include <latch>
+
+#include "io/linux/linux_network.h"
+
+namespace vrlog::io {
+namespace {
+
+TEST(ThreadClassTest, ComputationLowersPriorityOfItsThreadOnly) {
+  if (::sched_getscheduler(0) != SCHED_OTHER) GTEST_SKIP() << "the process has another policy";
+  const int nice_value = ::getpriority(PRIO_PROCESS, 0);
+  std::promise<int> worker_nice_value;
+  WorkerPool pool("test", 1, ThreadClass::kComputation);
+  pool.enqueue_task([&] { worker_nice_value.set_value(::getpriority(PRIO_PROCESS, 0)); });
+  EXPECT_EQ(worker_nice_value.get_future().get(), std::min(nice_value + 5, 19));
+  EXPECT_EQ(::getpriority(PRIO_PROCESS, 0), nice_value);
+}
+
+TEST(ThreadClassTest, BurstOfPeerHandshakesOverflowsToDefaultPriority) {
+  std::latch release(1);
+  NetworkWorkers workers;
+  EXPECT_EQ(&workers.select_handshake_pool(StreamKind::kPeer), &workers.peer_handshakes);
+  for (int index = 0; index < 100; ++index) {
+    workers.select_handshake_pool(StreamKind::kPeer).enqueue_task([&] { release.wait(); });
+  }
+  EXPECT_LE(workers.peer_handshakes.count_waiting_tasks(), 16);
+  EXPECT_GE(workers.peer_handshake_overflow.count_waiting_tasks(), 80);
+  release.count_down();
+}
+
+}  // namespace
+}  // namespace vrlog::io
