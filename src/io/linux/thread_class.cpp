@@ -20,9 +20,11 @@ struct SchedulingAttributes {
   std::uint64_t period_ns;
 };
 
+// A waking thread can preempt one with a longer slice. The default is about 3 ms.
 std::uint64_t get_time_slice_ns(ThreadClass thread_class) {
   if (thread_class == ThreadClass::kDurableWriter) return 100'000;
-  return thread_class == ThreadClass::kEventLoop ? 300'000 : 0;
+  if (thread_class == ThreadClass::kUrgentLoop) return 300'000;
+  return thread_class == ThreadClass::kComputation ? 20'000'000 : 0;
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace vrlog::io {
 enum class ThreadClass : std::uint8_t {
   kDefault,
   // Preempts a default thread when it wakes.
-  kEventLoop,
+  kUrgentLoop,
   // Runs for microseconds between blocking writes, and preempts an event loop when it wakes.
   kDurableWriter,
   // Computes for milliseconds. It preempts no thread, and gets a quarter of a contended core.

@@ -5,7 +5,6 @@
 
 #include <future>
 
-#include "io/linux/thread_class.h"
 #include "io/linux/tls_context.h"
 #include "net/identity.h"
 #include "node/process/channel.h"
@@ -81,7 +80,6 @@ Result<> NodeRuntime::boot_node() {
   for (const auto& loop : loops_) {
     threads_.emplace_back([&loop = *loop, name = fmt::format("vrlog-shard-{}", threads_.size())] {
       ::pthread_setname_np(::pthread_self(), name.c_str());
-      io::set_thread_class(io::ThreadClass::kEventLoop);
       loop.run_until_stopped();
     });
   }
@@ -91,6 +89,10 @@ Result<> NodeRuntime::boot_node() {
 
 void NodeRuntime::post_call(Function<void(Node&)> call) {
   loops_.front()->post_task([this, call = std::move(call)]() mutable { call(*node_); });
+}
+
+void NodeRuntime::set_loop_class(io::ThreadClass thread_class) {
+  for (const auto& loop : loops_) loop->post_task([=] { io::set_thread_class(thread_class); });
 }
 
 template <typename Value>

@@ -7,6 +7,7 @@
 
 #include "io/linux/linux_event_loop.h"
 #include "io/linux/listener_table.h"
+#include "io/linux/thread_class.h"
 #include "node/admin/admin_server.h"
 #include "node/config/config.h"
 #include "node/node.h"
@@ -27,6 +28,7 @@ class NodeRuntime final : private NodeEnvironment {
   Result<> start_admin_server();
   Result<> boot_node();
 
+  void set_loop_class(io::ThreadClass thread_class);
   void post_call(Function<void(Node&)> call);
   Result<nlohmann::json> call_admin(std::string operation, nlohmann::json arguments);
   Result<> start_accepting_clients();

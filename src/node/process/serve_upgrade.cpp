@@ -193,9 +193,12 @@ class Upgrade {
 }  // namespace
 
 Result<bool> serve_upgrade(NodeProcess& process, Channel command) {
+  // The loops serve the clients while the successor starts on the same cores.
+  process.runtime.set_loop_class(io::ThreadClass::kUrgentLoop);
   Upgrade upgrade(process, command);
   if (const Result<> result = upgrade.prepare_takeover(); !result) {
     log_warning("event=upgrade_not_started reason={:?}", result.error().message);
+    process.runtime.set_loop_class(io::ThreadClass::kDefault);
     upgrade.cancel_takeover();
     command.send_failure(result.error());
     return false;
