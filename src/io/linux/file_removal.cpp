@@ -89,7 +89,8 @@ Result<> remove_path_gradually(const std::string& path) {
   const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : 0;
   // All shards use one disk, so they share the rate.
   static Truncator truncator;
-  if (size > kMaxImmediateSize && is_last_reference(file)) truncator.add_file(std::move(file), size);
+  if (size > kMaxImmediateSize && is_last_reference(file))
+    truncator.add_file(std::move(file), size);
   return {};
 }
 
