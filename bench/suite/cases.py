@@ -156,8 +156,10 @@ def measure_rebuild(experiment: Experiment) -> None:
     record_disturbance(experiment, load, undisturbed)
 
 
-def offer_burst(experiment: Experiment, cluster: Cluster, base_rate: int, burst_rate: int) -> float:
-    """Offers burst_rate for a second, and returns the throughput until its backlog has cleared."""
+def offer_burst(experiment: Experiment, cluster: Cluster, base_rate: int,
+                burst_rate: int) -> tuple[float, float]:
+    """Offers burst_rate for a second. Returns the throughput during that second, and that until its
+    backlog has cleared."""
     steady_s = 3
     schedule = f"{experiment.warmup_s + steady_s}s:{base_rate},1s:{burst_rate},1h:{base_rate}"
     load = experiment.run_load(cluster, partial(time.sleep, steady_s + 10), schedule=schedule,
@@ -184,7 +186,9 @@ def offer_burst(experiment: Experiment, cluster: Cluster, base_rate: int, burst_
                             / get_typical_p99_ms(start_index - points_per_second), ("<=", 2))
     experiment.record_value("max latency, ms", load.report["total"]["append_latency"]["max_ms"])
     experiment.record_value("peak resident MiB", cluster.read_peak_resident_mib())
-    return completed_count * points_per_second / (end_index - start_index)
+    burst_points = timeline[start_index:start_index + points_per_second]
+    return (sum(point["acknowledged_count"] for point in burst_points),
+            completed_count * points_per_second / (end_index - start_index))
 
 
 def measure_burst(experiment: Experiment) -> None:
@@ -197,8 +201,9 @@ def measure_overload(experiment: Experiment) -> None:
     """A second at 3 times the single-record capacity."""
     with experiment.start_cluster() as cluster:
         capacity = int(experiment.run_load(cluster, **MANY_CONNECTIONS).rate)
-        rate = offer_burst(experiment, cluster, capacity // 10, 3 * capacity)
+        initial_rate, rate = offer_burst(experiment, cluster, capacity // 10, 3 * capacity)
     experiment.record_value("throughput, % of capacity", 100 * rate / capacity, (">=", 90))
+    experiment.record_value("the same during the burst", 100 * initial_rate / capacity)
 
 
 def measure_memory(experiment: Experiment) -> None:
