@@ -144,3 +144,16 @@ def test_truncated_wal_needs_no_space_after_its_repair(start_fault_cluster):
     for path in paths:
         with path.open("rb") as file:
             assert os.lseek(file.fileno(), 0, os.SEEK_HOLE) == wal_size
+
+
+def test_state_transfer_leaves_space_on_a_disk_that_is_too_small(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE)
+    directory = cluster.get_data_directory(3)
+    with node_faults.kill_nodes(cluster, [3]):
+        run_command("fallocate", "--length", shutil.disk_usage(directory).free - (40 << 20),
+                    directory / "filler")
+        for _ in range(60):
+            wait_until(lambda: append_record(cluster, 1, bytes(1_000_000)) == 0, "an append")
+    wait_until(lambda: "the disk is full" in cluster.read_log(3), "a refused import")
+    assert shutil.disk_usage(directory).free > 1 << 20
+    assert "No space left on device" not in cluster.read_log(3)
