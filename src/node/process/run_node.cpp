@@ -11,14 +11,6 @@ namespace {
 
 constexpr Duration kCertificatePollInterval = 2s;
 
-// glibc keeps free memory up to twice the largest block that was freed; see mallopt(3). With less
-// than a Fetch response, the shard would return each response's pages to the kernel, and the next
-// read would fault them in again. Calling mallopt would stop the threshold from rising further.
-void raise_heap_trim_threshold(std::size_t max_fetch_size) {
-  void* volatile block = ::operator new(max_fetch_size);
-  ::operator delete(block);
-}
-
 Result<> boot_first_process(NodeProcess& process) {
   const NodeConfig& config = process.runtime.get_config();
   // Before the boot, so that `node upgrade` does not take a booting node for one that is down.
@@ -80,7 +72,6 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
   config.options.build_id = build.id;
   set_log_level(config.log_level);
   io::raise_descriptor_limit();
-  raise_heap_trim_threshold(config.options.kafka.max_fetch_size);
 
   NodeProcess process{signals, NodeRuntime(source, std::move(config))};
   TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));
