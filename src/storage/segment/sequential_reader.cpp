@@ -1,9 +1,8 @@
 #include "storage/segment/sequential_reader.h"
 
-#include <deque>
-#include <mutex>
-
 #include "base/probe.h"
+#include "storage/files.h"
+#include "storage/segment/object_pool.h"
 
 namespace vrlog::storage {
 namespace {
@@ -14,31 +13,18 @@ constexpr std::size_t round_up_to_block(std::size_t size) {
   return (size + io::kBlockSize - 1) / io::kBlockSize * io::kBlockSize;
 }
 
-// A direct read into a reused huge page causes no page fault, and its device request has one
-// segment. The pool grows to the highest number of concurrent reads. It is thread-safe.
-class HugePagePool {
- public:
-  std::shared_ptr<AlignedBuffer> acquire_page() {
-    const std::lock_guard lock(mutex_);
-    if (free_pages_.empty()) {
-      pages_.push_back(AlignedBuffer::allocate_huge_pages(AlignedBuffer::kHugePageSize));
-      free_pages_.push_back(&pages_.back());
-    }
-    AlignedBuffer* page = free_pages_.back();
-    free_pages_.pop_back();
-    return {page, std::bind_front(&HugePagePool::release_page, this)};
-  }
-
- private:
-  void release_page(AlignedBuffer* page) {
-    const std::lock_guard lock(mutex_);
-    free_pages_.push_back(page);
-  }
-
-  std::mutex mutex_;
-  std::deque<AlignedBuffer> pages_;
-  std::vector<AlignedBuffer*> free_pages_;
-};
+// It avoids aligned heap allocations, whose memory glibc 2.36 rarely reuses.
+std::shared_ptr<std::uint8_t[]> allocate_memory(std::size_t size, bool is_direct) {
+  if (!is_direct) return std::make_shared_for_overwrite<std::uint8_t[]>(size);
+  // A direct read into a reused huge page causes no page fault, and its device request has one
+  // segment. The pool grows to the highest number of concurrent reads.
+  static ObjectPool<AlignedBuffer> pool(SIZE_MAX);
+  const auto allocate_pages = [size] { return AlignedBuffer::allocate_huge_pages(size); };
+  const auto pages = size <= AlignedBuffer::kHugePageSize
+                         ? pool.acquire_object(allocate_pages)
+                         : std::make_shared<AlignedBuffer>(allocate_pages());
+  return {pages, pages->get_bytes().data()};
+}
 
 }  // namespace
 
@@ -62,12 +48,9 @@ Result<SequentialReader> SequentialReader::open_file(io::Disk& disk, const std::
 void SequentialReader::reserve_memory(std::size_t size) {
   if (size <= memory_.size()) return;
   size = round_up_to_block(size);
-  static HugePagePool pool;
-  std::shared_ptr<AlignedBuffer> buffer = method_.is_direct && size <= AlignedBuffer::kHugePageSize
-                                              ? pool.acquire_page()
-                                              : std::make_shared<AlignedBuffer>(size);
-  std::copy_n(memory_.data(), end_, buffer->get_bytes().data());
-  memory_ = buffer->get_bytes();
+  std::shared_ptr<std::uint8_t[]> buffer = allocate_memory(size, method_.is_direct);
+  std::copy_n(memory_.data(), end_, buffer.get());
+  memory_ = {buffer.get(), size};
   buffer_ = std::move(buffer);
 }
 

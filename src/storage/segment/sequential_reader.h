@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/files.h"
+#include "io/disk.h"
 
 namespace vrlog::storage {
 
@@ -37,7 +37,7 @@ class SequentialReader {
 
   std::unique_ptr<io::File> file_;
   ReadMethod method_;
-  std::shared_ptr<AlignedBuffer> buffer_;
+  std::shared_ptr<std::uint8_t[]> buffer_;
   // The bytes of buffer_. They mirror the file from file_position_.
   MutableBytes memory_;
   std::uint64_t file_position_ = 0;
