@@ -70,3 +70,7 @@ Release 1.2.2 fixes both. Each seed took its old path up to the changed decision
   with it the founding incarnation, so only an undetected rollback is left, which the rules for every boot cover. What
   the founder lacks is the entry that opened the epoch, and it now fetches that before it votes. Both exemptions of the
   checker for late founders are gone. None of 3,000 seeds had created a late founder, so a fault now aims at it.
+
+The simulator had let a node with a damaged disk stop for lack of space at any time. It now allows that only during
+boot. With these changes, 1,260,000 seeds passed at `ddf661a`, 980,000 at `4e9c51c` and 1,200,000 at `9d16522`, the
+source of release 1.2.2. So did 360,000 seeds of the protocol simulator at `ddf661a`.
