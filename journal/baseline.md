@@ -42,6 +42,24 @@ default of one shard explains the p99 and about 9% of the rate, by the compariso
 rest was not separated; [paced write-back](segment-writes.md) and a disk roofline that was 14% lower in the
 release's runs are the candidates.
 
+## Release 1.2.2 against the baseline
+
+The same method with `9d16522`. The baseline has three runs. The release has two, because my time limit
+ended the third before it printed anything, and five of the last two rows. Ratios are of the medians.
+
+| Case | Baseline | Release 1.2.2 | Ratio |
+|---|---|---|---|
+| p50 at 7,500 appends/s, ms | 0.97 (0.93 to 1.01) | 0.75 and 0.74 | 0.77 |
+| p99 at that rate, ms | 1.71 (1.66 to 1.78) | 1.25 and 1.26 | 0.73 |
+| CPU for each append, us | 421 (411 to 430) | 228 and 229 | 0.54 |
+| Single records, 1 in flight, thousands/s | 199 (196 to 226) | 216 and 207 | 1.06 |
+| The same, 5 in flight | 698 (572 to 738) | 753 and 745 | 1.07 |
+| The same, open loop with p99 <= 10 ms | 111 (105 to 114) | 113 and 186 | 1.35 |
+| 500 records a request, millions/s | 3.03 (2.59 to 3.33) | 3.42 (3.07 to 3.52) | 1.13 |
+| Their p99, ms | 48 (36 to 49) | 38 (31 to 45) | 0.80 |
+
+[batched-appends.md](batched-appends.md) describes how the regression of release 1.2.1 was removed.
+
 ## Three machines
 
 Three 2-core servers and one generator, 2 ms or more apart; 50,000 appends/s on 24 partitions for 75 s,

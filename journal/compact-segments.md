@@ -41,3 +41,16 @@ far from their create times, which costs them 5 B each.
 The event loop pays for computing each batch's compact size, which the index needs. Replay of
 single-record batches is the real cost: one thread expands and checksums them, and a profile splits that
 time about evenly between the two. Tailing consumers read memory and are unaffected.
+
+## The append cost in a cluster
+
+The case `capacity` at `4e9c51c`, with `vrlog upgrade revert` before the topic's creation for format 2. Three
+alternating runs of 1.5 s, beside builds.
+
+| | Format 2 | Format 3 |
+|---|---|---|
+| Single records, thousands/s | 1,010, 773, 827 | 913, 800, 690 |
+| CPU of all replicas for each append, us | 5.3, 6.4, 6.4 | 5.8, 6.5, 7.4 |
+| Device bytes for each append | 1,070, 1,090, 1,080 | 890, 880, 890 |
+
+Format 3 writes 18% fewer bytes. It took more CPU in each pair, by 0 to 17%, and 1% more in the medians.

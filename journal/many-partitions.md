@@ -49,7 +49,7 @@ In rotation, the head's position decides whose turn it is, so the rate is even a
 can be three quarters of the capacity. Neighbouring record slots finish together, and their states share
 one write of the table. Any checkpoint now postpones the periodic one. In the same commit, small blocks
 may fill three quarters of the write buffer: at one quarter, each append had become a file write.
-These parts were not measured separately.
+These parts were not measured separately. [One scheduler](checkpoint-schedule.md) has since replaced the rotation.
 
 | Beside other work on the disk | Before | After |
 |---|---|---|

@@ -26,6 +26,21 @@ applied to `c0972c7`: the reference set-up, 500 records a request, a closed loop
 | Direct I/O | 2.25 M | 221 | 1,491 | 9,000 |
 | Written once | 3.31 M | 25 | 1,134 | 25,000 |
 
+## Paced write-back and staggering by themselves
+
+Commit `63502d4` can switch each off. Three alternating runs of 5 s at 20,000 appends/s of 1,500 B, with
+builds and tests on the same disk:
+
+| Variant | p99 of each run, ms |
+|---|---|
+| Both | 11.1, 3.9, 5.3 |
+| No write-back before the sync | 7.6, 3.8, 7.0 |
+| All groups take their checkpoints together | 32.3, 5.7, 5.6 |
+
+Staggering was better in each round, by 7 to 66%. Paced write-back has no gain that these runs can show: a
+checkpoint at this rate syncs only about 3 MB. It does not limit large batches either. On an idle guest, one
+run of release 1.2.2 gave 3.47 M appends/s with it and 3.55 M without.
+
 ## Decision
 
 Option 1. Direct I/O was slower. I expected writing once to double the rate, and it stayed within the

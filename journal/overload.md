@@ -1,0 +1,31 @@
+# Throughput in an overload
+
+## Problem
+
+After a second at three times the capacity, release 1.2.1 had cleared its backlog at 73% of the capacity.
+
+## Cause
+
+I first suspected the server, and then an uneven load on the generator's connections; that load is even. The
+timeline showed that the rate was low only while the burst was offered, and that the nodes were half idle then.
+The generator set a timer for each of 1.9 million arrivals a second, although it could only queue them.
+
+A thread whose last 64 appends all met a long backlog now wakes once a millisecond (`711bb60`). Latency still
+counts from the scheduled time. This corrects the measurement; the server did not get faster.
+
+Three alternating runs with the same server and 17 generator threads on 6 CPUs, beside builds:
+
+| Thousands of appends/s | During the burst | In the next second |
+|---|---|---|
+| A timer for each arrival | 500, 332, 332 | 730, 652, 434 |
+| One each millisecond | 640, 506, 600 | 678, 414, 669 |
+
+## What remains
+
+The reference set-up, where the generator has 26 CPUs, now gives 80% and 86%, which is within the earlier range
+of 70 to 88%. It gives 80% and 89% during the burst. That part was not profiled there.
+
+Later in the backlog, the threads are out of balance. Each connection has the same backlog, and the shard serves
+its 64 faster than the frontend its 272. In one run they went from 86% and 68% busy to 69% and 85%. With 104
+connections on the shard, the shard became the limit instead, and the backlog took no less time (one run).
+Moving live connections between the threads was not built.
