@@ -37,3 +37,6 @@ A reading consumer still waits while 1,000 others fill the output budget, until 
 
 Input had a similar gap: a connection is paused only after a read, and a read was 256 KiB. It is now 16 KiB while the
 input budget is exhausted.
+
+Commit `363f846` measured 0.21 s for the reading consumer's longest Fetch. Release 1.2.2 measures 4.5 s, and so did
+`ef7d0d6`, before its changes to reads and sends. The cause of the difference was not isolated.

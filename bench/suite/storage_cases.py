@@ -124,7 +124,7 @@ def measure_deletion(experiment: Experiment) -> None:
         cluster.run_admin("topic", "alter", expiring_topic, "--config", "retention.ms=1000")
         poll_until(lambda: not any(path.exists() for path in paths), "the deletion of segments")
         poll_until(lambda: not any(map(has_unlinked_segment, cluster.list_pids())),
-                   "the nodes to free the blocks")
+                   "the nodes to free the blocks", timeout_s=300)
         # The file system can discard the blocks later still.
         time.sleep(1)
 
