@@ -89,3 +89,29 @@ load average of about 90:
 | 3 s | 10 of 20 | 1,098 ms (two values were not recorded) |
 | 5 s | 3 of 12 | 827 ms |
 | 10 s, librdkafka's `reconnect.backoff.max.ms` | 0 of 16 | 205 ms |
+
+## Clients that start after a restart
+
+Both rules also misdirected clients that had never seen the outage, and librdkafka keeps an answer for five minutes.
+This showed only as a steady p99 of 5 to 14 ms in the benchmark's `systemd=true` column, which restarts its nodes as
+services just before the load.
+
+I suspected the unit's system call filters, its cgroups, the CPU pinning and BBR's pacing. Comparing latencies failed,
+because the host took 2 to 4 cores from the guest. A list of each slow append by producer gave the lead: under systemd,
+one of three equal producers had two to six times as many as the others, on all partitions. `ss` then showed the cause:
+
+| Connections of the four clients | To node 1 | To node 2 | To node 3 |
+|---|---|---|---|
+| Without a restart, 3 runs | 4 | 4 | 4 |
+| After the restart under systemd, 3 runs | 4 | 2 or 3 | 0 or 1 |
+| The same with `5120fce`, 5 runs | 4 | 4 | 4 |
+
+A misdirected client has its requests forwarded, and more partitions share each connection's five requests in flight.
+The commit has two changes, which were not measured separately:
+
+- A node stops counting as exited when its replication connection is back, not 2 s after its last refusal.
+- A client that starts sends several Metadata requests, which can be more than 50 ms apart. On a connection that is newer
+  than the outage, only an interval of 900 ms counts as polling. Exempting such connections altogether would leave a
+  client that connected late backing off for up to 10 s.
+
+A client that did see the outage is still forwarded until its next refresh. The unit is unchanged.

@@ -75,10 +75,53 @@ at this load, which leaves little room when the host is slow.
 A guest with CPU priority then met every target without TLS (p99.9 5.6 to 7.2 ms), so those misses came from the
 machine. `concurrent-roll` had a p99.9 of 8.0 ms there, against 15.5 ms. With TLS, SASL and systemd, however, its
 steady p99 was still 5 to 14 ms. I suspected TLS, but on a second such guest, without systemd, TLS raised the steady
-p99 only from 1.7 to 2.1 ms through librdkafka, and left it at 1.5 ms with the native driver. The next suspect, not
-tested, is the cost of the unit's system call filters on a busy shard thread.
+p99 only from 1.7 to 2.1 ms through librdkafka, and left it at 1.5 ms with the native driver. The cause was
+[the restart before the load](metadata-after-leader-exit.md#clients-that-start-after-a-restart), not systemd.
 
 systemd was a user instance of release 252, run by root, with the sandbox of the packaged unit.
+
+## Competing for two cores
+
+With TLS, a roll of release 1.2.1 had a p99.9 of 8.5 to 17.4 ms. I merged the time of each slow append with the node logs
+and a scheduler trace. The handovers gave 6 to 8.5 ms. The slowest appends, up to 14 ms, came while the successor
+connected to its peers: the predecessor's shard still served the clients, was 75% busy, and waited 1 to 5 ms at a time
+behind handshake threads and the successor's loops. The predecessor's exit also held a core for 3 ms or more. The
+preflight, which I had suspected, rarely showed.
+
+Each value below is one traced roll with TLS, while the host withheld at most 0.22 cores. Waits are the sum of the shards'
+waits above 1 ms behind a handshake thread.
+
+| Design | Waits, ms | p99.9, ms |
+|---|---|---|
+| Default scheduling | 24, 37, 42 | 6.3, 10.9, 9.3 |
+| Time slices of 0.3 ms for loops and 0.1 ms for durable writes | 21 | 7.9 |
+| And handshakes under `SCHED_BATCH` | 21 | 6.8 |
+| And handshakes at nice 5 (`4f240eb`) | 14, 20 | 5.9, 5.5 |
+| The same, but a 20 ms slice for handshakes instead of a short one for loops | 12 | 6.7 |
+| Only handshakes under `SCHED_IDLE` | At most 2 | 9.2 |
+| All clients on the frontend | 46 | 9.5 |
+
+`SCHED_IDLE` would let a saturated node starve its handshakes. For the same reason, a backlog of more than 16 steps goes
+to threads of normal priority. A permanently short slice for loops lowered a closed loop from 765,000 to 606,000
+appends/s in the only pair of runs on a quiet guest, and raised it on a busy one. The final design (`f5a64b5`) is
+therefore the fifth row, with the short slice only for the predecessor during an upgrade.
+
+Three alternating runs on the otherwise idle ordinary guest gave the following. The builds also differ in unrelated
+changes, and the ranges overlap, so the gain is likely but not proven.
+
+| Build | p99 over the steady p99 | p99.9, ms | Longest stall, ms |
+|---|---|---|---|
+| 1.2.1 | 1.86 (1.59 to 1.91) | 7.9 (6.5 to 7.9) | 11.1 (9.1 to 12.5) |
+| Exit without destructors (`a247227`) | 2.00 (1.71 to 2.12) | 7.5 (5.9 to 9.6) | 12.7 (9.2 to 16.9) |
+| 1.2.2 | 1.76 (1.71 to 1.76) | 6.1 (5.2 to 7.7) | 7.4 (7.2 to 11.4) |
+
+The quicker exit removed most waits behind the predecessor's main thread from the traces, but gains nothing visible here.
+1.2.1 met the targets in this set, so its earlier miss depended on the guest too. About 20 further runs during this work
+shared the disk with builds or lost up to 4 cores to the host. Their p99.9 was 8 to 160 ms whatever the design.
+
+A handshake takes 8.9 ms of CPU on both sides together, because this machine's OpenSSL configuration prefers P-384. With
+X25519 it takes 3.1 ms, but vrlog leaves that choice to the system's policy. Building the certificate chain once, without
+its root (`9addfc5`, removed by the next commit), saved only 0.4 ms.
 
 ## Other choices
 
