@@ -22,8 +22,9 @@ Three alternating runs with the same server and 17 generator threads on 6 CPUs, 
 
 ## What remains
 
-The reference set-up, where the generator has 26 CPUs, now gives 80% and 86%, which is within the earlier range
-of 70 to 88%. It gives 80% and 89% during the burst. That part was not profiled there.
+The reference set-up, where the generator has 26 CPUs, now gives a median of 80% (69 to 86) in five runs on two
+guests. The earlier range was 70 to 88%, so the change has no proven gain there. The rate during the burst is
+also 80% (72 to 89), and was not profiled on that set-up.
 
 Later in the backlog, the threads are out of balance. Each connection has the same backlog, and the shard serves
 its 64 faster than the frontend its 272. In one run they went from 86% and 68% busy to 69% and 85%. With 104
