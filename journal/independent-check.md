@@ -84,7 +84,7 @@ of its compact records converts and runs 1.0.0.
 
 ## Defects that soaks of mixed releases found
 
-The first two are fixed in 1.2.1. The third is not.
+The first two are fixed in 1.2.1, and the others in 1.2.2.
 
 **11. `cluster verify` reported different records that were equal.** Each member checksums whole reads until it
 has passed 16 MiB. A read that stopped at damage moved one member's end offset, and the comparison took that for a
@@ -100,8 +100,32 @@ covers nodes, which needs no new field. It also keeps a delayed release from end
 **13. Scattered damage is repaired at two ranges a second.** It ended the soak of 1.2.1 after 55 minutes. Every boot and
 change of layout starts a segment, and all of one node's segments were truncated. Reads find those ranges one at a time.
 `RecordRepair` waits 500 ms whenever it knows of no damage, and a range that is found meanwhile does not wake it. The log
-shows one successful repair every 500 ms for each group, until `cluster verify` gave up after 10 s. The fix is to resume an
-idle repair in `run_periodic_tasks`. It has not been made, and the soak has not been repeated.
+shows one successful repair every 500 ms for each group, until `cluster verify` gave up after 10 s. A read that finds
+damage now starts the repair. Older releases stay slow, so the verifier also retries with a single read, and takes each
+repaired range as progress.
+
+| Damaged node | Verifying node | `cluster verify` with 60 truncated segments |
+|---|---|---|
+| 1.2.1 | 1.2.1 | Fails after 10 s |
+| 1.2.1 | Fixed | 22.4 s |
+| Fixed | 1.2.1 | 3.7 s |
+| Fixed | Fixed | 1.6 s |
+
+**14. A truncated WAL was only partly rewritten.** Boot scans to one window past the head, and rewrote only what it had
+scanned. The node then reported itself healthy, although the ring lacked blocks for up to a lap. In one soak, a write into
+that part met a full disk and stopped the node. In another, the node lost power with its head inside that part, which boot
+took for undecidable writes. A second node had just lost its replicas, so three partitions stopped for good.
+
+Nothing had shown it, for three reasons. The unit test truncated the file to 0 bytes, which makes boot scan all of it. The
+simulator accepted any exit for lack of space on its damaged node. And a busy shard fills the gap within seconds. Our first
+reproduction also failed, because the node freed its reserve file before the head reached the gap. A boot that finds
+any damage or hole now scans the whole ring. Damage that lies only far ahead of the head is a documented limit.
+
+**15. Memory kept growing after the change to direct reads.** No release had it. The medians by quarter of a 16-minute
+soak were 42, 58, 83 and 91 MB. The new huge pages were the obvious suspect, but held only 14 MB. The malloc arenas had
+grown from mostly 3.5 MB each to as much as 20. Every buffered read made a 4 KiB-aligned allocation, whose memory
+glibc 2.36 rarely reuses. That cause was inferred, not isolated: one commit removed those allocations and pooled the output
+buffers. A higher trim threshold was reverted with it.
 
 ## Tests that were changed after a failure
 
@@ -129,7 +153,13 @@ idle repair in `run_periodic_tasks`. It has not been made, and the soak has not 
 | The simulator takes no fetched entry of a later view for a promise, and forgets a disk's deletions when it is restored | Right in both cases. |
 | It lets a late founder on an intact disk count as restored | Slightly wider than needed: it exempts any replica that is first written in a later epoch. |
 | It counts a view as durable only once it is written or a boot has synced it | Right: a power loss during that boot can still undo the write. |
-| It exempts a view that no other member of a restored replica's epoch had stored | Weaker: such a view can have started, in a later epoch. The change was withdrawn, except for views that only learners hold. One seed still fails, and is a documented limit of promise 3. |
+| It exempts a view that no other member of a restored replica's epoch had stored | Weaker: such a view can have started, in a later epoch. The change was withdrawn, except for views that only learners hold. One seed failed until 1.2.2 fixed the product. |
+| It no longer exempts late founders, and accepts an exit for lack of space only in a boot after damage | Stricter. Its new fault draws a random number, so most regression seeds take other paths; unit tests hold the two latest cases. |
+| The soak restarts an older release that exits by defect 14 | More lenient, and withdrawn: the next failure showed that the defect also stops partitions. |
+| After it truncates an older release's WAL, the soak boots that node once on the current build | Every check and random draw is unchanged, and the product's author read it. It avoids a defect that those releases keep, so they are no longer tested on a truncated WAL. |
+| The test of a restored primary boots a restored disk instead of calling `mark_restored` | As strict: no product code called that function. |
+| A polling client's new connection waits 900 ms between Metadata requests, and the test expects no redirection after 10 s | Follows the product's new rule. An older connection keeps 200 ms, and a new test asserts the other side. |
+| The TLS key update test first runs 200 iterations | As strict: its output is now encrypted in slices, and the assertions are unchanged. |
 
 ## Soak runs
 
@@ -173,4 +203,44 @@ that changes to a random format in every round, and deletes the compact records 
 | 31 and the walk of 24, after both fixes | 18 each | 148 | 1,438,491 | Passed |
 | 51 and 52 | 9 and 8 | 90 | 688,072 | Passed |
 
-`docs/guarantees.md` has the runs of release 1.2.1.
+### Release 1.2.1
+
+Seed 1 failed after 55 minutes, 276 rounds and 2,192,776 acknowledged records, on defect 13. Separate machines passed
+22 minutes with 938,333 records.
+
+### Toward release 1.2.2
+
+These ran in parallel, on a virtual machine of 4 cores
+each, and met defect 14 twice in their first 15 minutes. *Mixed* is 1.0.0 to 1.2.1 with the commit's build, and *current* is two
+copies of that build. From 022ab5d on, defect 14 is fixed and older releases get no truncated WAL. Rounds and records are totals.
+
+| Commit | Seeds | Releases | Minutes | Rounds | Acknowledged | Result |
+|---|---|---|---|---|---|---|
+| ef7d0d6 | 101 to 107 | Mixed | 5 each | 188 | 1,490,240 | Passed |
+| a980aa8 | 1 | Mixed, without 1.2.1 | 55 | 268 | 2,197,035 | Passed |
+| a980aa8 | 1 | Mixed | 7 | 36 | | Defect 14: a node exited |
+| a980aa8 | 64 | Mixed | 13 | 61 | | Defect 14: three partitions stopped |
+| a980aa8 | 61 | Mixed | 55 | 266 | 2,257,153 | Passed |
+| a980aa8 | 62 and 63 | Mixed | 40 each | 385 | 3,317,748 | Passed |
+| a980aa8 | 65 | Mixed | 20 | 106 | 797,161 | Passed |
+| a88a735 | 66 | Mixed | 45 | 234 | 1,829,420 | Passed |
+| 022ab5d | 1, and 69 to 74 | Mixed | 36 each | 1,241 | 9,950,773 | Passed |
+| 022ab5d | 64 | Mixed | 20 | 101 | 817,795 | Passed |
+| 022ab5d | 75 to 77 | Current | 36 each | 817 | 4,390,936 | Passed |
+| 78e674b | 78 | Mixed | 31 | 150 | 1,256,743 | Passed |
+| 4e9c51c | 92 and 94 | Mixed | 23 each | 241 | 1,910,395 | Passed |
+| 4e9c51c | 93 | Current | 23 | 175 | 936,995 | Passed |
+| fbd040c | 84 | Current | 13 | 89 | 486,508 | Passed |
+| fbd040c | 85 | Mixed | 13 | 61 | 556,016 | Passed |
+| fbd040c | 86 | Current | 16 | 103 | 655,945 | Passed |
+| fbd040c | 95 and 97 | Mixed | 16 each | 169 | 1,246,455 | Passed |
+| fbd040c | 96 | Current | 16 | 115 | | Defect 15. The history has no violation. |
+| f5a64b5 | 95; 96 | Mixed; current | 9 each | 111 | | Stopped after the fix of defect 15, at 74 and 75 MB |
+
+Separate machines passed 8 minutes on a88a735, with 358,900 records. After 55 minutes, the final read and the checks take one
+minute and about 3 GB.
+
+Memory rose by a few MB in each quarter of most runs, also before defect 15. We have
+not found out why. The growing permanent topic and the arenas of threads that start late are candidates.
+
+`docs/guarantees.md` has all runs of the release itself (9d16522).
