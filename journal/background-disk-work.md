@@ -36,7 +36,8 @@ over minutes. Three threads truncated their own files beside the load, two runs 
 Small steps do help once the rate is low. Release 1.2.2 frees 256 KiB at a time, at the rate that clears
 the backlog in two minutes. The cost is that much withheld space. Reusing segment files was not built: it
 does nothing for a deletion that no appends follow, and it would keep expired records on the disk.
-The first three runs of `deletion` afterwards gave no figure, because the case waited only 120 s.
+The first three runs of `deletion` afterwards gave no figure, because the case waited only 120 s. The next three
+gave 1.01, 0.88 and 0.91 times the undisturbed p99, which was itself 1.9 to 4.7 ms on a loaded host.
 
 ## Replay in release 1.2.1
 
