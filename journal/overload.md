@@ -24,7 +24,21 @@ Three alternating runs with the same server and 17 generator threads on 6 CPUs, 
 
 The reference set-up, where the generator has 26 CPUs, now gives a median of 80% (69 to 86) in five runs on two
 guests. The earlier range was 70 to 88%, so the change has no proven gain there. The rate during the burst is
-also 80% (72 to 89), and was not profiled on that set-up.
+also 80% (72 to 89).
+
+Three runs of release 1.2.2 put the burst between two closed loops on one cluster:
+
+| | Closed loop | Burst | Closed loop again |
+|---|---|---|---|
+| Thousands of appends/s | 641, 586, 634 | 462, 500, 456 | 564, 640, 662 |
+| TCP segments for each append | 0.43 | 0.43 to 0.44 | 0.42 to 0.43 |
+| Busy cores of the nodes' six | 5.5, 5.4, 5.2 | 5.3, 5.0, 4.8 | 5.4, 5.5, 5.3 |
+| Their CPU for each append, us | 8.5, 9.2, 8.2 | 11.4, 9.9, 10.6 | 9.5, 8.5, 8.0 |
+| Cores that the host withheld | 0.4, 0.9, 2.0 | 0.4, 2.2, 3.1 | 0.4, 0.3, 1.5 |
+
+That rules out two guesses: requests share socket calls as well as before, and a new cluster does not overstate the
+capacity. The nodes are short of CPU, most of all in the first 200 ms, which reach about 60% of the capacity. We have no
+profile of where the extra time goes.
 
 Later in the backlog, the threads are out of balance. Each connection has the same backlog, and the shard serves
 its 64 faster than the frontend its 272. In one run they went from 86% and 68% busy to 69% and 85%. With 104

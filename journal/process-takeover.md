@@ -130,3 +130,9 @@ its root (`9addfc5`, removed by the next commit), saved only 0.4 ms.
   takeover, which clients do not see if the successor failed before it took their sockets.
 - The upgrade socket is abstract. A socket file would change the data directory, hinder copying it, and
   limit its path to 108 bytes.
+
+## Stock clients in 1.2.1 and 1.2.2
+
+The p99 ratios of `client-roll` rose from at most 1.6 to above 2 between the figures of the two releases. Three
+alternating runs on one guest show no regression: 1.2.1 had medians of 2.09 (kafka-python) and 2.13 (kafkajs), and 1.2.2
+had 1.93 and 1.82.
