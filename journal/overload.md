@@ -37,8 +37,13 @@ Three runs of release 1.2.2 put the burst between two closed loops on one cluste
 | Cores that the host withheld | 0.4, 0.9, 2.0 | 0.4, 2.2, 3.1 | 0.4, 0.3, 1.5 |
 
 That rules out two guesses: requests share socket calls as well as before, and a new cluster does not overstate the
-capacity. The nodes are short of CPU, most of all in the first 200 ms, which reach about 60% of the capacity. We have no
-profile of where the extra time goes.
+capacity. The nodes are short of CPU, most of all in the first 200 ms, which reach about 60% of the capacity.
+
+We then profiled one run, in which the host withheld less than 0.2 cores. Its burst lost nothing: 659,000 appends/s
+against 658,000, with the same profile (41% sends, 38% user code, 5% receives, no page faults). In that run, overload
+added no work to the server, so contention on the host is the likely cause of the extra CPU time in the others.
+Three more runs of the whole case,
+with 0.8 cores withheld, gave 83 to 88% during the burst and 76 to 88% over the backlog.
 
 Later in the backlog, the threads are out of balance. Each connection has the same backlog, and the shard serves
 its 64 faster than the frontend its 272. In one run they went from 86% and 68% busy to 69% and 85%. With 104
