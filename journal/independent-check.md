@@ -240,7 +240,17 @@ copies of that build. From 022ab5d on, defect 14 is fixed and older releases get
 Separate machines passed 8 minutes on a88a735, with 358,900 records. After 55 minutes, the final read and the checks take one
 minute and about 3 GB.
 
-Memory rose by a few MB in each quarter of most runs, also before defect 15. We have
-not found out why. The growing permanent topic and the arenas of threads that start late are candidates.
+Memory rose by a few MB in each quarter of most runs, also before defect 15. Four mixed soaks of release 1.2.2 therefore
+sampled `mallinfo2` in the measured node for 26 minutes. All passed. These are the medians of the second and the last sixth.
+
+| Seed | Allocated, MB | Free in glibc's arenas, MB | Anonymous memory, MB |
+|---|---|---|---|
+| 201 | 9.0, 10.3 | 23.2, 27.6 | 45.4, 53.1 |
+| 1 | 9.3, 11.7 | 22.2, 27.2 | 42.2, 52.9 |
+| 95 | 8.9, 11.7 | 20.9, 26.2 | 42.5, 52.2 |
+| 201 with `MALLOC_ARENA_MAX=1` | 9.4, 11.3 | 3.7, 6.0 | 27.2, 32.8 |
+
+The arenas hold 20 MB and about half of the growth. Allocated memory also rises in every run, by about 0.1 MB a minute.
+We have not found out whether that is a leak, or bounded state such as the caches of the growing permanent topic.
 
 `docs/guarantees.md` has all runs of the release itself (9d16522).
