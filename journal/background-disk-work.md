@@ -130,3 +130,10 @@ To separate the device from the nodes, fio replaced the replay and the rebuild, 
 | Nothing | 1.8, 3.3, 1.2 |
 | Direct reads of 128 KiB at 220 MB/s | 2.5, 2.4, 1.2 |
 | Those at 240 MB/s, and direct writes of 256 KiB at 240 MB/s | 37.9, 3.7, 1.5 |
+
+## Free space during a state transfer
+
+A full-disk test failed with 148 KiB free on a backup. A shard polled its free space once a second and whenever the WAL
+advanced, and a state transfer bypasses the WAL. Each imported chunk now starts a poll. In the new test, the old code
+leaves 4 KiB and the new code more than 1 MiB. No other design was tried. Polling from the segment writes themselves
+would also cover repairs, which still rely on the timer.
