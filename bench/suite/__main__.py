@@ -10,12 +10,12 @@ import signal
 import sys
 from pathlib import Path
 
-from suite.cases import CASES
 from suite.cluster import System, VrlogCluster
 from suite.experiment import Experiment
 from suite.nats_cluster import list_nats_systems
 from suite.plot import draw_curves
 from suite.processes import BenchmarkError
+from suite.registry import CASES
 from suite.results import Results
 from suite.roofline import Roofline, measure_roofline
 

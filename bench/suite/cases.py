@@ -1,30 +1,16 @@
-"""The cases. Their docstrings appear in --help."""
+"""The latency, throughput and resource use of a cluster under an append load."""
 
 import math
 import statistics
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 
 from suite.cluster import NODE_IDS, TOPIC, Cluster
-from suite.command_cases import measure_commands
-from suite.connections import measure_connections, measure_stalled_consumers
-from suite.disruption_cases import (measure_backup_loss, measure_concurrent_roll, measure_pause,
-                                    measure_rack_loss, measure_rebalance, measure_roll,
-                                    measure_sigkill, measure_sigterm)
 from suite.experiment import (FLEET_LOAD, LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT,
                               Experiment, Measurement)
-from suite.lookup_cases import measure_metadata, measure_seek
 from suite.processes import measure_seconds
 from suite.results import Target
-from suite.release_cases import measure_format_changes
-from suite.stock_clients import measure_client_roll
-from suite.storage_cases import (measure_boot, measure_catch_up, measure_deletion,
-                                 measure_read_bandwidth, measure_segments, measure_slow_disk,
-                                 record_disturbance)
-from suite.view_cases import (measure_new_view, measure_silent_failures, measure_slot,
-                              measure_stability)
+from suite.storage_cases import record_disturbance
 
 RECORD_SIZE = 100
 # A Kafka batch of one such record.
@@ -269,58 +255,3 @@ def measure_partition_counts(experiment: Experiment) -> None:
             cluster.wipe_node(NODE_IDS[-1])
             experiment.record_value(f"{count:,}: rebuild, s",
                                     measure_seconds(partial(cluster.rebuild_node, NODE_IDS[-1])))
-
-
-@dataclass(frozen=True)
-class Case:
-    function: Callable[[Experiment], None]
-    includes_peers: bool = False
-
-    @property
-    def description(self) -> str:
-        return self.function.__doc__ or ""
-
-
-# The cases that include peers are the default.
-CASES = {
-    "latency": Case(measure_latency, includes_peers=True),
-    "single": Case(measure_single_records, includes_peers=True),
-    "batched": Case(measure_batches, includes_peers=True),
-    "capacity": Case(measure_capacity),
-    "one-partition": Case(measure_one_partition),
-    "shards": Case(measure_shards),
-    "replay": Case(measure_replay),
-    "rebuild": Case(measure_rebuild),
-    "burst": Case(measure_burst),
-    "overload": Case(measure_overload),
-    "memory": Case(measure_memory),
-    "idle": Case(measure_idle_cpu),
-    "connections": Case(measure_connections),
-    "stalled": Case(measure_stalled_consumers),
-    "space": Case(measure_disk_space),
-    "sizes": Case(measure_record_sizes),
-    "partitions": Case(measure_partition_counts),
-    "roll": Case(measure_roll),
-    "concurrent-roll": Case(measure_concurrent_roll),
-    "format-change": Case(measure_format_changes),
-    "sigterm": Case(measure_sigterm),
-    "sigkill": Case(measure_sigkill),
-    "pause": Case(measure_pause),
-    "client-roll": Case(measure_client_roll),
-    "slot": Case(measure_slot),
-    "rebalance": Case(measure_rebalance),
-    "backup-loss": Case(measure_backup_loss),
-    "rack-loss": Case(measure_rack_loss),
-    "new-view": Case(measure_new_view),
-    "silent-failure": Case(measure_silent_failures),
-    "stability": Case(measure_stability),
-    "slow-disk": Case(measure_slow_disk),
-    "boot": Case(measure_boot),
-    "segments": Case(measure_segments),
-    "seek": Case(measure_seek),
-    "read-bandwidth": Case(measure_read_bandwidth),
-    "deletion": Case(measure_deletion),
-    "catch-up": Case(measure_catch_up),
-    "metadata": Case(measure_metadata),
-    "commands": Case(measure_commands),
-}

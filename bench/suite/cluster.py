@@ -2,7 +2,6 @@
 
 import json
 import os
-import secrets
 import shlex
 import shutil
 from abc import ABC, abstractmethod
@@ -13,14 +12,12 @@ from typing import Any
 
 from suite.processes import (capture_output, pin_command, poll_until, read_cpu_seconds,
                              read_peak_resident_mib)
+from suite.security import SecurityFiles
 from suite.systemd import start_service
 
 NODE_IDS = (1, 2, 3)
 CONTROL_GROUP = "0-0"
 TOPIC = "bench"
-USER = "bench"
-CA_FILE = "tls/ca.crt"
-PASSWORD_FILE = "password"
 
 
 @dataclass(frozen=True)
@@ -115,14 +112,12 @@ class VrlogCluster(Cluster):
     def get_client_flags(self) -> dict[str, object]:
         flags = super().get_client_flags()
         if self.is_secure:
-            flags.update(tls_ca_file=self.directory / CA_FILE, user=USER,
-                         password_file=self.directory / PASSWORD_FILE)
+            flags.update(SecurityFiles(self.directory).get_client_flags())
         return flags
 
     def run_admin(self, *arguments: object) -> str:
         if self.is_secure:
-            arguments += ("--tls-ca-file", self.directory / CA_FILE,
-                          "--tls-certificate-file", self.directory / "tls/admin.crt")
+            arguments += SecurityFiles(self.directory).get_admin_options()
         return capture_output(*pin_command(self.generator_cpus, self.system.binary, *arguments,
                                            "--admin", self.get_addresses(2)))
 
@@ -137,9 +132,7 @@ class VrlogCluster(Cluster):
                      *("--secure" if key == "secure" and self.is_secure else f"--set={key}={value}"
                        for key, value in settings.items()))
         if self.is_secure:
-            (self.directory / PASSWORD_FILE).write_text(secrets.token_hex())
-            self.run_admin("user", "set", USER, "--password-file", self.directory / PASSWORD_FILE)
-            self.run_admin("user", "grant", USER, "read", "write", "--prefix", TOPIC)
+            SecurityFiles(self.directory).create_user(self.run_admin, [TOPIC])
         if uses_systemd:
             self.restart_under_systemd()
         for node_id, pid in zip(self.node_ids, self.list_pids()):

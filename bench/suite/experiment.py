@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from suite.cluster import NODE_IDS, TOPIC, Cluster, System, VrlogCluster
-from suite.processes import BenchmarkError, measure_seconds, pin_command
+from suite.processes import BenchmarkError, format_flags, measure_seconds, pin_command
 from suite.results import Results, Target
 from suite.roofline import Roofline
 
@@ -88,7 +88,7 @@ class Experiment:
         suffix = "-rdkafka" if flags["driver"] == "rdkafka" else ""
         return pin_command(
             cluster.generator_cpus, f"{self.bench_binary}{suffix}", subcommand, "--json", "--quiet",
-            *(f"--{name.replace('_', '-')}={value}" for name, value in flags.items()))
+            *format_flags(flags))
 
     def store_data(self, cluster: Cluster, megabytes_per_second: float, topic: str = TOPIC) -> int:
         """Appends for the duration of a measurement, and returns the size of the values."""

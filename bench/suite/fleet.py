@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import json
 import os
-import secrets
 import signal
 import statistics
 import subprocess
@@ -16,10 +15,10 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from suite.cluster import CA_FILE, PASSWORD_FILE, USER
 from suite.metadata_clients import Credentials, MetadataClient, run_client_burst
-from suite.processes import (BenchmarkError, capture_output, measure_seconds, poll_until,
-                             read_cpu_seconds, read_peak_resident_mib)
+from suite.processes import (BenchmarkError, capture_output, format_flags, measure_seconds,
+                             poll_until, read_cpu_seconds, read_peak_resident_mib)
+from suite.security import USER, SecurityFiles
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 REPLICA_COUNTS = {"three": 3, "five": 5}
@@ -47,7 +46,7 @@ class Fleet:
         self.directory = directory
         self.node_ids = range(1, arguments.nodes + 1)
         self.credentials: Credentials | None = None
-        self.admin_options: list[str] = []
+        self.admin_options: tuple[str, ...] = ()
         self.client_options: list[str] = []
 
     def get_address(self, node_id: int, port_offset: int = 0) -> tuple[str, int]:
@@ -58,16 +57,11 @@ class Fleet:
         return "{}:{}".format(*self.get_address(self.node_ids[-1], port_offset))
 
     def create_user(self) -> None:
-        ca_file, password_file = self.directory / CA_FILE, self.directory / PASSWORD_FILE
-        password_file.write_text(secrets.token_hex())
-        self.credentials = Credentials(ca_file, USER, password_file.read_bytes())
-        self.admin_options = [f"--tls-ca-file={ca_file}",
-                              f"--tls-certificate-file={ca_file.with_name('admin.crt')}"]
-        self.client_options = [f"--tls-ca-file={ca_file}", f"--user={USER}",
-                               f"--password-file={password_file}"]
-        self.query_admin("user", "set", USER, "--password-file", password_file)
-        for topic in (*REPLICA_COUNTS, "probe"):
-            self.query_admin("user", "grant", USER, "read", "write", "--prefix", topic)
+        files = SecurityFiles(self.directory)
+        self.admin_options = files.get_admin_options()
+        self.client_options = format_flags(files.get_client_flags())
+        files.create_user(self.query_admin, [*REPLICA_COUNTS, "probe"])
+        self.credentials = Credentials(files.ca_file, USER, files.password_file.read_bytes())
 
     def get_pid(self, node_id: int) -> int:
         return int((self.directory / f"node-{node_id}" / "pid").read_text())

@@ -16,6 +16,10 @@ class BenchmarkError(Exception):
     """A measurement has no valid result."""
 
 
+def format_flags(flags: dict[str, object]) -> list[str]:
+    return [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
+
+
 def pin_command(cpus: Sequence[int], *arguments: object) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, arguments)]
 

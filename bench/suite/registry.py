@@ -1,0 +1,63 @@
+"""The cases by name. Their docstrings appear in --help."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from suite import (cases, command_cases, connections, disruption_cases, lookup_cases,
+                   release_cases, stock_clients, storage_cases, view_cases)
+from suite.experiment import Experiment
+
+
+@dataclass(frozen=True)
+class Case:
+    function: Callable[[Experiment], None]
+    includes_peers: bool = False
+
+    @property
+    def description(self) -> str:
+        return self.function.__doc__ or ""
+
+
+# The cases that include peers are the default.
+CASES = {
+    "latency": Case(cases.measure_latency, includes_peers=True),
+    "single": Case(cases.measure_single_records, includes_peers=True),
+    "batched": Case(cases.measure_batches, includes_peers=True),
+    "capacity": Case(cases.measure_capacity),
+    "one-partition": Case(cases.measure_one_partition),
+    "shards": Case(cases.measure_shards),
+    "replay": Case(cases.measure_replay),
+    "rebuild": Case(cases.measure_rebuild),
+    "burst": Case(cases.measure_burst),
+    "overload": Case(cases.measure_overload),
+    "memory": Case(cases.measure_memory),
+    "idle": Case(cases.measure_idle_cpu),
+    "connections": Case(connections.measure_connections),
+    "stalled": Case(connections.measure_stalled_consumers),
+    "space": Case(cases.measure_disk_space),
+    "sizes": Case(cases.measure_record_sizes),
+    "partitions": Case(cases.measure_partition_counts),
+    "roll": Case(disruption_cases.measure_roll),
+    "concurrent-roll": Case(disruption_cases.measure_concurrent_roll),
+    "format-change": Case(release_cases.measure_format_changes),
+    "sigterm": Case(disruption_cases.measure_sigterm),
+    "sigkill": Case(disruption_cases.measure_sigkill),
+    "pause": Case(disruption_cases.measure_pause),
+    "client-roll": Case(stock_clients.measure_client_roll),
+    "slot": Case(view_cases.measure_slot),
+    "rebalance": Case(disruption_cases.measure_rebalance),
+    "backup-loss": Case(disruption_cases.measure_backup_loss),
+    "rack-loss": Case(disruption_cases.measure_rack_loss),
+    "new-view": Case(view_cases.measure_new_view),
+    "silent-failure": Case(view_cases.measure_silent_failures),
+    "stability": Case(view_cases.measure_stability),
+    "slow-disk": Case(storage_cases.measure_slow_disk),
+    "boot": Case(storage_cases.measure_boot),
+    "segments": Case(storage_cases.measure_segments),
+    "seek": Case(lookup_cases.measure_seek),
+    "read-bandwidth": Case(storage_cases.measure_read_bandwidth),
+    "deletion": Case(storage_cases.measure_deletion),
+    "catch-up": Case(storage_cases.measure_catch_up),
+    "metadata": Case(lookup_cases.measure_metadata),
+    "commands": Case(command_cases.measure_commands),
+}
