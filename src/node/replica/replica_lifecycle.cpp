@@ -82,27 +82,27 @@ void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> 
   }
 }
 
+void ReplicaSet::create_assigned_replica(GroupId group, const control::Assignment& assignment) {
+  const format::Member founder{context_.options.node_id,
+                               format::derive_founding_incarnation(dependencies_.disk_id, group)};
+  const format::Membership& membership = assignment.membership;
+  // A late founder missed the founding, or its disk was rolled back. It starts as after a boot.
+  const bool is_late = membership.epoch != MembershipEpoch{};
+  if (!membership.contains(founder) || (is_late && membership.members.size() == 1))
+    return create_learner(group);
+  if (is_late) hit_probe<"node.late_founder_created">();
+  const FormatVersion version = is_late ? metadata_->find_topic(group.topic)->format_version
+                                        : assignment.founding_format_version;
+  create_replica(vsr::make_founder_state(group, founder, membership, version));
+}
+
 void ReplicaSet::reconcile_replica(GroupId group) {
   if (is_closing_) return;
   const NodeId node_id = context_.options.node_id;
   const control::Assignment* assignment = metadata_->find_assignment(group);
   const auto found = slots_.find(group);
   if (found == slots_.end()) {
-    if (assignment == nullptr) return;
-    const format::Member founder{node_id,
-                                 format::derive_founding_incarnation(dependencies_.disk_id, group)};
-    const format::Membership& membership = assignment->membership;
-    if (membership.epoch == MembershipEpoch{} && membership.contains(founder)) {
-      create_replica(
-          vsr::make_founder_state(group, founder, membership, assignment->founding_format_version));
-    } else if (membership.contains(founder) && membership.members.size() > 1) {
-      // The member missed the founding, or its disk was rolled back. It starts as after a boot.
-      hit_probe<"node.late_founder_created">();
-      create_replica(vsr::make_founder_state(group, founder, membership,
-                                             metadata_->find_topic(group.topic)->format_version));
-    } else {
-      create_learner(group);
-    }
+    if (assignment != nullptr) create_assigned_replica(group, *assignment);
     return;
   }
 

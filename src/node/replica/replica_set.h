@@ -142,6 +142,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
                         const std::optional<storage::VersionedContent>& checkpoint);
   void start_replica(Slot& slot);
   void reconcile_replica(GroupId group);
+  void create_assigned_replica(GroupId group, const control::Assignment& assignment);
   void observe_departed_group(const vsr::Heartbeat& heartbeat);
   void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
