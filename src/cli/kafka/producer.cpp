@@ -22,8 +22,7 @@ Result<> Producer::append_records(const PartitionRecords& records,
                                                .producer_epoch = identity_.producer_epoch,
                                                .base_sequence = sequence});
     batches.push_back({index, batch});
-    sequence =
-        partition::advance_sequence(sequence, static_cast<std::int32_t>(batch_records.size()));
+    sequence = partition::advance_sequence(sequence, std::ssize(batch_records));
   }
   return client_.run_with_retries([&] {
     return client_.call_leaders<protocol::ProduceRequest>(topic_, batches, [](const auto&) {});
