@@ -229,8 +229,6 @@ void ConnectionManager::refuse_peer(Connection& connection, const PeerIdentity& 
                   fmt::format("{}", peer.advertised_address), reason.message);
   log_repeatable_warning(
       fmt::format("event=peer_refused peer={} reason={:?}", peer.node_id, reason.message));
-  loop_.defer_task(
-      lifetime_.guard_callback([this, peer, reason] { host_.handle_refusal(peer, reason); }));
   close_connection(connection, CloseCause::kLocalDecision, reason);
 }
 

@@ -31,14 +31,6 @@ bool ConnectionManager::is_connected(NodeId node, Lane lane) const {
   return found != links_.end() && found->second.is_established();
 }
 
-std::size_t ConnectionManager::get_queued_size(NodeId node, Lane lane) const {
-  const auto found = links_.find({node, lane});
-  if (found == links_.end()) return 0;
-  const Link& link = found->second;
-  return link.is_established() ? link.connection->stream->get_queued_output_size()
-                               : link.pending_size;
-}
-
 ConnectionManager::Link& ConnectionManager::get_link(NodeId node, Lane lane) {
   Link& link = links_[{node, lane}];
   if (!link.attempt_timer) {

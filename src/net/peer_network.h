@@ -45,9 +45,6 @@ class PeerHost {
   virtual void handle_disconnected(const Disconnection& disconnection) = 0;
   // A kRequest connection that a peer opened has ended; send_reply to it does nothing.
   virtual void handle_requester_closed(ConnectionId /*connection*/) {}
-  // The handshake failed with kUnsupportedVersion (range or fingerprint) or kRefused (cluster ID
-  // or certificate). It is already logged.
-  virtual void handle_refusal(const PeerIdentity& /*peer*/, const Error& /*reason*/) {}
 };
 
 struct PeerStatistics {
@@ -92,8 +89,6 @@ class PeerNetwork {
   virtual void send_reply(ConnectionId connection, Buffer frames) = 0;
 
   virtual bool is_connected(NodeId node, Lane lane) const = 0;
-  // The bytes that the kernel has not accepted yet, for back-pressure.
-  virtual std::size_t get_queued_size(NodeId node, Lane lane) const = 0;
 
   // Reports who listens at address, which may be this process. kUnsupportedVersion and kRefused
   // mean that the two refuse each other; any other error, that nobody answered.

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/log.h"
 #include "net/connection.h"
 #include "test_peer.h"
 
@@ -15,7 +16,7 @@ using testing::IsEmpty;
 
 class PeerNetworkTest : public testing::Test {
  protected:
-  explicit PeerNetworkTest(std::uint64_t seed = 1) : world(seed) {}
+  explicit PeerNetworkTest(std::uint64_t seed = 1) : world(seed) { set_log_level(LogLevel::kOff); }
 
   TestPeer& start_peer(Machine& machine, PeerIdentity identity, std::uint32_t shard_count = 1) {
     environment::Process& process = machine.start_process(shard_count);
@@ -44,8 +45,11 @@ class PeerNetworkTest : public testing::Test {
     world.run_for(1s);
     EXPECT_THAT(second.frames, IsEmpty());
     EXPECT_FALSE(first.disconnections.at(0).was_connected);
-    EXPECT_EQ(first.refusals.at(0).code, second.refusals.at(0).code);
-    return probe_node(first, 2).error();
+    EXPECT_EQ(first.network->get_statistics().refusal_count, 1);
+    EXPECT_EQ(second.network->get_statistics().refusal_count, 1);
+    Error reason = probe_node(first, 2).error();
+    EXPECT_EQ(probe_node(second, 1).error().code, reason.code);
+    return reason;
   }
 
   std::size_t count_connections() { return world.get_fabric().list_open_connections().size(); }
@@ -115,7 +119,7 @@ TEST_F(PeerNetworkTest, NodesWithoutClusterMeetUntilTheyJoinDifferentOnes) {
   first.send_next(2);
   world.run_for(1s);
   EXPECT_EQ(second.frames.size(), 2);
-  EXPECT_EQ(second.refusals.size(), 1);
+  EXPECT_EQ(second.network->get_statistics().refusal_count, 1);
 }
 
 TEST_F(PeerNetworkTest, ReportsResetAndNegotiatesAgainAfterRestart) {
@@ -155,14 +159,16 @@ TEST_F(PeerNetworkTest, SilenceAndIdlenessAreNotResets) {
 
 TEST_F(PeerNetworkTest, BoundsQueueToUnresponsivePeer) {
   options.max_queued_size = 1'000'000;
+  world.get_fabric().get_options().window_size = 8192;
   TestPeer& first = start_peer(machine1, make_identity(1));
   start_peer(machine2, make_identity(2)).send_next(1);
   world.run_for(1s);
   world.get_fabric().set_partitioned(machine1, machine2, true);
   for (int count = 0; count < 100; ++count) {
     first.send_next(2, Lane::kReplication, 100'000);
-    ASSERT_LT(first.network->get_queued_size(NodeId{2}, Lane::kReplication), 1'200'000);
     world.run_for(1ms);
+    // The queue holds at most the frames that were sent since the last disconnection.
+    ASSERT_LE(first.next_index, 11);
   }
   ASSERT_GT(first.disconnections.size(), 2);
   EXPECT_EQ(first.network->get_statistics().queue_overflow_count, first.disconnections.size());

@@ -68,9 +68,6 @@ struct TestPeer final : PeerHost {
   void handle_requester_closed(ConnectionId connection) override {
     closed_requesters.push_back(connection);
   }
-  void handle_refusal(const PeerIdentity& /*peer*/, const Error& reason) override {
-    refusals.push_back(reason);
-  }
 
   io::EventLoop& loop;
   std::unique_ptr<PeerNetwork> network;
@@ -83,7 +80,6 @@ struct TestPeer final : PeerHost {
   std::vector<PeerIdentity> peers;
   std::vector<Disconnection> disconnections;
   std::vector<ConnectionId> closed_requesters;
-  std::vector<Error> refusals;
 };
 
 }  // namespace vrlog::net
