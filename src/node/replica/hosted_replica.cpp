@@ -219,21 +219,13 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
   expire_requests(now);
   checkpointer_.handle_tick(now);
   if (!transfer_) state_repair_.review_digests();
-  repair_records();
+  if (vsr::RecordStore* records = machine_->get_record_store(); records != nullptr && !repair_)
+    repair_.emplace(context_, replica_, *records);
+  request_repair();
 }
 
-// The damage that boot finds waits for the first periodic tasks.
 void HostedReplica::request_repair() {
-  if (!is_closed_ && period_count_ > 0) repair_records();
-}
-
-void HostedReplica::repair_records() {
-  vsr::RecordStore* records = machine_->get_record_store();
-  if (records == nullptr || !records->find_damaged_range()) {
-    repair_.reset();
-  } else if (!repair_ || repair_->is_finished()) {
-    repair_ = std::make_unique<RecordRepair>(context_, replica_, *records);
-  }
+  if (!is_closed_ && repair_) repair_->review_damage();
 }
 
 void HostedReplica::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
@@ -247,8 +239,8 @@ void HostedReplica::activate_replica() {
 }
 
 bool HostedReplica::deactivate_replica() {
-  is_active_ = !replica_.is_quiescent() || transfer_ || repair_ || is_suspended_ ||
-               cache_pin_deadline_ || !admission_.get_requests().empty();
+  is_active_ = !replica_.is_quiescent() || transfer_ || (repair_ && repair_->is_running()) ||
+               is_suspended_ || cache_pin_deadline_ || !admission_.get_requests().empty();
   return !is_active_;
 }
 

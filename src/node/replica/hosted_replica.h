@@ -120,7 +120,6 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot) const;
   void install_snapshot(Result<ReplicaSnapshot> snapshot);
   void repair_state(NodeId donor);
-  void repair_records();
   void advance_replica();
   void apply_entries();
   bool can_start_leading() const;
@@ -149,7 +148,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   Checkpointer checkpointer_;
   // While it exists, no entry is applied.
   std::unique_ptr<StateTransfer> transfer_;
-  std::unique_ptr<RecordRepair> repair_;
+  // The first periodic tasks create it, so damage that boot finds waits for them.
+  std::optional<RecordRepair> repair_;
   StateRepair state_repair_{context_, replica_, [this](NodeId donor) { repair_state(donor); }};
   std::optional<MonotonicTime> cache_pin_deadline_;
   std::vector<Task> seal_waiters_;

@@ -16,12 +16,25 @@ RecordRepair::RecordRepair(ReplicaContext& context, const vsr::Replica& protocol
     : context_(context),
       protocol_(protocol),
       records_(records),
-      retry_timer_(context.loop.create_timer([this] { request_chunk(); })) {
+      retry_timer_(context.loop.create_timer([this] { request_chunk(); })) {}
+
+void RecordRepair::review_damage() {
+  if (!records_.find_damaged_range()) return stop_repair();
+  if (is_running()) return;
+  lifetime_.emplace();
+  member_index_ = failure_count_ = 0;
   request_chunk();
 }
 
+void RecordRepair::stop_repair() {
+  if (!is_running()) return;
+  lifetime_.reset();
+  retry_timer_->cancel_timer();
+  permit_.reset();
+}
+
 void RecordRepair::request_chunk() {
-  context_.limiter.acquire_permit(lifetime_.guard_callback([this](TransferLimiter::Permit permit) {
+  context_.limiter.acquire_permit(lifetime_->guard_callback([this](TransferLimiter::Permit permit) {
     permit_ = std::move(permit);
     read_chunk();
   }));
@@ -29,12 +42,12 @@ void RecordRepair::request_chunk() {
 
 void RecordRepair::read_chunk() {
   const std::optional<vsr::OffsetRange> damage = records_.find_damaged_range();
+  if (!damage) return stop_repair();
   std::vector<format::Member> peers = protocol_.get_membership().members;
   std::erase_if(peers, [&](format::Member peer) { return peer.node == context_.options.node_id; });
-  if (!damage || peers.empty()) {
+  if (peers.empty()) {
     permit_.reset();
-    is_finished_ = !damage;
-    if (damage) retry_timer_->start_timer(kRetryDelay);
+    retry_timer_->start_timer(kRetryDelay);
     return;
   }
   const NodeId donor = peers[member_index_ % peers.size()].node;
@@ -51,11 +64,11 @@ void RecordRepair::read_chunk() {
       context_.limiter.charge_bytes(reply->chunk.bytes.size());
       records_.repair_chunk(
           std::move(reply->chunk),
-          lifetime_.guard_callback([this](const Result<>& result) { finish_chunk(result); }));
+          lifetime_->guard_callback([this](const Result<>& result) { finish_chunk(result); }));
     }
   };
   context_.caller.call_replica(donor, protocol_.get_durable_state().group, arguments,
-                               lifetime_.guard_callback(on_reply));
+                               lifetime_->guard_callback(on_reply));
 }
 
 void RecordRepair::finish_chunk(const Result<>& result) {

@@ -11,10 +11,12 @@ class RecordRepair {
  public:
   RecordRepair(ReplicaContext& context, const vsr::Replica& protocol, vsr::RecordStore& records);
 
-  // It has found no more damage, and does nothing further.
-  bool is_finished() const { return is_finished_; }
+  // Starts repairing if the store reports damage, and stops if it reports none.
+  void review_damage();
+  bool is_running() const { return lifetime_.has_value(); }
 
  private:
+  void stop_repair();
   void request_chunk();
   void read_chunk();
   void finish_chunk(const Result<>& result);
@@ -24,10 +26,10 @@ class RecordRepair {
   vsr::RecordStore& records_;
   std::size_t member_index_ = 0;
   std::size_t failure_count_ = 0;
-  bool is_finished_ = false;
   TransferLimiter::Permit permit_;
   std::unique_ptr<io::Timer> retry_timer_;
-  Lifetime lifetime_;
+  // Guards the callbacks of the running repair.
+  std::optional<Lifetime> lifetime_;
 };
 
 }  // namespace vrlog::node

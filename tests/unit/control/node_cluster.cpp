@@ -5,6 +5,7 @@
 namespace vrlog::control {
 namespace {
 
+constexpr std::uint16_t kKafkaPort = 9092;
 constexpr std::uint16_t kPeerPort = 9093;
 
 }  // namespace
@@ -12,13 +13,18 @@ constexpr std::uint16_t kPeerPort = 9093;
 void TestNode::start_process() {
   kill_process();
   exit_error.reset();
-  process = &machine.start_process();
+  process = &machine.start_process(shard_count);
   auto booted = node::Node::boot_node(options, process->get_loops(), *this);
   if (booted) {
     node = &process->own_object(*std::move(booted));
   } else {
     stop_node(booted.error());
   }
+}
+
+void TestNode::accept_clients() const {
+  const Result<> result = node->start_accepting_clients();
+  CHECK(result, "node={}: {}", options.node_id, result.error().message);
 }
 
 void TestNode::stop_node(const Error& error) {
@@ -28,8 +34,11 @@ void TestNode::stop_node(const Error& error) {
 
 // --gtest_random_seed selects another schedule, and VRLOG_TEST_LOG prints the nodes' logs.
 NodeCluster::NodeCluster(std::uint32_t node_count, std::uint32_t rack_count,
-                         node::NodeOptions options)
-    : world(GTEST_FLAG_GET(random_seed)), rack_count_(rack_count), options_(std::move(options)) {
+                         node::NodeOptions options, std::size_t shard_count)
+    : world(GTEST_FLAG_GET(random_seed)),
+      rack_count_(rack_count),
+      options_(std::move(options)),
+      shard_count_(shard_count) {
   set_log_level(std::getenv("VRLOG_TEST_LOG") == nullptr ? LogLevel::kOff : LogLevel::kInfo);
   options_.data_directory = "/data";
   options_.build_id = "old";
@@ -46,8 +55,10 @@ TestNode& NodeCluster::add_machine(std::uint32_t node_id) {
   TestNode& node = nodes_.emplace_back(world.add_machine(host));
   node.machine.get_file_system().create_directories(options_.data_directory);
   node.options = options_;
+  node.shard_count = shard_count_;
   node.options.node_id = NodeId{node_id};
   node.options.rack = fmt::format("rack-{}", (node_id - 1) % rack_count_);
+  node.options.kafka_listen_address = node.options.kafka_advertised_address = {host, kKafkaPort};
   node.options.peer_listen_address = node.options.peer_advertised_address = {host, kPeerPort};
   return node;
 }

@@ -15,12 +15,14 @@ struct TestNode final : node::NodeEnvironment {
   ~TestNode() override { machine.kill_processes(); }
 
   void start_process();
+  void accept_clients() const;
   void kill_process() const { machine.kill_processes(); }
   void wipe_disk() const { machine.get_file_system().wipe_directory(options.data_directory); }
   void stop_node(const Error& error) override;
 
   environment::Machine& machine;
   node::NodeOptions options;
+  std::size_t shard_count = 1;
   environment::Process* process = nullptr;
   node::Node* node = nullptr;
   // The error with which the last process stopped.
@@ -32,7 +34,7 @@ class NodeCluster {
  public:
   // Starts the nodes, and does not initialize the cluster.
   explicit NodeCluster(std::uint32_t node_count, std::uint32_t rack_count = 3,
-                       node::NodeOptions options = {});
+                       node::NodeOptions options = {}, std::size_t shard_count = 1);
 
   // Adds a machine for node_id, and starts no process on it.
   TestNode& add_machine(std::uint32_t node_id);
@@ -60,6 +62,7 @@ class NodeCluster {
  private:
   std::uint32_t rack_count_;
   node::NodeOptions options_;
+  std::size_t shard_count_;
   std::deque<TestNode> nodes_;
 };
 
