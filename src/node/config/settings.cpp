@@ -76,7 +76,8 @@ std::vector<Setting> bind_process_settings(NodeConfig& config) {
                                       {"info", LogLevel::kInfo},
                                       {"warning", LogLevel::kWarning},
                                       {"error", LogLevel::kError}}),
-       "The lowest level that is written to standard error."},
+       "The lowest level that is written to standard error. debug adds a line for each checkpoint "
+       "and each chunk of repaired records."},
       {"pid_file", bind_path(config.pid_file),
        "A file that receives the ID of the serving process once it listens."},
       {"binary_link", bind_path(config.binary_link),

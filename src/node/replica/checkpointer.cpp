@@ -1,5 +1,6 @@
 #include "node/replica/checkpointer.h"
 
+#include "base/log.h"
 #include "node/replica/hosted_replica.h"
 
 namespace vrlog::node {
@@ -101,6 +102,7 @@ void Checkpointer::write_snapshot(const ReplicaSnapshot& snapshot,
 void Checkpointer::handle_state_durable() {
   const Op durable_op = replica_.get_protocol().get_durable_state().checkpoint.entry.op;
   if (durable_op == started_op_ && std::exchange(is_durability_pending_, false)) {
+    log_debug("event=checkpoint_durable group={} op={}", replica_.get_group(), durable_op);
     replica_.get_machine().handle_checkpoint_durable();
   }
 }

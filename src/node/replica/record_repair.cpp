@@ -61,6 +61,9 @@ void RecordRepair::read_chunk() {
       finish_chunk(make_error(ErrorCode::kNotFound, "node {} lacks offset={}", donor, start));
     } else {
       hit_probe<"node.records_repaired">();
+      log_debug("event=repair_chunk_received group={} donor={} start_offset={} end_offset={}",
+                protocol_.get_durable_state().group, donor, reply->chunk.range.start,
+                reply->chunk.range.end);
       context_.limiter.charge_bytes(reply->chunk.bytes.size());
       records_.repair_chunk(
           std::move(reply->chunk),
