@@ -1,4 +1,7 @@
-"""The leaders that Metadata names while a node exits and returns."""
+"""The leaders that Metadata names while a node exits and returns.
+
+tests/unit/control/metadata_failover_test.cpp checks the time limits on a simulated clock.
+"""
 
 import os
 import signal
@@ -14,8 +17,6 @@ from harness.kafka_requests import read_response, write_request
 REQUEST = MetadataRequest[1](["events"])
 PROBE_TIMEOUT_S = 0.1
 SHARD_CACHE_LIFETIME_S = 0.2
-REFUSAL_LIFETIME_S = 10
-MIN_NEW_CONNECTION_POLLING_INTERVAL_S = 0.9
 
 
 def connect_to_node(cluster, node_id):
@@ -65,38 +66,13 @@ def test_request_that_precedes_the_reset_waits_for_it(cluster):
                 or time.monotonic() - start_time >= PROBE_TIMEOUT_S)
 
 
-def restart_leader(cluster, leader, backup):
+def test_first_request_after_a_restart_names_the_leader(start_cluster):
+    cluster = start_cluster(primary_return_delay="100ms")
+    leader, backup = create_partition(cluster)
+    assert query_leader_once(cluster, backup) == leader
     cluster.run_dev("kill", leader)
     wait_until(lambda: "event=peer_unreachable" in cluster.read_log(backup), "a refused connection")
     cluster.run_dev("start", leader)
     wait_until(lambda: query_leader_once(cluster, backup) == leader, "the primary's return")
     time.sleep(2 * SHARD_CACHE_LIFETIME_S)
-
-
-def test_only_a_polling_client_is_kept_from_a_restarted_leader(start_cluster):
-    cluster = start_cluster(primary_return_delay="100ms")
-    leader, backup = create_partition(cluster)
-    with connect_to_node(cluster, backup) as connection:
-        assert query_leader(connection) == leader
-        deadline = time.monotonic() + REFUSAL_LIFETIME_S
-        restart_leader(cluster, leader, backup)
-        query_leader(connection)
-        time.sleep(0.2)
-        assert query_leader(connection) == backup or time.monotonic() >= deadline
-    with connect_to_node(cluster, backup) as connection:
-        assert query_leader(connection) == leader
-        time.sleep(MIN_NEW_CONNECTION_POLLING_INTERVAL_S)
-        assert query_leader(connection) == backup or time.monotonic() >= deadline
-    assert query_leader_once(cluster, backup) == leader
-
-
-def test_client_that_starts_after_a_restart_is_sent_to_the_leader(start_cluster):
-    cluster = start_cluster(primary_return_delay="100ms")
-    leader, backup = create_partition(cluster)
-    restart_leader(cluster, leader, backup)
-    with connect_to_node(cluster, backup) as connection:
-        start_time = time.monotonic()
-        assert query_leader(connection) == leader
-        time.sleep(0.2)
-        assert (query_leader(connection) == leader
-                or time.monotonic() - start_time >= MIN_NEW_CONNECTION_POLLING_INTERVAL_S)
+    assert [query_leader_once(cluster, backup) for _ in range(4)] == [leader] * 4
