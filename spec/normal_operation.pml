@@ -36,7 +36,7 @@ inline enter_epoch_if_committed() {
     self.view = EPOCH_VIEW;
     self.log_view = EPOCH_VIEW;
     self.is_head_unknown = 0;
-    is_normal[_pid] = !self.is_restored && !(_pid == FAULTY && is_unconfirmed)
+    is_normal[_pid] = !suspects_old_disk
   :: else
   fi
 }

@@ -77,6 +77,8 @@ bit has_used_backup;
 byte committed_log;
 byte committed_in[VIEW_COUNT];
 byte acted_view[REPLICA_COUNT];
+/* When its disk was restored, the faulty replica had acted in epoch 1, which a peer had stored. */
+bit has_forgotten_epoch;
 
 /* Temporaries of one d_step. */
 hidden byte cursor;
@@ -89,7 +91,9 @@ hidden byte selected_log;
 #define is_leading(v) (is_normal[get_primary(v)] && memory[get_primary(v)].view == (v))
 #define is_primary (is_normal[_pid] && get_primary(self.view) == _pid)
 #define is_operating (is_normal[_pid] && disk[_pid].log_view == self.view)
-#define has_all_reports is_prefix(get_members(self.view), reported_members | 1 << _pid)
+#define has_all_reports_of(v) is_prefix(get_members(v), reported_members | 1 << _pid)
+#define has_all_reports has_all_reports_of(self.view)
+#define suspects_old_disk (self.is_restored || (_pid == FAULTY && is_unconfirmed))
 #ifdef BUG_RESTORED_REPLICA_REUSES_VIEW
 #define is_above_floor has_all_reports
 #else

@@ -87,11 +87,20 @@ inline crash_with_unknown_head(head) {
   }
 }
 
+#ifdef RECONFIGURATION
+#define is_peer_in_epoch_1(r) ((r) != _pid && get_epoch(disk[r].view))
+#define has_peer_in_epoch_1 \
+  (is_peer_in_epoch_1(0) || is_peer_in_epoch_1(1) || is_peer_in_epoch_1(3))
+#else
+#define has_peer_in_epoch_1 0
+#endif
+
 /* The disk returns to its content at founding, so the replica forgets everything. */
 inline restore_disk(is_detected) {
   d_step {
     _pid == FAULTY && !has_used_backup;
     has_used_backup = 1;
+    has_forgotten_epoch = get_epoch(acted_view[_pid]) && has_peer_in_epoch_1;
     disk[_pid].view = 0;
     disk[_pid].log_view = 0;
     disk[_pid].log = 0;
@@ -102,6 +111,28 @@ inline restore_disk(is_detected) {
     acted_view[_pid] = 0;
     entries_at_boot = (1 << entry_count) - 1;
     boot_replica()
+  }
+}
+
+/* A founder without a replica, because it missed the founding or was rolled back, first hears of
+ * its group in epoch 1. Its log_view stays in epoch 0 until it has the reconfiguration entry. */
+inline create_late_founder() {
+  d_step {
+    _pid == LATE_FOUNDER && (committed_log & reconfigure_entries) && !self.is_restored &&
+      self.view == 0 && self.log == 0 && wal[_pid] == 0 && (_pid != FAULTY || !reported_members);
+    disk[_pid].view = EPOCH_VIEW;
+#ifdef BUG_LATE_FOUNDER_IS_CONFIRMED
+    is_unconfirmed = 0;
+#endif
+    view_floor = (_pid == FAULTY && is_unconfirmed -> EPOCH_VIEW : view_floor);
+    boot_replica()
+  }
+}
+
+inline adopt_opened_epoch() {
+  d_step {
+    get_epoch(self.view) && !get_epoch(self.log_view) && (self.commit & reconfigure_entries);
+    self.log_view = EPOCH_VIEW
   }
 }
 

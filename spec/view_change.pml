@@ -8,14 +8,14 @@
 #ifdef BUG_RECOVERING_REPLICA_COUNTS_IN_MAJORITY
 #define needs_all_members 0
 #else
-#define needs_all_members \
-  (self.is_head_unknown || self.is_restored || (_pid == FAULTY && is_unconfirmed))
+#define needs_all_members (self.is_head_unknown || suspects_old_disk)
 #endif
 #define can_use_votes(v) \
   (get_primary(v) == FAULTY || \
    (disk[get_primary(v)].view <= (v) && disk[get_primary(v)].log_view < (v)))
 #define may_vote \
   (self.log_view < self.view && is_view_durable && is_member(_pid, self.view) && \
+   get_epoch(disk[_pid].log_view) == get_epoch(self.view) && \
    (!self.is_restored || is_above_floor))
 
 inline send_do_view_change() {
@@ -56,8 +56,18 @@ inline enter_view(distance) {
 #define ends_epoch (!get_epoch(self.view) && (self.log & reconfigure_entries) != 0)
 #endif
 
-/* Changes memory only. It keeps committed entries, and later entries of the same view. */
+#ifdef BUG_OLD_DISK_IGNORES_NEXT_MEMBERS
+#define awaits_next_members(log) 0
+#else
+#define awaits_next_members(log) \
+  (suspects_old_disk && !get_epoch(self.view) && ((log) & reconfigure_entries) && \
+   is_member(_pid, EPOCH_VIEW) && !has_all_reports_of(EPOCH_VIEW))
+#endif
+
+/* Changes memory only. It keeps committed entries, and later entries of the same view.
+ * Invariant: an old disk does not rejoin an epoch that it had left together with a peer. */
 inline install_log(target_log) {
+  assert(_pid != FAULTY || !has_forgotten_epoch || get_epoch(self.view));
   selected_log = (is_prefix(self.commit, target_log) -> target_log : self.commit);
   if
   :: is_prefix(selected_log, self.log) &&
@@ -88,6 +98,7 @@ inline select_log(voter) {
   d_step {
     get_primary(self.view) == _pid && may_vote && get_vote_kind(voter) != NO_VOTE &&
       (_pid != FAULTY || !is_unconfirmed || is_above_floor) &&
+      !awaits_next_members(vote_log[get_slot(self.view, voter)]) &&
       (count_outranked(voter, INTACT_VOTE) >= 2 || count_outranked(voter, RECOVERING_VOTE) == 3);
     install_log(vote_log[get_slot(self.view, voter)])
   }
@@ -112,7 +123,8 @@ inline receive_start_view(head) {
     head <= entry_count && !is_normal[_pid] && get_primary(self.view) != _pid &&
       !is_last_view && is_started(self.view) && is_prefix(first_log[self.view], chain[head]) &&
       is_prefix(chain[head], last_log[self.view]) && is_fresh(chain[head]) &&
-      (!self.is_restored || is_above_floor) && has_strict_quorum;
+      (!self.is_restored || is_above_floor) && has_strict_quorum &&
+      !awaits_next_members(chain[head]);
 #ifdef BUG_STATE_TRANSFER_OF_2012_PAPER
     /* Truncates to the commit point and adopts the view before the entries have arrived. */
     install_log(self.commit)

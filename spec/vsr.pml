@@ -36,5 +36,9 @@ active [REPLICA_COUNT] proctype replica() {
   :: propose_entry(1)
   :: exchange_nonces(3)
 #endif
+#ifdef LATE_FOUNDER
+  :: create_late_founder()
+  :: adopt_opened_epoch()
+#endif
   od
 }
