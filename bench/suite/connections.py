@@ -1,5 +1,6 @@
 """Cases with many client connections that do little or nothing."""
 
+import itertools
 import math
 import multiprocessing
 import socket
@@ -20,6 +21,8 @@ MIN_PROCESS_COUNT = 16
 SOCKET_TIMEOUT_S = 30
 PHASE_TIMEOUT_S = 60
 STALLED_CONSUMER_COUNT = 1000
+# A shard serves a node's first connection, and a frontend its 200th. Each has its own budget.
+READER_INDEXES = (0, 200)
 ONE_TOPIC = struct.pack(">ih", 1, len(TOPIC)) + TOPIC.encode()
 API_VERSIONS = encode_request(18, 0, b"")
 METADATA = encode_request(3, 1, ONE_TOPIC)
@@ -114,18 +117,20 @@ def measure_connections(experiment: Experiment) -> None:
 
 
 def measure_stalled_consumers(experiment: Experiment) -> None:
-    """1,000 consumers of one node each request 5 GB and read nothing, beside one that reads."""
+    """1,000 consumers of one node each request 5 GB and read nothing, beside two that read."""
     raise_descriptor_limit()
     with experiment.start_cluster(1) as cluster, ExitStack() as cleanup:
         experiment.run_load(cluster, rate=100_000, batch=100, producers=4, threads=2)
         initial_sizes = list(map(read_peak_resident_mib, cluster.list_pids()))
-        reader, *stalled = (cleanup.enter_context(open_connection(cluster.get_client_port(1)))
-                            for _ in range(STALLED_CONSUMER_COUNT + 1))
+        stalled = [cleanup.enter_context(open_connection(cluster.get_client_port(1)))
+                   for _ in range(STALLED_CONSUMER_COUNT + len(READER_INDEXES))]
+        readers = itertools.cycle([stalled.pop(index) for index in READER_INDEXES])
         for connection in stalled:
             connection.sendall(FETCH * 100)
         end_time = time.monotonic() + 30
         latencies = []
         while time.monotonic() < end_time:
+            reader = next(readers)
             reader.sendall(FETCH)
             latencies.append(measure_seconds(lambda: read_response(reader, min_size=10_000)))
         experiment.record_value("peak growth of a node, MiB", max(

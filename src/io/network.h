@@ -39,7 +39,8 @@ class StreamHandler {
   // Called after handle_input: whether the client probably holds back requests. A loop with more
   // ready streams than it reads in one iteration prefers the next input of such a stream.
   virtual bool is_input_urgent() const { return false; }
-  // The output queue became empty after the socket had refused some of it.
+  // The output queue became empty after the socket had refused some of it, or after
+  // Stream::poll_writable had returned false.
   virtual void handle_output_drained() {}
   // The peer closed or reset the connection, or it failed. No other callback follows.
   virtual void handle_close(const Error& reason) = 0;
@@ -62,6 +63,12 @@ class Stream {
   virtual void write_bytes(Bytes bytes) = 0;
   virtual void write_buffer(Buffer buffer) = 0;
   virtual std::size_t get_queued_output_size() const = 0;
+  // The queued output, and what the socket holds without an acknowledgement from the peer's
+  // machine. It costs a system call.
+  virtual std::size_t measure_undelivered_size() const = 0;
+  // Whether no output is queued and the socket has room for more. If not, handle_output_drained
+  // follows when that may have changed. It can cost a system call.
+  virtual bool poll_writable() = 0;
 
   // Resuming passes any unconsumed input to the handler again, even if nothing more arrives.
   virtual void set_input_paused(bool is_paused) = 0;

@@ -113,7 +113,8 @@ class ShardServer final : public Server, public ConnectionOwner {
   ServerContext context_;
   ConnectionMap connections_;
   std::uint64_t next_connection_id_ = 0;
-  DelayQueue timeout_checks_{context_.loop, connections_, 1s, &Connection::check_timeouts};
+  DelayQueue timeout_checks_{context_.loop, connections_, kTimeoutCheckInterval,
+                             &Connection::check_timeouts};
   DelayQueue input_retries_{context_.loop, connections_, 5ms, &Connection::retry_input};
   DelayQueue exports_{context_.loop, connections_, 0ms, &Connection::start_export};
   ExportCallback on_exported_;

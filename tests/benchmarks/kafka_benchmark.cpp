@@ -20,6 +20,8 @@ struct NullStream final : io::Stream {
   void write_bytes(Bytes) override {}
   void write_buffer(Buffer) override {}
   std::size_t get_queued_output_size() const override { return 0; }
+  std::size_t measure_undelivered_size() const override { return 0; }
+  bool poll_writable() override { return true; }
   void set_input_paused(bool) override {}
   bool has_peer_closed() const override { return false; }
   io::Address get_remote_address() const override { return {}; }

@@ -66,8 +66,24 @@ void Endpoint::queue_output(Bytes bytes) {
   request_flush();
 }
 
+std::size_t Endpoint::get_used_window_size() const {
+  return sent_size_ - delivered_size_ + get_peer().unread_size_;
+}
+
+bool Endpoint::has_blocked_output() const {
+  return get_output_size() > 0 ||
+         (is_awaiting_room_ && get_used_window_size() > fabric_.get_options().window_size / 2);
+}
+
+bool Endpoint::poll_writable() {
+  is_awaiting_room_ = true;
+  is_output_blocked_ = is_awaiting_room_ = has_blocked_output();
+  return !is_output_blocked_;
+}
+
 void Endpoint::request_flush() {
-  if (loop_ == nullptr || get_output_size() == 0 || is_flush_requested_) return;
+  if (get_output_size() == 0 && !is_awaiting_room_) return;
+  if (loop_ == nullptr || is_flush_requested_) return;
   is_flush_requested_ = true;
   loop_->defer_output([self = share_endpoint(), attachment = attachment_] {
     if (self->attachment_ == attachment) self->flush_output();
@@ -78,7 +94,7 @@ void Endpoint::flush_output() {
   is_flush_requested_ = false;
   if (!is_open()) return;
   const NetworkOptions& options = fabric_.get_options();
-  const std::size_t used_size = sent_size_ - delivered_size_ + get_peer().unread_size_;
+  const std::size_t used_size = get_used_window_size();
   std::size_t size =
       std::min(get_output_size(), options.window_size - std::min(options.window_size, used_size));
   if (size > 0) {
@@ -100,12 +116,12 @@ void Endpoint::flush_output() {
     send_segment(SegmentKind::kData, segment_size);
     size -= segment_size;
   }
-  const bool was_blocked = std::exchange(is_output_blocked_, get_output_size() > 0);
+  const bool was_blocked = std::exchange(is_output_blocked_, has_blocked_output());
   if (!was_blocked || is_output_blocked_ || loop_ == nullptr) return;
   loop_->post_task([self = share_endpoint(), attachment = attachment_] {
     if (self->attachment_ != attachment) return;
     // Output that was queued in the meantime postpones the notification.
-    self->is_output_blocked_ = self->get_output_size() > 0;
+    self->is_output_blocked_ = self->has_blocked_output();
     if (!self->is_output_blocked_) self->handler_->handle_output_drained();
   });
 }

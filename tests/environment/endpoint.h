@@ -23,6 +23,9 @@ class Endpoint {
   void detach_handler();
   void queue_output(Bytes bytes);
   std::size_t get_output_size() const { return output_.size() - sent_size_; }
+  std::size_t get_used_window_size() const;
+  // As on Linux, a socket is writable while at least half of its window is free.
+  bool poll_writable();
   void set_input_paused(bool is_paused);
 
   // Sends what the window admits, followed by the end of the stream.
@@ -48,6 +51,7 @@ class Endpoint {
   };
 
   std::shared_ptr<Endpoint> share_endpoint();
+  bool has_blocked_output() const;
   void request_flush();
   void flush_output();
   void send_segment(SegmentKind kind, std::size_t size = 0);
@@ -74,6 +78,8 @@ class Endpoint {
   std::deque<Segment> segments_;
   bool is_flush_requested_ = false;
   bool is_output_blocked_ = false;
+  // The latest poll_writable returned false.
+  bool is_awaiting_room_ = false;
   bool is_delivery_scheduled_ = false;
   bool has_lost_power_ = false;
 

@@ -23,9 +23,14 @@ class SimulatedStream final : public io::Stream {
   void write_bytes(Bytes bytes) override { get_endpoint().queue_output(bytes); }
   void write_buffer(Buffer buffer) override { get_endpoint().queue_output(buffer); }
   std::size_t get_queued_output_size() const override { return get_endpoint().get_output_size(); }
+  bool poll_writable() override { return get_endpoint().poll_writable(); }
   void set_input_paused(bool is_paused) override { get_endpoint().set_input_paused(is_paused); }
   bool has_peer_closed() const override { return !get_endpoint().is_open(); }
   io::Address get_remote_address() const override { return get_endpoint().get_peer().address; }
+
+  std::size_t measure_undelivered_size() const override {
+    return get_queued_output_size() + get_endpoint().get_used_window_size();
+  }
 
   std::optional<std::string> get_certificate_name() const override {
     Machine* machine = get_endpoint().get_peer().machine;

@@ -1,7 +1,9 @@
 #include "io/linux/linux_stream.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
 #include <climits>
 #include <cstring>
@@ -125,6 +127,23 @@ void LinuxStream::write_buffer(Buffer buffer) {
   mark_unflushed();
 }
 
+std::size_t LinuxStream::measure_undelivered_size() const {
+  int socket_size = 0;
+  ::ioctl(socket_.descriptor.get(), SIOCOUTQ, &socket_size);
+  return get_queued_output_size() + socket_size;
+}
+
+bool LinuxStream::poll_writable() {
+  if (get_queued_output_size() == 0) {
+    // Like a refused send, a poll that finds no room makes the kernel raise EPOLLOUT later.
+    pollfd request{.fd = socket_.descriptor.get(), .events = POLLOUT};
+    if (::poll(&request, 1, 0) != 0) return true;
+    is_writable_ = false;
+  }
+  should_report_drained_ = true;
+  return false;
+}
+
 void LinuxStream::set_input_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused || is_paused) return;
   should_repeat_input_ = true;
@@ -163,7 +182,11 @@ void LinuxStream::handle_events(std::uint32_t events) {
   }
   if (has_hangup_ || (events & EPOLLOUT) != 0) {
     is_writable_ = true;
-    if (backlog_size_ > 0) mark_unflushed();
+    if (backlog_size_ > 0) {
+      mark_unflushed();
+    } else if (should_report_drained_) {
+      mark_ready();
+    }
   }
 }
 

@@ -21,6 +21,8 @@ class LinuxStream final : public Stream, public EventTarget {
   void write_bytes(Bytes bytes) override;
   void write_buffer(Buffer buffer) override;
   std::size_t get_queued_output_size() const override { return new_output_size_ + backlog_size_; }
+  std::size_t measure_undelivered_size() const override;
+  bool poll_writable() override;
   void set_input_paused(bool is_paused) override;
   bool has_peer_closed() const override;
   Address get_remote_address() const override { return remote_address_; }

@@ -51,7 +51,7 @@ bool Connection::is_authenticated() const {
 }
 
 bool Connection::can_dispatch() const {
-  return !call_ && !pipeline_.is_validating() && !is_exporting_ &&
+  return !call_ && !pipeline_.is_validating() && !is_exporting_ && !is_awaiting_room_ &&
          stream_->get_queued_output_size() + pipeline_.get_unsent_size() <= kMaxUnsentOutputSize;
 }
 
@@ -140,6 +140,11 @@ void Connection::finish_call(const Buffer& header, const std::vector<Buffer>& bo
   pipeline_.write_chunk(header);
   for (const Buffer& chunk : body) pipeline_.write_chunk(chunk);
   call_.reset();
+  if (context_.is_output_budget_low() && !stream_->poll_writable()) {
+    if (!has_unread_output()) output_queued_since_ = context_.loop.get_monotonic_time();
+    is_awaiting_room_ = true;
+    schedule_timeout_check();
+  }
   update_state();
 }
 
@@ -214,6 +219,7 @@ void Connection::measure_output() {
   }
   const std::size_t previous_size = std::exchange(queued_output_size_, size);
   context_.statistics.output_size += size - previous_size;
+  if (size == 0) undelivered_size_ = 0;
   const bool has_new_output = std::exchange(has_new_output_, false);
   if (size == 0 || (previous_size != 0 && !has_new_output)) return;
   if (previous_size == 0) output_queued_since_ = context_.loop.get_monotonic_time();
@@ -226,13 +232,22 @@ void Connection::measure_output() {
   }));
 }
 
-void Connection::handle_output_drained() { update_state(); }
+void Connection::handle_output_drained() {
+  is_awaiting_room_ = is_awaiting_room_ && !stream_->poll_writable();
+  update_state();
+}
+
+bool Connection::detect_output_stall() {
+  if (queued_output_size_ == 0) return false;
+  const std::size_t size = stream_->measure_undelivered_size();
+  return std::exchange(undelivered_size_, size) == size;
+}
 
 void Connection::schedule_timeout_check() {
   if (!std::exchange(is_timeout_check_scheduled_, true)) owner_.schedule_timeout_check(id_);
 }
 
-std::string_view Connection::find_expired_timeout() const {
+std::string_view Connection::find_expired_timeout(bool is_output_stalled) const {
   const ServerOptions& options = context_.options;
   const ServerStatistics& statistics = context_.statistics;
   const MonotonicTime now = context_.loop.get_monotonic_time();
@@ -249,10 +264,13 @@ std::string_view Connection::find_expired_timeout() const {
   if (pipeline_.is_validating() && now - incomplete_since_ >= input_timeout) {
     return "the batches of one request took too long to decompress";
   }
-  const Duration output_timeout = is_closing_ || statistics.output_size > options.output_budget / 2
-                                      ? kEvictionTimeout
-                                      : kUnreadOutputTimeout;
-  if (queued_output_size_ != 0 && now - output_queued_since_ >= output_timeout) {
+  if (is_output_stalled && context_.output_wait_time >= now - kTimeoutCheckInterval) {
+    return "the client stopped reading its responses while another waited for output_buffer_size";
+  }
+  const bool is_evictable =
+      queued_output_size_ != 0 && (is_closing_ || context_.is_output_budget_low());
+  const Duration output_timeout = is_evictable ? kEvictionTimeout : kUnreadOutputTimeout;
+  if (has_unread_output() && now - output_queued_since_ >= output_timeout) {
     return "the client did not read its responses in time";
   }
   return {};
@@ -262,10 +280,11 @@ void Connection::check_timeouts() {
   is_timeout_check_scheduled_ = false;
   update_state();
   if (!stream_ || is_removal_scheduled_) return;
-  if (const std::string_view reason = find_expired_timeout(); !reason.empty()) {
+  if (const std::string_view reason = find_expired_timeout(detect_output_stall());
+      !reason.empty()) {
     close_after_responses(reason);
     handle_close({});
-  } else if (!is_authenticated() || incomplete_frame_size_ != 0 || queued_output_size_ != 0 ||
+  } else if (!is_authenticated() || incomplete_frame_size_ != 0 || has_unread_output() ||
              pipeline_.is_validating()) {
     schedule_timeout_check();
   }

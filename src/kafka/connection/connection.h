@@ -8,12 +8,14 @@ namespace vrlog::kafka {
 class Call;
 class FetchWaits;
 
+constexpr Duration kTimeoutCheckInterval = 250ms;
+
 // A Connection's requests to its Server. None of them calls back before it returns.
 class ConnectionOwner {
  public:
   virtual ~ConnectionOwner() = default;
 
-  // Asks for one call of check_timeouts, in about a second.
+  // Asks for one call of check_timeouts, after kTimeoutCheckInterval.
   virtual void schedule_timeout_check(std::uint64_t connection_id) = 0;
   // Asks for one call of retry_input, in a few milliseconds.
   virtual void schedule_input_retry(std::uint64_t connection_id) = 0;
@@ -77,9 +79,12 @@ class Connection final : public io::StreamHandler {
   void set_buffered_input_size(std::size_t size);
   void release_input_reservation();
   void measure_output();
+  bool has_unread_output() const { return queued_output_size_ != 0 || is_awaiting_room_; }
+  // Whether output is queued, and the client has received nothing since the previous call.
+  bool detect_output_stall();
   void schedule_timeout_check();
   // Returns the reason to close the connection, or an empty string.
-  std::string_view find_expired_timeout() const;
+  std::string_view find_expired_timeout(bool is_output_stalled) const;
   void close_stream();
 
   const std::uint64_t id_;
@@ -96,6 +101,8 @@ class Connection final : public io::StreamHandler {
   std::size_t buffered_input_size_ = 0;
   std::size_t reserved_input_size_ = 0;
   std::size_t queued_output_size_ = 0;
+  // As of the latest timeout check, or 0 if the output queue has been empty since then.
+  std::size_t undelivered_size_ = 0;
   // The declared size of the request that is partly received, or 0.
   std::size_t incomplete_frame_size_ = 0;
 
@@ -105,6 +112,8 @@ class Connection final : public io::StreamHandler {
   std::optional<MonotonicTime> metadata_time_;
 
   bool has_new_output_ = false;
+  // A Call ended while the output budget was low, and the socket has had no room since then.
+  bool is_awaiting_room_ = false;
   bool is_dispatching_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;

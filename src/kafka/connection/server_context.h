@@ -72,6 +72,8 @@ class ServerContext {
     return inline_batch_count_;
   }
 
+  bool is_output_budget_low() const { return statistics.output_size > options.output_budget / 2; }
+
   // Logs why a client was refused. It omits lines above 10 a second.
   void log_refusal(const io::Address& client, std::string_view reason);
 
@@ -84,6 +86,8 @@ class ServerContext {
   FrameAllocator frame_allocator;
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.
   std::uint64_t reserved_input_size = 0;
+  // When a Fetch last had to wait for options.output_budget.
+  MonotonicTime output_wait_time = MonotonicTime::min();
   // Every Produce request reuses these, so that it allocates no strings or vectors.
   protocol::ProduceRequest produce_request;
   protocol::ProduceResponse produce_response;

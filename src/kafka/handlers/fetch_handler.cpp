@@ -21,7 +21,8 @@ constexpr Duration kQueryTimeout = 20ms;
 constexpr Duration kBudgetRetryInterval = 5ms;
 // Estimates the memory of a read from the number of unread records.
 constexpr std::int64_t kAssumedRecordSize = 4096;
-// The size of a response while more than half of the shard's output budget is in use.
+// The size of a response while the shard's output budget is low. A writable socket usually accepts
+// all of it, so it takes no memory even if the client does not read it.
 constexpr std::int64_t kReducedFetchSize = 128 * 1024;
 // A partition that returned more gets no wait until the next Fetch: its records would probably
 // arrive before that Fetch and be read twice.
@@ -201,8 +202,7 @@ class FetchOperation final : public FetchWaits::Listener,
 
   // Starts reads in request order, which clients rotate for fairness.
   void start_reads() {
-    if (record_size_ + reserved_size_ == 0 &&
-        context_.statistics.output_size > context_.options.output_budget / 2) {
+    if (record_size_ + reserved_size_ == 0 && context_.is_output_budget_low()) {
       max_size_ = std::min(max_size_, kReducedFetchSize);
     }
     std::ranges::sort(readable_cursors_, std::greater{});
@@ -230,6 +230,7 @@ class FetchOperation final : public FetchWaits::Listener,
     if (read_count_ > 0) return;
     if (!readable_cursors_.empty() && record_size_ == 0) {
       hit_probe<"kafka.output_budget_exhausted">();
+      context_.output_wait_time = context_.get_coarse_time();
       return schedule_advance_after(kBudgetRetryInterval);
     }
     const Duration age = context_.loop.get_monotonic_time() - start_time_;

@@ -35,6 +35,21 @@ TEST_F(StreamTest, SendsLargeOutputOverSeveralIterations) {
   expect_large_output_in_slices();
 }
 
+TEST_F(StreamTest, ReportsRoomInSocketAfterFailedPoll) {
+  connect_streams();
+  client.stream->set_input_paused(true);
+  const std::string piece = make_pattern(4096);
+  while (server.stream->poll_writable()) {
+    server.stream->write_bytes(to_bytes(piece));
+    ASSERT_TRUE(run_until([&] { return server.stream->get_queued_output_size() == 0; }));
+  }
+  server.drained_count = 0;
+  client.stream->set_input_paused(false);
+  ASSERT_TRUE(run_until(
+      [&] { return server.drained_count > 0 && server.stream->measure_undelivered_size() == 0; }));
+  EXPECT_TRUE(server.stream->poll_writable());
+}
+
 TEST_F(StreamTest, ReadsAtMostReadLimitAndContinuesWithoutNewInput) {
   connect_streams();
   server.read_limit = 100;

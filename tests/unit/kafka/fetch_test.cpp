@@ -8,6 +8,7 @@ namespace {
 using testing::ElementsAre;
 
 constexpr std::size_t kOutputBudget = std::size_t{4} << 20U;
+constexpr int kStalledFetchCount = 20;
 
 FetchRequest make_fetch(std::int32_t max_wait_ms) {
   return {.max_wait_ms = max_wait_ms,
@@ -34,8 +35,29 @@ class Fetch : public testing::Test, public TestBroker {
     EXPECT_THAT(get_values(consumer.call_broker(make_fetch(10))), ElementsAre());
   }
 
+  void add_stalled_clients(int client_count) {
+    for (int index = 0; index < client_count; ++index) {
+      TestClient& client = stalled_clients.emplace_back(*this);
+      client.stream->set_input_paused(true);
+      for (int count = 0; count < kStalledFetchCount; ++count) client.send_request(make_fetch(0));
+    }
+  }
+
+  // In simulated time.
+  Duration measure_longest_fetch() {
+    Duration longest_duration{};
+    for (int count = 0; count < 30; ++count) {
+      world.run_for(20ms);
+      const MonotonicTime start = loop.get_monotonic_time();
+      EXPECT_FALSE(get_values(consumer.call_broker(make_fetch(0))).empty());
+      longest_duration = std::max(longest_duration, loop.get_monotonic_time() - start);
+    }
+    return longest_duration;
+  }
+
   TestClient producer{*this};
   TestClient consumer{*this};
+  std::deque<TestClient> stalled_clients;
 };
 
 TEST_F(Fetch, ReturnsRecordsOfAllPartitionsAtEveryVersion) {
@@ -192,18 +214,70 @@ TEST_F(Fetch, ContinuesWaitAfterTakeover) {
 
 TEST_F(Fetch, BoundsMemoryOfConsumersThatStopReading) {
   producer.call_broker(make_produce(0, std::string(1'000'000, 'x')));
-  std::deque<TestClient> stalled_clients;
-  for (int index = 0; index < 12; ++index) {
-    TestClient& client = stalled_clients.emplace_back(*this);
-    client.stream->set_input_paused(true);
-    for (int count = 0; count < 20; ++count) client.send_request(make_fetch(0));
-  }
+  add_stalled_clients(12);
   EXPECT_FALSE(world.run_until(
       [&] { return server->get_statistics().output_size > kOutputBudget + 1'100'000; }, 3s));
   EXPECT_EQ(get_values(consumer.call_broker(make_fetch(0))).size(), 1);
   world.run_for(11min);
   EXPECT_EQ(server->get_statistics().output_size, 0);
   EXPECT_EQ(server->get_statistics().connection_count, 2);
+}
+
+class FetchWithLowBudget : public Fetch {
+ protected:
+  static constexpr int kClientCount = 101;
+
+  // The responses of the first three clients take more than half of the budget.
+  FetchWithLowBudget() {
+    for (int count = 0; count < 100; ++count) {
+      producer.call_broker(make_produce(0, std::string(30'000, 'x')));
+    }
+    for (int count = 0; count < kClientCount; ++count) {
+      add_stalled_clients(1);
+      world.run_for(5ms);
+    }
+  }
+};
+
+TEST_F(FetchWithLowBudget, StalledConsumersDelayNoOtherAndCanResume) {
+  EXPECT_LT(measure_longest_fetch(), 20ms);
+  world.run_for(1min);
+  TestClient& client = stalled_clients.back();
+  client.stream->set_input_paused(false);
+  for (int count = 0; count < kStalledFetchCount; ++count) {
+    EXPECT_FALSE(get_values(client.receive_response<FetchRequest>()).empty());
+  }
+}
+
+TEST_F(FetchWithLowBudget, ClosesStalledConsumersThatHoldNoMemoryAfterTenMinutes) {
+  world.run_for(9min);
+  EXPECT_LE(server->get_statistics().output_size, kOutputBudget / 2);
+  EXPECT_EQ(server->get_statistics().connection_count, 2 + kClientCount - 1);
+  world.run_for(2min);
+  EXPECT_EQ(server->get_statistics().connection_count, 2);
+}
+
+TEST_F(Fetch, ClosesStalledConsumersOfLargeBatchesOnceAnotherWaits) {
+  producer.call_broker(make_produce(0, std::string(1'000'000, 'x')));
+  add_stalled_clients(4);
+  EXPECT_LT(measure_longest_fetch(), 20ms);
+  EXPECT_EQ(server->get_statistics().aborted_connection_count, 0);
+  add_stalled_clients(4);
+  EXPECT_LT(measure_longest_fetch(), 600ms);
+  EXPECT_GT(server->get_statistics().aborted_connection_count, 0);
+}
+
+TEST_F(Fetch, KeepsSlowConsumersWhileAnotherWaits) {
+  producer.call_broker(make_produce(0, std::string(1'000'000, 'x')));
+  add_stalled_clients(16);
+  for (int count = 0; count < 20; ++count) {
+    world.run_for(200ms);
+    for (TestClient& client : stalled_clients) client.stream->set_input_paused(false);
+    world.run_for(10us);
+    for (TestClient& client : stalled_clients) client.stream->set_input_paused(true);
+  }
+  EXPECT_GT(server->get_statistics().output_size, 0);
+  EXPECT_EQ(server->get_statistics().aborted_connection_count, 0);
 }
 
 TEST_F(Fetch, AnswersOffsetQueries) {
