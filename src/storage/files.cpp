@@ -1,16 +1,11 @@
 #include "storage/files.h"
 
 #include <absl/strings/numbers.h>
-#include <sys/mman.h>
-
-#include <new>
 
 #include "base/probe.h"
 
 namespace vrlog::storage {
 namespace {
-
-constexpr std::align_val_t kAlignment{io::kBlockSize};
 
 Result<Buffer> read_file(io::Disk& disk, const std::string& path) {
   const std::unique_ptr<io::File> file = TRY(disk.open_file(path, {}));
@@ -50,28 +45,6 @@ std::optional<GroupId> parse_replica_name(const std::string& name) {
     return std::nullopt;
   }
   return group;
-}
-
-AlignedBuffer::AlignedBuffer(std::size_t size)
-    : data_(static_cast<std::uint8_t*>(::operator new(size, kAlignment)),
-            [](std::uint8_t* data) { ::operator delete(data, kAlignment); }),
-      size_(size) {}
-
-AlignedBuffer AlignedBuffer::allocate_huge_pages(std::size_t min_size) {
-  AlignedBuffer buffer;
-  buffer.size_ = (min_size + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
-  // The heap may return memory that already has small pages.
-  const std::size_t mapped_size = buffer.size_ + kHugePageSize;
-  void* const mapping =
-      ::mmap(nullptr, mapped_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  CHECK(mapping != MAP_FAILED, "mmap size={} errno={}", mapped_size, errno);
-  void* start = mapping;
-  std::size_t remaining_size = mapped_size;
-  std::align(kHugePageSize, buffer.size_, start, remaining_size);
-  ::madvise(start, buffer.size_, MADV_HUGEPAGE);
-  buffer.data_.reset(static_cast<std::uint8_t*>(start),
-                     [=](std::uint8_t* /*data*/) { ::munmap(mapping, mapped_size); });
-  return buffer;
 }
 
 Result<std::unique_ptr<io::File>> open_direct_reader(io::Disk& disk, const std::string& path) {

@@ -22,25 +22,6 @@ std::string get_checkpoint_name(const format::CheckpointId& checkpoint);
 // Returns the group whose replica directory has this name.
 std::optional<GroupId> parse_replica_name(const std::string& name);
 
-// Uninitialized memory that is aligned for direct I/O.
-class AlignedBuffer {
- public:
-  static constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
-
-  AlignedBuffer() = default;
-  explicit AlignedBuffer(std::size_t size);
-  // Rounds min_size up to a multiple of kHugePageSize, and uses huge pages if the kernel has any.
-  static AlignedBuffer allocate_huge_pages(std::size_t min_size);
-
-  MutableBytes get_bytes() const { return {data_.get(), size_}; }
-  Buffer share_prefix(std::size_t size) const { return {data_, size}; }
-  bool is_shared() const { return data_.use_count() > 1; }
-
- private:
-  std::shared_ptr<std::uint8_t[]> data_;
-  std::size_t size_ = 0;
-};
-
 // Opens a file for direct reads. Returns null if it is missing.
 Result<std::unique_ptr<io::File>> open_direct_reader(io::Disk& disk, const std::string& path);
 // Fills output, with zeros for each block that is unreadable or beyond the end. file may be null.

@@ -1,6 +1,7 @@
 #include "storage/record_table.h"
 
 #include "base/probe.h"
+#include "storage/aligned_buffer.h"
 
 namespace vrlog::storage {
 namespace {

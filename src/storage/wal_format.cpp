@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "storage/aligned_buffer.h"
 #include "storage/files.h"
 #include "storage/options.h"
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "storage/aligned_buffer.h"
 #include "storage/files.h"
 
 namespace vrlog::storage {

@@ -299,10 +299,11 @@ void WalWriter::handle_marker_timeout() {
     start_marker_timer();
     return;
   }
-  // Single huge pages are kept, because allocating one can wait for the kernel to compact memory.
+  // One huge page is kept, because allocating it can wait for the kernel to compact memory.
   std::erase_if(spare_buffers_, [](const AlignedBuffer& buffer) {
     return buffer.get_bytes().size() != AlignedBuffer::kHugePageSize;
   });
+  if (spare_buffers_.size() > 1) spare_buffers_.resize(1);
   is_marker_due_ = true;
   schedule_flush();
 }

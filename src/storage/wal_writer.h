@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "storage/aligned_buffer.h"
 #include "storage/options.h"
 #include "storage/record_writer.h"
 #include "storage/wal_format.h"

@@ -13,6 +13,7 @@
 #include "io/linux/linux_event_loop.h"
 #include "partition/record_batch.h"
 #include "partition/requests.h"
+#include "storage/aligned_buffer.h"
 #include "storage/files.h"
 
 namespace vrlog::partition {

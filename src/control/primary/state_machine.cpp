@@ -3,11 +3,24 @@
 namespace vrlog::control {
 namespace {
 
+constexpr std::size_t kHistoryFactor = 4;
+constexpr std::size_t kMinHistoryRecordCount = 256;
 constexpr std::size_t kMaxHistoryRecordCount = 8192;
 
 std::size_t count_records(const MetadataDelta& delta) {
   return 1 + delta.nodes.size() + delta.topics.size() + delta.assignments.size() +
          delta.users.size();
+}
+
+// The history covers a few changes of every record. A node that lacks more gets a snapshot, which
+// is smaller.
+std::size_t compute_history_limit(const ClusterMetadata& metadata) {
+  std::size_t record_count = metadata.nodes.size() + metadata.topics.size() + metadata.users.size();
+  for (const auto& [id, topic] : metadata.topics) {
+    if (kHistoryFactor * record_count >= kMaxHistoryRecordCount) break;
+    record_count += topic->partitions.size();
+  }
+  return std::clamp(kHistoryFactor * record_count, kMinHistoryRecordCount, kMaxHistoryRecordCount);
 }
 
 }  // namespace
@@ -18,7 +31,8 @@ Result<> ControlState::apply_command(Command command) {
     history_record_count_ += count_records(delta);
     history_.push_back(std::move(delta));
   }
-  while (history_.size() > 1 && history_record_count_ > kMaxHistoryRecordCount) {
+  const std::size_t max_record_count = compute_history_limit(metadata_);
+  while (history_.size() > 1 && history_record_count_ > max_record_count) {
     history_record_count_ -= count_records(history_.front());
     history_.pop_front();
   }

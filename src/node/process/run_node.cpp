@@ -5,11 +5,13 @@
 #include "node/process/node_process.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
+#include "storage/segment/read_buffers.h"
 
 namespace vrlog::node {
 namespace {
 
-constexpr Duration kCertificatePollInterval = 2s;
+// How often certificates are polled and idle buffers are released.
+constexpr Duration kMaintenanceInterval = 2s;
 
 Result<> boot_first_process(NodeProcess& process) {
   const NodeConfig& config = process.runtime.get_config();
@@ -39,15 +41,15 @@ Result<> serve_until_stopped(NodeProcess& process) {
            options.build_version, options.build_id);
   while (!process.signals.is_stop_requested()) {
     process.runtime.reload_certificates(process.signals.take_reload_request());
+    storage::release_idle_read_buffers();
     // Any local user can bind the abstract name first, which must not disable upgrades for good.
     if (!process.upgrade_listener) {
       if (auto listener = listen_for_upgrades(options.data_directory)) {
         process.upgrade_listener = *std::move(listener);
       }
     }
-    const int ready =
-        wait_until_readable({process.signals.get_descriptor(), process.upgrade_listener.get()},
-                            kCertificatePollInterval);
+    const int ready = wait_until_readable(
+        {process.signals.get_descriptor(), process.upgrade_listener.get()}, kMaintenanceInterval);
     if (ready < 0 || ready != process.upgrade_listener.get()) continue;
     if (Result<Channel> command = accept_upgrade_channel(process.upgrade_listener); !command) {
       log_warning("event=upgrade_refused reason={:?}", command.error().message);

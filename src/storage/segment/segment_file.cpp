@@ -5,7 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
-#include "storage/segment/object_pool.h"
+#include "storage/segment/read_buffers.h"
 
 namespace vrlog::storage {
 namespace {
@@ -65,21 +65,6 @@ std::size_t restore_batch(BufferBuilder& output, Bytes stored, const SegmentName
   toggle_checksum(batch, name.group);
   if (BatchView(batch).get_base_offset() != cursor.offset) output.truncate(start);
   return output.size() - start;
-}
-
-// The buffers of one Fetch response are reused. glibc would return their pages to the kernel on the
-// shard thread, and the next read would fault them in again.
-std::shared_ptr<BufferBuilder> allocate_output(std::size_t capacity, bool is_direct) {
-  // Clients fetch 1 MiB of each partition by default.
-  constexpr std::size_t kPooledCapacity = (std::size_t{1} << 20U) + io::kBlockSize;
-  constexpr std::size_t kMaxFreeCount = 10;
-  static ObjectPool<BufferBuilder> pool(kMaxFreeCount);
-  if (!is_direct || capacity <= kPooledCapacity / 2 || capacity > kPooledCapacity) {
-    return std::make_shared<BufferBuilder>(capacity);
-  }
-  auto output = pool.acquire_object([] { return BufferBuilder(kPooledCapacity); });
-  output->truncate(0);
-  return output;
 }
 
 }  // namespace
@@ -161,9 +146,7 @@ Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cu
   // The first batch may exceed max_size.
   const std::size_t capacity =
       std::max(max_size, peek_size_limit(reader, name.layout)) + io::kBlockSize;
-  const std::shared_ptr<BufferBuilder> output =
-      allocate_output(std::min(capacity, 2 * reader.get_expected_size()), method.is_direct);
-  BufferBuilder& batches = *output;
+  BufferBuilder batches = allocate_read_output(std::min(capacity, 2 * reader.get_expected_size()));
   while (result.end.offset < limit) {
     const std::size_t size = batches.size();
     const std::size_t size_limit = peek_size_limit(reader, name.layout);
@@ -187,7 +170,7 @@ Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cu
   if (method.is_direct && result.is_damaged) {
     return read_batches(disk, name, start, limit, max_size);
   }
-  result.batches = Buffer({output, batches.data()}, batches.size());
+  result.batches = batches.finish();
   return result;
 }
 

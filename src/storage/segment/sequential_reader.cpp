@@ -1,8 +1,7 @@
 #include "storage/segment/sequential_reader.h"
 
 #include "base/probe.h"
-#include "storage/files.h"
-#include "storage/segment/object_pool.h"
+#include "storage/segment/read_buffers.h"
 
 namespace vrlog::storage {
 namespace {
@@ -11,19 +10,6 @@ constexpr std::size_t kSectorSize = 512;
 
 constexpr std::size_t round_up_to_block(std::size_t size) {
   return (size + io::kBlockSize - 1) / io::kBlockSize * io::kBlockSize;
-}
-
-// It avoids aligned heap allocations, whose memory glibc 2.36 rarely reuses.
-std::shared_ptr<std::uint8_t[]> allocate_memory(std::size_t size, bool is_direct) {
-  if (!is_direct) return std::make_shared_for_overwrite<std::uint8_t[]>(size);
-  // A direct read into a reused huge page causes no page fault, and its device request has one
-  // segment. The pool grows to the highest number of concurrent reads.
-  static ObjectPool<AlignedBuffer> pool(SIZE_MAX);
-  const auto allocate_pages = [size] { return AlignedBuffer::allocate_huge_pages(size); };
-  const auto pages = size <= AlignedBuffer::kHugePageSize
-                         ? pool.acquire_object(allocate_pages)
-                         : std::make_shared<AlignedBuffer>(allocate_pages());
-  return {pages, pages->get_bytes().data()};
 }
 
 }  // namespace
@@ -48,7 +34,7 @@ Result<SequentialReader> SequentialReader::open_file(io::Disk& disk, const std::
 void SequentialReader::reserve_memory(std::size_t size) {
   if (size <= memory_.size()) return;
   size = round_up_to_block(size);
-  std::shared_ptr<std::uint8_t[]> buffer = allocate_memory(size, method_.is_direct);
+  std::shared_ptr<std::uint8_t[]> buffer = allocate_read_input(size, method_.is_direct);
   std::copy_n(memory_.data(), end_, buffer.get());
   memory_ = {buffer.get(), size};
   buffer_ = std::move(buffer);

@@ -136,6 +136,21 @@ TEST(ControlState, BringsACopyUpToDateWithDeltasOrASnapshot) {
   }
 }
 
+TEST(ControlState, KeepsDeltasInProportionToTheMetadata) {
+  for (const auto& [partition_count, expects_snapshot] : {std::pair{3, true}, {2000, false}}) {
+    ModelCluster cluster(5, 5);
+    cluster.create_topic("permanent", partition_count, 3);
+    const MetadataVersion old_version = cluster.get_metadata().version;
+    for (int round = 0; round < 30; ++round) {
+      cluster.create_topic("temporary", 10, 3);
+      cluster.call_operation("topic.delete", {{"name", "temporary"}});
+    }
+    ControlState state;
+    ASSERT_TRUE(state.apply_command({.deltas = cluster.view.take_changes(SIZE_MAX)}));
+    EXPECT_EQ(state.list_deltas(old_version).at(0).cluster_id.has_value(), expects_snapshot);
+  }
+}
+
 TEST(Admission, DefersANodeWhoseMetadataIsNewerThanTheControlGroups) {
   ModelCluster cluster(3, 3);
   Register request{.node = {.id = NodeId{4}}, .metadata_version = cluster.get_metadata().version};
