@@ -70,6 +70,24 @@ int run_selected_command(const CLI::App& parser, const Command& command, const s
   return node::is_refusal(result.error()) && command.can_refuse_boot ? EX_CONFIG : EXIT_FAILURE;
 }
 
+// Returns the arguments after the program name in reverse order, as CLI::App::parse takes them.
+// "--name=" becomes "--name" and "", because CLI11 would take the next argument as its value.
+std::vector<std::string> normalize_arguments(std::span<const char* const> arguments) {
+  std::vector<std::string> words;
+  bool is_positional = false;
+  for (const std::string_view word : arguments.subspan(1)) {
+    is_positional |= word == "--";
+    if (!is_positional && word.starts_with("--") && word.find('=') == word.size() - 1) {
+      words.emplace_back(word.substr(0, word.size() - 1));
+      words.emplace_back();
+    } else {
+      words.emplace_back(word);
+    }
+  }
+  std::ranges::reverse(words);
+  return words;
+}
+
 }  // namespace
 
 int run_command_line(const Command& root, int argument_count, const char* const* arguments) {
@@ -77,7 +95,7 @@ int run_command_line(const Command& root, int argument_count, const char* const*
   parser.get_formatter()->column_width(36);
   try {
     declare_command(parser, root);
-    parser.parse(argument_count, arguments);
+    parser.parse(normalize_arguments({arguments, arguments + argument_count}));
     return run_selected_command(parser, root, "");
   } catch (const CLI::ParseError& error) {
     return parser.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageErrorStatus;

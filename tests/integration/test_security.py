@@ -112,6 +112,13 @@ def test_upgrade_works_once_the_socket_name_is_released(start_cluster, second_bi
     upgrade_node(cluster, 1, second_binary)
 
 
+def test_empty_option_value_does_not_consume_the_next_argument(cluster):
+    cluster.run_admin("user", "set", "bob", "--password-file=/dev/stdin", input_text=PASSWORD)
+    user = cluster.query_admin("user", "grant", "bob", "read", "--prefix=")
+    cluster.run_admin("user", "delete", "bob")
+    assert [grant["prefix"] for grant in user["grants"]] == [""]
+
+
 def test_user_has_only_granted_rights_also_after_a_roll(cluster, tmp_path, second_binary):
     def wait_for_result(command, expected_error, password_file=tmp_path / "password"):
         def get_result():
