@@ -40,4 +40,11 @@ class ModelCluster {
   LeaderEpoch leader_epoch_;
 };
 
+inline constexpr GroupId kFirstGroup{kFirstUserTopic, 0};
+
+inline Json request_permit(ModelCluster& cluster, std::uint32_t node,
+                           const std::string& build_id = "new") {
+  return cluster.call_operation("permit.request", {{"node_id", node}, {"build_id", build_id}});
+}
+
 }  // namespace vrlog::control

@@ -12,6 +12,12 @@ inline constexpr NodeId kNode3{3};
 inline constexpr NodeId kNode4{4};
 inline constexpr NodeId kNode5{5};
 
+inline constexpr Duration kStateWriteTime = 800us;
+
+inline format::Membership make_membership(std::uint32_t epoch) {
+  return {.epoch = MembershipEpoch{epoch}, .members = {{kNode1}, {kNode2}, {kNode3}}};
+}
+
 // All times are simulated, so a bound counts protocol steps and timeouts, not machine speed. By
 // default a frame takes 50 us, an entry write 200 us and a write of the durable record 800 us.
 class GroupFixture : public testing::Test {

@@ -1,14 +1,9 @@
 // One replica and scripted peers, for interleavings that random schedules rarely produce. Most
 // replay the decisive step of a counterexample from spec/.
 #include "group_fixture.h"
-#include "vsr/log_selection.h"
 
 namespace vrlog::vsr {
 namespace {
-
-format::Membership make_membership(std::uint32_t epoch) {
-  return {.epoch = MembershipEpoch{epoch}, .members = {{kNode1}, {kNode2}, {kNode3}}};
-}
 
 // The replica is on node 2, so it leads views 1 and 4. Its writes complete at once.
 class StaleMessages : public testing::Test, private Effects {
@@ -306,24 +301,6 @@ TEST_F(StaleMessages, StrictReplicaJoinsNoViewOfAnEpochThatAMemberHasLeft) {
   deliver_message(kNode3, heartbeat);
   deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
   EXPECT_EQ(replica->get_role(), Role::kViewChange);
-}
-
-TEST(LogSelection, OffersOnlyTheHighestIntactLog) {
-  const std::vector<Vote> votes{
-      {.node = kNode1}, {.node = kNode2, .message = {.head = {.op = Op{5}}}}, {.node = kNode3}};
-  EXPECT_THAT(select_logs(votes, make_membership(0)),
-              testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
-}
-
-TEST(LogSelection, RecoveringVoteCannotOutvoteALogWithHoles) {
-  std::vector<Vote> votes{{.node = kNode1, .message = {.head = {.op = Op{9}}, .has_holes = true}},
-                          {.node = kNode2, .message = {.head = {.op = Op{5}}}},
-                          {.node = kNode3, .message = {.is_recovering = true}}};
-  EXPECT_THAT(select_logs(votes, make_membership(0)),
-              testing::ElementsAre(testing::Field(&Vote::node, kNode1)));
-  votes.back().message.is_recovering = false;
-  EXPECT_THAT(select_logs(votes, make_membership(0)),
-              testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
 }
 
 }  // namespace

@@ -1,0 +1,27 @@
+#include "vsr/log_selection.h"
+
+#include "group_fixture.h"
+
+namespace vrlog::vsr {
+namespace {
+
+TEST(LogSelection, OffersOnlyTheHighestIntactLog) {
+  const std::vector<Vote> votes{
+      {.node = kNode1}, {.node = kNode2, .message = {.head = {.op = Op{5}}}}, {.node = kNode3}};
+  EXPECT_THAT(select_logs(votes, make_membership(0)),
+              testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
+}
+
+TEST(LogSelection, RecoveringVoteCannotOutvoteALogWithHoles) {
+  std::vector<Vote> votes{{.node = kNode1, .message = {.head = {.op = Op{9}}, .has_holes = true}},
+                          {.node = kNode2, .message = {.head = {.op = Op{5}}}},
+                          {.node = kNode3, .message = {.is_recovering = true}}};
+  EXPECT_THAT(select_logs(votes, make_membership(0)),
+              testing::ElementsAre(testing::Field(&Vote::node, kNode1)));
+  votes.back().message.is_recovering = false;
+  EXPECT_THAT(select_logs(votes, make_membership(0)),
+              testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
+}
+
+}  // namespace
+}  // namespace vrlog::vsr
