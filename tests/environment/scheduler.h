@@ -18,7 +18,6 @@ class Scheduler {
   explicit Scheduler(std::uint64_t seed) : random_(seed) {}
 
   Duration get_elapsed_time() const { return now_; }
-  std::uint64_t get_event_count() const { return next_sequence_; }
   Random& get_random() { return random_; }
   // The host whose event loop is in an iteration, or an empty string. It labels log lines.
   std::string_view get_running_host() const { return running_host_; }

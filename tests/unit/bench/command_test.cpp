@@ -6,8 +6,7 @@
 #include <librdkafka/rdkafka_mock.h>
 #include <nlohmann/json.hpp>
 
-#include <filesystem>
-
+#include "../temporary_directory.h"
 #include "bench/drivers/drivers.h"
 
 namespace vrlog::bench {
@@ -40,11 +39,9 @@ struct MockClusterTest : testing::Test {
     // From ListOffsets version 4, the mock of librdkafka 2.0.2 encodes leader_epoch in 8 bytes
     // instead of 4, which displaces every later partition of a response.
     rd_kafka_mock_set_apiversion(cluster, /*ApiKey=*/2, /*MinVersion=*/0, /*MaxVersion=*/3);
-    std::filesystem::create_directory(directory);
   }
 
   ~MockClusterTest() override {
-    std::filesystem::remove_all(directory);
     rd_kafka_mock_cluster_destroy(cluster);
     rd_kafka_destroy(handle);
   }
@@ -53,7 +50,7 @@ struct MockClusterTest : testing::Test {
   rd_kafka_mock_cluster_t* cluster = rd_kafka_mock_cluster_new(handle, 3);
   std::string connection = fmt::format("--bootstrap {} --topic topic --quiet",
                                        rd_kafka_mock_cluster_bootstraps(cluster));
-  std::string directory = fmt::format("{}vrlog-bench-{}", testing::TempDir(), getpid());
+  TemporaryDirectory directory{testing::TempDir()};
 };
 
 TEST_F(MockClusterTest, MergesTheHistoriesOfBothDriversAndALaterRead) {
@@ -62,13 +59,13 @@ TEST_F(MockClusterTest, MergesTheHistoriesOfBothDriversAndALaterRead) {
         capture_report(fmt::format("run {0} --driver {1} --rate 400 --uniform-arrivals --duration "
                                    "500ms --keys 50 --producers 2 "
                                    "--history {2}/{1}",
-                                   connection, driver, directory));
+                                   connection, driver, directory.get_path()));
     EXPECT_NEAR(report["check"]["verified_count"].get<double>(), 200, 1) << driver;
   }
   const Json read_report =
-      capture_report(fmt::format("read {} --history {}/read", connection, directory));
+      capture_report(fmt::format("read {} --history {}/read", connection, directory.get_path()));
   const Json report =
-      capture_report(fmt::format("check {0}/kafka {0}/rdkafka {0}/read", directory));
+      capture_report(fmt::format("check {0}/kafka {0}/rdkafka {0}/read", directory.get_path()));
   EXPECT_NEAR(report["check"]["verified_count"].get<double>(), 400, 2);
   EXPECT_EQ(report["check"]["verified_count"], read_report["check"]["read_count"]);
 }

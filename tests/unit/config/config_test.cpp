@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "../temporary_directory.h"
 #include "node/config/settings.h"
 
 namespace vrlog::node {
@@ -28,12 +29,9 @@ Flags format_config(NodeConfig config) {
 
 class ConfigTest : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_NE(mkdtemp(directory_.data()), nullptr); }
-  void TearDown() override { std::filesystem::remove_all(directory_); }
-
   Result<NodeConfig> load_text(const std::string& text, const Flags& flags = {}) {
-    std::ofstream(directory_ + "/node.toml") << text;
-    return load_config({directory_ + "/node.toml", flags});
+    std::ofstream(directory_.get_path("node.toml")) << text;
+    return load_config({directory_.get_path("node.toml"), flags});
   }
 
   std::string get_refusal(const std::string& text, const Flags& flags = {}) {
@@ -41,12 +39,12 @@ class ConfigTest : public testing::Test {
     return config || config.error().code != ErrorCode::kRefused ? "" : config.error().message;
   }
 
-  std::string directory_ = testing::TempDir() + "vrlog-config-XXXXXX";
+  TemporaryDirectory directory_{testing::TempDir()};
 };
 
 TEST_F(ConfigTest, DefaultsToLoopbackAndResolvesPathsFromTheFile) {
   const NodeConfig config = load_text(kMinimalFile).value();
-  EXPECT_EQ(config.options.data_directory, directory_ + "/data");
+  EXPECT_EQ(config.options.data_directory, directory_.get_path("data"));
   EXPECT_EQ(config.options.rack, "node-7");
   EXPECT_EQ(config.options.kafka_advertised_address, (io::Address{"127.0.0.1", 9092}));
   EXPECT_EQ(config.options.peer_advertised_address, (io::Address{"127.0.0.1", 9093}));
@@ -84,7 +82,7 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
                              {"peer_listen_address = '127.0.0.1:9092'", "equals kafka_listen"}};
   for (const auto& [line, cause] : causes_by_line) {
     EXPECT_THAT(get_refusal(kMinimalFile + line + "\n"),
-                AllOf(HasSubstr(directory_ + "/node.toml:3: "), HasSubstr(cause)));
+                AllOf(HasSubstr(directory_.get_path("node.toml") + ":3: "), HasSubstr(cause)));
   }
   EXPECT_THAT(get_refusal(kMinimalFile, {{"node_id", "0"}}), HasSubstr("--node-id"));
   EXPECT_THAT(get_refusal("node_id = 1"), HasSubstr("data_directory is required"));
@@ -110,8 +108,8 @@ TEST_F(ConfigTest, KafkaListenerOutsideLoopbackNeedsBothTlsAndSasl) {
 TEST_F(ConfigTest, RefusesIncompleteTlsAndPublicKeyFile) {
   EXPECT_THAT(get_refusal(kMinimalFile + "tls_ca_file = 'ca.crt'"),
               HasSubstr("tls_certificate_file is required"));
-  std::ofstream(directory_ + "/n.key") << "key";
-  permissions(directory_ + "/n.key", std::filesystem::perms::all);
+  std::ofstream(directory_.get_path("n.key")) << "key";
+  permissions(directory_.get_path("n.key"), std::filesystem::perms::all);
   EXPECT_THAT(get_refusal(kMinimalFile + kTlsLines), HasSubstr("chmod"));
 }
 

@@ -22,12 +22,10 @@ TEST(Cluster, StatusExplainsALostControlQuorumAfterARestart) {
   EXPECT_EQ(cluster.wait_until_healthy(5)["topic_count"], 1);
 }
 
-TEST(Cluster, NodesLeaveAControlPrimaryThatIsCutOffFromItsBackups) {
+TEST(Cluster, NodesLeaveAControlPrimaryThatIsPartitionedFromItsBackups) {
   NodeCluster cluster(6);
   cluster.initialize_cluster();
-  for (const int node : {2, 3})
-    cluster.world.get_fabric().set_partitioned(cluster.get_node(1).machine,
-                                               cluster.get_node(node).machine, true);
+  for (const int node : {2, 3}) cluster.set_partitioned(1, node, true);
   cluster.poll_admin(2, "cluster.status", {},
                      {{"has_control_quorum", true}, {"live_node_count", 5}});
   cluster.call_admin(6, "topic.create", {{"name", "t"}});

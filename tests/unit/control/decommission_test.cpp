@@ -11,11 +11,6 @@ class UnreportedMember : public testing::Test {
     return {{"topic", "events"}, {"partition", 0}, {"nodes", nodes}};
   }
 
-  void cut_off_from_control_group(std::uint32_t node) {
-    cluster.world.get_fabric().set_partitioned(cluster.get_node(1).machine,
-                                               cluster.get_node(node).machine, true);
-  }
-
   // Returns when the primary on node 2 and the learner on node 5 both know of the move.
   void start_move(const Json& old_nodes, const Json& new_nodes) {
     cluster.call_admin(1, "cluster.init", {{"control_nodes", {1}}});
@@ -24,10 +19,9 @@ class UnreportedMember : public testing::Test {
                        {{"name", "events"}, {"partitions", 1}, {"replicas", old_nodes.size()}});
     cluster.poll_admin(1, "partition.move", make_move(old_nodes));
     cluster.world.run_for(10s);
-    environment::Fabric& fabric = cluster.world.get_fabric();
-    fabric.set_partitioned(cluster.get_node(2).machine, cluster.get_node(5).machine, true);
+    cluster.set_partitioned(2, 5, true);
     for (const int node : {2, 5}) cluster.call_admin(node, "partition.move", make_move(new_nodes));
-    fabric.heal_partitions();
+    cluster.world.get_fabric().heal_partitions();
   }
 
   void check_decommission_waits(const Json& old_nodes) {
@@ -50,13 +44,13 @@ class UnreportedMember : public testing::Test {
 
 TEST_F(UnreportedMember, IsNotRetiredWhileItsNodeHoldsTheReplica) {
   start_move({2, 3, 4}, {2, 3, 5});
-  cut_off_from_control_group(2);
+  cluster.set_partitioned(1, 2, true);
   check_decommission_waits({2, 3, 4});
 }
 
 TEST_F(UnreportedMember, ThatMayBeTheOnlyOneIsNotRetiredWhileItsNodeSeemsDown) {
   start_move({2}, {5});
-  cut_off_from_control_group(5);
+  cluster.set_partitioned(1, 5, true);
   check_decommission_waits({2});
 }
 

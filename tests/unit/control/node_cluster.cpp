@@ -63,6 +63,13 @@ TestNode& NodeCluster::add_machine(std::uint32_t node_id) {
   return node;
 }
 
+void NodeCluster::stop_node(std::uint32_t index) {
+  TestNode& node = get_node(index);
+  node.process->get_loop().post_task([&node] { node.node->release_storage([] {}); });
+  world.run_for(2s);
+  node.kill_process();
+}
+
 Result<Json> NodeCluster::try_admin(std::uint32_t index, const std::string& operation,
                                     const Json& arguments) {
   TestNode& node = get_node(index);

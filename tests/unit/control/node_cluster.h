@@ -40,6 +40,12 @@ class NodeCluster {
   TestNode& add_machine(std::uint32_t node_id);
   // Machines count from 1.
   TestNode& get_node(std::uint32_t index) { return nodes_.at(index - 1); }
+  void set_partitioned(std::uint32_t first, std::uint32_t second, bool is_partitioned) {
+    world.get_fabric().set_partitioned(get_node(first).machine, get_node(second).machine,
+                                       is_partitioned);
+  }
+  // Lets the node take its checkpoints, and then kills it.
+  void stop_node(std::uint32_t index);
 
   Result<Json> try_admin(std::uint32_t index, const std::string& operation,
                          const Json& arguments = {});

@@ -22,8 +22,7 @@ class RecordRepairTest : public ClientFixture {
   // Afterwards the leader reads its records from its segment file.
   void restart_leader() {
     TestNode& node = cluster.get_node(leader);
-    node.process->get_loop().post_task([&node] { node.node->release_storage([] {}); });
-    world.run_for(2s);
+    cluster.stop_node(leader);
     node.start_process();
     node.accept_clients();
     world.run_for(5s);

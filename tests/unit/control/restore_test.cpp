@@ -55,16 +55,11 @@ class SoleMember : public testing::Test {
     node.start_process();
   }
 
-  void set_partitioned(std::uint32_t first, std::uint32_t second, bool is_partitioned) {
-    cluster.world.get_fabric().set_partitioned(cluster.get_node(first).machine,
-                                               cluster.get_node(second).machine, is_partitioned);
-  }
-
   // Node 2 commits a move to node 3, of which the control group on node 1 hears nothing.
   void commit_unreported_move() {
     cluster.call_admin(1, "partition.move", make_move(3));
     while (cluster.find_replica(3).is_null()) cluster.world.run_for(1ms);
-    for (const int node : {2, 3}) set_partitioned(1, node, true);
+    for (const int node : {2, 3}) cluster.set_partitioned(1, node, true);
     cluster.world.run_for(5s);
     ASSERT_EQ(cluster.find_replica(3)["role"], "primary");
   }
@@ -78,7 +73,7 @@ class SoleMember : public testing::Test {
 TEST_F(SoleMember, OfTheControlGroupWaitsHoweverLongLaterMembersAreSilent) {
   copy_disk(1);
   grow_control_group();
-  for (const int node : {2, 3}) set_partitioned(1, node, true);
+  for (const int node : {2, 3}) cluster.set_partitioned(1, node, true);
   restore_disk(1);
   cluster.world.run_for(10min);
   EXPECT_EQ(cluster.find_replica(1, kControlTopicName)["role"], "recovering");
@@ -121,9 +116,9 @@ TEST_F(SoleMember, DoesNotResumeAfterItsUnreportedMoveIsReverted) {
   move_partition(2);
   copy_disk(2);
   ASSERT_NO_FATAL_FAILURE(commit_unreported_move());
-  set_partitioned(2, 3, true);
+  cluster.set_partitioned(2, 3, true);
   restore_disk(2);
-  set_partitioned(1, 2, false);
+  cluster.set_partitioned(1, 2, false);
   cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 2}});
   move_partition(2);
   EXPECT_EQ(cluster.find_replica(2)["role"], "recovering");
@@ -137,7 +132,7 @@ TEST_F(SoleMember, DoesNotResumeAfterItsUnreportedMoveIsReverted) {
 TEST_F(SoleMember, ResumesInTheEpochThatFollowsAnAbandonedMove) {
   grow_cluster();
   move_partition(2);
-  set_partitioned(2, 3, true);
+  cluster.set_partitioned(2, 3, true);
   cluster.call_admin(1, "partition.move", make_move(3));
   cluster.get_node(3).kill_process();
   cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 2}});
@@ -151,13 +146,13 @@ TEST_F(SoleMember, ResumesDuringAMoveOnceAnOperatorConfirms) {
   grow_cluster();
   move_partition(2);
   copy_disk(2);
-  set_partitioned(2, 3, true);
+  cluster.set_partitioned(2, 3, true);
   cluster.call_admin(1, "partition.move", make_move(3));
   restore_disk(2);
   cluster.world.run_for(30s);
   EXPECT_EQ(cluster.find_replica(2)["role"], "recovering");
   EXPECT_EQ(cluster.call_admin(2, "node.confirm_restore")["replica_count"], 1);
-  set_partitioned(2, 3, false);
+  cluster.set_partitioned(2, 3, false);
   cluster.wait_until_healthy();
 }
 

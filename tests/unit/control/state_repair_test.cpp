@@ -37,9 +37,7 @@ TEST(StateRepair, RollbackRestoresTheStateOfTheOnlyMemberThatKeptItsBuild) {
   cluster.world.run_for(5s);
   for (const int index : {1, 2}) {
     TestNode& node = cluster.get_node(index);
-    node.process->get_loop().post_task([&node] { node.node->release_storage([] {}); });
-    cluster.world.run_for(2s);
-    node.kill_process();
+    cluster.stop_node(index);
     edit_checkpoint(node, [](partition::LogState& log) { ++log.log_time; });
     node.options.build_id = "defective";
     node.start_process();

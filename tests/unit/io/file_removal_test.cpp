@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "../temporary_directory.h"
 #include "base/time.h"
 
 namespace vrlog::io {
@@ -33,11 +34,11 @@ TEST(FileRemoval, RateRisesWithManyFilesOrLittleSpace) {
 
 TEST(FileRemoval, KeepsContentsThatAreStillReferencedAndClosesEveryFile) {
   constexpr std::size_t kFileSize = 8 << 20;
-  std::string directory = fs::temp_directory_path() / "file-removal-XXXXXX";
-  ASSERT_NE(::mkdtemp(directory.data()), nullptr);
-  const std::vector paths{directory + "/linked", directory + "/open", directory + "/unused"};
+  const TemporaryDirectory directory(testing::TempDir());
+  const std::vector paths{directory.get_path("linked"), directory.get_path("open"),
+                          directory.get_path("unused")};
   for (const std::string& path : paths) std::ofstream(path) << std::string(kFileSize, 'x');
-  fs::create_hard_link(paths[0], directory + "/backup");
+  fs::create_hard_link(paths[0], directory.get_path("backup"));
   std::ifstream reader(paths[1]);
   const std::size_t initial_count = count_descriptors();
 
@@ -49,9 +50,8 @@ TEST(FileRemoval, KeepsContentsThatAreStillReferencedAndClosesEveryFile) {
     std::this_thread::sleep_for(10ms);
   }
   EXPECT_EQ(count_descriptors(), initial_count);
-  EXPECT_EQ(fs::file_size(directory + "/backup"), kFileSize);
+  EXPECT_EQ(fs::file_size(directory.get_path("backup")), kFileSize);
   EXPECT_EQ(reader.seekg(0, std::ios::end).tellg(), kFileSize);
-  fs::remove_all(directory);
 }
 
 }  // namespace

@@ -4,25 +4,13 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
-#include <filesystem>
 #include <functional>
 
+#include "../temporary_directory.h"
 #include "io/linux/linux_event_loop.h"
 #include "io/linux/socket_address.h"
 
 namespace vrlog::io {
-
-class TemporaryDirectory {
- public:
-  TemporaryDirectory() { CHECK(::mkdtemp(path_.data()) != nullptr); }
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  std::string get_path(const std::string& name = ".") const { return path_ + "/" + name; }
-
- private:
-  // In the build directory, because /tmp may not support O_DIRECT.
-  std::string path_ = "io_test.XXXXXX";
-};
 
 // A loopback port that refuses connections until the test listens on it.
 class ReservedPort {

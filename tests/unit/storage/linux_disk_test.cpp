@@ -1,5 +1,6 @@
 #include <filesystem>
 
+#include "../temporary_directory.h"
 #include "io/linux/linux_event_loop.h"
 #include "test_node.h"
 
@@ -9,8 +10,7 @@ namespace {
 class LinuxDiskTest : public testing::Test {
  protected:
   LinuxDiskTest() {
-    CHECK(mkdtemp(root.data()) != nullptr, "cannot create {}", root);
-    options.path = root + "/data";
+    options.path = root.get_path("data");
     options.storage = {.wal_size = 1 << 20, .min_available_bytes = 0, .reserve_file_size = 4096};
     std::filesystem::create_directory(options.path);
   }
@@ -18,7 +18,6 @@ class LinuxDiskTest : public testing::Test {
   ~LinuxDiskTest() override {
     host.reset();
     loop.reset();
-    std::filesystem::remove_all(root);
   }
 
   void boot_node() {
@@ -39,7 +38,7 @@ class LinuxDiskTest : public testing::Test {
     ASSERT_TRUE(host->is_idle());
   }
 
-  std::string root = testing::TempDir() + "vrlog-storage-XXXXXX";
+  TemporaryDirectory root{testing::TempDir()};
   DirectoryOptions options;
   ExpectedReplicas expected;
   std::unique_ptr<io::LinuxEventLoop> loop;
@@ -61,8 +60,9 @@ TEST_F(LinuxDiskTest, RecoversAfterSeveralLapsAndDetectsACopy) {
 
   host.reset();
   loop.reset();
-  std::filesystem::copy(options.path, root + "/copy", std::filesystem::copy_options::recursive);
-  options.path = root + "/copy";
+  std::filesystem::copy(options.path, root.get_path("copy"),
+                        std::filesystem::copy_options::recursive);
+  options.path = root.get_path("copy");
   boot_node();
   EXPECT_TRUE(directory.is_restored);
   verify_promises(directory.shards[0], expected, true);

@@ -19,7 +19,6 @@ class SimulatedNode final : private Effects {
   SimulatedNode(SimulatedGroup& group, NodeId id) : group_(group), id_(id) {}
 
   NodeId get_id() const { return id_; }
-  bool is_running() const { return is_running_; }
   // Null while the process is down or the node has no replica.
   Replica* get_replica() const { return replica_.get(); }
   // Change it only while the process is down.

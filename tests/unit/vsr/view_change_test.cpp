@@ -50,7 +50,7 @@ TEST_F(ViewChange, ResetSkipsFailedAndUnwillingCandidatesWithoutATimeout) {
   EXPECT_EQ(group.get_replica(kNode4).get_statistics().view_change_count, 1);
 }
 
-TEST_F(ViewChange, ReplacesASilentDeafOrStalledPrimaryAfterOneTimeout) {
+TEST_F(ViewChange, ReplacesAPausedStalledOrOneWayPartitionedPrimaryAfterOneTimeout) {
   const std::function<void(SimulatedGroup&)> faults[] = {
       [](SimulatedGroup& group) { group.get_node(kNode1).pause_process(5s); },
       [](SimulatedGroup& group) { group.get_node(kNode1).stall_disk(5s); },
@@ -95,7 +95,7 @@ TEST_F(ViewChange, ASlowCheckpointCausesNone) {
   EXPECT_EQ(get_view(kNode2), View{0});
 }
 
-TEST_F(ViewChange, OneDeafOrPartlyConnectedBackupDisruptsNothing) {
+TEST_F(ViewChange, OnePartlyPartitionedBackupDisruptsNothing) {
   SimulatedGroup& group = start_group();
   generate_load(5ms);
   group.blocked_links = {{kNode1, kNode3}, {kNode2, kNode3}};
