@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 from typing import Any
 
-from harness.commands import VRLOG, CommandResult, run_command
+from harness.commands import VRLOG, CommandResult, run_command, wait_until
 
 CRASH_PATTERN = re.compile(r"^.*(?:: CHECK\(|Sanitizer|runtime error:|terminate called).*$", re.M)
 
@@ -52,6 +52,9 @@ class Cluster:
         """It holds node.toml, node.log, pid, data/ and the link vrlog."""
         return self.directory / f"node-{node_id}"
 
+    def get_data_directory(self, node_id: int) -> Path:
+        return self.get_node_directory(node_id) / "data"
+
     def get_pid(self, node_id: int) -> int:
         return int((self.get_node_directory(node_id) / "pid").read_text())
 
@@ -85,6 +88,36 @@ class Cluster:
         self.run_admin("topic", "create", name, "--partitions", partition_count,
                        "--replicas", replica_count,
                        *(f"--config={key}={value}" for key, value in (config or {}).items()))
+
+    def list_partitions(self, topic: str) -> Any:
+        return self.query_admin("topic", "describe", topic)["partitions"]
+
+    def list_members(self, topic: str) -> list[list[int]]:
+        """Returns the sorted node IDs of each partition's replicas."""
+        return [sorted(partition["replicas"]) for partition in self.list_partitions(topic)]
+
+    def wait_for_status(self, **expected: object) -> Any:
+        """Returns the first `cluster status` that has the expected values."""
+        def get_matching_status() -> Any:
+            status = self.query_admin("cluster", "status")
+            return status if expected.items() <= status.items() else None
+
+        return wait_until(get_matching_status, f"cluster status {expected}")
+
+    def wait_for_moves(self) -> Any:
+        return self.wait_for_status(is_healthy=True, moving_group_count=0)
+
+    def wait_until_healthy(self) -> None:
+        """Unlike wait_for_status, it accepts any exit status of the command."""
+        def is_healthy() -> bool:
+            return bool(self.query_admin("cluster", "status", expected_status=None)["is_healthy"])
+
+        wait_until(is_healthy, "a healthy cluster")
+
+    def wipe_node(self, node_id: int) -> None:
+        self.run_dev("kill", node_id)
+        shutil.rmtree(self.get_data_directory(node_id))
+        self.get_data_directory(node_id).mkdir()
 
     def run_client(self, *arguments: object, **options: Any) -> CommandResult:
         """Runs a vrlog command with --bootstrap."""

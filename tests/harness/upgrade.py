@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster
-from harness.commands import VRLOG, CommandResult, run_command, wait_until
+from harness.commands import VRLOG, CommandResult, run_command
 
 
 def make_upgrade_command(cluster: Cluster, node_id: int, binary: Path) -> list[str]:
@@ -25,16 +25,5 @@ def start_upgrade(cluster: Cluster, node_id: int, binary: Path,
                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
-def get_running_binary(cluster: Cluster, node_id: int) -> Path:
-    return Path(f"/proc/{cluster.get_pid(node_id)}/exe").readlink()
-
-
 def get_linked_binary(cluster: Cluster, node_id: int) -> Path:
     return (cluster.get_node_directory(node_id) / "vrlog").readlink()
-
-
-def wait_until_healthy(cluster: Cluster) -> None:
-    def is_healthy() -> bool:
-        return bool(cluster.query_admin("cluster", "status", expected_status=None)["is_healthy"])
-
-    wait_until(is_healthy, "a healthy cluster")

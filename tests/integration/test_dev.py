@@ -70,7 +70,7 @@ def test_start_uses_the_binary_that_each_node_last_booted(cluster, second_binary
 
 def test_start_prints_a_refusal_and_starts_the_other_nodes(cluster):
     cluster.run_dev("kill", 1, 2)
-    data_directory = cluster.get_node_directory(1) / "data"
+    data_directory = cluster.get_data_directory(1)
     unmounted_directory = data_directory.rename(data_directory.with_name("unmounted"))
     assert str(data_directory) in cluster.run_dev("start", 1, 2, expected_status=78).stderr
     assert cluster.query_admin("node", "status", node_id=2)["node_id"] == 2
@@ -124,24 +124,20 @@ def test_drain_moves_primaries_and_excludes_a_second_drain(cluster):
 
 
 def test_move_rebalance_and_decommission_keep_all_records(cluster):
-    def list_replicas():
-        partitions = cluster.query_admin("topic", "describe", "events")["partitions"]
-        return [sorted(partition["replicas"]) for partition in partitions]
-
     cluster.create_topic("events", 6)
     lines = [f"{index}:value" for index in range(1000)]
     cluster.produce_lines("events", lines, "--key-separator=:")
     cluster.run_dev("up", "--nodes", 4)
 
     cluster.run_admin("partition", "move", "events", 0, "--from", 1, "--to", 4)
-    assert list_replicas()[0] == [2, 3, 4]
+    assert cluster.list_members("events")[0] == [2, 3, 4]
     assert cluster.query_admin("rebalance", "plan")["move_count"] > 0
     cluster.run_admin("rebalance", "start", "--rate=10MiB", "--wait")
     assert "Pending moves: 0" in cluster.run_admin("rebalance", "status").stdout
     assert not cluster.query_admin("rebalance", "pause")["is_running"]
     cluster.run_admin("node", "decommission", 4)
 
-    assert list_replicas() == [[1, 2, 3]] * 6
+    assert cluster.list_members("events") == [[1, 2, 3]] * 6
     assert sorted(cluster.consume_lines("events", "--key-separator=:")) == sorted(lines)
 
 
@@ -152,7 +148,7 @@ def test_storage_commands_change_no_byte(cluster):
     cluster.create_topic("events", 2)
     cluster.run_dev("up")
     cluster.run_dev("kill", 2)
-    directory = cluster.get_node_directory(2) / "data"
+    directory = cluster.get_data_directory(2)
     initial_files = read_files()
     report = json.loads(run_command(VRLOG, "storage", "check", directory, "--json").stdout)
     assert (report["node_id"], report["replica_count"]) == (2, 3)

@@ -70,7 +70,7 @@ def test_history_is_valid_through_crashes_roll_and_rollback(start_cluster, secon
 
     with Load(cluster, "events", rate=50_000) as load:
         load.wait_for_progress(50_000)
-        primary = cluster.query_admin("topic", "describe", "events")["partitions"][0]["leader"]
+        primary = cluster.list_partitions("events")[0]["leader"]
         cluster.run_dev("kill", primary)
         load.wait_for_progress(50_000)
         cluster.run_dev("up")

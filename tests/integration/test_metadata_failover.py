@@ -48,7 +48,7 @@ def create_partition(cluster):
     cluster.create_topic("events")
     cluster.produce_lines("events", ["record"])
     cluster.run_admin("cluster", "verify")
-    leader = cluster.query_admin("topic", "describe", "events")["partitions"][0]["leader"]
+    leader = cluster.list_partitions("events")[0]["leader"]
     return leader, leader % 3 + 1
 
 

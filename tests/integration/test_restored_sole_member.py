@@ -9,28 +9,16 @@ import pytest
 from harness.commands import wait_until
 
 
-def describe_partition(cluster, **options):
-    return cluster.query_admin("topic", "describe", "events", **options)["partitions"][0]
-
-
-def wait_until_settled(cluster):
-    def is_settled():
-        status = cluster.query_admin("cluster", "status")
-        return status["is_healthy"] and status["moving_group_count"] == 0
-
-    wait_until(is_settled, "a healthy cluster with no move")
-
-
 def create_topic_and_backup(cluster):
     """Returns the ID of the node that has the topic's only replica."""
     cluster.create_topic("events", replica_count=1)
     cluster.produce_lines("events", ["before backup"])
-    (node_id,) = describe_partition(cluster)["replicas"]
+    (node_id,) = cluster.list_members("events")[0]
     node_directory = cluster.get_node_directory(node_id)
     cluster.run_dev("stop", node_id)
     shutil.copytree(node_directory / "data", node_directory / "backup")
     cluster.run_dev("start", node_id)
-    wait_until_settled(cluster)
+    cluster.wait_for_moves()
     return node_id
 
 
@@ -45,7 +33,7 @@ def restore_backup(cluster, node_id):
 
 
 def check_records(cluster, expected_lines):
-    wait_until_settled(cluster)
+    cluster.wait_for_moves()
     cluster.produce_lines("events", ["after restore"])
     assert cluster.consume_lines("events") == [*expected_lines, "after restore"]
     cluster.run_admin("cluster", "verify")
@@ -59,7 +47,7 @@ def test_does_not_resume_an_epoch_that_has_ended(cluster, change):
         cluster.run_admin("topic", "alter", "events", "--replicas", 3)
     else:
         cluster.run_admin("partition", "move", "events", 0, "--nodes", other_nodes[0])
-    wait_until_settled(cluster)
+    cluster.wait_for_moves()
     cluster.produce_lines("events", ["after backup"])
 
     cluster.run_dev("kill", *cluster.node_ids)
@@ -102,7 +90,7 @@ def test_sole_control_member_does_not_fork_the_grown_cluster(start_cluster):
     cluster.run_dev("up", "--nodes", 3)
     cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1,2,3")
     cluster.run_admin("topic", "alter", "events", "--replicas", 3)
-    wait_until_settled(cluster)
+    cluster.wait_for_moves()
     cluster.produce_lines("events", ["after backup"])
 
     cluster.run_dev("kill", 1, 2, 3)

@@ -10,7 +10,7 @@ LINES = [f"record {index:0100}" for index in range(50_000)]
 
 
 def list_segments(cluster, node_id):
-    return sorted((cluster.get_node_directory(node_id) / "data").glob("*/*/segments/*.segment"))
+    return sorted(cluster.get_data_directory(node_id).glob("*/*/segments/*.segment"))
 
 
 def test_retention_frees_disk_and_keeps_offsets(cluster):

@@ -6,7 +6,7 @@ LINES = [f"record {index:0100}" for index in range(20_000)]
 
 
 def describe_partition(cluster):
-    return cluster.query_admin("topic", "describe", "events")["partitions"][0]
+    return cluster.list_partitions("events")[0]
 
 
 def make_salvage_arguments(target_cluster):
@@ -82,7 +82,7 @@ def test_reports_damaged_range(start_cluster):
     cluster = start_cluster(1)
     cluster.create_topic("events", replica_count=1, config={"segment.bytes": "1MiB"})
     cluster.produce_lines("events", LINES)
-    data_directory = cluster.get_node_directory(1) / "data"
+    data_directory = cluster.get_data_directory(1)
     wait_until(lambda: len(list(data_directory.rglob("*.segment"))) > 1, "a sealed segment")
     cluster.run_dev("stop", 1)
     with min(data_directory.rglob("*.segment")).open("r+b") as segment:

@@ -104,7 +104,7 @@ def test_challenge_does_not_show_whether_a_user_exists(start_cluster, mechanism)
 def test_upgrade_works_once_the_socket_name_is_released(start_cluster, second_binary):
     cluster = start_cluster()
     cluster.run_dev("stop", 1)
-    status = (cluster.get_node_directory(1) / "data").stat()
+    status = cluster.get_data_directory(1).stat()
     with socket.socket(socket.AF_UNIX) as other_socket:
         other_socket.bind(f"\0vrlog-upgrade-{status.st_dev}-{status.st_ino}")
         cluster.run_dev("start", 1)

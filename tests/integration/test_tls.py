@@ -9,7 +9,7 @@ import pytest
 from confluent_kafka import Producer
 
 from harness.commands import VRLOG, run_command, wait_until
-from harness.upgrade import start_upgrade, wait_until_healthy
+from harness.upgrade import start_upgrade
 
 API_VERSIONS_REQUEST = struct.pack(">ihhih", 10, 18, 0, 7, -1)
 
@@ -111,7 +111,7 @@ def test_certificate_reloads_without_closing_connections(tls_cluster):
         check_api_versions(connection)
     tls_cluster.run_dev("kill", 2)
     tls_cluster.run_dev("start", 2)
-    wait_until_healthy(tls_cluster)
+    tls_cluster.wait_until_healthy()
 
 
 def test_certificate_is_bound_to_node_and_cluster(tls_cluster):

@@ -13,8 +13,7 @@ import pytest
 
 from harness.commands import VRLOG, VRLOG_BENCH, run_command, wait_until
 from harness.load import STOCK_TIMEOUTS, Load
-from harness.upgrade import (get_linked_binary, get_running_binary, start_upgrade, upgrade_node,
-                             wait_until_healthy)
+from harness.upgrade import get_linked_binary, start_upgrade, upgrade_node
 
 
 @pytest.mark.parametrize("load_flags", [
@@ -27,7 +26,7 @@ def test_roll_and_rollback_cause_no_client_error(cluster, second_binary, load_fl
         for binary in (second_binary, VRLOG):
             cluster.run_dev("roll", "--binary", binary)
             for node_id in cluster.node_ids:
-                assert get_running_binary(cluster, node_id) == binary
+                assert cluster.get_running_binary(node_id) == binary
                 assert get_linked_binary(cluster, node_id) == binary
         total = load.finish_and_check()["total"]
     assert (total["error_count"], total["retry_count"]) == (0, 0), total["errors"]
@@ -65,14 +64,14 @@ def test_failed_preflight_leaves_node_running(cluster, second_binary):
     assert "newer_setting" in upgrade_node(cluster, 1, other_release, expected_status=1).stderr
 
     assert cluster.get_pid(1) == pid
-    assert get_running_binary(cluster, 1) == get_linked_binary(cluster, 1) == VRLOG
+    assert cluster.get_running_binary(1) == get_linked_binary(cluster, 1) == VRLOG
 
 
 def test_stopped_node_boots_chosen_binary(cluster, second_binary):
     cluster.run_dev("kill", 1, 2)
     upgrade_node(cluster, 1, second_binary)
     cluster.run_dev("start", 1)
-    assert get_running_binary(cluster, 1) == second_binary
+    assert cluster.get_running_binary(1) == second_binary
 
 
 def test_node_without_any_quorum_needs_no_permit(cluster, second_binary):
@@ -80,9 +79,9 @@ def test_node_without_any_quorum_needs_no_permit(cluster, second_binary):
     cluster.produce_lines("events", ["kept"])
     cluster.run_dev("kill", 1, 2)
     upgrade_node(cluster, 3, second_binary)
-    assert get_running_binary(cluster, 3) == second_binary
+    assert cluster.get_running_binary(3) == second_binary
     cluster.run_dev("start", 1, 2)
-    wait_until_healthy(cluster)
+    cluster.wait_until_healthy()
     assert cluster.consume_lines("events") == ["kept"]
 
 
@@ -108,16 +107,16 @@ def test_upgrade_waits_for_permit_until_cancelled_aborted_or_granted(cluster, se
     cluster.run_admin("upgrade", "resume")
     granted = start_upgrade(cluster, 1, second_binary)
     wait_for_waiting_count(1)
-    assert get_running_binary(cluster, 1) == VRLOG
+    assert cluster.get_running_binary(1) == VRLOG
     cluster.run_dev("start", 3)
     output, _ = granted.communicate(timeout=120)
     assert granted.returncode == 0, output
-    assert get_running_binary(cluster, 1) == second_binary
+    assert cluster.get_running_binary(1) == second_binary
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
 def test_other_user_is_refused(shared_cluster):
-    status = (shared_cluster.get_node_directory(1) / "data").stat()
+    status = shared_cluster.get_data_directory(1).stat()
     script = ("import socket; client = socket.socket(socket.AF_UNIX); "
               f"client.connect('\\0vrlog-upgrade-{status.st_dev}-{status.st_ino}'); "
               "print(client.makefile('rb').read())")

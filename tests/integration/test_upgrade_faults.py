@@ -6,8 +6,7 @@ import pytest
 
 from harness.commands import VRLOG, copy_as_new_build, wait_until
 from harness.load import STOCK_TIMEOUTS, Load
-from harness.upgrade import (get_linked_binary, get_running_binary, upgrade_node,
-                             wait_until_healthy)
+from harness.upgrade import get_linked_binary, upgrade_node
 
 # The successor's main thread sends a hello, and then one message for each step.
 ACCEPTING_CLIENTS = 3
@@ -38,8 +37,8 @@ def test_failed_successor_returns_node_and_blocks_build(cluster, second_binary, 
     with Load(cluster, "events", **STOCK_TIMEOUTS) as load:
         result = upgrade_node(cluster, 1, binary, *arguments, expected_status=1)
         assert "returned to its previous binary" in result.stderr
-        assert get_running_binary(cluster, 1) == get_linked_binary(cluster, 1) == VRLOG
-        wait_until_healthy(cluster)
+        assert cluster.get_running_binary(1) == get_linked_binary(cluster, 1) == VRLOG
+        cluster.wait_until_healthy()
         total = load.finish_and_check()["total"]
     assert has_clients or total["error_count"] == 0, total["errors"]
 
@@ -57,8 +56,8 @@ def test_node_returns_to_deleted_binary(cluster, second_binary):
     deleted_binary.unlink()
     upgrade_node(cluster, 1, make_faulty_binary(cluster, second_binary, "flock", 1),
                  expected_status=1)
-    assert str(get_running_binary(cluster, 1)) == f"{deleted_binary} (deleted)"
-    wait_until_healthy(cluster)
+    assert str(cluster.get_running_binary(1)) == f"{deleted_binary} (deleted)"
+    cluster.wait_until_healthy()
 
 
 def test_predecessor_dies_at_each_message(cluster, second_binary):

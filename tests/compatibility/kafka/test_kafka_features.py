@@ -16,7 +16,6 @@ from kafka.protocol.commit import GroupCoordinatorRequest, OffsetCommitRequest
 
 from harness.commands import SOURCE_DIRECTORY, run_command, wait_until
 from harness.kafka_requests import read_response, write_request
-from harness.upgrade import wait_until_healthy
 from kafka_clients import ALL_CODECS, make_values, wait_for_topic
 
 
@@ -116,7 +115,7 @@ def crash_each_node(cluster):
         cluster.run_dev("kill", node_id)
         time.sleep(0.5)
         cluster.run_dev("start", node_id)
-        wait_until_healthy(cluster)
+        cluster.wait_until_healthy()
 
 
 @pytest.fixture(params=["failover", "roll"])

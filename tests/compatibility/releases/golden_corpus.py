@@ -80,7 +80,7 @@ def write_corpus(version, binary):
     with tempfile.TemporaryDirectory() as path, start_golden_node(path, binary) as cluster:
         fill_node(cluster, version)
         with tarfile.open(get_golden_path(version, "data.tar.xz"), "w:xz") as archive:
-            archive.add(cluster.get_node_directory(1) / "data", "data")
+            archive.add(cluster.get_data_directory(1), "data")
 
 
 if __name__ == "__main__":

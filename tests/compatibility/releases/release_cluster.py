@@ -1,7 +1,6 @@
 """A cluster under load that runs released binaries."""
 
 import hashlib
-import shutil
 
 from harness.commands import wait_until
 from release_binaries import get_binary
@@ -27,14 +26,8 @@ class ReleaseCluster:
     def __getattr__(self, name):
         return getattr(self.cluster, name)
 
-    def get_data_directory(self, node_id):
-        return self.get_node_directory(node_id) / "data"
-
     def get_upgrade_status(self):
         return self.query_admin("upgrade", "status")
-
-    def get_partitions(self, topic=TOPIC):
-        return self.query_admin("topic", "describe", topic)["partitions"]
 
     def get_replicas(self, node_id, topic=TOPIC):
         replicas = self.query_admin("node", "status", node_id=node_id)["replicas"]
@@ -84,16 +77,11 @@ class ReleaseCluster:
         self.run_dev("start", *(["--binary", binary] if binary else []), *node_ids)
         self.wait_until_settled()
 
-    def wipe_node(self, node_id):
-        self.run_dev("kill", node_id)
-        shutil.rmtree(self.get_data_directory(node_id))
-        self.get_data_directory(node_id).mkdir()
-
     def move_partition(self, partition, node_ids, topic=TOPIC):
         """Returns once the first of node_ids leads it."""
         self.run_admin("partition", "move", topic, partition, "--force",
                        "--nodes", ",".join(map(str, node_ids)))
-        wait_until(lambda: self.get_partitions(topic)[partition]["leader"] == node_ids[0],
+        wait_until(lambda: self.list_partitions(topic)[partition]["leader"] == node_ids[0],
                    f"node {node_ids[0]} to lead partition {partition}")
 
     def change_format(self, command, expected_version, *arguments):

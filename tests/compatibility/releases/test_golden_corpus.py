@@ -9,7 +9,6 @@ import pytest
 from golden_corpus import (FIRST_RELEASES, SETTINGS, check_node, fill_node, get_golden_path,
                            start_golden_node)
 from harness.commands import VRLOG, run_command
-from harness.upgrade import wait_until_healthy
 from release_binaries import RELEASES, get_binary, list_formats
 
 for_each_released_format = pytest.mark.parametrize("version", sorted(FIRST_RELEASES))
@@ -48,11 +47,11 @@ def test_every_type_has_equal_bytes_and_values_in_all_builds(version):
 def test_this_build_serves_the_golden_directory(tmp_path, version):
     with start_golden_node(tmp_path, VRLOG) as cluster:
         cluster.run_dev("kill", 1)
-        shutil.rmtree(cluster.get_node_directory(1) / "data")
+        shutil.rmtree(cluster.get_data_directory(1))
         with tarfile.open(get_golden_path(version, "data.tar.xz")) as archive:
             archive.extractall(cluster.get_node_directory(1))
         cluster.run_dev("up")
-        wait_until_healthy(cluster)
+        cluster.wait_until_healthy()
         check_node(cluster, version)
 
 

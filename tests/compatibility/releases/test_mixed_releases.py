@@ -9,7 +9,7 @@ from faults.produce_connection import append_record
 from golden_corpus import consume_in_group
 from harness.commands import VRLOG, VRLOG_BENCH, wait_until
 from release_binaries import RELEASES, get_binary
-from release_cluster import PARTITION_COUNT, RELEASE_1_0, RELEASE_1_1
+from release_cluster import PARTITION_COUNT, RELEASE_1_0, RELEASE_1_1, TOPIC
 
 
 @pytest.mark.parametrize("version", [release["version"] for release in RELEASES])
@@ -81,20 +81,17 @@ def test_every_operation_gives_the_same_state_under_each_primary(start_release):
 
 
 def test_upgrade_by_refill_keeps_membership(start_release):
-    def list_members():
-        return [sorted(partition["replicas"]) for partition in cluster.get_partitions()]
-
     cluster = start_release(RELEASE_1_0, 4, entry_cache_size="64KiB")
     cluster.move_partition(0, [1, 2, 4])
     cluster.run_admin("node", "decommission", 1)
     cluster.run_dev("kill", 1)
     cluster.wait_until_settled()
-    expected_members = list_members()
+    expected_members = cluster.list_members(TOPIC)
     for node_id in (2, 3, 4):
         cluster.wipe_node(node_id)
         cluster.start_nodes(node_id, binary=RELEASE_1_1)
     cluster.change_format("finalize", 2)
-    assert list_members() == expected_members
+    assert cluster.list_members(TOPIC) == expected_members
     assert cluster.list_active_nodes() == [2, 3, 4]
     cluster.finish_and_verify()
 
@@ -109,7 +106,7 @@ def test_verify_waits_for_the_repair_of_scattered_damage(start_cluster, damaged_
         assert append_record(cluster, 2, bytes(1100)) == 0
     cluster.run_admin("cluster", "verify")
     cluster.run_dev("stop", 1)
-    assert damage.damage_directory(cluster.get_node_directory(1) / "data", "segment_truncated",
+    assert damage.damage_directory(cluster.get_data_directory(1), "segment_truncated",
                                    random.Random(1)) == segment_count
     cluster.run_dev("start", "--binary", damaged_binary, 1)
     result = cluster.query_admin("cluster", "verify", node_id=3)

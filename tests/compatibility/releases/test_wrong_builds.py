@@ -65,7 +65,7 @@ def test_release_that_needs_an_unfinalized_format(start_release):
 @pytest.mark.parametrize("wrong_nodes", [[1], [1, 2]], ids=["minority", "majority"])
 def test_rollback_restores_state_that_a_build_derived_differently(start_release, wrong_nodes):
     def get_stored_size():
-        return cluster.get_partitions("lines")[0]["stored_bytes"]
+        return cluster.list_partitions("lines")[0]["stored_bytes"]
 
     def list_mismatches():
         return cluster.get_upgrade_status()["digest_mismatches"]
