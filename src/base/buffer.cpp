@@ -1,5 +1,7 @@
 #include "base/buffer.h"
 
+#include "base/memory.h"
+
 namespace vrlog {
 
 Buffer Buffer::copy_from(Bytes bytes) {
@@ -10,7 +12,7 @@ Buffer Buffer::copy_from(Bytes bytes) {
 
 void BufferBuilder::reserve(std::size_t capacity) {
   if (capacity <= capacity_) return;
-  auto larger = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
+  auto larger = allocate_bytes(capacity);
   std::copy_n(data(), size_, larger.get());
   data_ = std::move(larger);
   capacity_ = capacity;

@@ -258,7 +258,7 @@ AlignedBuffer WalWriter::take_buffer(std::size_t size) {
   });
   if (spare == spare_buffers_.end()) {
     return size < kMinHugePageWriteSize ? AlignedBuffer(std::bit_ceil(size))
-                                        : AlignedBuffer::allocate_huge_pages(size);
+                                        : AlignedBuffer::create_in_huge_pages(size);
   }
   AlignedBuffer buffer = std::move(*spare);
   spare_buffers_.erase(spare);
@@ -301,7 +301,7 @@ void WalWriter::handle_marker_timeout() {
   }
   // One huge page is kept, because allocating it can wait for the kernel to compact memory.
   std::erase_if(spare_buffers_, [](const AlignedBuffer& buffer) {
-    return buffer.get_bytes().size() != AlignedBuffer::kHugePageSize;
+    return buffer.get_bytes().size() != kHugePageSize;
   });
   if (spare_buffers_.size() > 1) spare_buffers_.resize(1);
   is_marker_due_ = true;

@@ -2,10 +2,10 @@
 
 #include <sys/auxv.h>
 
+#include "base/memory.h"
 #include "node/process/node_process.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
-#include "storage/segment/read_buffers.h"
 
 namespace vrlog::node {
 namespace {
@@ -41,7 +41,7 @@ Result<> serve_until_stopped(NodeProcess& process) {
            options.build_version, options.build_id);
   while (!process.signals.is_stop_requested()) {
     process.runtime.reload_certificates(process.signals.take_reload_request());
-    storage::release_idle_read_buffers();
+    release_idle_memory();
     // Any local user can bind the abstract name first, which must not disable upgrades for good.
     if (!process.upgrade_listener) {
       if (auto listener = listen_for_upgrades(options.data_directory)) {

@@ -5,7 +5,6 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
-#include "storage/segment/read_buffers.h"
 
 namespace vrlog::storage {
 namespace {
@@ -146,7 +145,7 @@ Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cu
   // The first batch may exceed max_size.
   const std::size_t capacity =
       std::max(max_size, peek_size_limit(reader, name.layout)) + io::kBlockSize;
-  BufferBuilder batches = allocate_read_output(std::min(capacity, 2 * reader.get_expected_size()));
+  BufferBuilder batches(std::min(capacity, 2 * reader.get_expected_size()));
   while (result.end.offset < limit) {
     const std::size_t size = batches.size();
     const std::size_t size_limit = peek_size_limit(reader, name.layout);

@@ -1,7 +1,7 @@
 #include "storage/segment/sequential_reader.h"
 
 #include "base/probe.h"
-#include "storage/segment/read_buffers.h"
+#include "storage/aligned_buffer.h"
 
 namespace vrlog::storage {
 namespace {
@@ -34,7 +34,9 @@ Result<SequentialReader> SequentialReader::open_file(io::Disk& disk, const std::
 void SequentialReader::reserve_memory(std::size_t size) {
   if (size <= memory_.size()) return;
   size = round_up_to_block(size);
-  std::shared_ptr<std::uint8_t[]> buffer = allocate_read_input(size, method_.is_direct);
+  // The device request of a direct read into a huge page has one segment.
+  SharedBytes buffer = method_.is_direct ? AlignedBuffer::create_in_huge_pages(size).get_memory()
+                                         : allocate_bytes(size);
   std::copy_n(memory_.data(), end_, buffer.get());
   memory_ = {buffer.get(), size};
   buffer_ = std::move(buffer);

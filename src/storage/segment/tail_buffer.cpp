@@ -1,5 +1,7 @@
 #include "storage/segment/tail_buffer.h"
 
+#include "base/memory.h"
+
 #include <absl/container/inlined_vector.h>
 #include "base/concatenate.h"
 
@@ -82,7 +84,7 @@ void TailBuffer::add_block(std::size_t batch_size, Offset segment_base, Cursor s
   const std::size_t capacity = std::max<std::size_t>(target_size / batch_size, 1) * batch_size;
   // Blocks are written, and so evicted, in order.
   Block& block = blocks_.emplace_back(capacity, [this] { drop_first_block(); });
-  block.data = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
+  block.data = allocate_bytes(capacity);
   block.capacity = capacity;
   block.segment_base = segment_base;
   block.start = start;
