@@ -11,6 +11,10 @@ void ReadScheduler::schedule_read(ReadStarter start_read) {
   if (!is_busy_ || !is_appending()) start_next_read();
 }
 
+void ReadScheduler::start_all_reads() {
+  while (!waiting_reads_.empty()) start_next_read();
+}
+
 void ReadScheduler::start_next_read() {
   is_busy_ = !waiting_reads_.empty();
   if (!is_busy_) return timer_->cancel_timer();

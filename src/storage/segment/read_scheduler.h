@@ -26,6 +26,8 @@ class ReadScheduler {
   bool is_appending() const { return loop_.get_monotonic_time() < append_window_end_; }
   // Reads start in order, possibly inside the call.
   void schedule_read(ReadStarter start_read);
+  // Starts every waiting read now, so that a log that closes does not wait for its turn.
+  void start_all_reads();
 
  private:
   void start_next_read();

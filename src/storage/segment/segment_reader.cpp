@@ -155,7 +155,7 @@ void SegmentReader::start_read(Location location, Offset offset, std::size_t max
     return queue_->submit_job(std::move(job), std::move(on_read));
   }
   job.method = choose_read_method(location);
-  waiting_reads_.emplace_back(
+  cache_.get_read_scheduler().schedule_read(lifetime_.guard_callback(
       [this, job = std::move(job), on_read = std::move(on_read)](Task notify_scheduler) mutable {
         queue_->submit_job(std::move(job),
                            [notify_scheduler = std::move(notify_scheduler),
@@ -163,9 +163,7 @@ void SegmentReader::start_read(Location location, Offset offset, std::size_t max
                              notify_scheduler();
                              on_read(std::move(result));
                            });
-      });
-  cache_.get_read_scheduler().schedule_read(
-      lifetime_.guard_callback(std::bind_front(&SegmentReader::start_waiting_read, this)));
+      }));
 }
 
 ReadMethod SegmentReader::choose_read_method(const Location& location) const {
@@ -179,15 +177,8 @@ ReadMethod SegmentReader::choose_read_method(const Location& location) const {
       .step_size = cache_.get_read_scheduler().is_appending() ? kAppendingStepSize : kIdleStepSize};
 }
 
-void SegmentReader::start_waiting_read(Task on_done) {
-  // wait_for_jobs has started the read. The scheduler continues after kMaxReadInterval.
-  if (waiting_reads_.empty()) return;
-  waiting_reads_.front()(std::move(on_done));
-  waiting_reads_.pop_front();
-}
-
 void SegmentReader::wait_for_jobs(Task task) {
-  while (!waiting_reads_.empty()) start_waiting_read([] {});
+  cache_.get_read_scheduler().start_all_reads();
   run_after_jobs(*queue_, std::move(task));
 }
 

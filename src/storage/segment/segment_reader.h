@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -55,7 +54,6 @@ class SegmentReader {
   void get_index(Offset offset, Function<void(Result<const SegmentIndex*>)> on_done);
   void start_read(Location location, Offset offset, std::size_t max_size, ReadCallback on_done);
   ReadMethod choose_read_method(const Location& location) const;
-  void start_waiting_read(Task on_done);
   Result<FileBatches> finish_read(Location location, Offset offset, Offset limit,
                                   Result<VerifiedBatches> result);
   Result<> check_retained(Offset offset) const;
@@ -67,8 +65,6 @@ class SegmentReader {
   std::unique_ptr<io::DiskQueue> queue_;
   // Where recent reads ended, oldest first. A sequential reader continues there with no index.
   std::vector<Location> hints_;
-  // Large reads that wait for the ReadScheduler.
-  std::list<ReadScheduler::ReadStarter> waiting_reads_;
   Lifetime lifetime_;
 };
 

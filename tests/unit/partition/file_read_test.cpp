@@ -54,6 +54,15 @@ TEST_F(ReadScheduling, SmallReadOvertakesWaitingReads) {
   EXPECT_FALSE(primary.wait_for_reply(large).get_data().empty());
 }
 
+TEST_F(ReadScheduling, ClosingLogStartsTheWaitingReads) {
+  primary.append_batches(1);
+  schedule_reads(1000);
+  bool is_closed = false;
+  primary.partition->close_segments([&] { is_closed = true; });
+  ASSERT_TRUE(world.run_until([&] { return is_closed; }));
+  EXPECT_EQ(completions.size(), 1000);
+}
+
 // The parameter is the format version, which selects the segment layout.
 class ColdRead : public PartitionTest, public testing::WithParamInterface<int> {
  protected:
