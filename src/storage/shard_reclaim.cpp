@@ -48,10 +48,7 @@ void ShardStore::reclaim_space() {
   if (is_closing_ || has_failed_) return;
   const WalGeometry& geometry = wal_.get_geometry();
   const WalPosition head = wal_.get_head();
-  if (has_head_advanced()) {
-    last_reclaim_head_ = head;
-    space_.poll_space();
-  }
+  if (has_head_advanced()) last_reclaim_head_ = head;
   for (auto& [group, slot] : slots_) {
     if (!slot.live) continue;
     slot.live->index.drop_abandoned_entries(slot.live->durable.log_view);

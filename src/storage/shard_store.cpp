@@ -169,6 +169,7 @@ void ShardStore::write_checkpoint(GroupId group, format::EntryId entry, Offset e
   std::erase_if(replica.checkpoints, [&](const auto& file) { return file.id == id; });
   replica.checkpoints.push_back({.id = id, .version = content.version});
   newest_version_ = std::max(newest_version_, content.version);
+  space_.report_write(content.content.size());
   slot.files.submit_work(
       [path = path_, group, id, content = std::move(content),
        should_sync_parent =

@@ -62,8 +62,8 @@ class ShardStore {
   // While true, the host admits no client request for the group. append_entry still works.
   bool is_backlogged(GroupId group);
   bool is_disk_full() const { return space_.is_full(); }
-  // Updates is_disk_full soon. Call it for segment writes whose bytes bypass the WAL.
-  void poll_space() { space_.poll_space(); }
+  // Keeps is_disk_full current while segments grow.
+  void report_segment_write(std::size_t size) { space_.report_write(size); }
   std::size_t get_max_entry_size() const { return max_entry_size_; }
   // The end of the durable writes, for heartbeats.
   WalPosition get_wal_position() const {

@@ -37,6 +37,14 @@ SpaceMonitor::SpaceMonitor(io::EventLoop& loop, std::string shard_path,
   poll_space();
 }
 
+void SpaceMonitor::report_write(std::size_t size) {
+  constexpr std::uint64_t kPollsPerMinAvailableBytes = 64;
+  written_size_since_poll_ += size;
+  if (written_size_since_poll_ > options_.min_available_bytes / kPollsPerMinAvailableBytes) {
+    poll_space();
+  }
+}
+
 void SpaceMonitor::report_no_space() {
   has_failed_write_ = true;
   poll_space();
@@ -44,6 +52,7 @@ void SpaceMonitor::report_no_space() {
 
 void SpaceMonitor::poll_space() {
   if (std::exchange(is_polling_, true)) return;
+  written_size_since_poll_ = 0;
   queue_->submit_job(
       [path = path_, options = options_, resume_threshold = resume_threshold_,
        has_failed_write = std::exchange(has_failed_write_, false),

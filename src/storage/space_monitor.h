@@ -14,17 +14,21 @@ class SpaceMonitor {
                std::uint32_t shard_count, Function<void(bool is_full)> on_change);
 
   bool is_full() const { return is_full_; }
-  // Polls now, unless a poll is running.
-  void poll_space();
+  // Polls whenever the reported sizes add up to a small fraction of min_available_bytes.
+  void report_write(std::size_t size);
   // A write failed with kNoSpace, which a quota can cause whatever the available space is.
   void report_no_space();
 
  private:
+  // Polls now, unless a poll is running.
+  void poll_space();
+
   std::string path_;
   StorageOptions options_;
   // A full disk needs this many available bytes to stop being full.
   std::uint64_t resume_threshold_;
   Function<void(bool)> on_change_;
+  std::uint64_t written_size_since_poll_ = 0;
   bool is_full_ = false;
   bool is_polling_ = false;
   bool has_reserve_ = false;

@@ -17,7 +17,8 @@ constexpr std::size_t kMaxPeriodsPerVisit = 10;
 ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard& recovered)
     : dependencies_(dependencies),
       store_(dependencies.loop, recovered, *this),
-      segment_cache_(dependencies.loop, dependencies.options.segments),
+      segment_cache_(dependencies.loop, dependencies.options.segments,
+                     [this](std::size_t size) { store_.report_segment_write(size); }),
       limiter_(dependencies.loop, dependencies.options.transfer_rate / dependencies.shard_count),
       context_{.options = dependencies.options,
                .loop = dependencies.loop,

@@ -71,7 +71,6 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
   context_.statistics.transferred_bytes += size;
   throttled_end_ = throttled_end_.value_or(reply.stored.end);
   if (range.start < *throttled_end_) context_.limiter.charge_bytes(size);
-  context_.store.poll_space();
   const bool is_last = range.end >= reply.stored.end;
   records_->import_chunk(std::move(reply.chunk), make_step<void>([this, is_last] {
                            if (snapshot_) {

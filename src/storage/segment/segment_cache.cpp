@@ -33,8 +33,16 @@ void MemoryAccount::evict_items(std::size_t max_size, MonotonicTime min_time) {
   }
 }
 
-SegmentCache::SegmentCache(io::EventLoop& loop, SegmentOptions options)
-    : loop_(loop), options_(options), timer_(loop.create_timer([this] { handle_timer(); })) {}
+SegmentCache::SegmentCache(io::EventLoop& loop, SegmentOptions options,
+                           Function<void(std::size_t)> on_write)
+    : loop_(loop),
+      options_(options),
+      on_write_(std::move(on_write)),
+      timer_(loop.create_timer([this] { handle_timer(); })) {}
+
+void SegmentCache::report_write(std::size_t size) {
+  if (on_write_) on_write_(size);
+}
 
 void SegmentCache::charge_written_block(CacheItem& block) {
   written_.charge_item(block, loop_.get_monotonic_time());

@@ -106,7 +106,9 @@ struct WriteTrigger : AutoUnlinkHook {
 // The memory and open files that the segment logs of one shard share. It must outlive them.
 class SegmentCache {
  public:
-  explicit SegmentCache(io::EventLoop& loop, SegmentOptions options = {});
+  // on_write receives the size of the batches of each completed write or repair.
+  explicit SegmentCache(io::EventLoop& loop, SegmentOptions options = {},
+                        Function<void(std::size_t)> on_write = nullptr);
 
   io::EventLoop& get_loop() const { return loop_; }
   const SegmentOptions& get_options() const { return options_; }
@@ -120,6 +122,7 @@ class SegmentCache {
 
   // The remaining functions are for the segment logs.
   ReadScheduler& get_read_scheduler() { return read_scheduler_; }
+  void report_write(std::size_t size);
   void charge_unwritten_block(CacheItem& block) { unwritten_.charge_item(block); }
   void charge_written_block(CacheItem& block);
   // Evicts other indexes if the cache is full.
@@ -141,6 +144,7 @@ class SegmentCache {
 
   io::EventLoop& loop_;
   SegmentOptions options_;
+  Function<void(std::size_t)> on_write_;
   SegmentStatistics statistics_;
   ReadScheduler read_scheduler_{loop_};
   MemoryAccount unwritten_;

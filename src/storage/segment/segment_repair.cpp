@@ -99,6 +99,7 @@ Result<> SegmentLog::finish_repair(Offset segment_base, OffsetInterval range,
     listener_.handle_segment_error(result.write_result.error());
     return result.write_result;
   }
+  cache_.report_write(result.written_size);
   // Retention or another repair may have superseded the job.
   if (range.start < table_.get_start() || table_.find_segment(range.start).start != segment_base) {
     return {};

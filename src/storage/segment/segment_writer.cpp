@@ -123,6 +123,7 @@ void SegmentWriter::start_job(Permit permit) {
     is_busy_ = false;
     if (retry_timer_) log_info("event=segment_writes_resumed group={}", table_.get_group());
     retry_timer_.reset();
+    cache_.report_write(size);
     SegmentStatistics& statistics = cache_.get_statistics();
     statistics.written_bytes += size;
     statistics.write_count += size > 0 ? 1 : 0;

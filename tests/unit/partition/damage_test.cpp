@@ -62,6 +62,14 @@ TEST_F(Damage, RepairsTruncatedActiveSegment) {
   expect_repair(Offset{97});
 }
 
+TEST_F(Damage, WritesAndRepairsAreReported) {
+  const std::size_t stored_size = primary.get_committed_batches().size();
+  EXPECT_EQ(primary.reported_write_size, stored_size);
+  primary.file_system.truncate_file(paths[1], 0);
+  expect_repair(Offset{24});
+  EXPECT_EQ(primary.reported_write_size, stored_size + (24 * kBatchSize));
+}
+
 TEST_F(Damage, RepairsUnreadableSector) {
   primary.file_system.mark_unreadable(paths[1], 0);
   expect_repair(Offset{24});

@@ -31,7 +31,9 @@ void TestReplica::reopen_partition() {
   machine.kill_processes();
   partition.reset();
   host = {};
-  cache = std::make_unique<storage::SegmentCache>(machine.start_process().get_loop(), options);
+  cache = std::make_unique<storage::SegmentCache>(
+      machine.start_process().get_loop(), options,
+      [this](std::size_t size) { reported_write_size += size; });
   partition = create_partition(kGroup, kDirectory, host, *cache);
   partition->set_config(config);
   ASSERT_TRUE(partition->open_segments());

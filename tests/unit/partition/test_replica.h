@@ -125,6 +125,7 @@ class TestReplica {
   TopicConfig config{.segment_bytes = 4096};
   std::vector<format::Entry> entries;
   std::size_t checkpoint_entry_count = 0;
+  std::size_t reported_write_size = 0;
   Buffer checkpoint;
   ManualHost host;
   std::unique_ptr<storage::SegmentCache> cache;

@@ -277,6 +277,19 @@ TEST_F(ShardStoreTest, FullDiskStillBootsChangesViewsAndWritesCheckpoints) {
   EXPECT_TRUE(get_files().has_path("/data/shard-0/reserve"));
 }
 
+TEST_F(ShardStoreTest, SegmentWritesStartAPollOfTheFreeSpace) {
+  options.storage.min_available_bytes = 64'000;
+  options.storage.space_poll_interval = 1h;
+  create_groups(1);
+  world.run_for(1s);
+  get_files().set_capacity(get_files().get_used_bytes());
+  for (const bool is_poll_expected : {false, true}) {
+    host->get_store().report_segment_write(600);
+    world.run_for(1s);
+    EXPECT_EQ(host->get_store().is_disk_full(), is_poll_expected);
+  }
+}
+
 TEST_F(ShardStoreTest, FullDiskBootsAfterAnInterruptedTableGrowth) {
   create_groups(7);
   machine.inject_fault_after(2, environment::DiskFault::kKill);
