@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
+#include "base/prototype.h"
 
 #include <climits>
 #include <cstring>
@@ -310,7 +311,8 @@ void LinuxStream::retain_input(BufferBuilder buffer, std::size_t consumed_size) 
 }
 
 void LinuxStream::flush_iteration_output() {
-  flush_output(socket_.kind == StreamKind::kClient ? kMaxClientSendSize : SIZE_MAX);
+  static const std::size_t max_peer_size = get_prototype_parameter("X_SEND", SIZE_MAX >> 10) << 10;
+  flush_output(socket_.kind == StreamKind::kClient ? kMaxClientSendSize : max_peer_size);
 }
 
 void LinuxStream::flush_output(std::size_t max_size) {

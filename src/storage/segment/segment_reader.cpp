@@ -1,5 +1,6 @@
 #include "storage/segment/segment_reader.h"
 
+#include "base/prototype.h"
 namespace vrlog::storage {
 namespace {
 
@@ -172,9 +173,10 @@ ReadMethod SegmentReader::choose_read_method(const Location& location) const {
   const bool is_cached =
       active_size > 0 && location.segment_base == table_.get_last_base_offset() &&
       location.cursor.position + options.page_cache_window + options.sync_size >= active_size;
-  return {
-      .is_direct = !is_cached,
-      .step_size = cache_.get_read_scheduler().is_appending() ? kAppendingStepSize : kIdleStepSize};
+  return {.is_direct = !is_cached && !get_prototype_parameter("X_BUFFERED", 0),
+          .step_size = cache_.get_read_scheduler().is_appending()
+                           ? get_prototype_parameter("X_STEP", kAppendingStepSize >> 10) << 10
+                           : kIdleStepSize};
 }
 
 void SegmentReader::wait_for_jobs(Task task) {
