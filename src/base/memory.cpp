@@ -1,7 +1,6 @@
 #include "base/memory.h"
 
 #include <sys/mman.h>
-#include "base/prototype.h"
 
 #include <algorithm>
 #include <bit>
@@ -28,7 +27,7 @@ SharedBytes map_pages(std::size_t size) {
 
 SharedBytes map_huge_pages(std::size_t size) {
   SharedBytes pages = align_bytes(map_pages(size + kHugePageSize), kHugePageSize);
-  if (!get_prototype_parameter("X_NOHUGE", 0)) ::madvise(pages.get(), size, MADV_HUGEPAGE);
+  ::madvise(pages.get(), size, MADV_HUGEPAGE);
   return pages;
 }
 

@@ -1,7 +1,6 @@
 #include "node/shard.h"
 
 #include <ranges>
-#include "base/prototype.h"
 
 #include "base/log.h"
 #include "node/loop_callback.h"
@@ -301,18 +300,7 @@ void Shard::handle_message(const net::FrameSource& /*source*/, ForwardedReplies 
 void Shard::handle_message(const net::FrameSource& source, const ReplicaCall& message) {
   call_local_replica(message.group, message.arguments,
                      [this, connection = source.connection, id = message.id](CallResult result) {
-                       ReplicaCallReply reply{id, std::move(result)};
-                       if (!get_prototype_parameter("X_OFFLOAD", 0))
-                         return peers_.send_reply(connection, reply);
-                       thread_local io::DiskQueue* queue =
-                           loop_.create_disk_queue(io::DiskPriority::kDecompression).release();
-                       queue->submit_job(
-                           [reply = std::move(reply), level = peers_.format_level](io::Disk&) {
-                             return format::encode_frame(reply, level);
-                           },
-                           [this, connection](Buffer frame) {
-                             network_->send_reply(connection, std::move(frame));
-                           });
+                       peers_.send_reply(connection, ReplicaCallReply{id, std::move(result)});
                      });
 }
 

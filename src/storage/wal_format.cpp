@@ -1,8 +1,6 @@
 #include "storage/wal_format.h"
 
-#include <unistd.h>
 #include <cstring>
-#include "base/prototype.h"
 
 #include "base/checksum.h"
 #include "storage/aligned_buffer.h"
@@ -71,20 +69,16 @@ void SectorEncoder::finish_write(WalPosition position, bool has_entries, std::ui
 }
 
 Result<> erase_wal_range(io::File& file, WalGeometry geometry, WalRange range) {
-  const AlignedBuffer buffer = get_prototype_parameter("X_ERASE_HUGE", 0)
-                                   ? AlignedBuffer::create_in_huge_pages(kEraseChunkSize)
-                                   : AlignedBuffer(kEraseChunkSize);
+  const AlignedBuffer buffer(std::min(kEraseChunkSize, range.end - range.start));
   for (WalPosition position = range.start; position < range.end;) {
     const std::uint64_t file_position = position % geometry.size;
     const MutableBytes chunk = buffer.get_bytes().first(
-        std::min({get_prototype_parameter("X_ERASE", kEraseChunkSize >> 10) << 10,
-                  range.end - position, geometry.size - file_position}));
+        std::min({kEraseChunkSize, range.end - position, geometry.size - file_position}));
     for (std::size_t start = 0; start < chunk.size(); start += io::kBlockSize) {
       SectorEncoder(chunk.subspan(start, io::kBlockSize))
           .finish_write(position + start - geometry.size, false, geometry.salt);
     }
     TRY(file.write_at(file_position, chunk));
-    ::usleep(get_prototype_parameter("X_ERASE_US", 0));
     position += chunk.size();
   }
   return {};

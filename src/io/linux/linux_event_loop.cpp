@@ -4,7 +4,6 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
-#include "base/prototype.h"
 
 #include <array>
 
@@ -163,12 +162,11 @@ class EpollEventLoop final : public LinuxEventLoop {
   // Last, because their threads post tasks until they are joined.
   NetworkWorkers network_workers_;
   WorkerPool write_pool_{"vrlog-wal", 8, ThreadClass::kDurableWriter};
-  std::array<WorkerPool, 5> disk_pools_{
-      {{"vrlog-durable", 16, ThreadClass::kDurableWriter},
-       {"vrlog-read", 4, ThreadClass(get_prototype_parameter("X_CLASS", 0))},
-       {"vrlog-bulk", 4, ThreadClass(get_prototype_parameter("X_CLASS", 0))},
-       {"vrlog-codec", 2, ThreadClass(get_prototype_parameter("X_CLASS", 0))},
-       {"vrlog-segment", 4, ThreadClass(get_prototype_parameter("X_CLASS", 0))}}};
+  std::array<WorkerPool, 5> disk_pools_{{{"vrlog-durable", 16, ThreadClass::kDurableWriter},
+                                         {"vrlog-read", 4},
+                                         {"vrlog-bulk", 4},
+                                         {"vrlog-codec", 2},
+                                         {"vrlog-segment", 4}}};
 };
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
-#include "base/prototype.h"
 
 #include <climits>
 #include <cstring>
@@ -311,8 +310,7 @@ void LinuxStream::retain_input(BufferBuilder buffer, std::size_t consumed_size) 
 }
 
 void LinuxStream::flush_iteration_output() {
-  static const std::size_t max_peer_size = get_prototype_parameter("X_SEND", SIZE_MAX >> 10) << 10;
-  flush_output(socket_.kind == StreamKind::kClient ? kMaxClientSendSize : max_peer_size);
+  flush_output(socket_.kind == StreamKind::kClient ? kMaxClientSendSize : SIZE_MAX);
 }
 
 void LinuxStream::flush_output(std::size_t max_size) {

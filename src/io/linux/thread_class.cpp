@@ -3,7 +3,6 @@
 #include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-#include "base/prototype.h"
 
 namespace vrlog::io {
 namespace {
@@ -39,7 +38,7 @@ void set_thread_class(ThreadClass thread_class) {
   // Also for kDefault, because a thread inherits the time slice of its creator.
   attributes.runtime_ns = get_time_slice_ns(thread_class);
   if (thread_class == ThreadClass::kComputation) {
-    attributes.policy = get_prototype_parameter("X_IDLE", 0) ? SCHED_IDLE : SCHED_BATCH;
+    attributes.policy = SCHED_BATCH;
     attributes.nice_value += 5;
   }
   ::syscall(SYS_sched_setattr, /*pid=*/0, &attributes, /*flags=*/0);

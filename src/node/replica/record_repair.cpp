@@ -34,11 +34,10 @@ void RecordRepair::stop_repair() {
 }
 
 void RecordRepair::request_chunk() {
-  context_.limiter.acquire_permit(/*remaining_chunk_count=*/0,
-                                  lifetime_->guard_callback([this](TransferLimiter::Permit permit) {
-                                    permit_ = std::move(permit);
-                                    read_chunk();
-                                  }));
+  context_.limiter.acquire_permit(lifetime_->guard_callback([this](TransferLimiter::Permit permit) {
+    permit_ = std::move(permit);
+    read_chunk();
+  }));
 }
 
 void RecordRepair::read_chunk() {

@@ -1,7 +1,6 @@
 #include "node/replica/state_transfer.h"
 
 #include "base/log.h"
-#include "base/prototype.h"
 
 namespace vrlog::node {
 
@@ -38,17 +37,16 @@ Function<void(Result<Value>)> StateTransfer::make_step(Step step) {
 
 void StateTransfer::read_chunk() {
   permit_.reset();
-  context_.limiter.acquire_permit(
-      remaining_chunk_count_, lifetime_.guard_callback([this](TransferLimiter::Permit permit) {
-        permit_ = std::move(permit);
-        const ReadRecords arguments{
-            .start = records_->get_stored_range().end,
-            .max_size = static_cast<std::uint32_t>(get_prototype_parameter("X_CHUNK", 1024) << 10)};
-        context_.caller.call_replica(
-            donor_, group_, arguments,
-            make_step<ReadRecords::Reply>(
-                [this](ReadRecords::Reply reply) { import_chunk(std::move(reply)); }));
-      }));
+  context_.limiter.acquire_permit(lifetime_.guard_callback([this](TransferLimiter::Permit permit) {
+    permit_ = std::move(permit);
+    const ReadRecords arguments{
+        .start = records_->get_stored_range().end,
+        .max_size = static_cast<std::uint32_t>(context_.options.transfer_chunk_size)};
+    context_.caller.call_replica(donor_, group_, arguments,
+                                 make_step<ReadRecords::Reply>([this](ReadRecords::Reply reply) {
+                                   import_chunk(std::move(reply));
+                                 }));
+  }));
 }
 
 void StateTransfer::import_chunk(ReadRecords::Reply reply) {
@@ -73,8 +71,6 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
   context_.statistics.transferred_bytes += size;
   throttled_end_ = throttled_end_.value_or(reply.stored.end);
   if (range.start < *throttled_end_) context_.limiter.charge_bytes(size);
-  remaining_chunk_count_ = (std::max(reply.stored.end, range.end) - range.end) /
-                           (range.end - std::min(range.start, range.end - 1));
   const bool is_last = range.end >= reply.stored.end;
   records_->import_chunk(std::move(reply.chunk), make_step<void>([this, is_last] {
                            if (snapshot_) {

@@ -1,7 +1,5 @@
 #include "node/replica/transfer_limiter.h"
 
-#include <malloc.h>
-#include "base/prototype.h"
 namespace vrlog::node {
 namespace {
 
@@ -19,17 +17,10 @@ TransferLimiter::TransferLimiter(io::EventLoop& loop, std::uint64_t bytes_per_se
     : loop_(loop),
       bytes_per_second_(bytes_per_second),
       next_grant_time_(loop.get_monotonic_time()),
-      timer_(loop.create_timer([this] { grant_due_permits(); })) {
-  if (get_prototype_parameter("X_NOTRIM", 0)) {
-    ::mallopt(M_TRIM_THRESHOLD, 256 << 20);
-    ::mallopt(M_MMAP_THRESHOLD, 16 << 20);
-  }
-}
+      timer_(loop.create_timer([this] { grant_due_permits(); })) {}
 
-void TransferLimiter::acquire_permit(std::uint64_t remaining_chunk_count,
-                                     Function<void(Permit)> on_acquired) {
-  waiters_.emplace(remaining_chunk_count * get_prototype_parameter("X_SRPT", 0),
-                   std::move(on_acquired));
+void TransferLimiter::acquire_permit(Function<void(Permit)> on_acquired) {
+  waiters_.push_back(std::move(on_acquired));
   schedule_grant();
 }
 
@@ -43,8 +34,7 @@ void TransferLimiter::charge_bytes(std::size_t size) {
 
 bool TransferLimiter::can_grant_permit() const {
   return !waiters_.empty() &&
-         permit_count_ < get_prototype_parameter("X_PERMITS", kBasePermitCount) +
-                             (waiters_.size() / kWaitersPerExtraPermit);
+         permit_count_ < kBasePermitCount + (waiters_.size() / kWaitersPerExtraPermit);
 }
 
 void TransferLimiter::schedule_grant() {
@@ -64,7 +54,8 @@ void TransferLimiter::grant_due_permits() {
 }
 
 void TransferLimiter::grant_permit() {
-  Function<void(Permit)> on_acquired = std::move(waiters_.extract(waiters_.begin()).mapped());
+  Function<void(Permit)> on_acquired = std::move(waiters_.front());
+  waiters_.pop_front();
   if (!grant_times_.empty()) grant_times_.pop_front();
   ++permit_count_;
   on_acquired(Permit(nullptr, lifetime_.guard_callback([this](void* /*unused*/) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 
 #include "base/lifetime.h"
@@ -18,9 +17,8 @@ class TransferLimiter {
   TransferLimiter(io::EventLoop& loop, std::uint64_t bytes_per_second);
 
   void set_rate(std::uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
-  // Grants the next permit to the first caller with the lowest remaining_chunk_count, and never
-  // inside this call. Transfers therefore end one after another instead of all at the end.
-  void acquire_permit(std::uint64_t remaining_chunk_count, Function<void(Permit)> on_acquired);
+  // Grants permits in order, and never inside this call.
+  void acquire_permit(Function<void(Permit)> on_acquired);
   // Delays later permits by the time that size bytes take at the rate. At most once a permit.
   void charge_bytes(std::size_t size);
 
@@ -36,8 +34,7 @@ class TransferLimiter {
   MonotonicTime next_grant_time_;
   // Each charge delays one grant, so that concurrent transfers alternate and do not form bursts.
   std::deque<MonotonicTime> grant_times_;
-  // By remaining chunk count.
-  std::multimap<std::uint64_t, Function<void(Permit)>> waiters_;
+  std::deque<Function<void(Permit)>> waiters_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

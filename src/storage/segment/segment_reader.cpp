@@ -1,6 +1,5 @@
 #include "storage/segment/segment_reader.h"
 
-#include "base/prototype.h"
 namespace vrlog::storage {
 namespace {
 
@@ -173,10 +172,9 @@ ReadMethod SegmentReader::choose_read_method(const Location& location) const {
   const bool is_cached =
       active_size > 0 && location.segment_base == table_.get_last_base_offset() &&
       location.cursor.position + options.page_cache_window + options.sync_size >= active_size;
-  return {.is_direct = !is_cached && !get_prototype_parameter("X_BUFFERED", 0),
-          .step_size = cache_.get_read_scheduler().is_appending()
-                           ? get_prototype_parameter("X_STEP", kAppendingStepSize >> 10) << 10
-                           : kIdleStepSize};
+  return {
+      .is_direct = !is_cached,
+      .step_size = cache_.get_read_scheduler().is_appending() ? kAppendingStepSize : kIdleStepSize};
 }
 
 void SegmentReader::wait_for_jobs(Task task) {

@@ -1,9 +1,7 @@
 #include "storage/segment/segment_writer.h"
 
-#include <mutex>
 #include "base/log.h"
 #include "base/probe.h"
-#include "base/prototype.h"
 
 namespace vrlog::storage {
 namespace {
@@ -23,9 +21,6 @@ Result<> make_error_final(Result<> result) {
 }  // namespace
 
 Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
-  static std::mutex mutex;
-  std::unique_lock lock(mutex, std::defer_lock);
-  if (get_prototype_parameter("X_ONEWRITE", 0)) lock.lock();
   std::unique_ptr<io::File> file = std::move(segment->file);
   if (file) {
     permit = std::move(segment->permit);
@@ -54,8 +49,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
 
 Result<> SegmentWriter::Job::write_back(io::File& file) const {
   const std::uint64_t end = segment->end.position / io::kBlockSize * io::kBlockSize;
-  if (end - segment->written_back_size < kMinWriteBackSize || get_prototype_parameter("X_NOWB", 0))
-    return {};
+  if (end - segment->written_back_size < kMinWriteBackSize) return {};
   const std::uint64_t start = std::exchange(segment->written_back_size, end);
   return file.write_back(start, end - start);
 }
@@ -154,16 +148,14 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
   const bool is_write_awaited = !waiters_.empty() && written_end_ < waiters_.back().end;
   if (is_write_awaited || (is_write_due && written_end_ < table_.get_end())) {
     const std::size_t factor = cache_.has_write_pressure() ? kPressureWriteFactor : 1;
-    UnwrittenBatches batches =
-        tail_.get_unwritten(factor * (get_prototype_parameter("X_WRITE", 256) << 10));
+    UnwrittenBatches batches = tail_.get_unwritten(factor * options.write_size);
     const Offset base_offset = batches.segment_base;
     if (!segment_ || (segment_->name.base_offset != base_offset && segment_->unsynced_size == 0)) {
       segment_ = std::make_shared<OpenSegment>(
           OpenSegment{.name = table_.get_name(base_offset), .end = {.offset = base_offset}});
     }
     if (segment_->name.base_offset == base_offset) {
-      job.should_sync = segment_->unsynced_size + batches.size >=
-                            get_prototype_parameter("X_SYNC", options.sync_size >> 10) << 10 ||
+      job.should_sync = segment_->unsynced_size + batches.size >= options.sync_size ||
                         (sync_waiter != waiters_.end() && sync_waiter->end <= batches.end.offset);
       job.batches = std::move(batches);
     }
