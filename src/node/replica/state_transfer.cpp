@@ -37,7 +37,7 @@ Function<void(Result<Value>)> StateTransfer::make_step(Step step) {
 
 void StateTransfer::read_chunk() {
   permit_.reset();
-  context_.limiter.acquire_permit(lifetime_.guard_callback([this](TransferLimiter::Permit permit) {
+  const auto on_acquired = [this](TransferLimiter::Permit permit) {
     permit_ = std::move(permit);
     const ReadRecords arguments{
         .start = records_->get_stored_range().end,
@@ -46,7 +46,8 @@ void StateTransfer::read_chunk() {
                                  make_step<ReadRecords::Reply>([this](ReadRecords::Reply reply) {
                                    import_chunk(std::move(reply));
                                  }));
-  }));
+  };
+  context_.limiter.acquire_permit(lifetime_.guard_callback(on_acquired), remaining_chunk_count_);
 }
 
 void StateTransfer::import_chunk(ReadRecords::Reply reply) {
@@ -71,6 +72,7 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
   context_.statistics.transferred_bytes += size;
   throttled_end_ = throttled_end_.value_or(reply.stored.end);
   if (range.start < *throttled_end_) context_.limiter.charge_bytes(size);
+  remaining_chunk_count_ = (reply.stored.end - range.end) / (range.end - stored_end);
   const bool is_last = range.end >= reply.stored.end;
   records_->import_chunk(std::move(reply.chunk), make_step<void>([this, is_last] {
                            if (snapshot_) {

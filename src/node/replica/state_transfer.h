@@ -36,6 +36,8 @@ class StateTransfer {
   std::unique_ptr<io::Timer> timer_;
   Callback on_done_;
   TransferLimiter::Permit permit_;
+  // Estimated from the latest chunk, and 0 before the first.
+  std::int64_t remaining_chunk_count_ = 0;
   // The donor's end when the transfer began. Later records are not throttled, so the transfer
   // finishes at any append rate.
   std::optional<Offset> throttled_end_;

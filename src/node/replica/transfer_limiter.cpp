@@ -19,8 +19,9 @@ TransferLimiter::TransferLimiter(io::EventLoop& loop, std::uint64_t bytes_per_se
       next_grant_time_(loop.get_monotonic_time()),
       timer_(loop.create_timer([this] { grant_due_permits(); })) {}
 
-void TransferLimiter::acquire_permit(Function<void(Permit)> on_acquired) {
-  waiters_.push_back(std::move(on_acquired));
+void TransferLimiter::acquire_permit(Function<void(Permit)> on_acquired,
+                                     std::int64_t remaining_chunk_count) {
+  waiters_.emplace(remaining_chunk_count, std::move(on_acquired));
   schedule_grant();
 }
 
@@ -54,8 +55,7 @@ void TransferLimiter::grant_due_permits() {
 }
 
 void TransferLimiter::grant_permit() {
-  Function<void(Permit)> on_acquired = std::move(waiters_.front());
-  waiters_.pop_front();
+  Function<void(Permit)> on_acquired = std::move(waiters_.extract(waiters_.begin()).mapped());
   if (!grant_times_.empty()) grant_times_.pop_front();
   ++permit_count_;
   on_acquired(Permit(nullptr, lifetime_.guard_callback([this](void* /*unused*/) {

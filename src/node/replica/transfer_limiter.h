@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "base/lifetime.h"
@@ -17,8 +18,9 @@ class TransferLimiter {
   TransferLimiter(io::EventLoop& loop, std::uint64_t bytes_per_second);
 
   void set_rate(std::uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
-  // Grants permits in order, and never inside this call.
-  void acquire_permit(Function<void(Permit)> on_acquired);
+  // Grants permits by increasing remaining_chunk_count, then in order, and never inside this call.
+  // Transfers therefore end one after another. See journal/rebuild-beside-appends.md.
+  void acquire_permit(Function<void(Permit)> on_acquired, std::int64_t remaining_chunk_count = 0);
   // Delays later permits by the time that size bytes take at the rate. At most once a permit.
   void charge_bytes(std::size_t size);
 
@@ -34,7 +36,8 @@ class TransferLimiter {
   MonotonicTime next_grant_time_;
   // Each charge delays one grant, so that concurrent transfers alternate and do not form bursts.
   std::deque<MonotonicTime> grant_times_;
-  std::deque<Function<void(Permit)>> waiters_;
+  // By remaining chunk count.
+  std::multimap<std::int64_t, Function<void(Permit)>> waiters_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };
