@@ -300,8 +300,20 @@ void Shard::handle_message(const net::FrameSource& /*source*/, ForwardedReplies 
 void Shard::handle_message(const net::FrameSource& source, const ReplicaCall& message) {
   call_local_replica(message.group, message.arguments,
                      [this, connection = source.connection, id = message.id](CallResult result) {
-                       peers_.send_reply(connection, ReplicaCallReply{id, std::move(result)});
+                       send_call_reply(connection, {id, std::move(result)});
                      });
+}
+
+// Copying and checksumming a chunk of records would delay the shard's appends by about 0.5 ms.
+void Shard::send_call_reply(net::ConnectionId connection, ReplicaCallReply reply) {
+  if (!std::holds_alternative<ReadRecords::Reply>(reply.result)) {
+    return peers_.send_reply(connection, reply);
+  }
+  encoding_queue_->submit_job(
+      [reply = std::move(reply), version = peers_.format_level](io::Disk& /*disk*/) {
+        return format::encode_frame(reply, version);
+      },
+      [this, connection](Buffer frame) { network_->send_reply(connection, std::move(frame)); });
 }
 
 void Shard::handle_message(const net::FrameSource& /*source*/, ReplicaCallReply message) {

@@ -89,6 +89,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void post_to_all_loops(const Action& action);
   HostedReplica* find_replica(GroupId group) const;
   void call_local_replica(GroupId group, const CallArguments& arguments, CallCallback on_done);
+  void send_call_reply(net::ConnectionId connection, ReplicaCallReply reply);
   std::vector<NodeId> list_candidates(GroupId group);
   void check_peers(Task on_done);
   void record_reset(const net::Disconnection& disconnection);
@@ -103,6 +104,8 @@ class Shard final : net::PeerHost, RequestHandler {
   std::size_t max_command_size_ = 0;
   std::unique_ptr<net::PeerNetwork> network_;
   PeerSender peers_;
+  std::unique_ptr<io::DiskQueue> encoding_queue_ =
+      loop_.create_disk_queue(io::DiskPriority::kDecompression);
   RequestExchange exchange_;
   Router router_;
   ReplicaCaller caller_;
