@@ -1,3 +1,4 @@
+#include "base/memory.h"
 #include "storage/segment/segment_log.h"
 #include "test_replica.h"
 
@@ -115,6 +116,17 @@ TEST_P(ColdRead, UsesSmallStepsBesideAppendsAndSkipsTheBatchThatDoesNotFit) {
   replica.cache->get_read_scheduler().record_append();
   const Buffer chunk = replica.read_chunk(Offset{0}, 1 << 20).value().bytes;
   EXPECT_LE(read_size, chunk.size() + (128 << 10));
+}
+
+TEST_P(ColdRead, TakesAHugePageOnlyForLargeSteps) {
+  store_batches({10});
+  const std::uint8_t* const free_page = allocate_huge_pages(kHugePageSize).get();
+  for (const std::size_t step_size : {std::size_t{128} << 10U, kHugePageSize}) {
+    auto reader = storage::SequentialReader::open_file(replica.cache->get_loop().get_disk(),
+                                                       replica.list_files().front(), 0, 1 << 20,
+                                                       {.is_direct = true, .step_size = step_size});
+    EXPECT_EQ(reader.value().peek_bytes(1).data() == free_page, step_size == kHugePageSize);
+  }
 }
 
 }  // namespace
