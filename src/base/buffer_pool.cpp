@@ -3,11 +3,21 @@
 #include <sanitizer/asan_interface.h>
 
 namespace vrlog {
+namespace {
+
+bool charge_budget(BufferPool::Budget& budget, std::size_t size) {
+  for (std::size_t remaining = budget; remaining >= size;) {
+    if (budget.compare_exchange_weak(remaining, remaining - size)) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 BufferPool::BufferPool(Allocator allocate_buffer, std::size_t buffer_size,
-                       std::size_t max_free_count)
+                       std::shared_ptr<Budget> budget)
     : allocate_buffer_(allocate_buffer),
-      state_(std::make_shared<State>(buffer_size, max_free_count)) {}
+      state_(std::make_shared<State>(buffer_size, std::move(budget))) {}
 
 SharedBytes BufferPool::acquire_buffer(std::size_t size) {
   SharedBytes buffer = take_buffer();
@@ -16,9 +26,9 @@ SharedBytes BufferPool::acquire_buffer(std::size_t size) {
   ASAN_UNPOISON_MEMORY_REGION(start, size);
   return {start, [buffer = std::move(buffer), state = state_](std::uint8_t* data) mutable {
             ASAN_POISON_MEMORY_REGION(data, state->buffer_size);
+            if (!charge_budget(*state->budget, state->buffer_size)) return;
             const std::lock_guard lock(state->mutex);
-            if (state->free_buffers.size() < state->max_free_count)
-              state->free_buffers.push_back(std::move(buffer));
+            state->free_buffers.push_back(std::move(buffer));
           }};
 }
 
@@ -31,6 +41,7 @@ void BufferPool::release_idle_buffers() {
   idle_buffers.assign(buffers.begin(), idle_end);
   buffers.erase(buffers.begin(), idle_end);
   state_->idle_count = buffers.size();
+  *state_->budget += idle_buffers.size() * state_->buffer_size;
 }
 
 SharedBytes BufferPool::take_buffer() {
@@ -42,6 +53,7 @@ SharedBytes BufferPool::take_buffer() {
   }
   SharedBytes buffer = std::move(buffers.back());
   buffers.pop_back();
+  *state_->budget += state_->buffer_size;
   state_->idle_count = std::min(state_->idle_count, buffers.size());
   return buffer;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -12,8 +13,10 @@ namespace vrlog {
 class BufferPool {
  public:
   using Allocator = SharedBytes (*)(std::size_t);
+  // The further bytes of free buffers that the pools which share it may keep.
+  using Budget = std::atomic<std::size_t>;
 
-  BufferPool(Allocator allocate_buffer, std::size_t buffer_size, std::size_t max_free_count);
+  BufferPool(Allocator allocate_buffer, std::size_t buffer_size, std::shared_ptr<Budget> budget);
 
   std::size_t get_buffer_size() const { return state_->buffer_size; }
   // Returns the first size bytes of a buffer, uninitialized.
@@ -24,7 +27,7 @@ class BufferPool {
  private:
   struct State {
     std::size_t buffer_size;
-    std::size_t max_free_count;
+    std::shared_ptr<Budget> budget;
     std::mutex mutex{};
     std::vector<SharedBytes> free_buffers{};
     // The number of leading free_buffers that have been free since release_idle_buffers.

@@ -13,8 +13,8 @@ namespace {
 
 constexpr std::size_t kMinPooledSize = std::size_t{128} << 10U;
 constexpr std::size_t kMaxPooledSize = std::size_t{16} << 20U;
-// The free memory of each pool.
-constexpr std::size_t kMaxFreeSize = std::size_t{32} << 20U;
+// The free memory of all pools together.
+constexpr std::size_t kMaxFreeSize = std::size_t{64} << 20U;
 constexpr std::size_t kPoolsPerDoubling = 4;
 
 SharedBytes map_pages(std::size_t size) {
@@ -35,12 +35,13 @@ struct Pools {
   Pools() {
     for (std::size_t size = kMinPooledSize; size <= kMaxPooledSize;
          size += std::bit_floor(size) / kPoolsPerDoubling) {
-      by_size.emplace_back(map_pages, size, kMaxFreeSize / size);
+      by_size.emplace_back(map_pages, size, budget);
     }
   }
 
+  std::shared_ptr<BufferPool::Budget> budget = std::make_shared<BufferPool::Budget>(kMaxFreeSize);
   std::vector<BufferPool> by_size;
-  BufferPool huge_pages{map_huge_pages, kHugePageSize, kMaxFreeSize / kHugePageSize};
+  BufferPool huge_pages{map_huge_pages, kHugePageSize, budget};
 };
 
 // They are never destroyed, because other threads may allocate while the process exits.

@@ -20,19 +20,24 @@ TEST(AlignedBuffer, IsAlignedForDirectIo) {
   }
 }
 
-TEST(BufferPool, KeepsAtMostMaxFreeCountBuffers) {
+TEST(BufferPool, KeepsFreeBuffersWithinASharedBudget) {
   static int allocation_count = 0;
   allocation_count = 0;
   const auto allocate_counted_bytes = [](std::size_t size) {
     ++allocation_count;
     return allocate_bytes(size);
   };
-  BufferPool pool(allocate_counted_bytes, 64, 2);
+  const auto budget = std::make_shared<BufferPool::Budget>(200);
+  BufferPool small_pool(allocate_counted_bytes, 64, budget);
+  BufferPool large_pool(allocate_counted_bytes, 80, budget);
   for (const int expected_count : {3, 4}) {
-    const std::array buffers{pool.acquire_buffer(1), pool.acquire_buffer(1),
-                             pool.acquire_buffer(1)};
+    const std::array buffers{small_pool.acquire_buffer(1), small_pool.acquire_buffer(1),
+                             large_pool.acquire_buffer(1)};
     EXPECT_EQ(allocation_count, expected_count);
   }
+  for (BufferPool* pool : {&small_pool, &large_pool, &small_pool, &large_pool})
+    pool->release_idle_buffers();
+  EXPECT_EQ(*budget, 200);
 }
 
 TEST(Memory, ReturnsToTheKernelAfterAWholePeriodWithoutUse) {
