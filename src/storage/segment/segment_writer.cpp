@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "base/prototype.h"
 
 namespace vrlog::storage {
 namespace {
@@ -52,11 +51,7 @@ Result<> SegmentWriter::Job::write_back(io::File& file) const {
   const std::uint64_t end = segment->end.position / io::kBlockSize * io::kBlockSize;
   if (end - segment->written_back_size < kMinWriteBackSize) return {};
   const std::uint64_t start = std::exchange(segment->written_back_size, end);
-  const std::uint64_t step_size = get_prototype_parameter("X_WBSTEP", 1 << 20) << 10;
-  for (std::uint64_t position = start; position < end; position += step_size) {
-    TRY(file.write_back(position, std::min(step_size, end - position)));
-  }
-  return {};
+  return file.write_back(start, end - start);
 }
 
 SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, TailBuffer& tail,
