@@ -86,7 +86,7 @@ class ServerContext {
   FrameAllocator frame_allocator;
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.
   std::uint64_t reserved_input_size = 0;
-  // When a Fetch last had to wait for options.output_budget.
+  // The latest time at which a Fetch had waited too long for options.output_budget.
   MonotonicTime output_wait_time = MonotonicTime::min();
   // Every Produce request reuses these, so that it allocates no strings or vectors.
   protocol::ProduceRequest produce_request;

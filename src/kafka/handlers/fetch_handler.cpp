@@ -19,6 +19,8 @@ constexpr std::uint32_t kWaitExtensionMs = 10'000;
 // How long records are held back for partitions that have not reported their offsets.
 constexpr Duration kQueryTimeout = 20ms;
 constexpr Duration kBudgetRetryInterval = 5ms;
+// A longer wait closes stalled clients. Reads in progress can fill the budget for a shorter time.
+constexpr Duration kMaxBudgetWait = 200ms;
 // Estimates the memory of a read from the number of unread records.
 constexpr std::int64_t kAssumedRecordSize = 4096;
 // The size of a response while the shard's output budget is low. A writable socket usually accepts
@@ -224,15 +226,19 @@ class FetchOperation final : public FetchWaits::Listener,
     }
   }
 
+  void wait_for_budget() {
+    hit_probe<"kafka.output_budget_exhausted">();
+    if (++budget_retry_count_ * kBudgetRetryInterval > kMaxBudgetWait) {
+      context_.output_wait_time = context_.get_coarse_time();
+    }
+    schedule_advance_after(kBudgetRetryInterval);
+  }
+
   void advance_operation() {
     if (!call_->is_active()) return;
     start_reads();
     if (read_count_ > 0) return;
-    if (!readable_cursors_.empty() && record_size_ == 0) {
-      hit_probe<"kafka.output_budget_exhausted">();
-      context_.output_wait_time = context_.get_coarse_time();
-      return schedule_advance_after(kBudgetRetryInterval);
-    }
+    if (!readable_cursors_.empty() && record_size_ == 0) return wait_for_budget();
     const Duration age = context_.loop.get_monotonic_time() - start_time_;
     const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
     const bool has_result = should_stop_waiting_ || record_size_ > 0;
@@ -290,6 +296,7 @@ class FetchOperation final : public FetchWaits::Listener,
   std::vector<Cursor*> idle_cursors_;
   std::size_t query_count_ = 0;
   std::size_t read_count_ = 0;
+  std::int64_t budget_retry_count_ = 0;
   std::int64_t record_size_ = 0;
   std::int64_t reserved_size_ = 0;
   bool should_stop_waiting_ = false;
