@@ -148,12 +148,10 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   // change ends, and then not for a second. Any replica can hold and forward their requests
   // meanwhile. It is the one least likely to lead next: librdkafka can stay with the dead node
   // until the named leader changes again (journal/metadata-after-leader-exit.md).
-  if (has_just_exited(info.leader)) {
+  if (is_unavailable(info.leader)) {
     std::vector<NodeId> successors = info.replicas;
     std::ranges::rotate(successors, std::ranges::find(successors, info.leader));
-    std::erase_if(successors, [this](NodeId node) {
-      return has_just_exited(node) || view_.down_nodes.contains(node);
-    });
+    std::erase_if(successors, [this](NodeId node) { return is_unavailable(node); });
     if (!successors.empty()) info.leader = successors.back();
   }
   const auto refusal = view_.refusal_times.find(info.leader);
@@ -167,7 +165,8 @@ bool KafkaBackend::was_peer_down_since(MonotonicTime time) const {
                              [time](const auto& refusal) { return refusal.second > time; });
 }
 
-bool KafkaBackend::has_just_exited(NodeId node) const {
+bool KafkaBackend::is_unavailable(NodeId node) const {
+  if (view_.down_nodes.contains(node)) return true;
   const auto reset = view_.reset_times.find(node);
   return reset != view_.reset_times.end() &&
          loop_.get_monotonic_time() < reset->second + kResetLifetime;

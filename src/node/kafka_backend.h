@@ -27,7 +27,8 @@ class KafkaBackend final : public kafka::Backend {
   // The control group has confirmed the metadata, which counts as current until deadline.
   void confirm_metadata(MonotonicTime deadline) { confirmation_deadline_ = deadline; }
 
-  bool has_just_exited(NodeId node) const;
+  // Whether node has just exited or is reported as down. After a crash, either can come first.
+  bool is_unavailable(NodeId node) const;
 
   kafka::MetadataState get_metadata_state() const override;
   ClusterId get_cluster_id() const override { return view_.metadata->cluster_id; }

@@ -178,10 +178,14 @@ void Shard::check_peers(Task on_done) {
                                   ? std::vector(all_nodes.begin(), all_nodes.end())
                                   : list_replica_peers();
   std::erase_if(nodes, [this](NodeId node) {
-    return node == options_.node_id || view_.down_nodes.contains(node) ||
-           backend_.has_just_exited(node);
+    return node == options_.node_id || backend_.is_unavailable(node);
   });
   router_.get_liveness_checker().check_nodes(nodes, std::move(on_done));
+}
+
+void Shard::apply_down_nodes(std::set<NodeId> down_nodes) {
+  view_.down_nodes = std::move(down_nodes);
+  ++view_.generation;
 }
 
 void Shard::record_reset(const net::Disconnection& disconnection) {

@@ -28,7 +28,7 @@ class Shard final : net::PeerHost, RequestHandler {
 
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   void apply_leaders(const std::vector<control::LeaderInfo>& changes);
-  void apply_down_nodes(std::set<NodeId> down_nodes) { view_.down_nodes = std::move(down_nodes); }
+  void apply_down_nodes(std::set<NodeId> down_nodes);
   void set_format_level(FormatVersion level);
 
   // Returns null on a frontend, and once the storage is released.

@@ -79,5 +79,25 @@ TEST_P(MetadataFailover, ClientThatStartsAfterARestartIsSentToTheLeaderUntilItPo
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, MetadataFailover, testing::Values(1, 2));
 
+TEST(MetadataWithoutReset, NamesNoLeaderThatIsReportedDown) {
+  NodeCluster cluster(3);
+  cluster.initialize_cluster(3);
+  cluster.poll_admin(1, "cluster.set_control_nodes", {{"control_nodes", {1}}, {"force", true}});
+  cluster.get_node(1).accept_clients();
+  cluster.world.run_for(1s);
+  kafka::TestConnection connection(cluster.world,
+                                   cluster.world.add_machine("client").start_process().get_loop(),
+                                   cluster.get_node(1).options.kafka_advertised_address);
+  const auto count_led_partitions = [&] {
+    return std::ranges::count(connection.call_broker(MetadataRequest{}).topics.at(0).partitions, 1,
+                              &protocol::MetadataPartition::leader_id);
+  };
+  EXPECT_EQ(count_led_partitions(), 1);
+  // No view change can replace these leaders.
+  for (const int index : {2, 3}) cluster.get_node(index).process->set_paused(true);
+  cluster.world.run_for(5s);
+  EXPECT_EQ(count_led_partitions(), 3);
+}
+
 }  // namespace
 }  // namespace vrlog::control
