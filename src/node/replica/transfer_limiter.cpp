@@ -6,6 +6,7 @@ namespace {
 constexpr std::size_t kBasePermitCount = 4;
 // Thousands of transfers have small chunks, and each step takes a long event-loop iteration.
 constexpr std::size_t kWaitersPerExtraPermit = 128;
+constexpr std::uint64_t kGrantsPerOldestWaiter = 8;
 
 }  // namespace
 
@@ -21,7 +22,9 @@ TransferLimiter::TransferLimiter(io::EventLoop& loop, std::uint64_t bytes_per_se
 
 void TransferLimiter::acquire_permit(Function<void(Permit)> on_acquired,
                                      std::int64_t remaining_chunk_count) {
-  waiters_.emplace(remaining_chunk_count, std::move(on_acquired));
+  const std::uint64_t index = grant_count_ + waiters_.size();
+  waiters_[index] = {remaining_chunk_count, std::move(on_acquired)};
+  priorities_.emplace(remaining_chunk_count, index);
   schedule_grant();
 }
 
@@ -55,10 +58,13 @@ void TransferLimiter::grant_due_permits() {
 }
 
 void TransferLimiter::grant_permit() {
-  Function<void(Permit)> on_acquired = std::move(waiters_.extract(waiters_.begin()).mapped());
+  const bool is_oldest_due = ++grant_count_ % kGrantsPerOldestWaiter == 0;
+  const std::uint64_t index = is_oldest_due ? waiters_.begin()->first : priorities_.begin()->second;
+  Waiter waiter = std::move(waiters_.extract(index).mapped());
+  priorities_.erase({waiter.remaining_chunk_count, index});
   if (!grant_times_.empty()) grant_times_.pop_front();
   ++permit_count_;
-  on_acquired(Permit(nullptr, lifetime_.guard_callback([this](void* /*unused*/) {
+  waiter.on_acquired(Permit(nullptr, lifetime_.guard_callback([this](void* /*unused*/) {
     --permit_count_;
     schedule_grant();
   })));

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/lifetime.h"
 #include "io/event_loop.h"
@@ -19,12 +20,18 @@ class TransferLimiter {
 
   void set_rate(std::uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // Grants permits by increasing remaining_chunk_count, then in order, and never inside this call.
-  // Transfers therefore end one after another. See journal/rebuild-beside-appends.md.
+  // Transfers therefore end one after another. Every eighth permit goes to the oldest waiter, so
+  // that none starves. See journal/rebuild-beside-appends.md.
   void acquire_permit(Function<void(Permit)> on_acquired, std::int64_t remaining_chunk_count = 0);
   // Delays later permits by the time that size bytes take at the rate. At most once a permit.
   void charge_bytes(std::size_t size);
 
  private:
+  struct Waiter {
+    std::int64_t remaining_chunk_count = 0;
+    Function<void(Permit)> on_acquired;
+  };
+
   bool can_grant_permit() const;
   void schedule_grant();
   void grant_due_permits();
@@ -36,8 +43,11 @@ class TransferLimiter {
   MonotonicTime next_grant_time_;
   // Each charge delays one grant, so that concurrent transfers alternate and do not form bursts.
   std::deque<MonotonicTime> grant_times_;
-  // By remaining chunk count.
-  std::multimap<std::int64_t, Function<void(Permit)>> waiters_;
+  std::uint64_t grant_count_ = 0;
+  // By arrival index.
+  std::map<std::uint64_t, Waiter> waiters_;
+  // The remaining chunk count and the arrival index of each waiter.
+  std::set<std::pair<std::int64_t, std::uint64_t>> priorities_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -24,11 +24,12 @@ TEST(TransferLimiter, SpacesTheGrantsAfterConcurrentChunks) {
   }
 }
 
-TEST(TransferLimiter, GrantsByRemainingChunkCountAndThenInOrder) {
+TEST(TransferLimiter, GrantsByRemainingChunkCountAndEveryEighthPermitToTheOldestWaiter) {
   environment::World world;
   TransferLimiter limiter(world.add_machine("node").start_process().get_loop(), 1000);
   std::vector<int> granted_indexes;
-  for (int next_index = 0; const int remaining_chunk_count : {900, 5, 900, 0, 5}) {
+  for (int next_index = 0;
+       const int remaining_chunk_count : {900, 5, 900, 0, 5, 1, 1, 1, 1, 1, 1}) {
     limiter.acquire_permit(
         [&, index = next_index++](const TransferLimiter::Permit& /*permit*/) {
           granted_indexes.push_back(index);
@@ -36,7 +37,7 @@ TEST(TransferLimiter, GrantsByRemainingChunkCountAndThenInOrder) {
         remaining_chunk_count);
   }
   world.run_for(1s);
-  EXPECT_EQ(granted_indexes, (std::vector{3, 1, 4, 0, 2}));
+  EXPECT_EQ(granted_indexes, (std::vector{3, 5, 6, 7, 8, 9, 10, 0, 1, 4, 2}));
 }
 
 TEST(TransferLimiter, ThousandsOfTransfersGetMorePermitsAtTheSameRate) {
