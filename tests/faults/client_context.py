@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from faults.history import Append, HistoryWriter, Read
+from faults.security import get_tls_context
 
 PADDING_SIZES = (0, 80, 1000, 16_000)
 PADDING_WEIGHTS = (5, 90, 4.5, 0.5)
@@ -43,7 +44,7 @@ class Record(NamedTuple):
 
 class ClientContext:
     def __init__(self, history_path: str, bootstrap: str, admin: str, partitions: list[str],
-                 rate: float, seed: int) -> None:
+                 rate: float, seed: int, tls_directory: str) -> None:
         """rate is the number of records that each producer sends in a second."""
         self.history = HistoryWriter(Path(history_path))
         self.bootstrap = bootstrap
@@ -51,6 +52,8 @@ class ClientContext:
         self.partitions = partitions
         self.rate = rate
         self.seed = seed
+        self.ca_path = Path(tls_directory, "ca.crt")
+        self.tls_context = get_tls_context(Path(tls_directory))
         self.stop_event = threading.Event()
         # Empty until all producers have finished.
         self.end_offsets: dict[str, int] = {}

@@ -23,7 +23,7 @@ def run_view_sampler(context: ClientContext, client: str) -> None:
     while not context.stop_event.wait(0.2):
         for address in context.admin.split(","):
             with contextlib.suppress(OSError, http.client.HTTPException):
-                status = call_operation(address, "node.status")
+                status = call_operation(address, context.tls_context, "node.status")
                 for replica in status.get("replicas", []):
                     event = history.ReplicaView(
                         f"{replica['topic']}/{replica['partition']}", client, status["node_id"],

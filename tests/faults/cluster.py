@@ -2,12 +2,13 @@
 
 import contextlib
 import json
+import ssl
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from faults import namespaces, network
+from faults import namespaces, network, security
 from faults.loop_disk import LoopDisk
 from harness.admin_http import send_request
 from harness.cluster import Cluster, destroy_cluster
@@ -21,9 +22,11 @@ SETTINGS = {"profile": "small", "shard_count": 2, "entry_cache_size": "256KiB",
             "scrub_interval": "2s", "scrub_rate": "4MiB", "min_free_space": "16MiB"}
 
 
-def call_operation(address: str, operation: str, **arguments: object) -> Any:
+def call_operation(address: str, tls_context: ssl.SSLContext | None, operation: str,
+                   **arguments: object) -> Any:
     """Returns the response, which may be an error object."""
-    return json.loads(send_request(address, "POST", f"/v1/{operation}", body=json.dumps(arguments),
+    return json.loads(send_request(address, "POST", f"/v1/{operation}", tls_context,
+                                   body=json.dumps(arguments),
                                    headers={"Content-Type": "application/json"})[1])
 
 
@@ -33,11 +36,13 @@ class FaultCluster(Cluster):
         self.disks: dict[int, LoopDisk] = {}
         self.history_path = directory / "history.jsonl"
 
-    def get_data_directory(self, node_id: int) -> Path:
-        return self.get_node_directory(node_id) / "data"
+    @property
+    def tls_context(self) -> ssl.SSLContext | None:
+        return security.get_tls_context(self.tls_directory)
 
     def call_node(self, node_id: int, operation: str, **arguments: object) -> Any:
-        return call_operation(self.get_admin_address(node_id), operation, **arguments)
+        return call_operation(self.get_admin_address(node_id), self.tls_context, operation,
+                              **arguments)
 
     def get_format_floor(self) -> int:
         return int(self.query_admin("upgrade", "status")["format_floor"])
@@ -104,8 +109,11 @@ class FaultCluster(Cluster):
 @contextlib.contextmanager
 def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = None,
                 has_private_network: bool = False, disk_size: int = 0, binary: Path = VRLOG,
-                **settings: object) -> Iterator[FaultCluster]:
-    """A disk_size above 0 mounts a LoopDisk on each data directory."""
+                is_secure: bool = False, **settings: object) -> Iterator[FaultCluster]:
+    """A disk_size above 0 mounts a LoopDisk on each data directory.
+
+    is_secure requires TLS on every listener, and SASL of Kafka clients.
+    """
     with contextlib.ExitStack() as cleanup:
         if has_private_network:
             cleanup.enter_context(namespaces.enter_network_namespace())
@@ -118,7 +126,10 @@ def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = N
         cleanup.callback(destroy_cluster, cluster)
         cluster.run_dev("up", "--nodes", node_count, "--racks", rack_count or node_count,
                         "--base-port", cluster.base_port, "--binary", binary,
+                        *(["--secure"] if is_secure else []),
                         *(f"--set={key}={value}" for key, value in (SETTINGS | settings).items()))
+        if is_secure:
+            security.create_user(cluster)
         if has_private_network:
             cluster.run_dev("kill", *cluster.node_ids)
             network.mark_connections(cluster.node_ids)

@@ -13,14 +13,20 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Producer
 from faults.client_context import (TIMESTAMP_LIMIT, ClientContext, ReadRecorder, Record,
                                    split_partition)
 from faults.history import IDEMPOTENT_PRODUCER, ListOffsets, OffsetCommit, OffsetFetch, TimeLookup
+from faults.security import PASSWORD, USER_NAME
 
 EARLIEST_TIMESTAMP = -2
 LATEST_TIMESTAMP = -1
 
 
 def make_config(context: ClientContext, client: str) -> dict[str, Any]:
-    return {"bootstrap.servers": context.bootstrap, "client.id": client,
-            "reconnect.backoff.max.ms": 500}
+    config = {"bootstrap.servers": context.bootstrap, "client.id": client,
+              "reconnect.backoff.max.ms": 500}
+    if context.tls_context:
+        config |= {"security.protocol": "SASL_SSL", "ssl.ca.location": str(context.ca_path),
+                   "sasl.mechanism": "SCRAM-SHA-256", "sasl.username": USER_NAME,
+                   "sasl.password": PASSWORD}
+    return config
 
 
 @contextlib.contextmanager

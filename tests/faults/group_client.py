@@ -22,7 +22,7 @@ REBALANCE_TIMEOUT_MS = 300
 def run_group_member(context: ClientContext, client: str) -> None:
     def call_random_node(request: Any) -> Any:
         with KafkaConnection(generator.choice(context.bootstrap.split(",")),
-                             REQUEST_TIMEOUT_SECONDS) as connection:
+                             REQUEST_TIMEOUT_SECONDS, context.tls_context) as connection:
             connection.send_request(request)
             return connection.read_response()
 

@@ -2,12 +2,15 @@
 
 import functools
 import socket
+import ssl
 from typing import Any, Self
 
+from kafka.protocol.admin import SaslAuthenticateRequest, SaslHandShakeRequest
 from kafka.protocol.parser import KafkaProtocol
 from kafka.protocol.produce import ProduceRequest
 from kafka.record.default_records import DefaultRecordBatchBuilder
 
+from faults.security import PASSWORD, USER_NAME
 from harness.cluster import Cluster
 
 POLICY_VIOLATION = 44
@@ -26,12 +29,26 @@ def encode_batch(key: bytes, value: bytes, producer_id: int, sequence: int) -> b
 
 
 class KafkaConnection:
-    def __init__(self, address: str, timeout: float) -> None:
+    def __init__(self, address: str, timeout: float,
+                 tls_context: ssl.SSLContext | None = None) -> None:
+        """With a tls_context, it also authenticates by SASL PLAIN."""
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls_context:
+            self.socket = tls_context.wrap_socket(self.socket, server_hostname=host)
         self.reader = self.socket.makefile("rb")
         self.protocol = KafkaProtocol()
+        if tls_context:
+            self.authenticate_user()
+
+    def authenticate_user(self) -> None:
+        """A node may close the connection, but must never refuse the right password."""
+        for request in (SaslHandShakeRequest[1]("PLAIN"),
+                        SaslAuthenticateRequest[0](f"\0{USER_NAME}\0{PASSWORD}".encode())):
+            self.send_request(request)
+            response = self.read_response()
+            assert response.error_code == 0, f"socket={self.socket} {response=}"
 
     def __enter__(self) -> Self:
         return self

@@ -1,5 +1,6 @@
 """Clients that use kafka-python."""
 
+import ssl
 import time
 from typing import Any
 
@@ -8,10 +9,44 @@ from kafka.errors import KafkaTimeoutError
 
 from faults.client_context import ClientContext, ReadRecorder, Record, split_partition
 from faults.history import ORDERED_PRODUCER
+from faults.security import PASSWORD, USER_NAME
+
+
+class TlsSocket(ssl.SSLSocket):
+    def send(self, *arguments: Any, **options: Any) -> int:
+        try:
+            return super().send(*arguments, **options)
+        except ssl.SSLEOFError as error:
+            raise ConnectionResetError(str(error)) from error
+
+
+class TlsContext(ssl.SSLContext):
+    """Reports a connection reset by the exceptions that kafka-python 2.0.2 catches.
+
+    After any other exception, it keeps the connection and repeats the failed call forever.
+    """
+
+    sslsocket_class = TlsSocket
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        try:
+            tls_socket = super().wrap_socket(*arguments, **options)
+            tls_socket.getpeername()
+        except OSError as error:
+            raise ssl.SSLError(str(error)) from error
+        return tls_socket
 
 
 def make_config(context: ClientContext, client: str) -> dict[str, Any]:
-    return {"bootstrap_servers": context.bootstrap, "client_id": client, "api_version": (2, 1, 0)}
+    config: dict[str, Any] = {"bootstrap_servers": context.bootstrap, "client_id": client,
+                              "api_version": (2, 1, 0)}
+    if context.tls_context:
+        tls_context = TlsContext(ssl.PROTOCOL_TLS_CLIENT)
+        tls_context.load_verify_locations(context.ca_path)
+        config |= {"security_protocol": "SASL_SSL", "ssl_context": tls_context,
+                   "sasl_mechanism": "SCRAM-SHA-512", "sasl_plain_username": USER_NAME,
+                   "sasl_plain_password": PASSWORD}
+    return config
 
 
 def run_producer(context: ClientContext, client: str) -> None:

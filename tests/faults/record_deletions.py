@@ -57,7 +57,8 @@ class RecordDeleter:
     def call_random_node(self, request: Any) -> Any:
         """Returns the fields of the response's only partition."""
         address = self.cluster.get_kafka_address(self.generator.choice(self.cluster.node_ids))
-        with KafkaConnection(address, REQUEST_TIMEOUT_SECONDS) as connection:
+        with KafkaConnection(address, REQUEST_TIMEOUT_SECONDS,
+                             self.cluster.tls_context) as connection:
             connection.send_request(request)
             return connection.read_response().topics[0][1][0]
 

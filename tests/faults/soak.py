@@ -151,7 +151,7 @@ def fill_shards(cluster: FaultCluster) -> Iterator[dict[int, IdleConnections]]:
 
 def count_background_work(cluster: FaultCluster) -> dict[str, int]:
     """Returns how often the measured node has wrapped a WAL, scrubbed and applied retention."""
-    metrics = read_metrics(cluster.get_admin_address(MEASURED_NODE_ID))
+    metrics = read_metrics(cluster.get_admin_address(MEASURED_NODE_ID), cluster.tls_context)
 
     def sum_metric(name: str) -> int:
         return int(sum(value for key, value in metrics.items() if key.startswith(f"vrlog_{name}")))
@@ -162,15 +162,15 @@ def count_background_work(cluster: FaultCluster) -> dict[str, int]:
 
 
 def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
-             **settings: Any) -> dict[str, object]:
+             is_secure: bool = False, **settings: Any) -> dict[str, object]:
     directory.mkdir(parents=True)
     binaries = [VRLOG, *(binaries or [copy_as_new_build(VRLOG, directory / "vrlog")])]
     oldest_binary = min(binaries, key=lambda binary: list_formats(binary)[-1])
     retention_seconds = min(max(int(duration / 8), 10), 90)
     samples: list[resources.Sample] = []
     with run_cluster(directory, 6, has_private_network=True, disk_size=1 << 30,
-                     binary=oldest_binary, wal_size=WAL_SIZE, frontend_count=1,
-                     **settings) as cluster:
+                     binary=oldest_binary, is_secure=is_secure, wal_size=WAL_SIZE,
+                     frontend_count=1, **settings) as cluster:
         if oldest_binary != VRLOG:
             cluster.run_dev("roll", "--binary", VRLOG, MEASURED_NODE_ID)
         create_topics(cluster, retention_seconds)
@@ -207,12 +207,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--binary", type=Path, action="append", default=[],
                         help="a release to mix with the current build; repeatable")
+    parser.add_argument("--secure", action="store_true", help="require TLS and SASL")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                         help="a setting of every node; repeatable")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     report = run_soak(arguments.directory.resolve(), arguments.minutes * 60, arguments.seed,
-                      [binary.resolve() for binary in arguments.binary],
+                      [binary.resolve() for binary in arguments.binary], arguments.secure,
                       **dict(setting.split("=", 1) for setting in arguments.set))
     print(json.dumps(report, indent=2, sort_keys=True))
 

@@ -44,7 +44,7 @@ class Workload:
         self.partitions = list(self.retention_seconds)
         self.context = {"history_path": str(self.history_path), "bootstrap": cluster.bootstrap,
                         "admin": cluster.admin, "partitions": self.partitions, "rate": rate,
-                        "seed": seed}
+                        "seed": seed, "tls_directory": str(cluster.tls_directory)}
 
     def __enter__(self) -> "Workload":
         self.history_path.write_text("")
