@@ -115,3 +115,17 @@ The commit has two changes, which were not measured separately:
   client that connected late backing off for up to 10 s.
 
 A client that did see the outage is still forwarded until its next refresh. The unit is unchanged.
+
+## Reported down before the reset
+
+One `sigkill` run of release 1.2.2 stalled for 705 ms, which I had attributed to the client's reconnect delay. Of 81 further
+kills at 3,000 appends/s with librdkafka's debug log, one stalled for 967 ms, and its log shows another cause. A response 4 ms
+after the close still named the dead node, while the same node answered another producer correctly 1 ms later.
+
+The kernel closes a dead process's sockets one by one, and the control connection can close before the replication connection. In
+between, the node was reported as down, so Metadata did not probe it, but it did not count as exited either. `c04dc82`
+treats both states alike.
+
+To widen that interval, I ran all nodes on one CPU with the killed one under `SCHED_IDLE`, and sent Metadata as soon as the log
+showed `node_down`. The dead node was named after 18 of 39 kills before the change, and after 0 of 17 with it. Without the
+widening, it was 0 of 46 before the change. The node logs of both long stalls were lost, so this cause is inferred for them.
