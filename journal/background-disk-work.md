@@ -137,3 +137,19 @@ A full-disk test failed with 148 KiB free on a backup. A shard polled its free s
 advanced, and a state transfer bypasses the WAL. Each imported chunk now starts a poll. In the new test, the old code
 leaves 4 KiB and the new code more than 1 MiB. No other design was tried. Polling from the segment writes themselves
 would also cover repairs, which still rely on the timer.
+
+Release 1.2.3 does that (`3f0ea9f`). Segment writes, repairs and checkpoints report their sizes, and a poll starts after
+each 64th of `min_free_space`. The WAL and the state transfer no longer start any.
+
+## Seeks by time in release 1.2.2
+
+With 12,300 segments, the p99 had risen from 1.1 to 4.3 ms, and direct reads were the suspect. A seek reads 128 KiB,
+which is not a direct read, and 1,200 seeks read less than 2 MiB from the device. Five alternating runs on one data directory:
+
+| Release | p50, ms | p99, ms |
+|---|---|---|
+| 1.2.1 | 0.56, 0.57, 0.64, 0.56, 0.58 | 0.93, 1.01, 1.23, 0.91, 0.83 |
+| 1.2.2 | 0.74, 0.59, 0.50, 0.66, 0.64 | 1.41, 5.55, 0.80, 0.98, 1.18 |
+
+The p99 is the fourth slowest of 300 seeks, so one short disturbance moves it. The cause of the 5.55 ms was not found;
+builds ran on other CPUs. Nothing was changed.

@@ -39,7 +39,8 @@ builds and tests on the same disk:
 
 Staggering was better in each round, by 7 to 66%. Paced write-back has no gain that these runs can show: a
 checkpoint at this rate syncs only about 3 MB. It does not limit large batches either. On an idle guest, one
-run of release 1.2.2 gave 3.47 M appends/s with it and 3.55 M without.
+run of release 1.2.2 gave 3.47 M appends/s with it and 3.55 M without. It does
+[protect appends from a rebuild](rebuild-beside-appends.md#paced-write-back-stays).
 
 ## Decision
 

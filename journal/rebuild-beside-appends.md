@@ -1,0 +1,84 @@
+# A rebuild beside appends
+
+A rebuild at 200 MB/s should leave the append p99 within twice its undisturbed value. Release 1.2.2 missed that in
+four of six runs of `rebuild`, and one run of release 1.2.1 had given 1.6 times. The load is 7,500 appends/s throughout.
+
+Until the last section, the runs are from busy hosts: 8-core virtual machines, or the reference machine beside builds.
+Their undisturbed p99 moved between 1.2 and 46 ms, so only large effects show. They rebuild 400 to 1,000 MB.
+
+## Wrong guesses
+
+**Release 1.2.2 is a regression.** It is the opposite. In six alternating pairs on two 8-core machines, the p99 was
+8.6 to 11.9 ms with release 1.2.1, and 4.6 to 7.6 ms with release 1.2.2.
+
+**Two members have a worse tail than three.** With the node down and no rebuild, the median p99 of those 12 runs was
+1.8 ms, against 2.4 ms with all three.
+
+**It is only the shared disk.** Three separate machines could not decide this. Their tunnelled network gave an
+undisturbed p99 of 27 to 32 ms, and a rebuild of 48 to 81 MB/s, at 0.9 to 1.3 times that p99 in four runs.
+Two other measurements refute it. In a block trace on an 8-core machine, the device took 0.39 ms for a WAL write at
+p99, against 0.23 ms before the rebuild, while the append p99 was 7.3 ms. And with all three nodes on tmpfs, the p99
+was still 4.0 and 2.2 ms.
+
+## Where appends waited
+
+`perf` recorded block, scheduler and `epoll` events, and CPU samples inside each long event-loop iteration.
+
+| When | p99 of a 100 ms window | Cause |
+|---|---|---|
+| The first chunks | 15 to 25 ms in most runs | Each donor's shard stopped for 5 to 10 ms, nearly without CPU samples, when the reads took their first huge pages. |
+| Throughout | 2 to 5 ms | A donor's shard copied and checksummed each 1 MiB chunk into fresh pages. Its iterations rose from 0.16 to about 0.5 ms at p99. |
+| The last 400 ms | 3 to 17 ms | The limiter served transfers in turn, so all 24 synced, installed a checkpoint and changed members together. |
+
+On 8 cores, the case disturbs itself too. It starts `vrlog topic describe` ten times a second on the generator's two
+CPUs, one of which takes the disk's interrupts, and the kernel thread that flushes a WAL write waits behind it. That
+polling alone raised the p99 from 1.3 to 4.5 ms in one run. The experiments on tmpfs below read the node's log instead.
+The case is unchanged.
+
+## Designs
+
+Commit `f33e1ca` has the prototypes, and `2a34005` removes them. Three were kept:
+
+- **Small pages.** Reads beside appends use no huge page. Their steps of 128 KiB gain no bandwidth from one.
+- **Encoding off the shard.** A worker thread builds the frame of a chunk.
+- **Fewest remaining chunks first.** Transfers end one after another, and each finished group has three members again.
+  The second reader saw that failing repairs could then starve a long transfer, so every eighth permit goes to the
+  oldest waiter.
+
+Two rounds on tmpfs, which removes the noise of other users of the disk:
+
+| Variant | p99, ms | Window of the first chunks, ms |
+|---|---|---|
+| None | 4.0, 2.2 | 14.6, 6.4 |
+| Small pages | 2.7, 1.9 | 2.5, 1.8 |
+| Encoding off the shard | 2.9, 4.2 | 10.8, 14.2 |
+| Fewest remaining chunks first | 3.4, 4.2 | 16.6, 7.0 |
+| All three | 1.5, 2.6 | 1.8, 3.8 |
+
+Only small pages have a clear gain there. On the disks of three 8-core machines, the order of transfers took the p99
+from 15.0, 9.3 and 11.1 ms to 4.4, 4.2 and 9.3 ms, although the first machine also became quieter.
+Encoding off the shard, together with the send limit below, took the
+donors' time in iterations above 0.5 ms from 444, 337 and 1,142 ms to 267, 145 and 481 ms. That was before the
+shared buffer pools of [memory-growth.md](memory-growth.md), which avoid the fresh pages too.
+
+Small pages cost a replay at 220 MB/s a tenth of a core: the nodes used 1.77 to 1.84 cores instead of 1.67 to 1.75, in
+three alternating pairs. Its p99 did not change beyond the noise, and the peak memory fell by 3 to 5 MiB.
+
+The first five of the rejected designs were measured with the polling on 8 cores, which could hide a small gain.
+
+| Rejected | Result |
+|---|---|
+| Chunks of 256 KiB | No gain in p99: 9.2 and 14.6 ms against 8.1 and 17.7. The case's batches of 500 KB are the smallest chunk. |
+| The same with two permits | 7.1 and 6.1 ms, but only 184 and 163 MB/s. |
+| Disk threads in `SCHED_BATCH` or `SCHED_IDLE` | The first gave 4.5 and 5.4 ms against 3.6 and 5.6. The stall at the first chunks remained with the second. |
+| No trimming of the heap | 4.8 and 6.1 ms in the same rounds. |
+| One segment write at a time | 4.6 and 4.5 ms in the same rounds. |
+| Write-back in steps of 128 KiB (`5da953b`, removed by `b2dc0a3`) | The median window was 3.4 and 8.6 ms against 3.4 and 2.9. |
+| Filling the new WAL in steps of 256 KiB | Most windows of the fill fell to about 1.6 ms from 2 or more, but it took 0.1 to 0.2 s longer. It helps only nodes that share a disk. |
+| Sending 256 KiB of a chunk in an iteration (`92f8879`, removed by `ddd6c22`) | Not measured by itself. It would slow a transfer from a donor with long iterations. |
+
+## Paced write-back stays
+
+It had shown [no gain](segment-writes.md) for appends alone, so I expected to remove it. A rebuild needs it. Without
+it, each log's sync writes 8 MiB at once, and the median window was 7.2 ms, between runs with 3.4 and 2.9 ms, on the
+reference machine with its CPUs kept from halting. On an 8-core machine, it was 4.4 and 4.7 ms against 3.0 and 4.5.
