@@ -6,9 +6,12 @@ import re
 import statistics
 from pathlib import Path
 
-# The growth that is accepted in addition to MAX_GROWTH_FACTOR.
-TOLERANCES = {"memory_bytes": 8 << 20, "descriptor_count": 16, "disk_bytes": 16 << 20}
-MAX_GROWTH_FACTOR = 1.2
+# The accepted growth. That of memory covers one huge page and the noise of the medians.
+TOLERANCES = {"memory_bytes": 3 << 20, "descriptor_count": 16, "disk_bytes": 16 << 20}
+# Caches still fill in the second quarter of a shorter run, which gets the wider limits below.
+MIN_LONG_RUN_SECONDS = 3600
+SHORT_RUN_TOLERANCES = TOLERANCES | {"memory_bytes": 8 << 20}
+SHORT_RUN_GROWTH_FACTOR = 1.2
 
 Sample = dict[str, int]
 
@@ -36,8 +39,10 @@ def compute_quarter_medians(samples: list[Sample], name: str) -> list[int]:
             for index in range(4)]
 
 
-def find_growing_resources(samples: list[Sample]) -> list[str]:
+def find_growing_resources(samples: list[Sample], duration: float) -> list[str]:
     """Compares the last quarter of samples with the second. Caches fill during the first."""
     medians = {name: compute_quarter_medians(samples, name) for name in TOLERANCES}
-    return [name for name, tolerance in TOLERANCES.items()
-            if medians[name][3] > medians[name][1] * MAX_GROWTH_FACTOR + tolerance]
+    factor, tolerances = ((1.0, TOLERANCES) if duration >= MIN_LONG_RUN_SECONDS
+                          else (SHORT_RUN_GROWTH_FACTOR, SHORT_RUN_TOLERANCES))
+    return [name for name, tolerance in tolerances.items()
+            if medians[name][3] > medians[name][1] * factor + tolerance]

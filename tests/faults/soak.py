@@ -194,10 +194,13 @@ def run_soak(directory: Path, duration: float, seed: int, binaries: list[Path],
         wait_until(lambda: not injector.topics.list_leaked_replicas(), "deletion of replicas")
         background_work = count_background_work(cluster)
     medians = {name: resources.compute_quarter_medians(samples, name) for name in samples[0]}
-    assert not resources.find_growing_resources(samples), f"quarter_medians={medians}"
-    return {"seed": seed, "round_count": len(samples), "fault_counts": injector.fault_counts,
-            "event_counts": workload.count_events(), "quarter_medians": medians,
-            "background_work": background_work, "topic_change_count": injector.topics.change_count}
+    report: dict[str, object] = {
+        "seed": seed, "round_count": len(samples), "fault_counts": injector.fault_counts,
+        "event_counts": workload.count_events(), "quarter_medians": medians,
+        "background_work": background_work, "topic_change_count": injector.topics.change_count}
+    growing_resources = resources.find_growing_resources(samples, duration)
+    assert not growing_resources, f"{growing_resources=} report={json.dumps(report)}"
+    return report
 
 
 def main() -> None:

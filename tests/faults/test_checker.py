@@ -138,6 +138,13 @@ def test_valid_history_is_accepted(events):
 @pytest.mark.parametrize("name", resources.TOLERANCES)
 def test_resource_leak_is_reported(name):
     sample = {"memory_bytes": 20 << 20, "descriptor_count": 70, "disk_bytes": 200 << 20}
-    assert not resources.find_growing_resources([sample] * 20)
+    assert not resources.find_growing_resources([sample] * 20, duration=0)
     samples = [{**sample, name: sample[name] * (5 + index) // 5} for index in range(20)]
-    assert resources.find_growing_resources(samples) == [name]
+    assert resources.find_growing_resources(samples, duration=0) == [name]
+
+
+@pytest.mark.parametrize(("last_mebibytes", "expected_names"), [(51, []), (52, ["memory_bytes"])])
+def test_long_run_accepts_three_mebibytes_of_growth(last_mebibytes, expected_names):
+    samples = [{"memory_bytes": mebibytes << 20, "descriptor_count": 70, "disk_bytes": 0}
+               for mebibytes in (43, 48, 50, last_mebibytes)]
+    assert resources.find_growing_resources(samples, duration=3600) == expected_names
