@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kMinPooledSize = std::size_t{128} << 10U;
 constexpr std::size_t kMaxPooledSize = std::size_t{16} << 20U;
 // The free memory of all pools together.
-constexpr std::size_t kMaxFreeSize = std::size_t{64} << 20U;
+constexpr std::size_t kMaxFreeSize = std::size_t{32} << 20U;
 constexpr std::size_t kPoolsPerDoubling = 4;
 
 SharedBytes map_pages(std::size_t size) {
@@ -54,7 +54,12 @@ Pools& get_pools() {
 
 SharedBytes allocate_bytes(std::size_t size) {
   if (size < kMinPooledSize) return std::make_shared_for_overwrite<std::uint8_t[]>(size);
-  if (size > kMaxPooledSize) return map_pages(size);
+  if (size > kMaxPooledSize) {
+    // A buffer that grew to this size has left its predecessors in the pools. Two calls empty them.
+    release_idle_memory();
+    release_idle_memory();
+    return map_pages(size);
+  }
   return std::ranges::lower_bound(get_pools().by_size, size, {}, &BufferPool::get_buffer_size)
       ->acquire_buffer(size);
 }
