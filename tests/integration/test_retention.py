@@ -1,10 +1,13 @@
 """Retention and repair of segment files on real nodes."""
 
+import select
+import subprocess
 import time
 
 import kafka
+import pytest
 
-from harness.commands import run_command, wait_until
+from harness.commands import VRLOG, run_command, wait_until
 
 LINES = [f"record {index:0100}" for index in range(50_000)]
 
@@ -52,6 +55,21 @@ def test_replicas_agree_on_start_offset_and_ignore_client_timestamps(cluster):
     assert list_start_offsets() == [0] * 3
     cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000")
     wait_until(lambda: list_start_offsets() == [result.offset + 1] * 3, "deletion by time")
+
+
+@pytest.mark.parametrize("position, expected_status", [("earliest", 0), ("0", 1)])
+def test_retention_precedes_the_first_fetch_of_a_partition(cluster, position, expected_status):
+    cluster.create_topic("events", 2, replica_count=1)
+    for partition in (0, 1):
+        cluster.produce_lines("events", LINES[:2000], "--partition", partition)
+    command = [VRLOG, "consume", "events", "--bootstrap", cluster.bootstrap, "--from", position]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as consumer:
+        # The records of the first leader fill the pipe, which delays the Fetch to the second.
+        assert select.select([consumer.stdout], [], [], 60)[0]
+        cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000")
+        wait_until(lambda: not cluster.consume_lines("events"), "deletion by time")
+        assert consumer.stdout.read().splitlines() == LINES[:2000]
+    assert consumer.returncode == expected_status
 
 
 def test_replicas_repair_different_damage(cluster):

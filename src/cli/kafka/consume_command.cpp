@@ -33,7 +33,7 @@ class LineConsumer {
       : client_(std::move(client)), arguments_(arguments) {}
 
   Result<> copy_to_standard_output() {
-    offsets_ = TRY(client_.resolve_position(topic_, arguments_, arguments_.get_text("--from")));
+    offsets_ = start_offsets_ = TRY(client_.resolve_position(topic_, arguments_, position_));
     PartitionOffsets end_offsets;
     if (!arguments_.is_enabled("--follow")) {
       end_offsets = TRY(client_.resolve_position(topic_, arguments_, "latest"));
@@ -70,8 +70,22 @@ class LineConsumer {
     return {};
   }
 
+  // Retention can delete the earliest record before the first Fetch. Returns false if skipping
+  // records would leave a gap in the output, or omit a position that the user named.
+  Result<bool> advance_to_earliest(std::int32_t partition) {
+    std::int64_t& offset = offsets_.at(partition);
+    if (position_ != "earliest" || offset != start_offsets_.at(partition)) return false;
+    const PartitionOffsets earliest = TRY(client_.resolve_position(topic_, arguments_, position_));
+    if (!earliest.contains(partition) || earliest.at(partition) <= offset) return false;
+    offset = start_offsets_[partition] = earliest.at(partition);
+    return true;
+  }
+
   Result<> print_records(const protocol::FetchPartitionResponse& response) {
     std::int64_t& offset = offsets_.at(response.index);
+    if (response.error == protocol::kOffsetOutOfRange && TRY(advance_to_earliest(response.index))) {
+      return {};
+    }
     TRY(check_kafka_error(response.error, fmt::format("topic {:?} partition {} offset {}", topic_,
                                                       response.index, offset)));
     std::string output;
@@ -99,8 +113,10 @@ class LineConsumer {
   KafkaClient client_;
   const Arguments& arguments_;
   std::string topic_ = arguments_.get_text("TOPIC");
+  std::string position_ = arguments_.get_text("--from");
   std::string key_separator_ = arguments_.get_text("--key-separator");
   bool is_json_ = arguments_.is_enabled("--json");
+  PartitionOffsets start_offsets_;
   PartitionOffsets offsets_;
   std::int64_t remaining_count_ = INT64_MAX;
   bool is_idle_ = false;
