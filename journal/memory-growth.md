@@ -13,21 +13,42 @@ a rare combination of faults set a new maximum.
 
 | Store | Seen | Bound |
 |---|---|---|
-| The input and output buffers of a 1 MiB scan, free in the glibc arena of each thread that had run one | 2 MB a thread; 27 MB free in all arenas | 14 threads read |
+| The input and output buffers of a 1 MiB scan, free in the glibc arena of each thread that had run one | 2 MB a thread; 27 MB free in all arenas | One for each disk thread |
 | Spare huge pages of the WAL writers and of direct reads | 14 MB | 3 for each shard, and 1 for each concurrent read |
 | Pooled outputs of reads | 1 or 2 MB | 10 MB |
-| The control group's recent deltas | 40 kB more each minute | 8,192 records, about an hour of the soak |
+| The control group's recent deltas | 40 kB more each minute | 8,192 records |
 
 The last two explain the rise of allocated memory that we had taken for a leak.
 
-## Changes
+## Designs
 
-- Every large read, and not only a direct one, takes its buffers from pools that all threads share. They are mapped
-  outside the heap, and the main thread unmaps those that stayed free for 2 s.
+Anonymous memory of the measured node in the mixed soak of seed 201, on a 4-core guest, one run each:
+
+| Design | Memory, MB |
+|---|---|
+| Release 1.2.2 | 43, 48, 55 and 63 by quarter of an hour |
+| Pools for the buffers of large segment reads (`5d36ff5`) | 30 to 38 in the 5th to 8th minute, and 32 to 42 in the 14th to 17th |
+| Pools for every buffer of 128 KiB or more (`f7d192e`, chosen) | 24 to 31 from the 5th to the 15th minute, without a trend |
+
+The first design left 1.1 to 1.6 MB free at the top of seven arenas, from other large allocations. In the second, no
+worker's arena exceeded 0.3 MB. Its pools have four sizes for each doubling, are mapped outside the heap and are shared by
+all threads. The main thread unmaps the buffers that stayed free for 2 s, so memory also falls. In four alternating runs
+beside builds, `batched` gave 2.67 M/s (2.38 to 2.99) against 2.54 (2.23 to 2.73) for release 1.2.2.
+[guarantees.md](../docs/guarantees.md#the-soak) has the hour-long runs.
+
+Both designs include three smaller changes, which we did not measure separately:
+
 - An idle WAL writer keeps one huge page.
 - `AlignedBuffer` aligns inside a plain allocation. Aligned allocations had already caused defect 15 of the check.
 - The delta history is at most four times the metadata. With a factor of one, the creation of a large topic
-  pushed its own deltas out, and the thousand-node test saw a snapshot sent to every node.
+  pushed its own deltas out, and the thousand-node test saw a node receive a second snapshot.
+
+The pools at first kept 32 MiB each, and then 64 MiB together. A request that grew to 30 MiB left every smaller buffer
+behind in them, and the test that limits a node's address space failed. They now keep 32 MiB together, and are emptied
+before an allocation above 16 MiB.
+
+The arenas of the event loops still keep their peak of small allocations, 1 to 4 MB each in the soak. While a node waits
+for its restart permit, the main thread releases nothing.
 
 ## Rejected
 
