@@ -152,4 +152,4 @@ which is not a direct read, and 1,200 seeks read less than 2 MiB from the device
 | 1.2.2 | 0.74, 0.59, 0.50, 0.66, 0.64 | 1.41, 5.55, 0.80, 0.98, 1.18 |
 
 The p99 is the fourth slowest of 300 seeks, so one short disturbance moves it. The cause of the 5.55 ms was not found;
-builds ran on other CPUs. Nothing was changed.
+builds ran on other CPUs. The seek was not changed, and release 1.2.3 gave 0.57 to 0.83 ms on the idle machine.

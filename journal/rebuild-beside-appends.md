@@ -82,3 +82,29 @@ The first five of the rejected designs were measured with the polling on 8 cores
 It had shown [no gain](segment-writes.md) for appends alone, so I expected to remove it. A rebuild needs it. Without
 it, each log's sync writes 8 MiB at once, and the median window was 7.2 ms, between runs with 3.4 and 2.9 ms, on the
 reference machine with its CPUs kept from halting. On an 8-core machine, it was 4.4 and 4.7 ms against 3.0 and 4.5.
+
+## Result: still missed
+
+Six alternating runs of the unchanged case on the idle reference machine:
+
+| Release | Append p99, ms | Relative to undisturbed |
+|---|---|---|
+| 1.2.2 | 6.5, 6.3, 6.0, 2.9, 2.2, 5.3 | 2.9, 5.4, 2.5, 2.2, 1.2, 2.5 |
+| 1.2.3 | 4.7, 4.3, 4.4, 1.5, 6.0, 3.1 | 2.3, 3.0, 2.1, 1.1, 3.1, 3.4 |
+
+The p99 fell in five pairs, and the median ratio did not. No hardware bound was found. A quarter of an hour later, fio
+read 128 KiB and wrote 512 KiB at a time, directly and at 230 MiB/s each, beside the same appends. Five rounds of 2 s gave
+a p99 of 1.0 to 1.4 ms, and ratios of 0.5 to 1.4. What the rebuild adds to that is not attributed. Untried: importing
+without the page cache, and smaller chunks on data with small batches.
+
+Release 1.2.3 is slower than 1.2.2 in other measurements, which came after the code was final and were not bisected:
+
+| Measurement | 1.2.2 | 1.2.3 |
+|---|---|---|
+| Append p99 beside a replay at 220 MB/s, alternating, ms | 1.5, 1.8, 1.9 | 2.2, 2.1, 2.6 |
+| `vrlog consume`, alternating, million lines a second | 3.3 | 2.4, 2.2 |
+| Metadata for 10,000 partitions at p50, alternating, ms | 0.29 | 0.44, 0.59 |
+| Append p99 with 10,000 partitions, one run each at different times, ms | 27 | 89 |
+
+Small pages are a suspect for the first row, because their own comparison above had too much noise to show 0.6 ms.
+The buffer pools and the handling of stalled consumers changed in the same release.
