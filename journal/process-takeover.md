@@ -136,3 +136,28 @@ its root (`9addfc5`, removed by the next commit), saved only 0.4 ms.
 The p99 ratios of `client-roll` rose from at most 1.6 to above 2 between the figures of the two releases. Three
 alternating runs on one guest show no regression: 1.2.1 had medians of 2.09 (kafka-python) and 2.13 (kafkajs), and 1.2.2
 had 1.93 and 1.82.
+
+## The rollback to 1.1.0
+
+From release 1.2.2, it had a p99.9 of 22 to 30 ms in three runs, while the roll forward and the rollback to 1.0.0 met the
+target. I suspected what the newer release leaves on the disk, such as compact segments, and found no evidence for that:
+
+- In the one run whose timeline was kept, the first node's rollback was normal. The p50 then rose from 1 ms to between 2 and 5 ms,
+  between the upgrades too.
+- In a profiled run, the rollback and the roll forward took similar work: 4,956 and 5,121 samples of the shards, and 32
+  and 29 MB/s of writes on the machine. The host withheld 5 cores then, which could hide a small difference.
+- On three separate machines with a steady p99 of 27 to 47 ms, the rollback's p99.9 was 72 and 53 ms. A roll from 1.1.0 to a copy
+  of itself had 79 and 59 ms. That noise hides the effect in question.
+
+Much of the steal time seems to be the host's delay in waking a halted virtual CPU. With a `SCHED_IDLE` busy loop on each
+measured CPU, it was at most 0.3 cores while builds ran on the others. Three runs under that control, with a development build of 1.2.3:
+
+| Run | Steal, cores | From 1.1.0: p99.9; stall, ms | Back to 1.1.0 |
+|---|---|---|---|
+| 1 | 0.02 | 16.4; 26.1 | 10.6; 17.9 |
+| 2 | 0.16 to 0.30 | 55.3; 63.5 | 23.8; 31.7 |
+| 3 | 0.01 | 9.1; 13.2 | 8.3; 12.0 |
+
+A plain `roll` after the first run had 11.5 and 18.7 ms. The rollback can therefore meet the targets, and nothing was changed for it.
+Why it missed three times in a row remains unexplained. A later series with the usual method was void, because another
+benchmark ran beside it and raised the steady p99 to between 4 and 83 ms.
