@@ -50,6 +50,10 @@ before an allocation above 16 MiB.
 The arenas of the event loops still keep their peak of small allocations, 1 to 4 MB each in the soak. While a node waits
 for its restart permit, the main thread releases nothing.
 
+One soak with TLS and SASL still rose from 28 to 42 MB in its 14 minutes, so we profiled 13 minutes of that seed too.
+OpenSSL held 1.8 MB throughout, and `operator new` 3.3 to 3.8 MB. glibc counted a further 2.2 MB as allocated at first and
+3.2 MB at last. That is probably the filling of its per-thread caches, which hold at most 240 kB for each of 41 threads.
+
 ## Rejected
 
 - **`MALLOC_ARENA_MAX=1`** saved 20 MB in one soak, but a shard would wait for a lock that a low-priority disk
