@@ -28,7 +28,6 @@ SharedBytes map_pages(std::size_t size) {
 SharedBytes map_huge_pages(std::size_t size) {
   SharedBytes pages = align_bytes(map_pages(size + kHugePageSize), kHugePageSize);
   ::madvise(pages.get(), size, MADV_HUGEPAGE);
-  for (std::size_t offset = 0; offset < size; offset += kHugePageSize) pages.get()[offset] = 0;
   return pages;
 }
 

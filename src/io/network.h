@@ -36,8 +36,6 @@ class StreamHandler {
   virtual std::size_t handle_input(Bytes input) = 0;
   // Limits the next read from the socket, so that a handler that lacks memory can pause early.
   virtual std::size_t get_read_limit() const { return SIZE_MAX; }
-  // Whether a peer's stream, like every client's, spreads large output over several iterations.
-  virtual bool is_output_bulk() const { return false; }
   // Called after handle_input: whether the client probably holds back requests. A loop with more
   // ready streams than it reads in one iteration prefers the next input of such a stream.
   virtual bool is_input_urgent() const { return false; }

@@ -25,7 +25,6 @@ struct Connection final : io::StreamHandler {
       : owner(initial_owner), id(initial_id), max_frame_size(frame_size_limit) {}
 
   std::size_t handle_input(Bytes input) override;
-  bool is_output_bulk() const override { return remote.lane == Lane::kBulk; }
   void handle_close(const Error& reason) override { owner.handle_stream_close(*this, reason); }
 
   template <typename Message>

@@ -7,7 +7,6 @@
 
 #include <climits>
 #include <cstring>
-#include "base/experiment.h"
 
 namespace vrlog::io {
 namespace {
@@ -18,9 +17,9 @@ constexpr std::size_t kMaxReadSize = std::size_t{256} << 10U;
 constexpr std::size_t kLargeInputSize = std::size_t{64} << 10U;
 // Copying a smaller buffer costs less than another iovec.
 constexpr std::size_t kMinSharedOutputSize = 1024;
-// The most bytes that a client's or a bulk stream sends in one iteration. A fast reader would
-// otherwise keep the thread copying a large response for milliseconds.
-constexpr std::size_t kMaxIterationSendSize = std::size_t{256} << 10U;
+// The most bytes that a client's stream sends in one iteration. A fast reader would otherwise keep
+// the thread copying a large response for milliseconds.
+constexpr std::size_t kMaxClientSendSize = std::size_t{256} << 10U;
 
 }  // namespace
 
@@ -311,9 +310,7 @@ void LinuxStream::retain_input(BufferBuilder buffer, std::size_t consumed_size) 
 }
 
 void LinuxStream::flush_iteration_output() {
-  if (is_prototype_enabled('S') && handler_.is_output_bulk()) return flush_output(128 << 10);
-  const bool is_limited = socket_.kind == StreamKind::kClient;
-  flush_output(is_limited ? kMaxIterationSendSize : SIZE_MAX);
+  flush_output(socket_.kind == StreamKind::kClient ? kMaxClientSendSize : SIZE_MAX);
 }
 
 void LinuxStream::flush_output(std::size_t max_size) {

@@ -4,8 +4,6 @@
 
 #include <list>
 
-#include "base/experiment.h"
-
 namespace vrlog::io {
 namespace {
 
@@ -99,9 +97,7 @@ std::size_t WorkerPool::count_waiting_tasks() {
 
 void WorkerPool::run_worker() {
   ::pthread_setname_np(::pthread_self(), thread_name_);
-  set_thread_class(thread_class_ == ThreadClass::kDefault && is_prototype_enabled('B')
-                       ? ThreadClass::kComputation
-                       : thread_class_);
+  set_thread_class(thread_class_);
   std::unique_lock lock(mutex_);
   while (true) {
     has_work_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });

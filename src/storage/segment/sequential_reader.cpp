@@ -1,6 +1,5 @@
 #include "storage/segment/sequential_reader.h"
 
-#include "base/experiment.h"
 #include "base/probe.h"
 #include "storage/aligned_buffer.h"
 
@@ -18,8 +17,7 @@ constexpr std::size_t round_up_to_block(std::size_t size) {
 // shard for milliseconds. See journal/rebuild-beside-appends.md.
 SharedBytes allocate_memory(std::size_t size, ReadMethod method) {
   if (!method.is_direct) return allocate_bytes(size);
-  if (method.step_size < kHugePageSize && !is_prototype_enabled('H'))
-    return AlignedBuffer(size).get_memory();
+  if (method.step_size < kHugePageSize) return AlignedBuffer(size).get_memory();
   return AlignedBuffer::create_in_huge_pages(size).get_memory();
 }
 
