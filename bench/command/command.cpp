@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/memory.h"
 #include "bench/command/linux_runtime.h"
 #include "bench/report/render.h"
 #include "io/linux/tls_context.h"
@@ -61,6 +62,7 @@ Result<bool> execute_arguments(Arguments arguments) {
 
 int run_command(std::span<const char* const> command_line,
                 const std::vector<NamedDriver>& drivers) {
+  configure_heap();
   const std::variant<Arguments, int> parsed = parse_arguments(command_line, drivers);
   if (const int* exit_status = std::get_if<int>(&parsed)) return *exit_status;
   const Result<bool> result = execute_arguments(std::get<Arguments>(parsed));

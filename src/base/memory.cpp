@@ -1,5 +1,6 @@
 #include "base/memory.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -28,6 +29,8 @@ SharedBytes map_pages(std::size_t size) {
 SharedBytes map_huge_pages(std::size_t size) {
   SharedBytes pages = align_bytes(map_pages(size + kHugePageSize), kHugePageSize);
   ::madvise(pages.get(), size, MADV_HUGEPAGE);
+  // Inside a direct read, the fault would hold the lock that other threads need to map memory.
+  for (std::size_t offset = 0; offset < size; offset += kHugePageSize) pages.get()[offset] = 0;
   return pages;
 }
 
@@ -51,6 +54,12 @@ Pools& get_pools() {
 }
 
 }  // namespace
+
+void configure_heap() {
+  constexpr int kMinMappedSize = 4 << 20;
+  ::mallopt(M_MMAP_THRESHOLD, kMinMappedSize);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * kMinMappedSize);
+}
 
 SharedBytes allocate_bytes(std::size_t size) {
   if (size < kMinPooledSize) return std::make_shared_for_overwrite<std::uint8_t[]>(size);

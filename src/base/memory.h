@@ -11,6 +11,10 @@ using SharedBytes = std::shared_ptr<std::uint8_t[]>;
 
 inline constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
 
+// Call it at the start of main. glibc raises its thresholds only after a large allocation, which
+// the pools keep from it, so it would unmap and fault in heap pages for every large response.
+void configure_heap();
+
 SharedBytes allocate_bytes(std::size_t size);
 // size is a multiple of kHugePageSize, and the result is aligned to that. It has small pages if the
 // kernel has no huge ones.
