@@ -12,15 +12,6 @@ constexpr std::size_t round_up_to_block(std::size_t size) {
   return (size + io::kBlockSize - 1) / io::kBlockSize * io::kBlockSize;
 }
 
-// The device request of a direct read into a huge page has one segment, which speeds up only large
-// steps. Reads beside appends have small steps, and the first fault of a huge page would stall the
-// shard for milliseconds. See journal/rebuild-beside-appends.md.
-SharedBytes allocate_memory(std::size_t size, ReadMethod method) {
-  if (!method.is_direct) return allocate_bytes(size);
-  if (method.step_size < kHugePageSize) return AlignedBuffer(size).get_memory();
-  return AlignedBuffer::create_in_huge_pages(size).get_memory();
-}
-
 }  // namespace
 
 Result<SequentialReader> SequentialReader::open_file(io::Disk& disk, const std::string& path,
@@ -43,7 +34,9 @@ Result<SequentialReader> SequentialReader::open_file(io::Disk& disk, const std::
 void SequentialReader::reserve_memory(std::size_t size) {
   if (size <= memory_.size()) return;
   size = round_up_to_block(size);
-  SharedBytes buffer = allocate_memory(size, method_);
+  // The device request of a direct read into a huge page has one segment.
+  SharedBytes buffer = method_.is_direct ? AlignedBuffer::create_in_huge_pages(size).get_memory()
+                                         : allocate_bytes(size);
   std::copy_n(memory_.data(), end_, buffer.get());
   memory_ = {buffer.get(), size};
   buffer_ = std::move(buffer);

@@ -118,14 +118,14 @@ TEST_P(ColdRead, UsesSmallStepsBesideAppendsAndSkipsTheBatchThatDoesNotFit) {
   EXPECT_LE(read_size, chunk.size() + (128 << 10));
 }
 
-TEST_P(ColdRead, TakesAHugePageOnlyForLargeSteps) {
+TEST_P(ColdRead, TakesAHugePageOnlyIfItIsDirect) {
   store_batches({10});
   const std::uint8_t* const free_page = allocate_huge_pages(kHugePageSize).get();
-  for (const std::size_t step_size : {std::size_t{128} << 10U, kHugePageSize}) {
+  for (const bool is_direct : {false, true}) {
     auto reader = storage::SequentialReader::open_file(replica.cache->get_loop().get_disk(),
                                                        replica.list_files().front(), 0, 1 << 20,
-                                                       {.is_direct = true, .step_size = step_size});
-    EXPECT_EQ(reader.value().peek_bytes(1).data() == free_page, step_size == kHugePageSize);
+                                                       {.is_direct = is_direct});
+    EXPECT_EQ(reader.value().peek_bytes(1).data() == free_page, is_direct);
   }
 }
 
