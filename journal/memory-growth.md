@@ -54,6 +54,14 @@ One soak with TLS and SASL still rose from 28 to 42 MB in its 14 minutes, so we 
 OpenSSL held 1.8 MB throughout, and `operator new` 3.3 to 3.8 MB. glibc counted a further 2.2 MB as allocated at first and
 3.2 MB at last. That is probably the filling of its per-thread caches, which hold at most 240 kB for each of 41 threads.
 
+## The pools hid large allocations from glibc
+
+In release 1.2.3, `vrlog consume` ran at 2.0 million lines a second, against 3.8 in 1.2.2. glibc raises its thresholds for
+mapping and trimming when a mapped allocation is freed, and it no longer saw the largest ones. With the thresholds set to
+4 and 8 MiB through `GLIBC_TUNABLES`, the same binary reached 3.7 million (one run each). `062597c` sets them at start.
+In two alternating runs it reached 3.0 and 3.2 million against 2.7 for release 1.2.2, and Metadata for 10,000 partitions
+took 0.28 and 0.34 ms against 0.25 and 0.34. We had compared only `batched` before releasing the pools.
+
 ## Rejected
 
 - **`MALLOC_ARENA_MAX=1`** saved 20 MB in one soak, but a shard would wait for a lock that a low-priority disk

@@ -3,7 +3,7 @@
 A rebuild at 200 MB/s should leave the append p99 within twice its undisturbed value. Release 1.2.2 missed that in
 four of six runs of `rebuild`, and one run of release 1.2.1 had given 1.6 times. The load is 7,500 appends/s throughout.
 
-Until the last section, the runs are from busy hosts: 8-core virtual machines, or the reference machine beside builds.
+Before the result of release 1.2.3, the runs are from busy hosts: 8-core virtual machines, or the reference machine beside builds.
 Their undisturbed p99 moved between 1.2 and 46 ms, so only large effects show. They rebuild 400 to 1,000 MB.
 
 ## Wrong guesses
@@ -108,3 +108,39 @@ Release 1.2.3 is slower than 1.2.2 in other measurements, which came after the c
 
 Small pages are a suspect for the first row, because their own comparison above had too much noise to show 0.6 ms.
 The buffer pools and the handling of stalled consumers changed in the same release.
+
+## After release 1.2.3
+
+The second row came from [glibc's heap thresholds](memory-growth.md#the-pools-hid-large-allocations-from-glibc), and the
+third is gone with them too. The last row was not measured again. Commit `b20ab12` has further prototypes, and `9f99687`
+removes them. The host was noisy, so cells give the median p99 of a run's 100 ms windows, in ms. The first two columns are
+one run each, with the CPUs kept from halting, and are read from its timeline. The others are three alternating runs.
+
+| Variant | Replay | Rebuild | Replay | Rebuild |
+|---|---|---|---|---|
+| Release 1.2.3 | 3.0 | 2.8 | 2.8 (2.6 to 5.8) | 4.2 (3.0 to 6.0) |
+| Heap thresholds | 2.4 | 2.6 | | |
+| And disk threads in `SCHED_BATCH` | 2.4 | 6 | | |
+| Heap thresholds and huge pages (chosen) | 1.9 | 2.9 | 2.8 (2.5 to 3.5) | 3.4 (2.8 to 4.3) |
+| And 128 KiB of a chunk sent in an iteration | | | 2.4 (2.1 to 2.8) | 2.6 (2.3 to 11) |
+
+The evidence for huge pages is weak: that one run, and release 1.2.2, which had them. The mapping thread now touches a
+new huge page. We suspect that the stall above came from a fault inside the direct read, which holds the process's mapping
+lock, but did not trace it. The send limit looks promising. We left it out because it slows a transfer from a saturated
+donor, which we had not measured.
+
+Three runs each of `79e6401` separate the costs, on 12 CPUs kept from halting. The middle column has one node down and
+the case's polling, but no rebuild.
+
+| Data directories | Undisturbed | Two members | Rebuild |
+|---|---|---|---|
+| All on tmpfs | 0.87 (0.56 to 0.88) | 1.09 (0.99 to 1.12) | 1.38 (1.14 to 1.63) |
+| All on the disk | 1.39 (1.01 to 1.77) | 1.58 (1.12 to 1.95) | 2.69 (2.59 to 3.55) |
+| The donors on the disk, the wiped node on tmpfs | 1.36 (0.95 to 1.57) | 1.89 (1.41 to 3.13) | 2.16 (1.89 to 9.41) |
+
+The disk is the largest part, and the last row suggests that it is the wiped node's writes. fio's direct writes
+disturbed appends less, so importing without the page cache is the next design to try.
+
+Five runs of the unchanged case then gave a p99 of 6.9, 2.2, 3.8, 68 and 36 ms. We have no trace of the last two. The
+host withheld almost no CPU, but its disk was slow in the following minutes: the baseline's batches reached 1.7 to
+2.2 M/s instead of 3.0. Huge pages are not excluded as their cause.
