@@ -160,6 +160,12 @@ buffers. A higher trim threshold was reverted with it.
 | The test of a restored primary boots a restored disk instead of calling `mark_restored` | As strict: no product code called that function. |
 | A polling client's new connection waits 900 ms between Metadata requests, and the test expects no redirection after 10 s | Follows the product's new rule. An older connection keeps 200 ms, and a new test asserts the other side. |
 | The TLS key update test first runs 200 iterations | As strict: its output is now encrypted in slices, and the assertions are unchanged. |
+| The time limits of Metadata failover moved to a simulated clock (1.2.3, no failure) | Stricter: three assertions had also passed whenever the limit had elapsed. |
+| The peer network tests count refusals and sent frames instead of calling two hooks (1.2.3, no failure) | As strict: 11 frames of 100,000 bytes are below the former bound on the queue. |
+| The buffer pool and transfer limiter tests follow the shared budget and the grant to the oldest waiter (1.2.3, no failure) | As strict: each asserts the exact new counts or order. |
+| A cold read takes a huge page if it is direct, and not if its steps are large (1.2.4, no failure) | As strict: it follows the reverted design, and asserts both cases. |
+| The secure soak converts kafka-python's TLS errors | No check changed. It avoids a defect of that client; see below. |
+| An hour's soak may grow by 3 MiB, not by a fifth plus 8 MiB | Stricter. It was chosen before any such run of 1.2.3, and four of them failed it. |
 
 ## Soak runs
 
@@ -253,4 +259,85 @@ sampled `mallinfo2` in the measured node for 26 minutes. All passed. These are t
 The arenas hold 20 MB and about half of the growth. Allocated memory also rises in every run, by about 0.1 MB a minute.
 We have not found out whether that is a leak, or bounded state such as the caches of the growing permanent topic.
 
-`docs/guarantees.md` has all runs of the release itself (9d16522).
+The release itself (9d16522) passed seven runs of 60 minutes with 16,514,487 records, under the limit of a fifth plus 8 MiB.
+Memory rose by 3 to 5 MB from the second quarter to the last in six, and by 15 MB with seed 201, to between 53 and 63 MB.
+Separate machines passed 28 minutes with 1,201,232 records.
+
+### Toward release 1.2.3
+
+Reading each change found no wrong answer or loss of data, but three lesser defects. The check did not reproduce them.
+
+| Defect | Fix |
+|---|---|
+| Any 5 ms wait for the output budget closed clients that had received nothing for 250 ms. | A Fetch must have waited for 200 ms. |
+| Repairs that keep timing out could take every transfer permit, once the shortest transfer went first. | Every eighth permit goes to the oldest waiter. |
+| Thirty buffer pools could each keep 32 MiB, and none is trimmed while an upgrade waits for its permit. | They share 32 MiB. |
+
+The first soaks with TLS and SASL found two more. `--prefix=` took the next argument as its value, which 1.2.3 fixes. And
+kafka-python 2.0.2 does not catch the `SSLEOFError` of a send to a node that has just exited, so its producer repeats that send
+forever. The two runs that logged the client's exceptions both show this.
+
+| Commit | Seeds | Releases | Minutes | Rounds | Acknowledged | Result |
+|---|---|---|---|---|---|---|
+| 1.2.2, secure | 301; 302 | Mixed; current | 0 | | | Failed: `--prefix=` |
+| 1.2.2, secure | 301; 302 | Mixed; current | 5; 4 | 23 | | Failed: a kafka-python producer stopped |
+| The same, with the client's log | 301; 302 | Mixed; current | 11; 9 | 75 | | Failed: the same |
+| 5460b7c, secure | 301; 302 | Mixed; current | 16 each | 169 | 1,061,720 | Passed |
+| 5460b7c, `output_buffer_size = "1MiB"` | 317; 318, secure | Mixed; current | 16 each | 194 | 1,227,025 | Passed |
+| b8f985e | 201; 96 and 202 | Mixed; current | 16 each | 311 | 1,956,429 | Passed |
+| b8f985e, separate machines | | Mixed | 7 | | 292,881 | Passed |
+| c04dc82 | 1 and 64 | Mixed | 14 each | 145 | 1,125,210 | Passed |
+| c04dc82, secure | 301; 303 | Mixed; current | 14 each | 164 | 1,009,221 | Passed |
+| 4d4d730, the release | 1, 95, 201; 301, secure | Mixed | 60 each | 1,148 | 9,341,718 | Failed: memory grew by 5.3 to 9.7 MB. No history has a violation. |
+| 4d4d730 | 96 and 202 | Current | 60 each | 897 | 4,695,406 | Passed |
+| 4d4d730 | 64 | Mixed | 24 to 32 of 60 | 125 or more | | Unknown: its virtual machine was lost, in the same minutes as one that ran no soak |
+| 4d4d730 | 64 again | Mixed | 40 | 209 | 1,631,903 | Passed, at 25, 28, 34 and 39 MB by quarter |
+| 4d4d730, secure, with `mallinfo2` | 301, and 301 with `authentication_timeout = "1h"` | Mixed | 40 each | 341 | 3,002,166 | Passed |
+| 4d4d730, separate machines | | Mixed | 31 | | 1,280,334 | Passed |
+
+Runs under 60 minutes have the wider memory limit. Two runs ended one stuck permit each, both for a node that was partitioned
+during its roll. In seed 95 the logs show defect 12, under a 1.2.0 control primary. The other was the second `mallinfo2` run, in a
+rollback to 1.0.0; its node logs were not kept.
+
+### Memory of release 1.2.3
+
+We set the limit of 3 MiB from runs of at most 12 minutes, and that guess about what flat looks like was wrong. Seeds 1 and 201
+stepped up by 7 to 9 MB at minute 42, and seed 95 by 6 MB at minute 51. The limit and the sampling stay as they are, so those runs
+count as failed.
+
+The soak samples just after `cluster verify`. We also sampled every second from minute 34. These are five-minute medians.
+
+| Seed | Anonymous memory, MB |
+|---|---|
+| 1 | 22.4, 22.8, 23.5, 24.8, 25.1 |
+| 95 | 22.2, 22.6, 20.4, 23.3, 21.9 |
+| 201 | 22.7, 23.0, 24.5, 25.1, 25.3 |
+| 301, secure | 32.9, 32.3, 33.2, 32.1, 32.8 |
+| 96 | 23.5, 23.7, 24.4, 23.9, 25.7 |
+| 202 | 24.1, 25.8, 24.5, 24.9, 25.9 |
+
+Most of the step is therefore transient. On an idle cluster of five nodes, a verification takes two more huge pages once the
+partitions exceed the 16 MiB that are read through the page cache.
+
+| Size of each of two partitions, MiB | 7 | 14 | 21 | 28 |
+|---|---|---|---|---|
+| Before `cluster verify`, MB | 13.2 | 13.1 | 13.3 | 13.1 |
+| Just after it, MB | 20.1 | 18.4 | 24.5 | 22.4 |
+
+Size alone does not explain the soak: the 40-minute run of seed 64 stepped up at about minute 25, and the two runs without older
+releases have no late step. Sealed segments are also read directly, and only the second half of a mixed run changes the layout,
+which seals them. That fits all of these runs, but we did not isolate it.
+
+TLS showed no leak on the heap. In the first secure run with `mallinfo2`, the ten-minute means of allocated memory were
+7.7, 9.0 and 8.7 MB, and in the second 7.5, 8.7, 8.3 and 8.2 MB. Free memory in the second's arenas rose from 6.7 to 10.4 MB.
+
+### Release 1.2.4
+
+Its candidate (79e6401) sets glibc's heap thresholds and gives every direct read a huge page. It had three soaks of 25 minutes,
+and no run of an hour or on separate machines. All passed under the wider limit, but both mixed runs grew by more than 3 MiB.
+
+| Seed | Releases | Rounds | Acknowledged | Median memory by quarter, MB |
+|---|---|---|---|---|
+| 201 | Mixed, without 1.2.3 | 125 | 1,053,063 | 29, 29, 31, 36 |
+| 301, secure | Mixed, without 1.2.3 | 114 | 954,110 | 33, 39, 43, 47 |
+| 96 | Current | 177 | 828,021 | 27, 36, 34, 36 |
