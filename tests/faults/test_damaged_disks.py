@@ -7,9 +7,10 @@ import shutil
 import pytest
 
 from faults import damage, node_faults
+from faults.backups import Backup
 from faults.produce_connection import append_record
 from faults.workload import Workload
-from harness.commands import run_command, wait_until
+from harness.commands import wait_until
 
 KINDS = list(damage.DAMAGE_KINDS)
 
@@ -55,19 +56,13 @@ def test_node_that_lost_data_forms_no_majority_with_a_stale_node(start_fault_clu
 
 def test_running_peer_detects_block_level_rollback(start_fault_cluster):
     cluster = start_fault_cluster(disk_size=128 << 20)
-    disk = cluster.disks[2]
-    backup_path = disk.image_path.with_suffix(".backup")
     with Workload(cluster) as workload:
         with node_faults.kill_nodes(cluster, [2]):
-            disk.unmount()
-            run_command("cp", disk.image_path, backup_path)
-            disk.mount()
+            backup = Backup(cluster.get_data_directory(2), "block_image", cluster.disks[2])
         cluster.wait_until_recovered()
         workload.wait_for_progress()
         with node_faults.kill_nodes(cluster, [2]):
-            disk.unmount()
-            backup_path.rename(disk.image_path)
-            disk.mount()
+            backup.restore_data()
         wait_until(lambda: all(replica["membership_epoch"] > 0
                                for replica in cluster.list_replicas(1, "events")),
                    "new incarnations on node 2")
