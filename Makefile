@@ -5,6 +5,8 @@ JOBS ?= $(shell scripts/count_jobs.sh 1 1536)
 # A process-level test runs several nodes and a load generator.
 TEST_JOBS ?= $(shell scripts/count_jobs.sh 4 3072)
 FUZZ_SECONDS ?= 15
+# Fault tests create namespaces and loop devices, and none may be skipped.
+AS_ROOT = $(if $(filter 0,$(shell id -u)),,sudo --preserve-env)
 
 # Relative paths let ccache share objects between the checkout and the trees of `make releases`.
 export CCACHE_BASEDIR ?= $(CURDIR)
@@ -28,7 +30,7 @@ test: test-packages build/tools/promtool
 	$(call build_targets,release,all)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	$(PYTHON) scripts/build_releases.py $(JOBS) --patches tests/compatibility/releases/patches
-	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
+	$(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
 build-sanitizers: test-packages
 	$(call build_targets,asan,all)
@@ -38,8 +40,8 @@ build-sanitizers: test-packages
 test-sanitizers: build build-sanitizers
 	ctest --test-dir build/asan --parallel $(JOBS) --output-on-failure
 	scripts/run_fuzzers.sh $(JOBS) $(FUZZ_SECONDS)
-	VRLOG_PRESET=asan $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
-	VRLOG_PRESET=tsan $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
+	VRLOG_PRESET=asan $(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
+	VRLOG_PRESET=tsan $(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m sanitizer
 
 test-mutations: test-packages
 	tests/mutation/run_mutations.sh $(JOBS)

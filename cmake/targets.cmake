@@ -19,6 +19,7 @@ function(vrlog_add_unit_test name)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
   add_test(NAME ${name}_test COMMAND ${name}_test)
+  set_tests_properties(${name}_test PROPERTIES FAIL_REGULAR_EXPRESSION " SKIPPED ;DISABLED TEST")
 endfunction()
 
 # Makes each text file available to target as a string literal: #include "embedded/<file name>.inc".

@@ -10,6 +10,19 @@ from harness.commands import VRLOG, copy_as_new_build
 from harness.ports import reserve_ports
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """Turns a skip or an expected failure into a failure, so that every test checks something."""
+    report = (yield).get_result()
+    if report.skipped:
+        report.outcome = "failed"
+        report.longrepr = f"no test may be skipped or expected to fail: {report.longrepr}"
+        vars(report).pop("wasxfail", None)
+
+
+pytest_make_collect_report = pytest_runtest_makereport
+
+
 @contextlib.contextmanager
 def manage_clusters(parent_directory):
     indexes = itertools.count(1)

@@ -114,7 +114,6 @@ def test_upgrade_waits_for_permit_until_cancelled_aborted_or_granted(cluster, se
     assert cluster.get_running_binary(1) == second_binary
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
 def test_other_user_is_refused(shared_cluster):
     status = shared_cluster.get_data_directory(1).stat()
     script = ("import socket; client = socket.socket(socket.AF_UNIX); "

@@ -150,10 +150,9 @@ TEST_F(StreamTest, ReportsPeerCloseBehindUnreadInput) {
   EXPECT_EQ(server.input, "");
 }
 
+// The sanitizer's type checks need free descriptors.
+#ifndef ABSL_HAVE_ADDRESS_SANITIZER
 TEST_F(StreamTest, RefusesConnectionsNearDescriptorLimitAndRecovers) {
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-  GTEST_SKIP() << "the sanitizer's type checks need free descriptors";
-#endif
   rlimit original{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original), 0);
   const rlimit lowered{.rlim_cur = 128, .rlim_max = original.rlim_max};
@@ -179,6 +178,7 @@ TEST_F(StreamTest, RefusesConnectionsNearDescriptorLimitAndRecovers) {
   EXPECT_TRUE(run_until([&] { return server.stream != nullptr; }));
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &original), 0);
 }
+#endif
 
 }  // namespace
 }  // namespace vrlog::io

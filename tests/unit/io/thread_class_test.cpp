@@ -11,12 +11,13 @@ namespace vrlog::io {
 namespace {
 
 TEST(ThreadClassTest, ComputationLowersPriorityOfItsThreadOnly) {
-  if (::sched_getscheduler(0) != SCHED_OTHER) GTEST_SKIP() << "the process has another policy";
+  // A thread under any other policy keeps its priority.
+  const int increment = ::sched_getscheduler(0) == SCHED_OTHER ? 5 : 0;
   const int nice_value = ::getpriority(PRIO_PROCESS, 0);
   std::promise<int> worker_nice_value;
   WorkerPool pool("test", 1, ThreadClass::kComputation);
   pool.enqueue_task([&] { worker_nice_value.set_value(::getpriority(PRIO_PROCESS, 0)); });
-  EXPECT_EQ(worker_nice_value.get_future().get(), std::min(nice_value + 5, 19));
+  EXPECT_EQ(worker_nice_value.get_future().get(), std::min(nice_value + increment, 19));
   EXPECT_EQ(::getpriority(PRIO_PROCESS, 0), nice_value);
 }
 
