@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "format/durable_state.h"
+#include "vsr/fork.h"
 
 namespace vrlog::vsr {
 
@@ -28,8 +30,14 @@ struct BootState {
   std::vector<format::Entry> entries;
   // From the checkpoint that durable names.
   AppliedState applied;
-  // This process has just created the replica, so it cannot have acted before.
+  // This process has just created the replica. A founder may still have existed before a rollback.
   bool is_new = false;
+  // The host has proof that the disk holds everything that this identity has acknowledged or
+  // promised: the disk reaches the last positions of a Replica for which is_fresh() was true, or
+  // the replica is a new founder of a group that no earlier process can have heard of.
+  bool is_fresh = false;
+  // What Replica::get_fork returned in an earlier boot. The replica then stays stopped.
+  std::optional<Fork> fork;
   // Random, and different for each Replica object.
   std::uint64_t boot_id = 0;
 };

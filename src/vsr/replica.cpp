@@ -31,15 +31,20 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       is_head_unknown_(boot.durable.damage.is_head_unknown),
       is_restored_(boot.durable.damage.is_restored),
       // A disk that is rolled back to before a replica existed founds it a second time.
-      is_confirmed_(boot.is_new &&
-                    (!is_member() || (membership_.epoch == MembershipEpoch{} &&
-                                      options.cold_start_quorum != ColdStartQuorum::kStrict))),
+      is_confirmed_(boot.is_fresh ||
+                    (boot.is_new &&
+                     (!is_member() || (membership_.epoch == MembershipEpoch{} &&
+                                       options.cold_start_quorum != ColdStartQuorum::kStrict)))),
+      is_diverged_(boot.fork.has_value()),
+      fork_(boot.fork),
       is_sealed_(boot.durable.is_sealed),
       view_floor_(view_),
       writes_(std::move(boot.durable)),
       peers_(identity_.node, boot_id_) {
   peers_.set_membership(membership_, now_);
   recover_log(std::move(boot.entries));
+  // Every founder's durable record already holds the log of view 0, which is empty.
+  current_.is_normal = boot.is_new && is_confirmed_ && is_member() && view_ == format::EpochView{};
 }
 
 void Replica::start_protocol(MonotonicTime now) {
@@ -48,8 +53,6 @@ void Replica::start_protocol(MonotonicTime now) {
   host_time_ = now;
   restart_view_deadline();
   detect_failed_peers();
-  // Every founder's durable record already holds the log of view 0, which is empty.
-  current_.is_normal = is_confirmed_ && is_member();
   advance_protocol();
 }
 

@@ -132,6 +132,18 @@ class Replica {
   // Replica built from make_reincarnated_state.
   bool needs_new_incarnation() const;
   bool is_restored() const { return is_restored_; }
+  // The host has found, after the boot, that the disk or the process was rolled back.
+  void mark_restored(MonotonicTime now);
+  // The completed writes include everything that this identity has acknowledged or promised. The
+  // host reads it after each event, and passes it to the next boot as BootState::is_fresh.
+  bool is_fresh() const { return is_confirmed_ && !is_restored_; }
+  // Supplies the proof of BootState::is_fresh after the boot. A restored replica ignores it.
+  void confirm_freshness(MonotonicTime now);
+  // Set once the replica has stopped because of a fork. It then votes, acknowledges, serves and
+  // deletes nothing. The host makes that durable, and passes it to each boot as BootState::fork.
+  const std::optional<Fork>& get_fork() const { return fork_; }
+  // The host has found that the committed state of fork.peer does not descend from this replica's.
+  void report_fork(Fork fork, MonotonicTime now);
   // Sets a permanent flag that needs no quorum, is stored in the durable record and spreads to
   // every peer. A primary has it before it counts another vote or acknowledgement of this replica.
   void seal_group(MonotonicTime now);
@@ -372,6 +384,7 @@ class Replica {
   // The replica is new, or has joined a view since it booted whose log did not end its epoch.
   bool is_confirmed_;
   bool is_diverged_ = false;
+  std::optional<Fork> fork_;
   bool is_sealed_;
   // The highest view that this replica had at boot or that a peer first reported afterwards. A
   // view above it began after the boot.

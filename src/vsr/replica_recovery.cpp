@@ -144,6 +144,27 @@ bool Replica::needs_new_incarnation() const {
   return start_view != nullptr && start_view->is_serving && find_primary_peer()->is_connected();
 }
 
+void Replica::mark_restored(MonotonicTime now) {
+  if (std::exchange(is_restored_, true)) return;
+  advance_clock(now);
+  view_floor_ = std::max(view_floor_, view_);
+  writes_.mark_state_changed();
+  leave_normal_status("its state was rolled back");
+  advance_protocol();
+}
+
+void Replica::confirm_freshness(MonotonicTime now) {
+  if (is_restored_ || std::exchange(is_confirmed_, true)) return;
+  advance_clock(now);
+  advance_protocol();
+}
+
+void Replica::report_fork(Fork fork, MonotonicTime now) {
+  advance_clock(now);
+  stop_diverged_replica(fork.peer, fork.op);
+  advance_protocol();
+}
+
 void Replica::seal_group(MonotonicTime now) {
   advance_clock(now);
   mark_sealed();
@@ -162,6 +183,7 @@ void Replica::stop_diverged_replica(NodeId node, Op op) {
   log_error("event=log_diverged group={} node={} op={}", group_, node, op);
   ++statistics_.checksum_mismatch_count;
   is_diverged_ = true;
+  fork_ = {.peer = node, .op = op};
   leave_normal_status("its committed log differs from a peer's");
 }
 

@@ -25,6 +25,8 @@ ReplicaStatus Replica::get_status() const {
                        .has_holes = has_holes()};
   status.wait_reason = describe_wait();
   if (status.wait_reason.empty()) return status;
+  status.awaits_freshness = is_member() && !is_confirmed_ && !is_restored_ && !fork_ &&
+                            options_.cold_start_quorum == ColdStartQuorum::kStrict;
   for (const Peer& peer : peers_) {
     if (peer.member_incarnation && !peer.is_connected_member()) {
       status.awaited_nodes.push_back(peer.node);

@@ -33,6 +33,9 @@ struct ReplicaStatus {
   std::string wait_reason;
   // The members that wait_reason names.
   std::vector<NodeId> awaited_nodes;
+  // The replica waits for awaited_nodes because it is not fresh. Replica::confirm_freshness would
+  // let it count toward a majority.
+  bool awaits_freshness = false;
 };
 
 // The primary's knowledge of one member or learner.
