@@ -1,5 +1,7 @@
 #include "control/metadata.h"
 
+#include "control/metadata_format.h"
+
 namespace vrlog::control {
 namespace {
 
@@ -10,7 +12,10 @@ auto* find_record(const auto& records, const auto& key) {
 
 Result<> validate_delta(const ClusterMetadata& base, const MetadataDelta& delta) {
   std::map<TopicId, std::size_t> partition_counts;
-  for (const TopicDefinition& topic : delta.topics) partition_counts[topic.id] = 0;
+  for (const TopicDefinition& topic : delta.topics) {
+    partition_counts[topic.id] = 0;
+    if (topic.id == kControlTopic) TRY(decode_lineage(topic));
+  }
   for (const auto& [group, assignment] : delta.assignments) {
     const Topic* topic = base.find_topic(group.topic);
     if (topic == nullptr && !partition_counts.contains(group.topic)) {
@@ -46,6 +51,8 @@ void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta,
     static_cast<TopicDefinition&>(topic) = definition;
     topic.config = make_topic_config(definition.settings);
     metadata.topic_ids[definition.name] = definition.id;
+    if (definition.id == kControlTopic)
+      metadata.lineage = std::make_shared<const Lineage>(*decode_lineage(definition));
   }
   for (const auto& [group, assignment] : delta.assignments) {
     auto& partitions = get_mutable_topic(group.topic).partitions;
@@ -100,6 +107,26 @@ std::size_t ClusterMetadata::get_max_command_size() const {
   return size;
 }
 
+FormatVersion ClusterMetadata::get_format_version() const {
+  const Topic* control_topic = find_topic(kControlTopic);
+  return control_topic == nullptr ? formats.level
+                                  : std::min(formats.level, control_topic->format_version);
+}
+
+bool ClusterMetadata::has_issued_topic_id(TopicId topic) const {
+  return (topic >= lineage->first_topic_id && topic < next_topic_id) ||
+         std::ranges::any_of(lineage->earlier_topic_ids, [topic](const auto& range) {
+           return topic >= range.first && topic < range.second;
+         });
+}
+
+bool ClusterMetadata::includes_version(BranchId branch, MetadataVersion copy_version) const {
+  if (branch == lineage->branch) return copy_version <= version;
+  const auto ended = std::ranges::find(lineage->ended_branches, branch, &EndedBranch::id);
+  return copy_version <= (ended != lineage->ended_branches.end() ? ended->last_version
+                                                                 : lineage->max_dropped_version);
+}
+
 Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta) {
   TopicCopies copies;
   return apply_delta(delta, copies);
@@ -116,6 +143,7 @@ Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta, TopicCopies& c
                       "metadata delta version={} does not follow version={}", delta.version,
                       version);
   }
+  const FormatVersion previous_format = get_format_version();
   version = delta.version;
   if (delta.next_topic_id) next_topic_id = *delta.next_topic_id;
   if (delta.formats) formats = *delta.formats;
@@ -130,7 +158,10 @@ Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta, TopicCopies& c
       users.erase(name);
     }
   }
-  return {};
+  if (get_format_version() >= previous_format || delta.cluster_id) return {};
+  MetadataDelta snapshot = make_snapshot();
+  clear_newer_fields(snapshot, get_format_version());
+  return apply_delta(snapshot, copies);
 }
 
 MetadataDelta ClusterMetadata::make_snapshot() const {

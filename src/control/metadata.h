@@ -3,6 +3,7 @@
 #include <memory>
 #include <string_view>
 
+#include "control/lineage.h"
 #include "control/records.h"
 
 namespace vrlog::control {
@@ -19,11 +20,13 @@ struct ClusterMetadata {
   // ClusterId{} until the node has joined a cluster.
   ClusterId cluster_id;
   MetadataVersion version;
-  // A user topic whose ID is below this and that is absent was deleted. Internal topics never are.
+  // Above the ID of every topic that has existed.
   TopicId next_topic_id = kFirstUserTopic;
   FormatState formats;
   RollState roll;
   RebalanceState rebalance;
+  // Derived from the settings of kControlTopic.
+  std::shared_ptr<const Lineage> lineage = std::make_shared<const Lineage>();
   std::map<NodeId, std::shared_ptr<const NodeInfo>> nodes;
   // Includes kControlTopic, and kConsumerGroupTopic once it exists.
   std::map<TopicId, std::shared_ptr<const Topic>> topics;
@@ -40,8 +43,17 @@ struct ClusterMetadata {
   // Returns the largest command that the WAL of every node can hold.
   std::size_t get_max_command_size() const;
 
+  // Returns the highest version whose fields the metadata may use.
+  FormatVersion get_format_version() const;
+
+  // Returns whether this history has created the user topic.
+  bool has_issued_topic_id(TopicId topic) const;
+  TopicId get_new_topic_id() const { return std::max(next_topic_id, lineage->first_topic_id); }
+  // Returns whether this history contains all changes of branch up to copy_version.
+  bool includes_version(BranchId branch, MetadataVersion copy_version) const;
+
   bool is_topic_deleted(TopicId topic) const {
-    return topic >= kFirstUserTopic && topic < next_topic_id && !topics.contains(topic);
+    return !topics.contains(topic) && has_issued_topic_id(topic);
   }
 
   // Calls callback(GroupId, const Assignment&) for each group, in order.

@@ -28,7 +28,10 @@ class Transport {
   // From now on the local node ID means the successor process.
   void disable_loopback() { has_loopback_ = false; }
 
-  Buffer encode_frame(const Message& message) const { return encode_message(message, version_); }
+  // min_version is for metadata that is ahead of the local node's published copy.
+  Buffer encode_frame(const Message& message, FormatVersion min_version = {}) const {
+    return encode_message(message, std::max(version_, min_version));
+  }
   void send_request(NodeId node, const Message& message);
   bool is_incompatible(Sender sender) const { return !sender.readable_versions.contains(version_); }
   // An incompatible sender gets message in its own version, so that it can read its refusal.

@@ -52,6 +52,10 @@ class ClusterView {
   void change_metadata(MetadataDelta delta);
   void change_node(NodeId node, Function<void(NodeInfo&)> change);
   void change_targets(const std::vector<Move>& moves);
+  // Returns whether a change may set the fields that version added.
+  bool can_use_format(FormatVersion version) const {
+    return version <= std::min(metadata_.get_format_version(), entry_format_version);
+  }
   bool has_changes() const { return !changes_.empty(); }
   // Returns the oldest changes: at least one delta, and then up to max_size encoded bytes.
   std::vector<MetadataDelta> take_changes(std::size_t max_size);
@@ -82,6 +86,8 @@ class ClusterView {
 
   ControlOptions options;
   MonotonicTime now;
+  // The active version of the control group, which follows that of its topic.
+  FormatVersion entry_format_version = format::kSupportedVersions.max;
   // NodeId{} in the view that a node builds while it reaches no control primary.
   NodeId control_primary;
   std::map<NodeId, PermitRequest> permit_requests;

@@ -1,6 +1,7 @@
 #include "control/policy/formats.h"
 
 #include "base/log.h"
+#include "control/metadata_format.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -100,6 +101,11 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
                         "cannot revert to format version {}: node {} supports only {}", version,
                         node->id, node->format_versions);
     }
+  }
+  if (const std::string blocker = find_metadata_revert_blocker(view.get_metadata(), version);
+      !blocker.empty() && is_selected(topics, kControlTopic)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot revert to format version {}: the metadata uses {}", version, blocker);
   }
   Result<> result;
   view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {

@@ -31,7 +31,7 @@ Primary::Primary(const Dependencies& dependencies, const ClusterMetadata& local_
       leaders_(std::move(leaders)),
       broadcast_version_(state_.get_metadata().version),
       broadcast_timer_(loop_.create_timer([this] { broadcast_update(); })) {
-  update_time();
+  refresh_view();
   view_.control_primary = dependencies.local_node;
   log_info("event=control_primary_started metadata_version={}", broadcast_version_);
   if (broadcast_version_ == MetadataVersion{}) {
@@ -52,7 +52,7 @@ bool Primary::has_quorum() const {
 }
 
 void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)> on_reply) {
-  update_time();
+  refresh_view();
   if (view_.get_metadata().nodes.size() > kMaxInlineReadNodeCount &&
       is_read_operation(request.operation)) {
     worker_->submit_job(
@@ -102,7 +102,7 @@ void Primary::finish_admin(ReplyBody reply, std::uint64_t delta_count,
 }
 
 void Primary::handle_tick() {
-  update_time();
+  refresh_view();
   confirm_quorum();
   if (has_quorum()) {
     expire_sessions();

@@ -67,7 +67,10 @@ class Primary {
   void schedule_broadcast();
   void broadcast_update();
 
-  void update_time() { view_.now = loop_.get_monotonic_time(); }
+  void refresh_view() {
+    view_.now = loop_.get_monotonic_time();
+    view_.entry_format_version = host_.get_format_version();
+  }
   ReplyBody make_admin_reply(const Result<std::string>& result) const;
   // Sends reply once the metadata that it was computed from is known to be committed.
   void finish_admin(ReplyBody reply, std::uint64_t delta_count, Function<void(ReplyBody)> on_reply);

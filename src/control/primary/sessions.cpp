@@ -14,7 +14,7 @@ constexpr int kMaxBroadcastBurst = 3;
 }  // namespace
 
 void Primary::handle_register(Sender sender, const Register& request) {
-  update_time();
+  refresh_view();
   const NodeId node = sender.node;
   std::optional<SessionEnd> refusal = find_identity_conflict(request.node);
   if (!refusal) {
@@ -87,7 +87,8 @@ std::size_t Primary::start_session(NodeId node, MetadataVersion version,
   Update update{.deltas = state_.list_deltas(version),
                 .leaders = leaders_.list_differences(leader_digests),
                 .down_nodes = view_.get_down_nodes()};
-  const Buffer frame = transport_.encode_frame(SessionStart{session.id, std::move(update)});
+  const Buffer frame = transport_.encode_frame(SessionStart{session.id, std::move(update)},
+                                               state_.get_metadata().get_format_version());
   transport_.send_encoded_reply(session.connection, frame);
   return frame.size();
 }
@@ -104,7 +105,7 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
       session->second.connection != sender.connection) {
     return false;
   }
-  update_time();
+  refresh_view();
   session->second.last_heard_time = view_.now;
   merge_reports(sender.node, heartbeat.changes);
   if (view_.now - session->second.last_send_time > view_.options.heartbeat_interval / 2) {
@@ -132,7 +133,7 @@ void Primary::merge_reports(NodeId node, const ReportSet& reports) {
 void Primary::handle_connection_closed(net::ConnectionId connection) {
   const auto found = nodes_by_connection_.find(connection);
   if (found == nodes_by_connection_.end()) return;
-  update_time();
+  refresh_view();
   mark_down(found->second);
 }
 
@@ -201,7 +202,8 @@ void Primary::broadcast_update() {
     if (const LeaderInfo* leader = leaders_.find_leader(group)) update.leaders.push_back(*leader);
   }
   if (std::exchange(has_liveness_changed_, false)) update.down_nodes = view_.get_down_nodes();
-  const Buffer frame = transport_.encode_frame(std::move(update));
+  const Buffer frame =
+      transport_.encode_frame(std::move(update), state_.get_metadata().get_format_version());
   for (auto& [node, session] : sessions_) {
     if (!session.is_started) continue;
     session.last_send_time = view_.now;

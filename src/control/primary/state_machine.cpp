@@ -27,7 +27,10 @@ std::size_t compute_history_limit(const ClusterMetadata& metadata) {
 
 Result<> ControlState::apply_command(Command command) {
   for (MetadataDelta& delta : command.deltas) {
+    const FormatVersion previous_format = metadata_.get_format_version();
     TRY(metadata_.apply_delta(delta));
+    if (metadata_.get_format_version() < previous_format)
+      last_unreverted_version_ = delta.version - 1;
     history_record_count_ += count_records(delta);
     history_.push_back(std::move(delta));
   }
@@ -43,8 +46,10 @@ Result<> ControlState::apply_command(Command command) {
 std::vector<MetadataDelta> ControlState::list_deltas(MetadataVersion version) const {
   if (version >= metadata_.version) return {};
   const std::uint64_t delta_count = metadata_.version - version;
-  if (version == MetadataVersion{} || delta_count > history_.size())
-    return {metadata_.make_snapshot()};
+  // The deltas from before a revert can have fields that the present format version lacks.
+  const MetadataVersion min_version =
+      std::max({MetadataVersion{1}, metadata_.lineage->merge_version, last_unreverted_version_});
+  if (version < min_version || delta_count > history_.size()) return {metadata_.make_snapshot()};
   return {history_.end() - static_cast<std::ptrdiff_t>(delta_count), history_.end()};
 }
 

@@ -24,6 +24,8 @@ class ControlState {
   // The last deltas. Backups keep them too, so that a failover sends no snapshots.
   std::deque<MetadataDelta> history_;
   std::size_t history_record_count_ = 0;
+  // The version that preceded the last revert.
+  MetadataVersion last_unreverted_version_;
 };
 
 class ControlStateMachine final : public vsr::StateMachine {

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "control/metadata.h"
+
+// What `upgrade revert` does with each metadata field that the older format version lacks. Set such
+// a field only while ClusterView::can_use_format allows it.
+namespace vrlog::control {
+
+// Resets the fields that version lacks and whose loss is harmless.
+void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version);
+
+// Names a feature in use that version cannot hold, and how to stop using it. Returns an empty
+// string if there is none.
+std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version);
+
+}  // namespace vrlog::control
