@@ -46,7 +46,7 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
   }
   // A duplicate is refused too, because the salvaged copy may lack its original.
   if (context_.host.is_sealed()) return refuse_batch(batch, responder);
-  const bool can_append = !is_waiting_for_space();
+  const bool can_append = !is_waiting_for_space() && !context_.config.is_deleted;
   Verdict verdict = can_append ? Verdict::kAppend : Verdict::kRefuse;
   if (batch.is_idempotent()) verdict = context_.state.producers.admit_batch(batch, can_append);
   switch (verdict) {
@@ -87,6 +87,7 @@ void AppendHandler::handle_tick() {
 
 Status AppendHandler::get_refusal_status() const {
   if (context_.host.is_sealed()) return Status::kSealed;
+  if (context_.config.is_deleted) return Status::kRetry;
   return is_waiting_for_space() ? Status::kStorageError : Status::kRetry;
 }
 

@@ -58,6 +58,27 @@ struct DeleteRecordsCommand {
   }
 };
 
-using Command = std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand>;
+// Hides the records that deletion names from clients, and keeps them until it is committed too.
+struct HideRecordsCommand {
+  static constexpr FormatVersion kFirstVersion{4};
+
+  LogTime log_time;
+  DeleteRecordsCommand deletion;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("log_time", self.log_time);
+    field("deletion", self.deletion);
+  }
+};
+
+// Makes all hidden records readable again.
+struct UndeleteRecordsCommand {
+  static constexpr FormatVersion kFirstVersion = HideRecordsCommand::kFirstVersion;
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
+using Command = std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand, HideRecordsCommand,
+                             UndeleteRecordsCommand>;
 
 }  // namespace vrlog::partition

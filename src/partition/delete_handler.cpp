@@ -12,23 +12,30 @@ void DeleteHandler::handle_request(const DeleteRecordsRequest& request, Responde
       }));
 }
 
+void DeleteHandler::handle_request(const UndeleteRecordsRequest& /*request*/, Responder responder) {
+  const std::uint64_t id = next_id_++;
+  deletions_[id].responder = std::move(responder);
+  set_command(id, UndeleteRecordsCommand{});
+}
+
 void DeleteHandler::find_batch(std::uint64_t id, Offset offset) {
   const LogState& log = context_.state.log;
   if (offset < Offset{0} || offset > log.end_offset)
     return finish_deletion(id, Status::kOffsetOutOfRange);
   if (offset <= log.get_low_watermark()) return finish_deletion(id, Status::kOk);
-  if (offset == log.end_offset) return set_command(id, {offset, offset, offset});
+  if (offset == log.end_offset)
+    return set_command(id, DeleteRecordsCommand{offset, offset, offset});
   context_.segments.read_batches(offset, 1, [this, id, offset](const Result<Buffer>& bytes) {
     if (!bytes) return finish_deletion(id, Status::kStorageError);
     const storage::BatchView batch(*bytes);
-    set_command(id, {offset, batch.get_base_offset(), batch.get_end_offset()});
+    set_command(id, DeleteRecordsCommand{offset, batch.get_base_offset(), batch.get_end_offset()});
   });
 }
 
-void DeleteHandler::set_command(std::uint64_t id, const DeleteRecordsCommand& command) {
+void DeleteHandler::set_command(std::uint64_t id, Command command) {
   const auto found = deletions_.find(id);
   if (found == deletions_.end()) return;
-  found->second.command = command;
+  found->second.command = std::move(command);
   context_.loop.defer_task(lifetime_.guard_callback([this] { propose_commands(); }));
 }
 
@@ -39,23 +46,56 @@ void DeleteHandler::propose_commands() {
     if (ready == deletions_.end()) return;
     const std::uint64_t id = ready->first;
     const Command command = *std::exchange(ready->second.command, std::nullopt);
-    const FormatVersion version = context_.host.get_format_version();
-    if (version < DeleteRecordsCommand::kFirstVersion) {
-      finish_deletion(id, Status::kUnsupportedVersion);
-      continue;
+    if (const Status refusal = find_refusal(command); refusal != Status::kOk) {
+      finish_deletion(id, refusal);
+    } else {
+      propose_command(id, delay_command(command));
     }
-    if (context_.host.is_sealed()) {
-      finish_deletion(id, Status::kSealed);
-      continue;
-    }
-    ++proposal_count_;
-    context_.host.propose_command(
-        format::encode_value(command, version), 0,
-        lifetime_.guard_callback([this, id](vsr::Outcome outcome) {
-          --proposal_count_;
-          finish_deletion(id, outcome == vsr::Outcome::kCompleted ? Status::kOk : Status::kRetry);
-        }));
   }
+}
+
+Status DeleteHandler::find_refusal(const Command& command) const {
+  const bool is_undelete = std::holds_alternative<UndeleteRecordsCommand>(command);
+  if (context_.host.get_format_version() <
+      (is_undelete ? UndeleteRecordsCommand::kFirstVersion : DeleteRecordsCommand::kFirstVersion)) {
+    return Status::kUnsupportedVersion;
+  }
+  if (is_undelete)
+    return context_.state.log.delayed_deletions.empty() ? Status::kOffsetOutOfRange : Status::kOk;
+  return context_.host.is_sealed() ? Status::kSealed : Status::kOk;
+}
+
+Command DeleteHandler::delay_command(const Command& command) const {
+  const auto* deletion = std::get_if<DeleteRecordsCommand>(&command);
+  if (deletion == nullptr || context_.config.deletion_delay_ms == 0 || context_.is_disk_full() ||
+      context_.host.get_format_version() < HideRecordsCommand::kFirstVersion) {
+    return command;
+  }
+  return HideRecordsCommand{.log_time = context_.get_log_time(), .deletion = *deletion};
+}
+
+void DeleteHandler::propose_command(std::uint64_t id, const Command& command) {
+  ++proposal_count_;
+  context_.host.propose_command(
+      format::encode_value(command, context_.host.get_format_version()), 0,
+      lifetime_.guard_callback([this, id](vsr::Outcome outcome) {
+        --proposal_count_;
+        finish_deletion(id, outcome == vsr::Outcome::kCompleted ? Status::kOk : Status::kRetry);
+      }));
+}
+
+void DeleteHandler::handle_tick() {
+  propose_commands();
+  std::optional<DeleteRecordsCommand> due_deletion;
+  for (const HideRecordsCommand& delayed : context_.state.log.delayed_deletions) {
+    if (context_.is_disk_full() ||
+        context_.get_log_time() - delayed.log_time >= context_.config.deletion_delay_ms) {
+      due_deletion = delayed.deletion;
+    }
+  }
+  // A proposal that is not applied yet can be an UndeleteRecordsCommand.
+  if (due_deletion && !has_proposals() && context_.host.can_propose())
+    propose_command(next_id_++, *due_deletion);
 }
 
 void DeleteHandler::stop_leading() {

@@ -39,7 +39,12 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   Result<> apply_entry(const format::Entry& entry) override {
     // The initial state takes the role of a checkpoint.
     if (entry.op == Op{1}) segments_.adopt_range({});
-    context_.state.select_layout(vsr::get_next_format_version(entry));
+    const FormatVersion next_version = vsr::get_next_format_version(entry);
+    if (!log_.delayed_deletions.empty() && next_version < HideRecordsCommand::kFirstVersion) {
+      const DeleteRecordsCommand last_deletion = log_.delayed_deletions.back().deletion;
+      TRY(apply_command(last_deletion));
+    }
+    context_.state.select_layout(next_version);
     if (entry.kind == format::EntryKind::kViewStart) context_.state.start_epoch();
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
@@ -110,6 +115,11 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
       case Operation::kDeleteRecords:
         return dispatch_request<DeleteRecordsRequest>(delete_handler_, request,
                                                       std::move(responder));
+      case Operation::kUndeleteRecords:
+        return dispatch_request<UndeleteRecordsRequest>(delete_handler_, request,
+                                                        std::move(responder));
+      case Operation::kPreviewRetention:
+        return dispatch_request<PreviewRetentionRequest>(*this, request, std::move(responder));
       case Operation::kEpochEnd:
         return dispatch_request<EpochEndRequest>(offset_handler_, request, std::move(responder));
     }
@@ -124,7 +134,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   void handle_tick() override {
     append_handler_.handle_tick();
-    delete_handler_.propose_commands();
+    delete_handler_.handle_tick();
     if (is_expiry_proposed_) return;
     TopicConfig config = context_.config;
     // An operator may have raised the limits, and a deletion cannot be undone.
@@ -140,10 +150,16 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
  private:
   template <typename Body>
-  static void dispatch_request(auto& handler, const vsr::Request& request, Responder responder) {
+  void dispatch_request(auto& handler, const vsr::Request& request, Responder responder) const {
     const Result<Body> body = format::decode_value<Body>(request.body, request.version);
     if (!body) return responder.send_reply(typename Body::Reply{.status = Status::kInvalidRequest});
+    if (context_.config.is_deleted)
+      return responder.send_reply(typename Body::Reply{.status = Status::kRetry});
     handler.handle_request(*body, std::move(responder));
+  }
+
+  void handle_request(const PreviewRetentionRequest& request, Responder responder) const {
+    responder.send_reply(preview_retention(log_, request, context_.get_log_time()));
   }
 
   Result<> apply_command(const AppendCommand& command) {
@@ -159,7 +175,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     return {};
   }
 
-  // The other commands raise the start offset.
+  // The other commands can raise the start offset.
   Result<> apply_command(const auto& command) {
     const Offset previous_start = log_.start_offset;
     TRY(context_.state.apply_command(command));

@@ -30,6 +30,12 @@ void merge_smallest_spans(std::vector<RetentionSpan>& spans) {
   spans.erase(spans.begin() + static_cast<std::ptrdiff_t>(best_index));
 }
 
+void drop_delayed_deletions(LogState& log, Offset deleted_offset) {
+  std::erase_if(log.delayed_deletions, [&](const HideRecordsCommand& delayed) {
+    return delayed.deletion.offset <= deleted_offset;
+  });
+}
+
 }  // namespace
 
 LeaderEpoch LogState::find_epoch_of_offset(Offset offset) const {
@@ -54,6 +60,7 @@ Result<> LogState::advance_start(Offset start) {
   }
   if (start > start_offset) partial_deletion.reset();
   start_offset = std::max(start_offset, start);
+  drop_delayed_deletions(*this, start_offset);
   layouts.erase(layouts.begin(), find_start_of(layouts, start_offset));
   epochs.erase(epochs.begin(), find_start_of(epochs, start_offset));
   std::erase_if(spans, [&](const RetentionSpan& span) { return span.end_offset <= start_offset; });
@@ -150,9 +157,23 @@ Result<> PartitionState::apply_command(const ExpireCommand& command) {
 }
 
 Result<> PartitionState::apply_command(const DeleteRecordsCommand& command) {
-  if (command.offset <= log.get_low_watermark()) return {};
+  if (command.offset <= log.get_restorable_offset()) return {};
   TRY(log.advance_start(command.batch_start));
   if (command.offset > command.batch_start) log.partial_deletion = command;
+  drop_delayed_deletions(log, command.offset);
+  return {};
+}
+
+Result<> PartitionState::apply_command(const HideRecordsCommand& command) {
+  log.log_time = command.log_time;
+  if (command.deletion.offset <= log.get_low_watermark()) return {};
+  if (log.delayed_deletions.size() >= kMaxDelayedDeletionCount) log.delayed_deletions.pop_back();
+  log.delayed_deletions.push_back(command);
+  return {};
+}
+
+Result<> PartitionState::apply_command(const UndeleteRecordsCommand& /*command*/) {
+  log.delayed_deletions.clear();
   return {};
 }
 

@@ -29,6 +29,9 @@ struct RetentionSpan {
 // Changing it changes the replicated state, and needs a new format version.
 inline constexpr std::size_t kMaxSpanCount = 256;
 
+// Beyond this count a new deletion replaces the previous one, which is thus delayed further.
+inline constexpr std::size_t kMaxDelayedDeletionCount = 32;
+
 struct EpochStart {
   LeaderEpoch epoch;
   Offset start_offset;
@@ -63,9 +66,16 @@ struct LogState {
   std::vector<RetentionSpan> spans;
   // Batches are stored whole. This deletion, if any, hides the first records of the first batch.
   std::optional<DeleteRecordsCommand> partial_deletion;
+  // The deletions that can still be undone, by increasing offset.
+  std::vector<HideRecordsCommand> delayed_deletions;
 
   // The first offset that clients may read.
   Offset get_low_watermark() const {
+    return delayed_deletions.empty() ? get_restorable_offset()
+                                     : delayed_deletions.back().deletion.offset;
+  }
+  // The low watermark without delayed_deletions.
+  Offset get_restorable_offset() const {
     return partial_deletion ? partial_deletion->offset : start_offset;
   }
   LeaderEpoch get_leader_epoch() const { return epochs.back().epoch; }
@@ -88,6 +98,7 @@ struct LogState {
     field("epochs", self.epochs);
     field("spans", self.spans);
     field("partial_deletion", self.partial_deletion, {.min = DeleteRecordsCommand::kFirstVersion});
+    field("delayed_deletions", self.delayed_deletions, {.min = HideRecordsCommand::kFirstVersion});
   }
 };
 
@@ -115,6 +126,8 @@ struct PartitionState {
   Result<> apply_command(const AppendCommand& command);
   Result<> apply_command(const ExpireCommand& command);
   Result<> apply_command(const DeleteRecordsCommand& command);
+  Result<> apply_command(const HideRecordsCommand& command);
+  Result<> apply_command(const UndeleteRecordsCommand& command);
 };
 
 }  // namespace vrlog::partition

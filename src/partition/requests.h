@@ -20,7 +20,9 @@ enum class Operation : std::uint8_t {
   kCancelFetch,
   kListOffset,
   kEpochEnd,
-  kDeleteRecords
+  kDeleteRecords,
+  kUndeleteRecords,
+  kPreviewRetention
 };
 
 // A request and its reply have the oldest version that holds them, which the primary reads
@@ -172,6 +174,46 @@ struct DeleteRecordsRequest {
   Offset offset;
 
   static void visit_fields(auto& self, auto& field) { field("offset", self.offset); }
+};
+
+// The status is kOffsetOutOfRange if no record is hidden.
+struct UndeleteRecordsRequest {
+  static constexpr FormatVersion kFirstVersion = UndeleteRecordsCommand::kFirstVersion;
+  static constexpr Operation kOperation = Operation::kUndeleteRecords;
+  using Reply = DeleteRecordsReply;
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
+struct PreviewRetentionReply {
+  static constexpr FormatVersion kFirstVersion{4};
+
+  Status status = Status::kOk;
+  std::int64_t record_count = 0;
+  std::uint64_t size = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("status", self.status);
+    field("record_count", self.record_count);
+    field("size", self.size);
+  }
+};
+
+// Asks how many of the present records these limits would delete after delay_ms.
+struct PreviewRetentionRequest {
+  static constexpr FormatVersion kFirstVersion = PreviewRetentionReply::kFirstVersion;
+  static constexpr Operation kOperation = Operation::kPreviewRetention;
+  using Reply = PreviewRetentionReply;
+
+  std::int64_t retention_ms = -1;
+  std::int64_t retention_bytes = -1;
+  std::uint32_t delay_ms = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("retention_ms", self.retention_ms);
+    field("retention_bytes", self.retention_bytes);
+    field("delay_ms", self.delay_ms);
+  }
 };
 
 // batch must have passed validate_batch. The reply is an AppendReply.

@@ -61,4 +61,16 @@ std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const Topi
   return std::nullopt;
 }
 
+PreviewRetentionReply preview_retention(const LogState& log, const PreviewRetentionRequest& request,
+                                        LogTime now) {
+  const Offset start = find_retention_start(
+      log, {.retention_ms = request.retention_ms, .retention_bytes = request.retention_bytes},
+      now + request.delay_ms);
+  PreviewRetentionReply reply{.record_count =
+                                  std::max<std::int64_t>(start - log.get_low_watermark(), 0)};
+  for (const RetentionSpan& span : log.spans)
+    reply.size += span.end_offset <= start ? span.size : 0;
+  return reply;
+}
+
 }  // namespace vrlog::partition

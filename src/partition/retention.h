@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "partition/partition_state.h"
+#include "partition/requests.h"
 #include "partition/topic_config.h"
 
 // The primary's policy for sealing segments and for expiring records and producers.
@@ -17,5 +18,8 @@ std::int64_t get_max_segment_age_ms(const TopicConfig& config);
 // Returns the command that the primary should propose at now, if any.
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
                                          LogTime now);
+
+PreviewRetentionReply preview_retention(const LogState& log, const PreviewRetentionRequest& request,
+                                        LogTime now);
 
 }  // namespace vrlog::partition

@@ -20,6 +20,9 @@ void register_schemas(format::Catalog& catalog) {
   catalog.add_type<EpochEndReply>("partition.EpochEndReply");
   catalog.add_type<DeleteRecordsRequest>("partition.DeleteRecordsRequest");
   catalog.add_type<DeleteRecordsReply>("partition.DeleteRecordsReply");
+  catalog.add_type<UndeleteRecordsRequest>("partition.UndeleteRecordsRequest");
+  catalog.add_type<PreviewRetentionRequest>("partition.PreviewRetentionRequest");
+  catalog.add_type<PreviewRetentionReply>("partition.PreviewRetentionReply");
   catalog.add_type<storage::SegmentIndex>("storage.SegmentIndex");
 }
 

@@ -16,6 +16,10 @@ struct TopicConfig {
   std::int64_t segment_bytes = std::int64_t{256} << 20U;
   std::int64_t segment_ms = 7 * kMillisecondsPerDay;
   TimestampType timestamp_type = TimestampType::kCreateTime;
+  // How long DeleteRecords can be undone.
+  std::int64_t deletion_delay_ms = 0;
+  // The topic is deleted, and can still be restored. The partition serves no request.
+  bool is_deleted = false;
 
   bool operator==(const TopicConfig&) const = default;
 };

@@ -108,5 +108,72 @@ TEST_F(DeleteRecords, LeavesNoCompactChunkAfterRepairAcrossLayouts) {
   EXPECT_EQ(primary.read_chunk(Offset{12}).value().layout, storage::kSegmentLayout1.value);
 }
 
+class DelayedDeleteRecords : public DeleteRecords {
+ protected:
+  DelayedDeleteRecords() {
+    primary.set_format(4);
+    primary.partition->set_config(kConfig);
+  }
+
+  DeleteRecordsReply undelete_records() { return primary.run_query(UndeleteRecordsRequest{}); }
+  void run_ticks(int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      world.run_for(1s);
+      primary.partition->handle_tick();
+      primary.commit_proposals();
+    }
+  }
+
+  static constexpr TopicConfig kConfig{.deletion_delay_ms = 300'000};
+};
+
+TEST_F(DelayedDeleteRecords, HidesAtOnceAndIsUndoneAfterRestart) {
+  EXPECT_EQ(delete_below(7).low_watermark, Offset{7});
+  ASSERT_TRUE(primary.write_checkpoint());
+  primary.restart_replica();
+  primary.host.format_version = FormatVersion{4};
+  primary.partition->set_config(kConfig);
+  primary.start_view();
+  run_ticks(290);
+  EXPECT_EQ(primary.run_query(FetchRequest{.offset = Offset{6}}).status, Status::kOffsetOutOfRange);
+  EXPECT_EQ(find_offset(0), Offset{7});
+  EXPECT_EQ(undelete_records().low_watermark, Offset{0});
+  run_ticks(20);
+  EXPECT_EQ(primary.run_query(FetchRequest{.offset = Offset{0}}).status, Status::kOk);
+  EXPECT_EQ(find_offset(0), Offset{0});
+  EXPECT_EQ(undelete_records().status, Status::kOffsetOutOfRange);
+}
+
+TEST_F(DelayedDeleteRecords, EachDeletionHasItsOwnDelay) {
+  delete_below(3);
+  run_ticks(200);
+  delete_below(10);
+  run_ticks(110);
+  EXPECT_EQ(find_offset(0), Offset{-1});
+  EXPECT_EQ(undelete_records().low_watermark, Offset{3});
+}
+
+TEST_F(DelayedDeleteRecords, DoesNotDeleteWhatAProposedCommandRestores) {
+  delete_below(5);
+  const auto call = primary.submit_query(UndeleteRecordsRequest{});
+  primary.host.is_full = true;
+  run_ticks(2);
+  primary.wait_for_reply(call);
+  EXPECT_EQ(find_offset(kEarliestTimestamp), Offset{0});
+}
+
+TEST_F(DelayedDeleteRecords, EndsOnAFullDiskAndOnARevert) {
+  delete_below(3);
+  primary.host.is_full = true;
+  run_ticks(1);
+  primary.host.is_full = false;
+  EXPECT_EQ(undelete_records().status, Status::kOffsetOutOfRange);
+  delete_below(7);
+  primary.set_format(3);
+  EXPECT_TRUE(primary.write_checkpoint());
+  EXPECT_EQ(undelete_records().status, Status::kUnsupportedVersion);
+  EXPECT_EQ(find_offset(kEarliestTimestamp), Offset{7});
+}
+
 }  // namespace
 }  // namespace vrlog::partition
