@@ -1,10 +1,13 @@
 #include "base/log.h"
 
 #include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 
 #include <array>
 #include <atomic>
+#include <mutex>
+
+#include "base/log_output.h"
 
 namespace vrlog {
 namespace {
@@ -12,8 +15,17 @@ namespace {
 std::atomic<LogLevel> minimum_level{LogLevel::kInfo};
 thread_local LogSink thread_sink;
 
+class OutputSink final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    write_log_output({line.data(), line.size()});
+  }
+  void flush_() override {}
+};
+
 spdlog::logger make_logger() {
-  spdlog::logger logger("vrlog", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  spdlog::logger logger("vrlog", std::make_shared<OutputSink>());
   logger.set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l pid=%P %v",
                      spdlog::pattern_time_type::utc);
   logger.set_level(spdlog::level::debug);

@@ -77,6 +77,8 @@ class Stream {
   // a system call.
   virtual bool has_peer_closed() const = 0;
 
+  // Whether the stream still waits for the address of its host. The resolver limits that time.
+  virtual bool is_resolving() const { return false; }
   virtual Address get_remote_address() const = 0;
   // The common name of the peer's verified certificate. It is set before the first input.
   virtual std::optional<std::string> get_certificate_name() const = 0;

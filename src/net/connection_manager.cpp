@@ -265,6 +265,7 @@ void ConnectionManager::maintain_connections() {
 }
 
 void ConnectionManager::maintain_connection(Connection& connection) {
+  if (connection.stream->is_resolving()) return;
   for (Duration* time : {&connection.age, &connection.time_since_input,
                          &connection.time_since_output, &connection.time_since_use}) {
     *time += maintenance_interval_;

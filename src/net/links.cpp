@@ -96,7 +96,7 @@ void ConnectionManager::offer_connection(Connection& connection) {
   if (link.connection != nullptr) {
     // Both sides connected at once. They keep the connection that the lower node ID opened.
     hit_probe<"net.simultaneous_connect">();
-    if (identity_.node_id < node) return;
+    if (identity_.node_id < node && !link.connection->stream->is_resolving()) return;
     close_connection(*std::exchange(link.connection, nullptr), CloseCause::kLocalDecision, {});
   }
   activate_link(link, connection);

@@ -7,7 +7,7 @@
 namespace vrlog::net {
 
 struct PeerOptions {
-  // Covers name resolution, TCP, TLS and both Hello frames.
+  // Covers TCP, TLS and both Hello frames. It starts after name resolution.
   Duration handshake_timeout = 2s;
   // A connection that sent nothing for this long sends a Keepalive.
   Duration keepalive_interval = 1s;

@@ -6,6 +6,7 @@
 
 #include <system_error>
 
+#include "base/node_problem.h"
 #include "io/linux/linux_event_loop.h"
 
 namespace vrlog::io {
@@ -43,8 +44,17 @@ Descriptor::~Descriptor() {
 
 tl::unexpected<Error> make_system_error(std::string_view operation, std::string_view subject,
                                         int error_number) {
-  return make_error(classify_error(error_number), "{} {}: {}", operation, subject,
-                    std::system_category().message(error_number));
+  auto error = make_error(classify_error(error_number), "{} {}: {}", operation, subject,
+                          std::system_category().message(error_number));
+  const std::string& message = error.value().message;
+  if (error_number == EMFILE || error_number == ENFILE) {
+    record_process_problem(
+        NodeProblem::kDescriptors,
+        message + (error_number == EMFILE ? "; raise RLIMIT_NOFILE" : "; raise fs.file-max"));
+  } else if (error_number == ENOMEM || error_number == ENOBUFS) {
+    record_process_problem(NodeProblem::kKernelMemory, message);
+  }
+  return error;
 }
 
 Result<Descriptor> own_descriptor(int number, std::string_view operation,

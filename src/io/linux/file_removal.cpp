@@ -36,6 +36,7 @@ class Truncator {
 
   void add_file(Descriptor file, off_t size) {
     if (file_count_ >= std::min(kMaxQueuedFileCount, ::sysconf(_SC_OPEN_MAX) / 32)) return;
+    if (!worker_.reserve_thread()) return;
     ++file_count_;
     initial_backlog_size_ = backlog_size_ += size;
     worker_.enqueue_task([this, file = std::move(file), size] {

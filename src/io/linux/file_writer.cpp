@@ -14,6 +14,9 @@ constexpr unsigned kQueueDepth = 16;
 
 class UringWriter final : public FileWriter {
  public:
+  explicit UringWriter(Function<void(FileWrite)> on_incomplete)
+      : on_incomplete_(std::move(on_incomplete)) {}
+
   ~UringWriter() override {
     if (!watch_) return;
     watch_.reset();
@@ -25,9 +28,10 @@ class UringWriter final : public FileWriter {
   }
 
   Result<> open_queue(Poller& poller) {
-    if (const int status = ::io_uring_queue_init(kQueueDepth, &ring_, 0); status != 0) {
-      return make_system_error("set up", "io_uring", -status);
-    }
+    const int status = ::io_uring_queue_init(kQueueDepth, &ring_, 0);
+    if (status == -ENOMEM)
+      return make_error(ErrorCode::kNoSpace, "io_uring cannot lock memory; raise RLIMIT_MEMLOCK");
+    if (status != 0) return make_system_error("set up", "io_uring", -status);
     watch_ = poller.watch_descriptor(ring_.ring_fd, EPOLLIN, [this] { reap_writes(); });
     return {};
   }
@@ -58,13 +62,17 @@ class UringWriter final : public FileWriter {
       ::io_uring_cqe_seen(&ring_, completion);
       if (std::cmp_equal(status, write.bytes.size())) {
         write.on_done({});
+      } else if (status >= 0 || status == -EAGAIN || status == -ECANCELED || status == -EINTR ||
+                 status == -ENOMEM) {
+        on_incomplete_(std::move(write));
       } else {
-        write.on_done(make_system_error("write", static_cast<LinuxFile&>(*write.file).get_path(),
-                                        status < 0 ? -status : EIO));
+        write.on_done(
+            make_system_error("write", static_cast<LinuxFile&>(*write.file).get_path(), -status));
       }
     }
   }
 
+  Function<void(FileWrite)> on_incomplete_;
   io_uring ring_{};
   bool has_failed_ = false;
   std::array<FileWrite, kQueueDepth> writes_;
@@ -73,8 +81,9 @@ class UringWriter final : public FileWriter {
 
 }  // namespace
 
-Result<std::unique_ptr<FileWriter>> create_uring_writer(Poller& poller) {
-  auto writer = std::make_unique<UringWriter>();
+Result<std::unique_ptr<FileWriter>> create_uring_writer(Poller& poller,
+                                                        Function<void(FileWrite)> on_incomplete) {
+  auto writer = std::make_unique<UringWriter>(std::move(on_incomplete));
   TRY(writer->open_queue(poller));
   return writer;
 }

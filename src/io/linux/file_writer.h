@@ -20,7 +20,10 @@ class FileWriter {
   virtual bool submit_write(FileWrite& write) = 0;
 };
 
-// Fails if the kernel or a seccomp filter refuses io_uring.
-Result<std::unique_ptr<FileWriter>> create_uring_writer(Poller& poller);
+// Fails if the kernel or a seccomp filter refuses io_uring, with kNoSpace for lack of memory.
+// on_incomplete receives each write that was short, or for which the kernel had no thread or
+// memory.
+Result<std::unique_ptr<FileWriter>> create_uring_writer(Poller& poller,
+                                                        Function<void(FileWrite)> on_incomplete);
 
 }  // namespace vrlog::io

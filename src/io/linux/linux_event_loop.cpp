@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/log.h"
+#include "base/node_problem.h"
 #include "io/linux/file_writer.h"
 #include "io/linux/linux_network.h"
 #include "io/linux/timer_queue.h"
@@ -77,6 +78,12 @@ class EpollEventLoop final : public LinuxEventLoop {
     post_task([this] { should_stop_ = true; });
   }
 
+  Result<> reserve_threads() override {
+    for (WorkerPool& pool : disk_pools_) TRY(pool.reserve_thread());
+    TRY(write_pool_.reserve_thread());
+    return network_.reserve_threads();
+  }
+
   std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Task on_readable) override {
     return poller_.watch_descriptor(descriptor, EPOLLIN, std::move(on_readable));
   }
@@ -120,24 +127,34 @@ class EpollEventLoop final : public LinuxEventLoop {
   void submit_writes() {
     for (FileWrite& write : new_writes_) {
       if (write_method_ != WriteMethod::kThreads && !kernel_writer_) open_kernel_writer();
-      if (kernel_writer_ && kernel_writer_->submit_write(write)) continue;
-      write_pool_.enqueue_task([this, write = std::move(write)]() mutable {
-        Result<> result = write.file->write_at(write.position, write.bytes);
-        post_task([write = std::move(write), result = std::move(result)]() mutable {
-          write.on_done(std::move(result));
-        });
-      });
+      if (!kernel_writer_ || !kernel_writer_->submit_write(write))
+        write_on_thread(std::move(write));
     }
     new_writes_.clear();
   }
 
+  void write_on_thread(FileWrite write) {
+    write_pool_.enqueue_task([this, write = std::move(write)]() mutable {
+      Result<> result = write.file->write_at(write.position, write.bytes);
+      post_task([write = std::move(write), result = std::move(result)]() mutable {
+        write.on_done(std::move(result));
+      });
+    });
+  }
+
   void open_kernel_writer() {
-    if (auto writer = create_uring_writer(poller_)) {
+    auto writer =
+        create_uring_writer(poller_, std::bind_front(&EpollEventLoop::write_on_thread, this));
+    if (writer) {
       kernel_writer_ = *std::move(writer);
-    } else {
-      log_warning("event=writer_threads_selected reason={:?}", writer.error().message);
-      write_method_ = WriteMethod::kThreads;
+      return;
     }
+    log_warning("event=writer_threads_selected reason={:?}", writer.error().message);
+    write_method_ = WriteMethod::kThreads;
+    if (writer.error().code != ErrorCode::kNoSpace) return;
+    record_process_problem(NodeProblem::kIoUring,
+                           "it writes its WAL with threads: " + writer.error().message,
+                           Duration::max());
   }
 
   WriteMethod write_method_;

@@ -43,6 +43,10 @@ class LinuxEventLoop : public EventLoop {
   // Makes the current or next run_until_stopped return at the end of an iteration. Thread-safe.
   virtual void request_stop() = 0;
 
+  // Starts one thread for each kind of blocking work, so that a later shortage of threads only
+  // reduces concurrency. Call it after blocking signals.
+  virtual Result<> reserve_threads() = 0;
+
   // Calls on_readable in every iteration in which descriptor is readable.
   virtual std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Task on_readable) = 0;
 };

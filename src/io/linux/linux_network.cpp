@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "base/log.h"
+#include "io/linux/descriptor_budget.h"
 #include "io/linux/linux_stream.h"
 #include "io/linux/listener_table.h"
 #include "io/linux/tls_context.h"
@@ -23,14 +24,6 @@ constexpr Duration kAcceptRetryDelay = 50ms;
 // Connections are refused only once no descriptor has become free for this many retries.
 constexpr std::uint64_t kMaxAttemptsAtBound = 2s / kAcceptRetryDelay;
 constexpr Duration kWarningInterval = 10s;
-
-// Connections may not use the last descriptors: clients leave some for peers, and both for files.
-// The kernel assigns the lowest free number, so a descriptor's number is a count of those in use.
-std::int64_t get_descriptor_bound(StreamKind kind) {
-  const std::int64_t limit = ::sysconf(_SC_OPEN_MAX);
-  const std::int64_t reserve = std::min<std::int64_t>(limit / 4, 4096);
-  return limit - (kind == StreamKind::kClient ? reserve : reserve / 2);
-}
 
 // Accepted sockets inherit the options of their listener.
 void set_client_socket_options(const Descriptor& listener) {
@@ -89,7 +82,9 @@ class LinuxListener final : public Listener, private EventTarget {
         log_refusal(make_system_error("accept", "connection").value().message);
         return retry_timer_->start_timer(kAcceptRetryDelay);
       }
-      const bool is_at_bound = accepted.get() >= descriptor_bound_;
+      const bool is_at_bound =
+          !is_within_budget(accepted.get(), kind_ == StreamKind::kClient ? ConnectionClass::kKafka
+                                                                         : ConnectionClass::kPeer);
       attempts_at_bound_ = is_at_bound ? attempts_at_bound_ + 1 : 0;
       if (is_at_bound && attempts_at_bound_ <= kMaxAttemptsAtBound) {
         // When many clients reconnect at once, their old connections are about to be closed.
@@ -97,7 +92,7 @@ class LinuxListener final : public Listener, private EventTarget {
         return retry_timer_->start_timer(kAcceptRetryDelay);
       }
       if (is_at_bound) {
-        log_refusal(fmt::format("{} descriptors are in use; raise RLIMIT_NOFILE", accepted.get()));
+        log_refusal(record_descriptor_shortage());
         continue;
       }
       auto socket = std::make_unique<LinuxSocket>();
@@ -121,7 +116,6 @@ class LinuxListener final : public Listener, private EventTarget {
   Poller& poller_;
   Descriptor socket_;
   StreamKind kind_;
-  std::int64_t descriptor_bound_ = get_descriptor_bound(kind_);
   std::uint64_t attempts_at_bound_ = 0;
   Descriptor delayed_connection_;
   std::shared_ptr<TlsContext> tls_;
@@ -160,6 +154,15 @@ std::unique_ptr<Stream> LinuxNetwork::attach_socket(std::unique_ptr<Socket> sock
       std::make_unique<LinuxStream>(*this, std::move(dynamic_cast<LinuxSocket&>(*socket)), handler);
   stream->start_connected();
   return stream;
+}
+
+Result<> LinuxNetwork::reserve_threads() {
+  if (options_.client_tls) TRY(workers_.client_handshakes.reserve_thread());
+  if (options_.peer_tls) {
+    TRY(workers_.peer_handshakes.reserve_thread());
+    TRY(workers_.peer_handshake_overflow.reserve_thread());
+  }
+  return get_host_resolver().reserve_thread();
 }
 
 void LinuxNetwork::read_streams() {

@@ -3,13 +3,15 @@
 #include <array>
 #include <deque>
 
+#include "io/linux/host_resolver.h"
 #include "io/linux/poller.h"
 #include "io/linux/worker_pool.h"
 
 namespace vrlog::io {
 
 struct NetworkWorkers {
-  WorkerPool resolver{"vrlog-resolve", 4};
+  ~NetworkWorkers() { get_host_resolver().cancel_lookups(this); }
+
   // Separate, so that a burst of clients takes at most one core and delays no peer.
   WorkerPool client_handshakes{"vrlog-tls", 1};
   WorkerPool peer_handshakes{"vrlog-peer-tls", 2, ThreadClass::kComputation};
@@ -37,6 +39,7 @@ class LinuxNetwork final : public Network {
   std::unique_ptr<Stream> attach_socket(std::unique_ptr<Socket> socket,
                                         StreamHandler& handler) override;
 
+  Result<> reserve_threads();
   // Runs the callbacks of every ready peer stream, and of a bounded number of client streams.
   void read_streams();
   // Sends queued output. It runs no callback.

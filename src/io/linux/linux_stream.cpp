@@ -8,6 +8,8 @@
 #include <climits>
 #include <cstring>
 
+#include "base/node_problem.h"
+
 namespace vrlog::io {
 namespace {
 
@@ -20,6 +22,8 @@ constexpr std::size_t kMinSharedOutputSize = 1024;
 // The most bytes that a client's stream sends in one iteration. A fast reader would otherwise keep
 // the thread copying a large response for milliseconds.
 constexpr std::size_t kMaxClientSendSize = std::size_t{256} << 10U;
+// A lookup that takes longer is not awaited if an earlier one has an answer.
+constexpr Duration kMaxLookupDelay = 20ms;
 
 }  // namespace
 
@@ -56,17 +60,23 @@ void LinuxStream::start_connecting(const Address& address) {
   if (auto candidates = resolve_address(address, Resolution::kNumericOnly)) {
     return connect_to_candidates(std::move(candidates));
   }
-  network_.workers_.resolver.enqueue_task([&network = network_, token = get_token(), address] {
-    network.loop_.post_task(
-        [&network, token, candidates = resolve_address(address, Resolution::kBlocking)] {
-          if (EventTarget* target = network.poller_.find_target(token)) {
-            static_cast<LinuxStream*>(target)->connect_to_candidates(candidates);
-          }
-        });
+  resolution_timer_ = network_.loop_.create_timer([this] {
+    auto candidates = get_host_resolver().find_last_answer(remote_address_);
+    if (!candidates.empty()) connect_to_candidates(std::move(candidates));
   });
+  resolution_timer_->start_timer(kMaxLookupDelay);
+  get_host_resolver().start_lookup(
+      address, &network_.workers_, [&network = network_, token = get_token()](auto candidates) {
+        network.loop_.post_task([&network, token, candidates = std::move(candidates)] {
+          auto* stream = static_cast<LinuxStream*>(network.poller_.find_target(token));
+          if (stream != nullptr && stream->is_resolving())
+            stream->connect_to_candidates(candidates);
+        });
+      });
 }
 
 void LinuxStream::connect_to_candidates(Result<std::vector<SocketAddress>> candidates) {
+  resolution_timer_.reset();
   if (state_ != State::kConnecting) return;
   if (!candidates) return record_failure(std::move(candidates.error()));
   candidates_ = *std::move(candidates);
@@ -85,8 +95,16 @@ void LinuxStream::connect_to_next_candidate(int previous_error_number) {
   if (!descriptor) return record_failure(std::move(descriptor.error()));
   if (::connect(descriptor->get(), candidate.get_pointer(), candidate.size) != 0 &&
       errno != EINPROGRESS) {
+    const int error_number = errno;
+    // For IPv6 the same error usually means that the machine has no such address.
+    if (error_number == EADDRNOTAVAIL && candidate.storage.ss_family == AF_INET) {
+      record_process_problem(
+          NodeProblem::kPorts,
+          "it has no local port for a connection; widen net.ipv4.ip_local_port_range");
+    }
     // The first error is the most relevant: later candidates are often unroutable IPv6 addresses.
-    return connect_to_next_candidate(previous_error_number != 0 ? previous_error_number : errno);
+    return connect_to_next_candidate(previous_error_number != 0 ? previous_error_number
+                                                                : error_number);
   }
   socket_.descriptor = *std::move(descriptor);
   if (Result<> result = subscribe_events(socket_.descriptor.get(), kStreamEvents); !result) {

@@ -25,6 +25,7 @@ class LinuxStream final : public Stream, public EventTarget {
   bool poll_writable() override;
   void set_input_paused(bool is_paused) override;
   bool has_peer_closed() const override;
+  bool is_resolving() const override { return resolution_timer_ != nullptr; }
   Address get_remote_address() const override { return remote_address_; }
   std::optional<std::string> get_certificate_name() const override;
   std::unique_ptr<Socket> detach_socket() override;
@@ -95,6 +96,7 @@ class LinuxStream final : public Stream, public EventTarget {
   std::size_t send_budget_ = 0;
   LinuxSocket socket_;
   Address remote_address_;
+  std::unique_ptr<Timer> resolution_timer_;
   std::vector<SocketAddress> candidates_;
   Error failure_;
 };

@@ -4,14 +4,14 @@
 
 #include <climits>
 
-#include "io/linux/socket_address.h"
+#include "io/linux/host_resolver.h"
 
 namespace vrlog::io {
 namespace {
 
 Result<Descriptor> bind_listener(const Address& address) {
   const std::string name = fmt::format("{}", address);
-  SocketAddress local = TRY(resolve_address(address, Resolution::kBlocking)).front();
+  SocketAddress local = TRY(get_host_resolver().resolve_now(address)).front();
   Descriptor socket = TRY(open_tcp_socket(local));
   // The kernel lowers the backlog to net.core.somaxconn.
   if (::bind(socket.get(), local.get_pointer(), local.size) != 0 ||

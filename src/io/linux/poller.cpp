@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "base/node_problem.h"
+
 namespace vrlog::io {
 namespace {
 
@@ -51,7 +53,12 @@ EventTarget::~EventTarget() {
 Result<> EventTarget::subscribe_events(int descriptor, std::uint32_t events) {
   epoll_event event{.events = events, .data = {.u64 = token_}};
   if (::epoll_ctl(poller_.epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
-  return make_system_error("add a descriptor to", "epoll");
+  const int error_number = errno;
+  if (error_number == ENOSPC) {
+    record_process_problem(NodeProblem::kDescriptors,
+                           "it closes new connections; raise fs.epoll.max_user_watches");
+  }
+  return make_system_error("add a descriptor to", "epoll", error_number);
 }
 
 void EventTarget::unsubscribe_events(int descriptor) {

@@ -8,6 +8,13 @@
 
 namespace vrlog::io {
 
+void SocketAddress::set_port(std::uint16_t port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  const in_port_t value = htons(port);
+  std::memcpy(reinterpret_cast<char*>(&storage) + offsetof(sockaddr_in, sin_port), &value,
+              sizeof(value));
+}
+
 Result<std::vector<SocketAddress>> resolve_address(const Address& address, Resolution resolution) {
   const addrinfo hints{
       .ai_flags = AI_NUMERICSERV | (resolution == Resolution::kNumericOnly ? AI_NUMERICHOST : 0),
@@ -16,8 +23,9 @@ Result<std::vector<SocketAddress>> resolve_address(const Address& address, Resol
   const int status =
       ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &first);
   if (status != 0) {
-    return make_error(ErrorCode::kNotFound, "resolve host={:?}: {}", address.host,
-                      ::gai_strerror(status));
+    const bool has_no_address = status == EAI_NONAME || status == EAI_NODATA;
+    return make_error(has_no_address ? ErrorCode::kNotFound : ErrorCode::kTimeout,
+                      "resolve host={:?}: {}", address.host, ::gai_strerror(status));
   }
   std::vector<SocketAddress> results;
   for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {

@@ -14,11 +14,13 @@ struct SocketAddress {
   socklen_t size = sizeof(storage);
 
   sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
+  void set_port(std::uint16_t port);
 };
 
 enum class Resolution : std::uint8_t { kNumericOnly, kBlocking };
 
-// Returns at least one address, with the IPv4 addresses first.
+// Returns at least one address, with the IPv4 addresses first. Fails with kNotFound if the host has
+// no address, and with kTimeout if that is unknown.
 Result<std::vector<SocketAddress>> resolve_address(const Address& address, Resolution resolution);
 
 // Returns an empty address if the socket is not connected.

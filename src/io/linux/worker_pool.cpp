@@ -4,6 +4,8 @@
 
 #include <list>
 
+#include "base/node_problem.h"
+
 namespace vrlog::io {
 namespace {
 
@@ -77,15 +79,33 @@ WorkerPool::~WorkerPool() {
   for (std::thread& thread : threads_) thread.join();
 }
 
+Result<> WorkerPool::reserve_thread() {
+  const std::lock_guard lock(mutex_);
+  return threads_.empty() ? start_thread() : Result<>();
+}
+
+Result<> WorkerPool::start_thread() {
+  try {
+    threads_.emplace_back([this] { run_worker(); });
+  } catch (const std::system_error& cause) {
+    auto error =
+        make_error(ErrorCode::kUnavailable,
+                   "cannot start a {} thread: {}; raise RLIMIT_NPROC, TasksMax or RLIMIT_AS",
+                   thread_name_, cause.code().message());
+    record_process_problem(NodeProblem::kThreads, error.value().message, 1min);
+    return error;
+  }
+  ++idle_count_;
+  return {};
+}
+
 void WorkerPool::enqueue_task(Task task) {
   {
     const std::lock_guard lock(mutex_);
     if (is_stopping_) return;
     tasks_.push_back(std::move(task));
-    if (tasks_.size() > idle_count_ && threads_.size() < max_thread_count_) {
-      ++idle_count_;
-      threads_.emplace_back([this] { run_worker(); });
-    }
+    if (tasks_.size() > idle_count_ && threads_.size() < max_thread_count_)
+      std::ignore = start_thread();
   }
   has_work_.notify_one();
 }

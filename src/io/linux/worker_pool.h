@@ -11,7 +11,8 @@
 
 namespace vrlog::io {
 
-// Runs blocking tasks. It starts a thread only when a task finds none idle.
+// Runs blocking tasks. It starts a thread only when a task finds none idle. If the kernel refuses
+// one, the task waits for a thread that exists.
 class WorkerPool {
  public:
   WorkerPool(const char* thread_name, std::size_t max_thread_count,
@@ -22,11 +23,14 @@ class WorkerPool {
   // Waits for the running tasks and drops the others.
   ~WorkerPool();
 
-  // Both are thread-safe.
+  // All are thread-safe. After reserve_thread has succeeded, every task runs.
+  Result<> reserve_thread();
   void enqueue_task(Task task);
   std::size_t count_waiting_tasks();
 
  private:
+  // Requires mutex_.
+  Result<> start_thread();
   void run_worker();
 
   const char* thread_name_;

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/time.h"
+
+// Writes the log to standard error without waiting for its reader. Up to 1 MiB waits in memory.
+// Further lines are dropped, and reported as NodeProblem::kLogOutput. Both are thread-safe.
+namespace vrlog {
+
+void write_log_output(std::string_view line);
+
+// Writes the waiting lines, and gives the reader timeout to accept them.
+void flush_log_output(Duration timeout = {});
+
+}  // namespace vrlog

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/time.h"
+
+// Conditions of a whole node, which `cluster status`, `node status` and the metrics show.
+namespace vrlog {
+
+// Nodes exchange the values, so they never change.
+enum class NodeProblem : std::uint8_t {
+  // Appends through the node can fail: it is not ready, and the cluster is not healthy.
+  kDiskSpace = 1,
+  kDiskStall = 2,
+  kDescriptors = 3,
+  kConnectionLimit = 4,
+  kKernelMemory = 5,
+  kPorts = 6,
+  kCertificate = 7,
+  // From 128, the node keeps serving.
+  kThreads = 128,
+  kIoUring = 129,
+  kLogOutput = 130,
+  kNameResolution = 131,
+  kSetting = 132,
+  kCertificateFile = 133,
+};
+
+using NodeProblems = std::map<NodeProblem, std::string>;
+
+constexpr bool can_fail_appends(NodeProblem problem) { return problem < NodeProblem::kThreads; }
+
+// The problems of this process, for code outside the simulator's boundary. Both are thread-safe.
+// A problem ends once it has not been recorded for lifetime.
+void record_process_problem(NodeProblem problem, std::string description, Duration lifetime = 5s);
+NodeProblems list_process_problems();
+
+}  // namespace vrlog
