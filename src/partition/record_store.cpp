@@ -54,6 +54,17 @@ std::uint64_t SegmentRecordStore::get_stored_size() const {
 
 void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
                                     Function<void(Result<vsr::RecordChunk>)> on_done) {
+  read_from_source(storage::ReadSource::kAny, start, max_size, std::move(on_done));
+}
+
+void SegmentRecordStore::verify_chunk(Offset start, std::size_t max_size,
+                                      Function<void(Result<vsr::RecordChunk>)> on_done) {
+  read_from_source(storage::ReadSource::kDevice, start, max_size, std::move(on_done));
+}
+
+void SegmentRecordStore::read_from_source(storage::ReadSource source, Offset start,
+                                          std::size_t max_size,
+                                          Function<void(Result<vsr::RecordChunk>)> on_done) {
   segments_.read_batches(
       start, max_size,
       [this, start,
@@ -61,7 +72,8 @@ void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
         on_done(batches.and_then([&](const Buffer& bytes) {
           return make_chunk(segments_.get_table(), context_.state.log, start, bytes);
         }));
-      });
+      },
+      source);
 }
 
 void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
@@ -83,7 +95,11 @@ void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Resu
 
 void SegmentRecordStore::discard_records(Offset start) {
   segments_.advance_start(start);
-  segments_.delete_segments_below(start);
+  segments_.delete_expired_segments();
+}
+
+void SegmentRecordStore::discard_unapplied_records(Offset start) {
+  segments_.discard_batches_from(std::max(start, context_.state.log.end_offset));
 }
 
 std::optional<vsr::OffsetRange> SegmentRecordStore::find_damaged_range(Offset start) const {
@@ -102,7 +118,13 @@ void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Resu
 }
 
 void SegmentRecordStore::scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) {
-  segments_.scrub_batches(max_size, defer_callback(std::move(on_done)));
+  segments_.scrub_batches(context_.state.log.end_offset, max_size,
+                          defer_callback(std::move(on_done)));
+}
+
+vsr::RecordDigest SegmentRecordStore::get_scrub_digest() const {
+  const auto& [interval, checksum] = segments_.get_scrub_digest();
+  return {.range = to_range(interval), .checksum = checksum};
 }
 
 }  // namespace vrlog::partition

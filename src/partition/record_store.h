@@ -14,13 +14,19 @@ class SegmentRecordStore final : public vsr::RecordStore {
   std::uint64_t get_stored_size() const override;
   void read_chunk(Offset start, std::size_t max_size,
                   Function<void(Result<vsr::RecordChunk>)> on_done) override;
+  void verify_chunk(Offset start, std::size_t max_size,
+                    Function<void(Result<vsr::RecordChunk>)> on_done) override;
   void import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void discard_records(Offset start) override;
+  void discard_unapplied_records(Offset start) override;
   std::optional<vsr::OffsetRange> find_damaged_range(Offset start) const override;
   void repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) override;
+  vsr::RecordDigest get_scrub_digest() const override;
 
  private:
+  void read_from_source(storage::ReadSource source, Offset start, std::size_t max_size,
+                        Function<void(Result<vsr::RecordChunk>)> on_done);
   // Returns a callback that runs on_done at the end of the iteration that calls it.
   template <typename Value>
   Function<void(Value)> defer_callback(Function<void(Value)> on_done);

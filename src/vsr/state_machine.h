@@ -81,6 +81,12 @@ struct RecordChunk {
   }
 };
 
+// The checksum of the batches of range, which is equal on all replicas of one history.
+struct RecordDigest {
+  OffsetRange range;
+  Checksum checksum;
+};
+
 // The committed records that a state machine retains outside its snapshot. The host copies them
 // between replicas for state transfer and repair, and reads them for `cluster verify`.
 class RecordStore {
@@ -95,12 +101,18 @@ class RecordStore {
   // bytes. Returns kNotFound outside the stored range and kCorruption inside a damaged range.
   virtual void read_chunk(Offset start, std::size_t max_size,
                           Function<void(Result<RecordChunk>)> on_done) = 0;
+  // The same, but written batches come from the device and not from a cache.
+  virtual void verify_chunk(Offset start, std::size_t max_size,
+                            Function<void(Result<RecordChunk>)> on_done) = 0;
   // Appends a peer's chunk. If it starts beyond the stored range, the peer's committed retention
   // has deleted the records between, and the store restarts at chunk.range.start.
   virtual void import_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
   // Deletes at once the records below the start of a peer's stored range, which committed retention
   // has expired. A replica with a full disk needs that space before it can import.
   virtual void discard_records(Offset /*start*/) {}
+  // Gives up the stored records from start on that are not applied. They come from an earlier
+  // import, or from files that a restore left behind.
+  virtual void discard_unapplied_records(Offset start = {}) = 0;
 
   // Returns the first range from start that a read, boot or the scrubber found damaged.
   virtual std::optional<OffsetRange> find_damaged_range(Offset start = {}) const = 0;
@@ -108,6 +120,8 @@ class RecordStore {
   virtual void repair_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
   // Verifies about max_size more bytes on disk, and reports the count, or 0 at the end of a pass.
   virtual void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) = 0;
+  // Describes the records that the last scrub_records found intact. The range may be empty.
+  virtual RecordDigest get_scrub_digest() const = 0;
 };
 
 class StateMachine {

@@ -5,16 +5,30 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "storage/files.h"
 
 namespace vrlog::storage {
 namespace {
 
 constexpr const char* kDataSuffix = "segment";
 constexpr const char* kIndexSuffix = "index";
+constexpr const char* kExpiryMarkerSuffix = "expired";
 constexpr std::size_t kScanSize = std::size_t{1} << 20U;
 
 std::string format_path(const SegmentName& name, const char* suffix) {
   return fmt::format("{}/{:020}.{}.{}", name.directory, name.base_offset, name.layout, suffix);
+}
+
+// A missing directory is empty.
+Result<std::vector<std::string>> list_file_names(io::Disk& disk, const std::string& directory) {
+  Result<std::vector<std::string>> names = disk.list_directory(directory);
+  if (!names && names.error().code == ErrorCode::kNotFound) return {};
+  return names;
+}
+
+void evict_cached_pages(io::Disk& disk, const std::string& path) {
+  const Result<std::unique_ptr<io::File>> file = disk.open_file(path, {});
+  if (file) (*file)->release_cache(INT64_MAX);
 }
 
 // Converts the base offset field of batch between its plain and its stored form.
@@ -82,9 +96,7 @@ std::string SegmentName::get_index_path() const { return format_path(*this, kInd
 
 Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory) {
   std::vector<ListedSegment> segments;
-  Result<std::vector<std::string>> listing = disk.list_directory(directory);
-  if (!listing && listing.error().code == ErrorCode::kNotFound) return segments;
-  const std::vector<std::string> file_names = TRY(std::move(listing));
+  const std::vector<std::string> file_names = TRY(list_file_names(disk, directory));
   for (const std::string& file_name : file_names) {
     const std::vector<absl::string_view> parts = absl::StrSplit(file_name, '.');
     Offset base_offset;
@@ -100,6 +112,32 @@ Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::stri
     if (parts[2] == kDataSuffix) segments.back() = {base_offset, SegmentLayout(layout), true};
   }
   return segments;
+}
+
+Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) {
+  if (names.empty()) return {};
+  for (const SegmentName& name : names) {
+    TRY(remove_tree(disk, name.get_index_path()));
+    TRY(remove_tree(disk, name.get_data_path()));
+  }
+  return disk.sync_directory(names.front().directory);
+}
+
+std::string get_expiry_marker_path(const std::string& directory, Offset start) {
+  return fmt::format("{}/{:020}.{}", directory, start, kExpiryMarkerSuffix);
+}
+
+Result<std::vector<Offset>> list_expiry_markers(io::Disk& disk, const std::string& directory) {
+  std::vector<Offset> offsets;
+  const std::vector<std::string> file_names = TRY(list_file_names(disk, directory));
+  for (const std::string& file_name : file_names) {
+    const std::vector<absl::string_view> parts = absl::StrSplit(file_name, '.');
+    if (Offset offset; parts.size() == 2 && parts[1] == kExpiryMarkerSuffix &&
+                       absl::SimpleAtoi(parts[0], &offset.value)) {
+      offsets.push_back(offset);
+    }
+  }
+  return offsets;
 }
 
 Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offset start,
@@ -167,6 +205,7 @@ Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cu
   }
   // A buffered read decides: it isolates an unreadable sector, and sees what a repair sees.
   if (method.is_direct && result.is_damaged) {
+    evict_cached_pages(disk, name.get_data_path());
     return read_batches(disk, name, start, limit, max_size);
   }
   result.batches = batches.finish();
@@ -190,6 +229,13 @@ std::size_t measure_batches_before(Bytes batches, Offset offset) {
     rest = rest.subspan(BatchView(rest).get_size());
   }
   return batches.size() - rest.size();
+}
+
+Checksum checksum_batches(Bytes batches, Checksum checksum) {
+  while (const auto batch = take_batch(batches)) {
+    checksum = compute_checksum(batch->get_bytes(), checksum);
+  }
+  return checksum;
 }
 
 std::size_t measure_fitting_batches(Bytes batches, std::size_t max_size) {

@@ -56,6 +56,15 @@ struct ListedSegment {
 // Returns the segments in directory by increasing offset. A missing directory has none.
 Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory);
 
+// Removes the data and index files of names, in that order, and syncs their directory.
+Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names);
+
+// An expiry marker is an empty file. It states that retention has deleted the segments below its
+// offset, although the checkpoint may still name them.
+std::string get_expiry_marker_path(const std::string& directory, Offset start);
+// Returns the offsets of the markers in directory, in increasing order.
+Result<std::vector<Offset>> list_expiry_markers(io::Disk& disk, const std::string& directory);
+
 // Returns kUnsupportedVersion if a file with records from start on has a layout that this build
 // cannot read. [start, end) are the offsets of the replica's checkpoint.
 Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offset start,
@@ -110,6 +119,9 @@ Result<Cursor> scan_batches(io::Disk& disk, const SegmentName& name, Cursor star
 
 // Returns the size of the batches at the start of batches that end at or below offset.
 std::size_t measure_batches_before(Bytes batches, Offset offset);
+
+// Continues checksum over each batch, so that the result does not depend on where reads end.
+Checksum checksum_batches(Bytes batches, Checksum checksum);
 
 // Returns the size of the batches at the start of batches that fit in max_size.
 std::size_t measure_fitting_batches(Bytes batches, std::size_t max_size);

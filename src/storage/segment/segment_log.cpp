@@ -5,22 +5,6 @@
 #include "base/probe.h"
 
 namespace vrlog::storage {
-namespace {
-
-Result<> remove_file(io::Disk& disk, const std::string& path) {
-  Result<> result = disk.remove_path(path);
-  return result || result.error().code == ErrorCode::kNotFound ? Result<>() : result;
-}
-
-Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) {
-  for (const SegmentName& name : names) {
-    TRY(remove_file(disk, name.get_index_path()));
-    TRY(remove_file(disk, name.get_data_path()));
-  }
-  return disk.sync_directory(names.front().directory);
-}
-
-}  // namespace
 
 Result<OffsetInterval> check_batch_sequence(Bytes batches) {
   // It leaves room for any record count to be added.
@@ -40,6 +24,7 @@ Result<OffsetInterval> check_batch_sequence(Bytes batches) {
 // A read that continues through files and then the tail until it has max_size bytes.
 struct SegmentLog::PendingRead {
   std::size_t remaining_size = 0;
+  ReadSource source = ReadSource::kAny;
   ReadCallback on_done;
   std::vector<Buffer> pieces;
 
@@ -73,6 +58,7 @@ Result<> SegmentLog::open_segments() {
     table_.insert_segment(segment.base_offset, segment.layout);
     if (!segment.has_data) missing_base_offsets_.push_back(segment.base_offset);
   }
+  expiry_markers_ = TRY(list_expiry_markers(cache_.get_loop().get_disk(), table_.get_directory()));
   writer_.discard_below(table_.get_end());
   table_.set_start(table_.get_first_base_offset());
   return {};
@@ -83,8 +69,16 @@ void SegmentLog::adopt_range(OffsetInterval range) {
   committed_start_ = std::max(committed_start_, range.start);
   table_.set_start(committed_start_);
   table_.advance_range(range);
+  if (table_.get_first_base_offset() > table_.get_start()) {
+    // A restore can leave a marker behind, so it counts only if records of the checkpoint are gone.
+    if (table_.get_start() >= range.end) {
+      discard_batches_from(range.end);
+    } else if (!expiry_markers_.empty()) {
+      advance_start(expiry_markers_.back());
+    }
+  }
   for (const Offset base_offset : std::exchange(missing_base_offsets_, {})) {
-    if (base_offset >= table_.get_first_base_offset()) {
+    if (base_offset >= table_.get_first_base_offset() && base_offset < range.end) {
       damage_.add_range(table_.find_segment(base_offset));
     }
   }
@@ -114,7 +108,8 @@ bool SegmentLog::is_backlogged() const {
 
 Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
                                     std::uint64_t max_segment_size) {
-  batches = batches.subspan(measure_batches_before(batches, table_.get_end()));
+  batches = batches.subspan(measure_batches_before(batches, committed_start_));
+  if (!batches.empty()) discard_batches_from(BatchView(batches).get_base_offset());
   if (!batches.empty() && BatchView(batches).get_base_offset() != table_.get_end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "batch at offset={} does not follow end_offset={} of the segments in {}",
@@ -133,24 +128,44 @@ Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
   return {};
 }
 
-void SegmentLog::read_batches(Offset offset, std::size_t max_size, ReadCallback on_done) {
+void SegmentLog::discard_batches_from(Offset end) {
+  end = std::max(end, committed_start_);
+  const bool has_later_file =
+      table_.get_segment_count() > 0 && table_.get_last_base_offset() >= end;
+  if (end >= table_.get_end() && !has_later_file) return;
+  hit_probe<"segment.unapplied_batches_discarded">();
+  if (end < table_.get_end()) {
+    log_info("event=unapplied_records_discarded group={} start_offset={} end_offset={}",
+             table_.get_group(), end, table_.get_end());
+  }
+  damage_.remove_range({.start = end, .end = table_.get_end()});
+  std::erase_if(missing_base_offsets_, [end](Offset base_offset) { return base_offset >= end; });
+  reader_.clear_hints();
+  writer_.discard_from(end, table_.remove_segments_from(end));
+}
+
+void SegmentLog::read_batches(Offset offset, std::size_t max_size, ReadCallback on_done,
+                              ReadSource source) {
   if (offset < table_.get_start() || offset >= table_.get_end()) {
     return on_done(make_error(ErrorCode::kNotFound, "offset={} of group={} is outside [{}, {})",
                               offset, table_.get_group(), table_.get_start(), table_.get_end()));
   }
   continue_read(offset, {.remaining_size = std::min(max_size, kMaxStoredBatchSize),
+                         .source = source,
                          .on_done = std::move(on_done)});
 }
 
 void SegmentLog::continue_read(Offset offset, PendingRead read) {
   if (offset < table_.get_start() || offset >= table_.get_end()) return read.finish_read();
-  if (tail_.contains(offset)) {
+  if (tail_.contains(offset) &&
+      (read.source == ReadSource::kAny || offset >= writer_.get_written_end())) {
     Buffer batches = tail_.read_batches(offset, read.remaining_size);
     if (read.pieces.empty()) return read.on_done(std::move(batches));
     read.add_piece(batches);
     return read.finish_read();
   }
   const std::size_t max_size = read.remaining_size;
+  const ReadSource source = read.source;
   auto on_read = [this, read = std::move(read)](Result<SegmentReader::FileBatches> result) mutable {
     if (!result) {
       if (!read.pieces.empty()) return read.finish_read();
@@ -160,7 +175,7 @@ void SegmentLog::continue_read(Offset offset, PendingRead read) {
     if (!read.add_piece(result->batches) || !result->is_at_limit) return read.finish_read();
     continue_read(result->end_offset, std::move(read));
   };
-  reader_.read_file(offset, max_size, std::move(on_read));
+  reader_.read_file(offset, max_size, source, std::move(on_read));
 }
 
 void SegmentLog::find_batch_by_time(Offset start, std::int64_t timestamp, ReadCallback on_done) {
@@ -201,6 +216,44 @@ void SegmentLog::advance_start(Offset start) {
 
 void SegmentLog::delete_segments_below(Offset limit) {
   CHECK(limit <= table_.get_start(), "limit={} start={}", limit, table_.get_start());
+  remove_expiry_markers(limit);
+  remove_files_below(limit);
+}
+
+void SegmentLog::delete_expired_segments() {
+  if (!has_expired_segments() || is_closed_) return;
+  const Offset start = table_.get_start();
+  maintenance_queue_->enqueue_job(
+      [directory = table_.get_directory(), start](io::Disk& disk) -> Task {
+        // A full disk must not delay the deletion. Without the marker, a boot reports it as damage.
+        if (disk.open_file(get_expiry_marker_path(directory, start),
+                           {.is_writable = true, .should_create = true})) {
+          (void)disk.sync_directory(directory);
+        }
+        return [] {};
+      });
+  std::erase(expiry_markers_, start);
+  remove_expiry_markers(Offset{INT64_MAX});
+  expiry_markers_.push_back(start);
+  remove_files_below(start);
+}
+
+void SegmentLog::lower_start(Offset start) {
+  committed_start_ = start;
+  remove_expiry_markers(Offset{INT64_MAX});
+}
+
+void SegmentLog::remove_expiry_markers(Offset max_offset) {
+  std::erase_if(expiry_markers_, [&](Offset offset) {
+    if (offset > max_offset || is_closed_) return false;
+    maintenance_queue_->submit_job([path = get_expiry_marker_path(table_.get_directory(), offset)](
+                                       io::Disk& disk) { return disk.remove_path(path); },
+                                   [](const Result<>& /*removed*/) {});
+    return true;
+  });
+}
+
+void SegmentLog::remove_files_below(Offset limit) {
   std::vector<SegmentName> names = table_.remove_segments_below(limit);
   if (names.empty()) return;
   log_info("event=segments_deleted group={} segment_count={} start_offset={}", table_.get_group(),
@@ -224,7 +277,7 @@ void SegmentLog::handle_job_done(const Result<>& result) {
       return listener_.handle_segment_error(result.error());
     }
     // The checkpoint that would release expired segments waits for this very write.
-    delete_segments_below(table_.get_start());
+    delete_expired_segments();
   }
   if (std::exchange(has_reported_backlog_, false)) listener_.handle_backlog_change();
 }

@@ -46,10 +46,14 @@ class SegmentLog {
   // so that retention can still be applied.
   bool is_backlogged() const;
 
-  // batches passed check_batch_sequence, and start at or below the end. Those below are skipped.
+  // batches passed check_batch_sequence, and start at or below the end. Those below the start are
+  // skipped, and the others replace whatever the log holds from their first offset on.
   // A batch that would take a segment above max_segment_size starts a new one.
   Result<> append_batches(Bytes batches, SegmentLayout layout,
                           std::uint64_t max_segment_size = UINT64_MAX);
+  // Gives up the batches from end on, which no checkpoint covers. Nothing proves that they belong
+  // to the replica's log: a restore over existing files leaves those of another history behind.
+  void discard_batches_from(Offset end);
   // The next batch starts a new segment.
   void seal_segment() { table_.seal_segment(); }
   void write_batches(Task on_written) { writer_.write_batches(std::move(on_written)); }
@@ -57,25 +61,30 @@ class SegmentLog {
 
   // Reads the batch that contains offset, and its successors up to max_size bytes in all or up to
   // damage. Returns kNotFound outside the range, and kCorruption if the first batch is damaged.
-  void read_batches(Offset offset, std::size_t max_size, ReadCallback on_done);
+  void read_batches(Offset offset, std::size_t max_size, ReadCallback on_done,
+                    ReadSource source = ReadSource::kAny);
   // Finds the first batch from start whose max timestamp is at least timestamp, or no bytes.
   void find_batch_by_time(Offset start, std::int64_t timestamp, ReadCallback on_done);
 
   // Raises the start, and the end if it is lower. Files stay until delete_segments_below.
   void advance_start(Offset start);
   // Undoes an advance_start that a faulty build made. adopt_range must follow.
-  void lower_start(Offset start) { committed_start_ = start; }
+  void lower_start(Offset start);
   bool has_expired_segments() const { return table_.count_segments_below(table_.get_start()) > 0; }
-  // Deletes the segments wholly below limit, which is at most the start.
+  // Deletes the segments wholly below limit, which is the start in the durable checkpoint.
   void delete_segments_below(Offset limit);
+  // Deletes the segments wholly below the start without waiting for a checkpoint.
+  void delete_expired_segments();
 
   std::optional<OffsetInterval> find_damaged_range(Offset start) const {
     return damage_.find_range(start);
   }
   // Overwrites the damage that batches, which passed check_batch_sequence, cover.
   void repair_batches(Buffer batches, Function<void(Result<>)> on_done);
-  // Verifies about max_size more bytes, and reports the count, or 0 at the end of a pass.
-  void scrub_batches(std::size_t max_size, Function<void(std::size_t)> on_done);
+  // Verifies about max_size more bytes, and reports the count, or 0 once a pass has reached limit.
+  void scrub_batches(Offset limit, std::size_t max_size, Function<void(std::size_t)> on_done);
+  // The offsets that the last scrub_batches found intact, and the checksum of their batches.
+  const std::pair<OffsetInterval, Checksum>& get_scrub_digest() const { return scrub_digest_; }
 
  private:
   struct PendingRead;
@@ -83,6 +92,8 @@ class SegmentLog {
   struct RepairResult;
 
   void handle_job_done(const Result<>& result);
+  void remove_files_below(Offset limit);
+  void remove_expiry_markers(Offset max_offset);
   void continue_read(Offset offset, PendingRead read);
   void start_repair(SegmentReader::Location location, Buffer batches,
                     Function<void(Result<>)> on_done);
@@ -104,7 +115,10 @@ class SegmentLog {
   Offset committed_start_;
   // The segments that boot found with no data file. adopt_range learns where the last one ends.
   std::vector<Offset> missing_base_offsets_;
+  // The offsets of the expiry markers on disk, in increasing order.
+  std::vector<Offset> expiry_markers_;
   Offset scrub_offset_;
+  std::pair<OffsetInterval, Checksum> scrub_digest_;
   mutable bool has_reported_backlog_ = false;
   bool is_closed_ = false;
 };

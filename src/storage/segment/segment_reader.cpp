@@ -53,11 +53,24 @@ SegmentReader::SegmentReader(SegmentCache& cache, SegmentTable& table, const Seg
       damage_(damage),
       queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kRead)) {}
 
-void SegmentReader::read_file(Offset offset, std::size_t max_size, ReadCallback on_done) {
-  locate_offset(offset, [this, offset, max_size,
+template <typename Value>
+Function<void(Result<Value>)> SegmentReader::fail_after_truncation(
+    Function<void(Result<Value>)> on_done) const {
+  return [this, count = table_.get_truncation_count(),
+          on_done = std::move(on_done)](Result<Value> result) mutable {
+    if (count == table_.get_truncation_count()) return on_done(std::move(result));
+    on_done(make_error(ErrorCode::kUnavailable,
+                       "the unapplied records of group={} were discarded during the read",
+                       table_.get_group()));
+  };
+}
+
+void SegmentReader::read_file(Offset offset, std::size_t max_size, ReadSource source,
+                              ReadCallback on_done) {
+  locate_offset(offset, [this, offset, max_size, source,
                          on_done = std::move(on_done)](Result<Location> location) mutable {
     if (!location) return on_done(tl::make_unexpected(location.error()));
-    start_read(*location, offset, max_size, std::move(on_done));
+    start_read(*location, offset, max_size, source, std::move(on_done));
   });
 }
 
@@ -118,32 +131,38 @@ void SegmentReader::get_index(Offset offset, Function<void(Result<const SegmentI
        interval = cache_.get_options().index_interval](io::Disk& disk) {
         return load_index(disk, name, limit, interval);
       },
-      [this, offset, segment_base,
-       on_done = std::move(on_done)](Result<SegmentIndex> index) mutable {
-        if (const Result<> retained = check_retained(offset); !retained || !index) {
-          return on_done(tl::make_unexpected(retained ? index.error() : retained.error()));
-        }
-        // A repair may have replaced the segment during the job.
-        if (table_.find_segment(offset).start != segment_base) {
-          return get_index(offset, std::move(on_done));
-        }
-        table_.cache_index(segment_base, *std::move(index));
-        on_done(table_.find_index(segment_base));
-      });
+      fail_after_truncation<SegmentIndex>(
+          [this, offset, segment_base,
+           on_done = std::move(on_done)](Result<SegmentIndex> index) mutable {
+            if (const Result<> retained = check_retained(offset); !retained || !index) {
+              return on_done(tl::make_unexpected(retained ? index.error() : retained.error()));
+            }
+            // A repair may have replaced the segment during the job.
+            if (table_.find_segment(offset).start != segment_base) {
+              return get_index(offset, std::move(on_done));
+            }
+            table_.cache_index(segment_base, *std::move(index));
+            on_done(table_.find_index(segment_base));
+          }));
 }
 
 void SegmentReader::start_read(Location location, Offset offset, std::size_t max_size,
-                               ReadCallback on_done) {
+                               ReadSource source, ReadCallback on_done) {
   const Offset limit = get_file_limit(offset);
-  auto on_read = [=, this, on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
-    const bool is_damaged = result && result->is_damaged && check_retained(offset);
-    auto finish = [=, this, result = std::move(result), on_done = std::move(on_done)](
-                      const Result<const SegmentIndex*>& /*index*/) mutable {
-      on_done(finish_read(location, offset, limit, std::move(result)));
-    };
+  auto finish = fail_after_truncation<VerifiedBatches>(
+      [=, this, on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
+        on_done(finish_read(location, offset, limit, std::move(result)));
+      });
+  auto on_read = [this, offset,
+                  finish = std::move(finish)](Result<VerifiedBatches> result) mutable {
+    if (!result || !result->is_damaged || !check_retained(offset) || offset >= table_.get_end()) {
+      return finish(std::move(result));
+    }
     // Without the index, the damaged range would extend to the end of the segment.
-    if (is_damaged) return get_index(offset, std::move(finish));
-    finish(nullptr);
+    get_index(offset, [result = std::move(result), finish = std::move(finish)](
+                          const Result<const SegmentIndex*>& /*index*/) mutable {
+      finish(std::move(result));
+    });
   };
   ReadJob job{.name = table_.get_name(location.segment_base),
               .start = location.cursor,
@@ -151,10 +170,11 @@ void SegmentReader::start_read(Location location, Offset offset, std::size_t max
               .limit = limit,
               .max_size = max_size,
               .index_interval = cache_.get_options().index_interval};
-  if (max_size <= cache_.get_options().max_small_read_size) {
+  if (source == ReadSource::kAny && max_size <= cache_.get_options().max_small_read_size) {
     return queue_->submit_job(std::move(job), std::move(on_read));
   }
   job.method = choose_read_method(location);
+  job.method.is_direct |= source == ReadSource::kDevice;
   cache_.get_read_scheduler().schedule_read(lifetime_.guard_callback(
       [this, job = std::move(job), on_read = std::move(on_read)](Task notify_scheduler) mutable {
         queue_->submit_job(std::move(job),

@@ -8,6 +8,12 @@
 
 namespace vrlog::storage {
 
+enum class ReadSource : std::uint8_t {
+  kAny,
+  // Written batches come from the device, not from the tail buffer or the page cache.
+  kDevice,
+};
+
 // Reads a log's files, loads indexes on demand, and records the damage that it finds.
 // A callback may run inside the call.
 class SegmentReader {
@@ -31,9 +37,9 @@ class SegmentReader {
                 DamageSet& damage);
 
   // Reads the written batch that contains offset, and its successors in the same file up to
-  // max_size bytes in all. Returns kCorruption if that batch is damaged, and kNotFound if it
-  // has expired.
-  void read_file(Offset offset, std::size_t max_size, ReadCallback on_done);
+  // max_size bytes in all. Returns kCorruption if that batch is damaged, kNotFound if it has
+  // expired, and kUnavailable if the log was truncated meanwhile.
+  void read_file(Offset offset, std::size_t max_size, ReadSource source, ReadCallback on_done);
   // Finds a batch boundary at or shortly before offset, or returns kNotFound if it has expired.
   void locate_offset(Offset offset, Function<void(Result<Location>)> on_done);
   // Reports an offset, at least start, below which no record from start reaches timestamp.
@@ -41,6 +47,7 @@ class SegmentReader {
                          Function<void(Result<Offset>)> on_done);
 
   void wait_for_jobs(Task task);
+  void clear_hints() { hints_.clear(); }
 
   // Returns the end of the written part of the segment that contains offset.
   Offset get_file_limit(Offset offset) const;
@@ -52,11 +59,15 @@ class SegmentReader {
   // Reports the index of the segment that contains offset. It ends at or below offset only if the
   // segment is damaged or unwritten there. It is valid during the callback.
   void get_index(Offset offset, Function<void(Result<const SegmentIndex*>)> on_done);
-  void start_read(Location location, Offset offset, std::size_t max_size, ReadCallback on_done);
+  void start_read(Location location, Offset offset, std::size_t max_size, ReadSource source,
+                  ReadCallback on_done);
   ReadMethod choose_read_method(const Location& location) const;
   Result<FileBatches> finish_read(Location location, Offset offset, Offset limit,
                                   Result<VerifiedBatches> result);
   Result<> check_retained(Offset offset) const;
+  // Returns a callback that passes its result to on_done, or an error after a truncation.
+  template <typename Value>
+  Function<void(Result<Value>)> fail_after_truncation(Function<void(Result<Value>)> on_done) const;
 
   SegmentCache& cache_;
   SegmentTable& table_;

@@ -101,7 +101,8 @@ Result<> SegmentLog::finish_repair(Offset segment_base, OffsetInterval range,
   }
   cache_.report_write(result.written_size);
   // Retention or another repair may have superseded the job.
-  if (range.start < table_.get_start() || table_.find_segment(range.start).start != segment_base) {
+  if (range.start < table_.get_start() || range.end > table_.get_end() ||
+      table_.find_segment(range.start).start != segment_base) {
     return {};
   }
   if (result.intact_end < table_.get_start()) {
@@ -128,9 +129,11 @@ void SegmentLog::replace_first_segment() {
   damage_.add_range(table_.find_segment(table_.get_start()));
 }
 
-void SegmentLog::scrub_batches(std::size_t max_size, Function<void(std::size_t)> on_done) {
+void SegmentLog::scrub_batches(Offset limit, std::size_t max_size,
+                               Function<void(std::size_t)> on_done) {
   const Offset offset = std::max(scrub_offset_, table_.get_start());
-  if (offset >= writer_.get_written_end()) {
+  scrub_digest_ = {};
+  if (offset >= std::min(limit, writer_.get_written_end())) {
     scrub_offset_ = {};
     return on_done(0);
   }
@@ -138,6 +141,7 @@ void SegmentLog::scrub_batches(std::size_t max_size, Function<void(std::size_t)>
                   on_done = std::move(on_done)](Result<SegmentReader::FileBatches> result) mutable {
     if (result) {
       scrub_offset_ = result->end_offset;
+      scrub_digest_ = {{offset, scrub_offset_}, checksum_batches(result->batches, {})};
       cache_.get_statistics().scrubbed_bytes += result->batches.size();
       return on_done(result->batches.size());
     }
@@ -145,7 +149,8 @@ void SegmentLog::scrub_batches(std::size_t max_size, Function<void(std::size_t)>
     if (damaged && damaged->start == offset) scrub_offset_ = damaged->end;
     on_done(io::kBlockSize);
   };
-  reader_.read_file(offset, std::min(max_size, kMaxStoredBatchSize), std::move(on_read));
+  reader_.read_file(offset, std::min(max_size, kMaxStoredBatchSize), ReadSource::kDevice,
+                    std::move(on_read));
 }
 
 }  // namespace vrlog::storage

@@ -82,6 +82,18 @@ std::vector<SegmentName> SegmentTable::remove_segments_below(Offset limit) {
   return names;
 }
 
+std::vector<SegmentName> SegmentTable::remove_segments_from(Offset end) {
+  seal_segment();
+  std::vector<SegmentName> names;
+  for (; !segments_.empty() && get_last_base_offset() >= end; segments_.pop_back()) {
+    names.push_back(get_name(get_last_base_offset()));
+    cached_indexes_.erase(get_last_base_offset());
+  }
+  range_ = {.start = std::min(range_.start, end), .end = end};
+  ++truncation_count_;
+  return names;
+}
+
 const SegmentIndex* SegmentTable::find_index(Offset base_offset) const {
   if (active_index_ && base_offset == get_last_base_offset()) return &*active_index_;
   const auto found = cached_indexes_.find(base_offset);

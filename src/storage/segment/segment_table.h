@@ -59,6 +59,10 @@ class SegmentTable {
   std::size_t count_segments_below(Offset limit) const;
   // Removes those segments, and returns their names.
   std::vector<SegmentName> remove_segments_below(Offset limit);
+  // Lowers the end, removes the segments that start at or above it, and returns their names.
+  std::vector<SegmentName> remove_segments_from(Offset end);
+  // Counts the calls of remove_segments_from. A read that spans one may have read removed files.
+  std::uint64_t get_truncation_count() const { return truncation_count_; }
 
   // The result is valid until the shard's next cache_index or seal_segment.
   const SegmentIndex* find_index(Offset base_offset) const;
@@ -86,6 +90,7 @@ class SegmentTable {
   std::string directory_;
   SegmentCache& cache_;
   OffsetInterval range_;
+  std::uint64_t truncation_count_ = 0;
   // Includes expired segments until their files are deleted.
   std::vector<Segment> segments_;
   // The index of the last segment, while batches are added to it.

@@ -21,6 +21,7 @@ Result<> make_error_final(Result<> result) {
 }  // namespace
 
 Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
+  TRY(remove_segments(disk, discarded_names));
   std::unique_ptr<io::File> file = std::move(segment->file);
   if (file) {
     permit = std::move(segment->permit);
@@ -95,6 +96,17 @@ void SegmentWriter::discard_below(Offset offset) {
   notify_waiters();
 }
 
+void SegmentWriter::discard_from(Offset offset, const std::vector<SegmentName>& names) {
+  tail_.drop_batches_from(offset);
+  if (segment_ && segment_->name.base_offset >= offset) segment_.reset();
+  discarded_names_.insert(discarded_names_.end(), names.begin(), names.end());
+  for (Offset* end : {&due_end_, &written_end_, &synced_end_, &job_end_}) {
+    *end = std::min(*end, offset);
+  }
+  for (Waiter& waiter : waiters_) waiter.end = std::min(waiter.end, offset);
+  notify_waiters();
+}
+
 void SegmentWriter::wait_for_job(Task task) {
   run_after_jobs(*write_back_queue_, [this, task = std::move(task)]() mutable {
     run_after_jobs(*queue_, std::move(task));
@@ -116,7 +128,10 @@ void SegmentWriter::start_job(Permit permit) {
   is_busy_ = true;
   trigger_.unlink();
   write_permit_ = std::move(permit);
+  job_end_ = job->batches.end.offset;
+  job->discarded_names = discarded_names_;
   auto on_done = [this, segment = segment_, end = job->batches.end, size = job->batches.size,
+                  removed_count = std::ssize(discarded_names_),
                   is_synced = job->should_sync](const Result<>& result) {
     write_permit_.reset();
     if (!result) return handle_failure(result.error());
@@ -130,8 +145,9 @@ void SegmentWriter::start_job(Permit permit) {
     statistics.sync_count += is_synced ? 1 : 0;
     if (size > 0) tail_.mark_written(end);
     segment->unsynced_size = is_synced ? 0 : segment->unsynced_size + size;
-    written_end_ = std::max(written_end_, end.offset);
-    if (is_synced) synced_end_ = std::max(synced_end_, end.offset);
+    discarded_names_.erase(discarded_names_.begin(), discarded_names_.begin() + removed_count);
+    written_end_ = std::max(written_end_, job_end_);
+    if (is_synced) synced_end_ = std::max(synced_end_, job_end_);
     notify_waiters();
     start_job();
     schedule_write();

@@ -17,7 +17,7 @@ inline void run_after_jobs(io::DiskQueue& queue, Task task) {
 // Copies a log's tail to its files in the background, one job at a time.
 //
 // Invariant: a segment's file is created only after its predecessor's bytes and name are durable.
-// Boot can therefore trust every file but the last without reading it.
+// Every file but the last is therefore complete after a crash.
 class SegmentWriter {
  public:
   // on_job_done receives the result of each job. After kNoSpace, which only a write that is
@@ -37,6 +37,8 @@ class SegmentWriter {
   void sync_batches(Task on_synced);
   // Gives up the batches below offset, which is the base of a segment or the end of the log.
   void discard_below(Offset offset);
+  // Gives up the batches from offset on. The next write removes the files of names first.
+  void discard_from(Offset offset, const std::vector<SegmentName>& names);
   // Runs task once the job in flight has ended.
   void wait_for_job(Task task);
   void stop_writing() { is_stopped_ = true; }
@@ -57,6 +59,7 @@ class SegmentWriter {
   struct Job {
     std::shared_ptr<OpenSegment> segment;
     Permit permit;
+    std::vector<SegmentName> discarded_names;
     UnwrittenBatches batches;
     bool should_sync = false;
     std::uint64_t uncached_size = 0;
@@ -97,6 +100,10 @@ class SegmentWriter {
   Offset due_end_;
   Offset written_end_;
   Offset synced_end_;
+  // The files that discard_from named, until a job has removed them.
+  std::vector<SegmentName> discarded_names_;
+  // What the job in flight writes from this offset on has been discarded.
+  Offset job_end_;
   // A job is in flight, or waits for retry_timer_.
   bool is_busy_ = false;
   bool is_stopped_ = false;

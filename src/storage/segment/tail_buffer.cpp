@@ -65,7 +65,7 @@ UnwrittenBatches TailBuffer::get_unwritten(std::size_t max_size) const {
 void TailBuffer::mark_written(Cursor end) {
   for (; written_count_ < blocks_.size(); ++written_count_) {
     Block& block = blocks_[written_count_];
-    if (block.start.offset >= end.offset) return;
+    if (block.start.position >= end.position) return;
     const std::uint64_t position = std::min(end.position, block.end.position);
     unwritten_size_ -= position - std::exchange(block.written_position, position);
     if (position < block.end.position) return;
@@ -75,6 +75,23 @@ void TailBuffer::mark_written(Cursor end) {
 
 void TailBuffer::drop_blocks_below(Offset offset) {
   while (!blocks_.empty() && blocks_.front().end.offset <= offset) drop_first_block();
+}
+
+void TailBuffer::drop_batches_from(Offset offset) {
+  while (!blocks_.empty() && blocks_.back().end.offset > offset) {
+    Block& block = blocks_.back();
+    unwritten_size_ -= block.end.position - block.written_position;
+    block.end = find_batch(block, std::max(offset, block.start.offset));
+    block.written_position = std::min(block.written_position, block.end.position);
+    unwritten_size_ += block.end.position - block.written_position;
+    if (block.get_size() == 0) {
+      blocks_.pop_back();
+    } else if (block.written_position == block.end.position) {
+      mark_written(block.end);
+    }
+  }
+  written_count_ = std::min(written_count_, blocks_.size());
+  hints_ = {};
 }
 
 void TailBuffer::add_block(std::size_t batch_size, Offset segment_base, Cursor start) {

@@ -40,6 +40,8 @@ class TailBuffer {
   void mark_written(Cursor end);
   // Drops the blocks that end at or below offset, written or not.
   void drop_blocks_below(Offset offset);
+  // Drops the batches from offset on. The next batch must start a segment.
+  void drop_batches_from(Offset offset);
 
  private:
   struct Block : CacheItem {
