@@ -41,6 +41,8 @@ def test_invalid_options_change_nothing(cluster, tmp_path):
     assert "cannot change" in cluster.run_dev("up", "--secure", expected_status=1).stderr
     assert "has no node 9" in cluster.run_dev("kill", 1, 9, expected_status=1).stderr
     cluster.run_dev("roll", "--binary", "/bin/true", expected_status=1)
+    assert "new nodes only" in cluster.run_dev("up", "--racks=2", expected_status=1).stderr
+    assert "dev roll" in cluster.run_dev("start", "--binary=/bin/true", 1, expected_status=1).stderr
     cluster.run_dev("up")
     assert list(map(cluster.get_pid, cluster.node_ids)) == process_ids
 

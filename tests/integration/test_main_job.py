@@ -103,7 +103,8 @@ def test_every_thread_is_exercised_under_light_load(start_cluster, second_binary
         load.wait_for_progress()
         cluster.run_dev("up", "--nodes", 4)
         cluster.run_admin("rebalance", "start", "--wait")
-        cluster.run_client("group", "reset", "readers", "--topic=events", "--to=earliest")
+        cluster.run_client("group", "reset", "readers", "--topic=events", "--to=earliest",
+                           "--create")
         cluster.run_dev("roll", "--binary", second_binary)
         for address in cluster.admin.split(","):
             assert read_metrics(address, context)["vrlog_stored_bytes"] > 0

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from confluent_kafka import Consumer
 
 from harness.commands import VRLOG, run_command, wait_until
 
@@ -106,8 +107,13 @@ def test_group_reset_moves_offsets_and_describe_shows_lag(shared_cluster):
     cluster.create_topic("jobs")
     cluster.produce_lines("jobs", list("abcde"))
     cluster.run_client("group", "describe", "workers", expected_status=1)
-    cluster.run_client("group", "reset", "workers", "--topic=jobs", "--to=6", expected_status=1)
-    cluster.run_client("group", "reset", "workers", "--topic=jobs", "--to=3")
+    reset = ("group", "reset", "workers", "--topic=jobs")
+    assert "does not exist" in cluster.run_client(*reset, "--to=3", expected_status=1).stderr
+    assert "[0, 5]" in cluster.run_client(*reset, "--to=6", "--create", expected_status=1).stderr
+    cluster.run_client("group", "describe", "workers", expected_status=1)
+    cluster.run_client(*reset, "--to=1", "--create")
+    cluster.run_client(*reset, "--to=3")
+    assert "beyond" in cluster.run_client("consume", "jobs", "--from=6", expected_status=1).stderr
 
     group = json.loads(cluster.run_client("group", "describe", "workers", "--json").stdout)
     assert group["offsets"] == [
@@ -115,6 +121,27 @@ def test_group_reset_moves_offsets_and_describe_shows_lag(shared_cluster):
     wait_until(lambda: "workers" in cluster.run_client("group", "list").stdout, "the group")
     kcat = run_command("kcat", "-b", cluster.bootstrap, "-c2", "-G", "workers", "jobs")
     assert kcat.stdout == "d\ne\n"
+
+
+def test_group_lag_includes_partitions_without_a_commit(shared_cluster):
+    def list_lags(group):
+        result = cluster.run_client("group", "describe", group, "--json")
+        return [(row["offset"], row["lag"]) for row in json.loads(result.stdout)["offsets"]]
+
+    cluster = shared_cluster
+    cluster.create_topic("tasks", 2)
+    cluster.produce_lines("tasks", list("abc"), "--partition=0")
+    cluster.produce_lines("tasks", list("abcd"), "--partition=1")
+    cluster.run_client("group", "reset", "partial", "--topic=tasks", "--partition=0", "--to=1",
+                       "--create")
+    assert list_lags("partial") == [(1, 2), (None, 4)]
+
+    consumer = Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "uncommitted",
+                         "enable.auto.commit": False})
+    consumer.subscribe(["tasks"])
+    wait_until(lambda: consumer.poll(0.1) or consumer.assignment(), "the assignment")
+    assert list_lags("uncommitted") == [(None, 3), (None, 4)]
+    consumer.close()
 
 
 def test_upgrade_commands_control_permits_and_name_rollback_targets(shared_cluster):

@@ -47,6 +47,11 @@ Result<Layout> resolve_layout(const Path& layout_path, const Layout& stored,
                       layout_path.parent_path().string(), stored.base_port, stored.is_secure);
   }
   if (layout.settings != stored.settings || layout.rack_count != stored.rack_count) {
+    if (layout.node_count <= stored.node_count) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "--set and --racks apply to new nodes only, and --nodes adds none; edit "
+                        "each node.toml instead");
+    }
     fmt::print(stderr,
                "--set and --racks apply to new nodes only; edit node.toml for the others.\n");
   }

@@ -160,6 +160,16 @@ Result<std::int64_t> KafkaClient::find_end_offset(const std::string& topic,
   return offsets.at(partition);
 }
 
+Result<PartitionOffsets> KafkaClient::list_offsets(const std::string& topic,
+                                                   std::int64_t timestamp) {
+  const std::int32_t partition_count = TRY(get_partition_count(topic));
+  PartitionOffsets offsets;
+  for (std::int32_t partition = 0; partition < partition_count; ++partition)
+    offsets[partition] = -1;
+  TRY(find_offsets(topic, timestamp, offsets));
+  return offsets;
+}
+
 Result<PartitionOffsets> KafkaClient::resolve_position(const std::string& topic,
                                                        const Arguments& arguments,
                                                        const std::string& position) {

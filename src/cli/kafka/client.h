@@ -78,6 +78,8 @@ class KafkaClient {
 
   // Retries.
   Result<std::int64_t> find_end_offset(const std::string& topic, std::int32_t partition);
+  // Retries. Returns the result of ListOffsets for each partition.
+  Result<PartitionOffsets> list_offsets(const std::string& topic, std::int64_t timestamp);
 
   // Retries. position is "earliest", "latest", an offset, or an age such as "2h". Returns the
   // offset of each partition that --partition selects.

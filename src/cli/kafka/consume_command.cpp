@@ -37,6 +37,12 @@ class LineConsumer {
     PartitionOffsets end_offsets;
     if (!arguments_.is_enabled("--follow")) {
       end_offsets = TRY(client_.resolve_position(topic_, arguments_, "latest"));
+      if (std::ranges::all_of(offsets_, [&](const auto& entry) {
+            return entry.second > end_offsets.at(entry.first);
+          })) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "--from={} is beyond the end of each selected partition", position_);
+      }
     }
     if (arguments_.has_value("--count")) remaining_count_ = arguments_.get_integer("--count");
     while (remaining_count_ > 0) {

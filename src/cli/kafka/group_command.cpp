@@ -3,9 +3,20 @@
 #include "cli/output.h"
 #include "kafka/protocol/group_admin.h"
 #include "kafka/protocol/group_offsets.h"
+#include "kafka/protocol/offsets.h"
 
 namespace vrlog::cli {
 namespace {
+
+struct AssignedTopic {
+  std::string name;
+  std::vector<std::int32_t> partitions;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("name", self.name);
+    field("partitions", self.partitions);
+  }
+};
 
 // Sends request to the coordinator of group, and retries while get_error(response) is retriable.
 template <typename Request>
@@ -38,26 +49,58 @@ Result<protocol::DescribedGroup> fetch_description(KafkaClient& client, const st
       .groups.at(0);
 }
 
-Result<Json> fetch_offsets(KafkaClient& client, const std::string& group) {
-  const auto committed = TRY(call_coordinator(
-      client, group, protocol::OffsetFetchRequest{group}, [](const auto& response) {
-        return response.error != protocol::kNoError ? response.error
-                                                    : find_partition_error(response);
+// Returns the topics in the assignments of the group's members.
+std::set<std::string> list_assigned_topics(const protocol::DescribedGroup& group) {
+  std::set<std::string> topics;
+  if (group.protocol_type != "consumer") return topics;
+  for (const protocol::DescribedMember& member : group.members) {
+    // Every version of ConsumerProtocolAssignment starts with its version and this array.
+    protocol::Decoder decoder(member.assignment, sizeof(std::int16_t), 0, /*is_flexible=*/false);
+    const auto assigned = decoder.read_as<std::vector<AssignedTopic>>();
+    if (!decoder.get_result()) continue;
+    for (const AssignedTopic& topic : assigned) topics.insert(topic.name);
+  }
+  return topics;
+}
+
+// Returns the committed offsets by topic.
+Result<std::map<std::string, PartitionOffsets>> fetch_commits(KafkaClient& client,
+                                                              const std::string& group) {
+  const auto response = TRY(
+      call_coordinator(client, group, protocol::OffsetFetchRequest{group}, [](const auto& result) {
+        return result.error != protocol::kNoError ? result.error : find_partition_error(result);
       }));
-  Json offsets = Json::array();
-  for (const auto& topic : committed.topics) {
+  std::map<std::string, PartitionOffsets> commits;
+  for (const auto& topic : response.topics) {
     for (const auto& partition : topic.partitions) {
-      const auto end_offset = client.find_end_offset(topic.name, partition.index);
-      if (!end_offset && end_offset.error().code == ErrorCode::kNotFound) continue;
-      TRY(end_offset);
-      offsets.push_back({{"topic", topic.name},
-                         {"partition", partition.index},
-                         {"offset", partition.offset},
-                         {"end_offset", *end_offset},
-                         {"lag", *end_offset - partition.offset}});
+      if (partition.offset >= 0) commits[topic.name][partition.index] = partition.offset;
     }
   }
-  return offsets;
+  return commits;
+}
+
+// Lists every partition of each topic that the group is assigned or has committed in. The lag of a
+// partition without a commit is its count of retained records.
+Result<Json> fetch_lags(KafkaClient& client, const protocol::DescribedGroup& group) {
+  auto commits = TRY(fetch_commits(client, group.group_id));
+  for (const std::string& topic : list_assigned_topics(group)) commits.try_emplace(topic);
+  Json lags = Json::array();
+  for (const auto& [topic, offsets] : commits) {
+    const auto start_offsets = client.list_offsets(topic, protocol::kEarliestTimestamp);
+    if (!start_offsets && start_offsets.error().code == ErrorCode::kNotFound) continue;
+    TRY(start_offsets);
+    const auto end_offsets = TRY(client.list_offsets(topic, protocol::kLatestTimestamp));
+    for (const auto& [partition, start_offset] : *start_offsets) {
+      const bool is_committed = offsets.contains(partition);
+      const std::int64_t offset = is_committed ? offsets.at(partition) : start_offset;
+      lags.push_back({{"topic", topic},
+                      {"partition", partition},
+                      {"offset", is_committed ? Json(offset) : Json()},
+                      {"end_offset", end_offsets.at(partition)},
+                      {"lag", end_offsets.at(partition) - offset}});
+    }
+  }
+  return lags;
 }
 
 Result<> run_list(const Arguments& arguments) {
@@ -81,7 +124,7 @@ Result<> run_list(const Arguments& arguments) {
 Result<> print_group(KafkaClient& client, const Arguments& arguments) {
   const std::string name = arguments.get_text("GROUP");
   const protocol::DescribedGroup group = TRY(fetch_description(client, name));
-  const Json offsets = TRY(fetch_offsets(client, name));
+  const Json offsets = TRY(fetch_lags(client, group));
   if (group.state == "Dead" && offsets.empty()) {
     return make_error(ErrorCode::kNotFound, "group {:?} does not exist", name);
   }
@@ -111,19 +154,25 @@ Result<> run_reset(const Arguments& arguments) {
   KafkaClient client = TRY(KafkaClient::create_client(arguments));
   const std::string group = arguments.get_text("GROUP");
   const std::string topic = arguments.get_text("--topic");
-  if (const std::size_t member_count = TRY(fetch_description(client, group)).members.size()) {
+  const protocol::DescribedGroup description = TRY(fetch_description(client, group));
+  if (description.state == "Dead" && !arguments.is_enabled("--create")) {
+    return make_error(ErrorCode::kNotFound, "group {:?} does not exist; --create creates it",
+                      group);
+  }
+  if (const std::size_t member_count = description.members.size()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "group {:?} has member_count={}; stop its consumers first", group,
                       member_count);
   }
+  const auto start_offsets = TRY(client.resolve_position(topic, arguments, "earliest"));
   const auto offsets = TRY(client.resolve_position(topic, arguments, arguments.get_text("--to")));
   const auto end_offsets = TRY(client.resolve_position(topic, arguments, "latest"));
   protocol::OffsetCommitRequest request{.group_id = group, .topics = {{.name = topic}}};
   for (const auto& [partition, offset] : offsets) {
-    if (offset > end_offsets.at(partition)) {
+    if (offset < start_offsets.at(partition) || offset > end_offsets.at(partition)) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "offset={} exceeds end_offset={} of partition {}", offset,
-                        end_offsets.at(partition), partition);
+                        "offset={} is outside the range [{}, {}] of partition {}", offset,
+                        start_offsets.at(partition), end_offsets.at(partition), partition);
     }
     request.topics[0].partitions.push_back({.index = partition, .offset = offset});
   }
@@ -140,6 +189,7 @@ Command make_group_command() {
   const std::vector<Option> reset_options{
       group,
       {.name = "--topic", .description = "The topic whose offsets change.", .is_required = true},
+      {"--create", "Create the group if it does not exist.", ValueType::kFlag},
       {"--partition", "Change this partition only.", ValueType::kInteger},
       {.name = "--to",
        .description = "earliest, latest, an offset, or an age such as 2h.",
