@@ -8,6 +8,8 @@ Result<> print_paths(Result<Path> certificate) {
   const Path path = TRY(std::move(certificate));
   fmt::print("Certificate: {}\nPrivate key: {}\n", path.string(),
              Path(path).replace_extension(".key").string());
+  if (const auto hosts = TRY(list_certificate_hosts(path)); !hosts.empty())
+    fmt::print("Hosts: {}\n", fmt::join(hosts, ", "));
   return {};
 }
 
@@ -19,7 +21,8 @@ Result<> run_ca(const Arguments& arguments) {
 Result<> run_node(const Arguments& arguments) {
   return print_paths(
       issue_node_certificate(arguments.get_text("--dir"), NodeId(arguments.get_integer("ID")),
-                             arguments.get_texts("--host"), arguments.get_duration("--validity")));
+                             arguments.get_texts("--host"), arguments.get_duration("--validity"),
+                             arguments.is_enabled("--replace-hosts")));
 }
 
 std::vector<Option> make_common_options(const std::string& default_validity) {
@@ -49,7 +52,8 @@ Command make_client_command(const std::string& role, const std::string& descript
 Command make_cert_command() {
   const std::vector<Option> node_options{
       make_positional("ID", "The node.", ValueType::kPositive),
-      make_list("--host", "A name or IP address that clients connect to.")};
+      make_list("--host", "A name or IP address that clients connect to."),
+      {"--replace-hosts", "Drop the hosts of the previous certificate.", ValueType::kFlag}};
   return {.name = "cert",
           .description = "Create a CA and TLS certificates.",
           .subcommands = {

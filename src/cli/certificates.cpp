@@ -1,11 +1,13 @@
 #include "cli/certificates.h"
 
+#include <arpa/inet.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "net/identity.h"
 #include "node/config/values.h"
@@ -17,6 +19,7 @@ struct OpenSslDeleter {
   void operator()(BIO* object) const { BIO_free(object); }
   void operator()(BIGNUM* object) const { BN_free(object); }
   void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
+  void operator()(GENERAL_NAMES* object) const { GENERAL_NAMES_free(object); }
   void operator()(X509* object) const { X509_free(object); }
   void operator()(X509_EXTENSION* object) const { X509_EXTENSION_free(object); }
 };
@@ -117,6 +120,10 @@ Result<Path> issue_certificate(const Path& directory, Subject subject) {
                       directory.string());
   }
   const auto issuer = TRY(read_pem_file(directory / "ca.crt", PEM_read_bio_X509));
+  if (X509_cmp_current_time(X509_get0_notAfter(issuer.get())) <= 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}/ca.crt has expired; create a new CA",
+                      directory.string());
+  }
   subject.extensions[NID_basic_constraints] = "critical,CA:FALSE";
   subject.extensions[NID_key_usage] = "critical,digitalSignature";
   return write_certificate(directory, subject, issuer.get());
@@ -143,21 +150,45 @@ Result<Path> create_authority(const Path& directory, Duration validity) {
   return write_certificate(directory, subject, nullptr);
 }
 
+Result<std::vector<std::string>> list_certificate_hosts(const Path& path) {
+  const auto certificate = TRY(read_pem_file(path, PEM_read_bio_X509));
+  const Owned<GENERAL_NAMES> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(certificate.get(), NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> hosts;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    const GENERAL_NAME& name = *sk_GENERAL_NAME_value(names.get(), index);
+    if (name.type == GEN_DNS) {
+      hosts.emplace_back(name.d.dNSName->data, name.d.dNSName->data + name.d.dNSName->length);
+    } else if (name.type == GEN_IPADD && (name.d.ip->length == 4 || name.d.ip->length == 16)) {
+      std::array<char, INET6_ADDRSTRLEN> text{};
+      hosts.emplace_back(inet_ntop(name.d.ip->length == 4 ? AF_INET : AF_INET6, name.d.ip->data,
+                                   text.data(), text.size()));
+    }
+  }
+  return hosts;
+}
+
 Result<Path> issue_node_certificate(const Path& directory, NodeId node,
-                                    std::vector<std::string> hosts, Duration validity) {
+                                    std::vector<std::string> hosts, Duration validity,
+                                    bool should_replace_hosts) {
+  const std::string name = net::make_certificate_name(node);
+  const auto previous_hosts = list_certificate_hosts(directory / (name + ".crt"));
+  if (previous_hosts && !should_replace_hosts)
+    hosts.insert(hosts.end(), previous_hosts->begin(), previous_hosts->end());
   hosts.insert(hosts.end(), {"localhost", "127.0.0.1", "::1"});
   for (std::string& host : hosts) {
     const bool is_ip_address = node::is_ip_address(host);
     if (!is_ip_address) TRY(validate_name(host));
     host.insert(0, is_ip_address ? "IP:" : "DNS:");
   }
-  const std::string name = net::make_certificate_name(node);
+  const std::set distinct_hosts(hosts.begin(), hosts.end());
   return issue_certificate(
-      directory, {.file_stem = name,
-                  .common_name = name,
-                  .extensions = {{NID_ext_key_usage, "serverAuth,clientAuth"},
-                                 {NID_subject_alt_name, fmt::to_string(fmt::join(hosts, ","))}},
-                  .validity = validity});
+      directory,
+      {.file_stem = name,
+       .common_name = name,
+       .extensions = {{NID_ext_key_usage, "serverAuth,clientAuth"},
+                      {NID_subject_alt_name, fmt::to_string(fmt::join(distinct_hosts, ","))}},
+       .validity = validity});
 }
 
 Result<Path> issue_client_certificate(const Path& directory, const std::string& role,

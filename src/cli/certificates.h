@@ -15,9 +15,14 @@ namespace vrlog::cli {
 // Returns kAlreadyExists if the directory has a CA.
 Result<Path> create_authority(const Path& directory, Duration validity);
 
-// The certificate is valid for hosts and for the loopback addresses.
+// Returns the DNS names and IP addresses of the certificate in the file at path.
+Result<std::vector<std::string>> list_certificate_hosts(const Path& path);
+
+// The certificate is valid for hosts and for the loopback addresses. A renewal also keeps the hosts
+// of the previous certificate, unless should_replace_hosts.
 Result<Path> issue_node_certificate(const Path& directory, NodeId node,
-                                    std::vector<std::string> hosts, Duration validity);
+                                    std::vector<std::string> hosts, Duration validity,
+                                    bool should_replace_hosts = false);
 
 // role is "admin" or "monitor". name may be empty.
 Result<Path> issue_client_certificate(const Path& directory, const std::string& role,

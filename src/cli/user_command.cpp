@@ -32,6 +32,12 @@ Result<Json> set_password(AdminCall& call) {
   return call_once(call);
 }
 
+Result<Json> change_rights(AdminCall& call) {
+  if (call.arguments.has_value("--name") == call.arguments.has_value("--prefix"))
+    return make_error(ErrorCode::kInvalidArgument, "pass either --name or --prefix");
+  return call_once(call);
+}
+
 void print_users(const Json& users) {
   std::vector<Row> rows{{"USER", "RIGHT", "RESOURCE", "NAMES"}};
   for (const Json& user : users) {
@@ -39,7 +45,7 @@ void print_users(const Json& users) {
     if (user.at("grants").empty()) rows.push_back({name, "none"});
     for (const Json& grant : user.at("grants")) {
       rows.push_back({name, grant.at("right"), grant.at("resource"),
-                      format_value(grant.value("prefix", "") + "*")});
+                      format_value(grant.value("resource_name", grant.value("prefix", "") + "*"))});
     }
   }
   print_table(rows);
@@ -58,23 +64,26 @@ Command make_user_command() {
       {"rights", rights},
       {"resource",
        {.name = "--resource", .description = "topic or group.", .default_value = "topic"}},
+      {"resource_name", {"--name", "The rights cover exactly this topic or group."}},
       {"prefix",
-       {.name = "--prefix",
-        .description = "The rights cover all names that start with this. '' covers every name.",
-        .is_required = true}}};
+       {"--prefix", "Instead of --name: all names that start with this. '' covers every name."}}};
+  // VRLOG_PASSWORD_FILE holds the operator's own password.
+  Option password_file = make_password_option();
+  password_file.environment_variable.clear();
   return make_admin_group(
       "user", "Manage the credentials and rights of Kafka clients.",
       {{"user.set",
         "Create a user, who has no rights, or change a password.",
-        {name, {"verifiers", make_password_option()}},
+        {name, {"verifiers", password_file}},
         print_user,
         set_password},
        {"user.list",
         "List users and their rights.",
         {},
         [](const Json& result) { print_users(result.at("users")); }},
-       {"user.grant", "Give a user rights.", grant, print_user},
-       {"user.revoke", "Remove rights that were granted with the same prefix.", grant, print_user},
+       {"user.grant", "Give a user rights.", grant, print_user, change_rights},
+       {"user.revoke", "Remove rights that were granted with the same name or prefix.", grant,
+        print_user, change_rights},
        {"user.delete", "Delete a user.", {name}, make_line_printer("Deleted user {name}.")}});
 }
 

@@ -154,18 +154,22 @@ struct ScramVerifier {
   }
 };
 
-// Allows right on each resource whose name starts with prefix.
+inline constexpr format::VersionRange kExactGrantVersions{.min = FormatVersion{4}};
+
+// Allows right on each resource whose name starts with pattern, or equals it if is_exact.
 struct Grant {
   ResourceKind resource = ResourceKind::kTopic;
-  std::string prefix;
+  std::string pattern;
   Right right = Right::kRead;
+  bool is_exact = false;
 
   auto operator<=>(const Grant&) const = default;
 
   static void visit_fields(auto& self, auto& field) {
     field("resource", self.resource);
-    field("prefix", self.prefix);
+    field("prefix", self.pattern);
     field("right", self.right);
+    field("is_exact", self.is_exact, kExactGrantVersions);
   }
 };
 

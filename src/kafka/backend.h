@@ -123,6 +123,8 @@ class Backend {
                             Function<void(Result<>)> on_done) = 0;
 
   virtual std::optional<Account> find_account(std::string_view user_name) const = 0;
+  // A secret that all nodes share and no client can learn. It derives the salts of unknown users.
+  virtual std::string get_decoy_key() const = 0;
 };
 
 }  // namespace vrlog::kafka

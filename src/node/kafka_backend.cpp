@@ -233,13 +233,22 @@ std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_n
     // A right on the cluster applies to its topics and its groups.
     const kafka::Right right = to_kafka_right(grant.right);
     if (grant.resource != control::ResourceKind::kGroup) {
-      account.grants.push_back({kafka::ResourceKind::kTopic, grant.prefix, right});
+      account.grants.push_back({kafka::ResourceKind::kTopic, grant.pattern, right, grant.is_exact});
     }
     if (grant.resource != control::ResourceKind::kTopic) {
-      account.grants.push_back({kafka::ResourceKind::kGroup, grant.prefix, right});
+      account.grants.push_back({kafka::ResourceKind::kGroup, grant.pattern, right, grant.is_exact});
     }
   }
   return account;
+}
+
+// Incarnations are random, and no Kafka or admin response holds one.
+std::string KafkaBackend::get_decoy_key() const {
+  std::string key;
+  for (const format::Member& member :
+       view_.metadata->find_assignment(kControlGroup)->membership.members)
+    key += fmt::format("{:016x}", member.incarnation);
+  return key;
 }
 
 }  // namespace vrlog::node

@@ -50,6 +50,7 @@ class KafkaBackend final : public kafka::Backend {
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
                     Function<void(Result<>)> on_done) override;
   std::optional<kafka::Account> find_account(std::string_view user_name) const override;
+  std::string get_decoy_key() const override;
 
  private:
   void send_topic_change(const kafka::TopicChange& change, control::MetadataVersion base_version,

@@ -124,6 +124,12 @@ def test_certificate_is_bound_to_node_and_cluster(tls_cluster):
     run_command(VRLOG, "cert", "ca", "--dir", tls_cluster.directory / "other")
     run_command(VRLOG, "cert", "node", 3, "--dir", tls_cluster.directory / "other")
     config.write_text(original_text.replace("tls/node-3", "other/node-3"))
+    assert "does not verify" in tls_cluster.run_dev("start", 3, expected_status=78).stderr
+
+    # The node trusts both authorities, and its peers only their own.
+    with open(tls_cluster.directory / "other/ca.crt", "a") as authorities:
+        authorities.write((tls_cluster.tls_directory / "ca.crt").read_text())
+    config.write_text(original_text.replace("tls/", "other/"))
     log_size = len(tls_cluster.read_log(3))
     tls_cluster.run_dev("start", 3)
     wait_until(lambda: "unknown CA" in tls_cluster.read_log(3), "the peers' refusal")

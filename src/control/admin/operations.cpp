@@ -44,8 +44,8 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"upgrade.revert", revert_upgrade, kIdempotent, "topics format_version"},
     {"user.set", set_user, kIdempotent, "name verifiers"},
     {"user.delete", delete_user, kNonIdempotent, "name"},
-    {"user.grant", grant_rights, kIdempotent, "name resource prefix rights"},
-    {"user.revoke", revoke_rights, kIdempotent, "name resource prefix rights"},
+    {"user.grant", grant_rights, kIdempotent, "name resource resource_name prefix rights"},
+    {"user.revoke", revoke_rights, kNonIdempotent, "name resource resource_name prefix rights"},
     {"user.list", list_users, kRead, ""},
 });
 

@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include "base/topic_name.h"
 #include "control/admin/handlers.h"
 #include "control/text.h"
 #include "format/encoder.h"
@@ -66,7 +67,7 @@ Json make_user_json(const std::string& name, const User& user) {
   for (const Grant& grant : user.grants) {
     json["grants"].push_back(
         {{"resource", kResourceNames.at(static_cast<std::size_t>(grant.resource))},
-         {"prefix", grant.prefix},
+         {grant.is_exact ? "resource_name" : "prefix", grant.pattern},
          {"right", kRightNames.at(static_cast<std::size_t>(grant.right))}});
   }
   return json;
@@ -83,34 +84,65 @@ Json store_user(ClusterView& view, const std::string& name, const User& user) {
   return make_user_json(name, user);
 }
 
-Result<Json> change_rights(ClusterView& view, const Arguments& arguments, bool is_granted) {
-  const std::string name = TRY(arguments.get_value<std::string>("name"));
-  User user = TRY(get_user(view, name));
-  Grant grant;
+// Returns one Grant for each of the rights in arguments.
+Result<std::vector<Grant>> parse_grants(const Arguments& arguments) {
+  const auto resource_name = TRY(arguments.find_value<std::string>("resource_name"));
+  const auto prefix = TRY(arguments.find_value<std::string>("prefix"));
+  if (resource_name && prefix)
+    return make_error(ErrorCode::kInvalidArgument, "pass resource_name or prefix, not both");
+  Grant grant{.pattern = resource_name.value_or(prefix.value_or("")),
+              .is_exact = resource_name.has_value()};
   grant.resource = TRY(
       parse_enum<ResourceKind>(kResourceNames, TRY(arguments.get_value<std::string>("resource"))));
-  grant.prefix = TRY(arguments.get_value<std::string>("prefix", ""));
-  const std::size_t max_prefix_length =
-      grant.resource == ResourceKind::kCluster ? 0 : kMaxNameLength;
-  if (grant.prefix.size() > max_prefix_length) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "prefix has {} bytes; the limit for this resource is {}", grant.prefix.size(),
-                      max_prefix_length);
-  }
+  std::vector<Grant> grants;
   const auto rights = TRY(arguments.get_value<std::vector<std::string>>("rights"));
   for (const std::string& right : rights) {
     grant.right = TRY(parse_enum<Right>(kRightNames, right));
-    if (is_granted) {
-      user.grants.insert(grant);
-    } else {
-      user.grants.erase(grant);
-    }
+    grants.push_back(grant);
   }
-  if (format::get_encoded_size(user.grants, format::kFormat1) > kMaxGrantsSize)
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the grants of user {:?} would exceed {} bytes; use shorter prefixes", name,
-                      kMaxGrantsSize);
-  return store_user(view, name, user);
+  if (grants.empty()) return make_error(ErrorCode::kInvalidArgument, "argument rights is empty");
+  return grants;
+}
+
+std::string describe_grant(const Grant& grant) {
+  return fmt::format("{} on {} {} {:?}", kRightNames.at(static_cast<std::size_t>(grant.right)),
+                     kResourceNames.at(static_cast<std::size_t>(grant.resource)),
+                     grant.is_exact ? "name" : "prefix", grant.pattern);
+}
+
+Result<> check_new_grant(const ClusterView& view, const Grant& grant) {
+  const auto refuse_grant = [&](std::string_view cause) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot grant {}: {}", describe_grant(grant),
+                      cause);
+  };
+  const std::size_t max_length = grant.resource == ResourceKind::kCluster ? 0 : kMaxNameLength;
+  if (grant.pattern.size() > max_length)
+    return refuse_grant(fmt::format("the limit for this resource is {} bytes", max_length));
+  if (grant.pattern.ends_with('*'))
+    return refuse_grant("'*' is no wildcard; pass the text before it as the prefix");
+  if (grant.is_exact && grant.pattern.empty()) return refuse_grant("the name is empty");
+  // "." is no topic name, but it starts some.
+  if (grant.resource == ResourceKind::kTopic && !is_valid_topic_name(grant.pattern) &&
+      (grant.is_exact || !is_valid_topic_name(grant.pattern + "a"))) {
+    return refuse_grant("no topic name matches it");
+  }
+  if (grant.is_exact && !kExactGrantVersions.contains(view.get_metadata().formats.level)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a right on an exact name needs format version {}; run `vrlog upgrade "
+                      "finalize`",
+                      kExactGrantVersions.min);
+  }
+  return {};
+}
+
+tl::unexpected<Error> make_missing_grant_error(const std::string& name, const User& user,
+                                               const Grant& missing) {
+  std::vector<std::string> descriptions(user.grants.size());
+  std::ranges::transform(user.grants, descriptions.begin(), describe_grant);
+  return make_error(ErrorCode::kNotFound,
+                    "nothing was revoked: user {:?} was not granted {}; its grants are: {}", name,
+                    describe_grant(missing),
+                    descriptions.empty() ? "none" : join_values(descriptions, ", "));
 }
 
 }  // namespace
@@ -148,11 +180,27 @@ Result<Json> delete_user(ClusterView& view, const Arguments& arguments) {
 }
 
 Result<Json> grant_rights(ClusterView& view, const Arguments& arguments) {
-  return change_rights(view, arguments, true);
+  const std::string name = TRY(arguments.get_value<std::string>("name"));
+  User user = TRY(get_user(view, name));
+  const std::vector<Grant> grants = TRY(parse_grants(arguments));
+  TRY(check_new_grant(view, grants.front()));
+  user.grants.insert(grants.begin(), grants.end());
+  if (format::get_encoded_size(user.grants, format::kSupportedVersions.max) > kMaxGrantsSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the grants of user {:?} would exceed {} bytes; use shorter prefixes", name,
+                      kMaxGrantsSize);
+  }
+  return store_user(view, name, user);
 }
 
 Result<Json> revoke_rights(ClusterView& view, const Arguments& arguments) {
-  return change_rights(view, arguments, false);
+  const std::string name = TRY(arguments.get_value<std::string>("name"));
+  User user = TRY(get_user(view, name));
+  const std::vector<Grant> grants = TRY(parse_grants(arguments));
+  std::size_t revoked_count = 0;
+  for (const Grant& grant : grants) revoked_count += user.grants.erase(grant);
+  if (revoked_count == 0) return make_missing_grant_error(name, user, grants.front());
+  return store_user(view, name, user);
 }
 
 Result<Json> list_users(ClusterView& view, const Arguments& /*arguments*/) {

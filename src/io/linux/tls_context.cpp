@@ -25,6 +25,35 @@ void parse_extensions(SSL_CTX& context) {
   }
 }
 
+std::time_t get_expiry_time(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return timegm(&time);
+}
+
+Result<CertificateExpiry> verify_for_purpose(SSL_CTX* context, int purpose) {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> owner(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  X509_STORE_CTX* verifier = owner.get();
+  X509* certificate = SSL_CTX_get0_certificate(context);
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
+  CHECK(X509_STORE_CTX_init(verifier, SSL_CTX_get_cert_store(context), certificate, intermediates));
+  X509_STORE_CTX_set_purpose(verifier, purpose);
+  if (X509_verify_cert(verifier) != 1) {
+    const X509* invalid = X509_STORE_CTX_get_current_cert(verifier);
+    return make_error(ErrorCode::kInvalidArgument, "{:?}: {}",
+                      get_common_name(invalid != nullptr ? *invalid : *certificate),
+                      X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier)));
+  }
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier);
+  const int root_index = sk_X509_num(chain) - 1;
+  std::time_t authority_time = get_expiry_time(sk_X509_value(chain, root_index));
+  for (int index = 1; index < root_index; ++index)
+    authority_time = std::min(authority_time, get_expiry_time(sk_X509_value(chain, index)));
+  return CertificateExpiry{get_expiry_time(certificate), authority_time};
+}
+
 }  // namespace
 
 Result<std::shared_ptr<TlsContext>> TlsContext::load_context(TlsFiles files,
@@ -67,6 +96,20 @@ Result<> TlsContext::reload_files() {
 std::string TlsContext::get_certificate_name() const {
   const std::lock_guard lock(mutex_);
   return get_common_name(*SSL_CTX_get0_certificate(context_.get()));
+}
+
+bool TlsContext::is_valid_for_host(const std::string& host) const {
+  const std::lock_guard lock(mutex_);
+  X509* certificate = SSL_CTX_get0_certificate(context_.get());
+  return X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+         X509_check_host(certificate, host.data(), host.size(), 0, nullptr) == 1;
+}
+
+Result<CertificateExpiry> TlsContext::verify_chain() const {
+  // The connection keeps the context alive, so no shard waits for mutex_ during the verification.
+  const OpenSslPointer<SSL> connection = create_connection();
+  TRY(verify_for_purpose(SSL_get_SSL_CTX(connection.get()), X509_PURPOSE_SSL_CLIENT));
+  return verify_for_purpose(SSL_get_SSL_CTX(connection.get()), X509_PURPOSE_SSL_SERVER);
 }
 
 OpenSslPointer<SSL> TlsContext::create_connection() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <mutex>
 
 #include "io/linux/tls_session.h"
@@ -22,6 +23,12 @@ enum class TlsVerification : std::uint8_t {
   kMutual,
 };
 
+// When the local certificate expires, and when the first authority of its chain does.
+struct CertificateExpiry {
+  std::time_t certificate_time = 0;
+  std::time_t authority_time = 0;
+};
+
 // The certificates and settings for TLS 1.3 connections. Thread-safe.
 class TlsContext {
  public:
@@ -31,8 +38,13 @@ class TlsContext {
   // Reads the files again, for later connections. A failure keeps the previous certificates.
   Result<> reload_files();
 
-  // The common name of the local certificate, which must exist.
+  // These require a local certificate.
+  // Its common name.
   std::string get_certificate_name() const;
+  // host is a DNS name or an IP address.
+  bool is_valid_for_host(const std::string& host) const;
+  // Verifies it against ca_file at the current time, as a server's and as a client's.
+  Result<CertificateExpiry> verify_chain() const;
 
   std::unique_ptr<TlsSession> create_server_session() const;
   std::unique_ptr<TlsSession> create_client_session(const std::string& host) const;

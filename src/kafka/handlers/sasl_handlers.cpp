@@ -19,8 +19,7 @@ ScramVerifier select_verifier(const Call& call, ScramHash hash) {
   const ScramVerifier& verifier = hash == ScramHash::kSha256 ? account.sha256 : account.sha512;
   get_state(call).verifier_checksum = compute_checksum(to_bytes(verifier.stored_key));
   if (verifier.iteration_count != 0) return verifier;
-  const std::string salt =
-      compute_hmac(hash, std::to_string(backend.get_cluster_id().value), user_name);
+  const std::string salt = compute_hmac(hash, backend.get_decoy_key(), user_name);
   return {.salt = salt.substr(0, kSaltSize), .iteration_count = kIterationCount};
 }
 

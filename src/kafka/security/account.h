@@ -25,11 +25,12 @@ enum class ResourceKind : std::uint8_t { kTopic, kGroup };
 // Every other right implies kDescribe, and no right implies any other.
 enum class Right : std::uint8_t { kDescribe, kRead, kWrite, kAdminister };
 
-// One right on every resource of a kind whose name starts with prefix.
+// One right on every resource of a kind whose name starts with pattern, or equals it.
 struct Grant {
   ResourceKind kind = ResourceKind::kTopic;
-  std::string prefix;
+  std::string pattern;
   Right right = Right::kDescribe;
+  bool is_exact = false;
 };
 
 struct Account {
@@ -42,7 +43,8 @@ inline bool is_granted(const std::vector<Grant>& grants, Right right, ResourceKi
                        std::string_view resource_name) {
   return std::ranges::any_of(grants, [&](const Grant& grant) {
     return grant.kind == kind && (grant.right == right || right == Right::kDescribe) &&
-           resource_name.starts_with(grant.prefix);
+           (grant.is_exact ? resource_name == grant.pattern
+                           : resource_name.starts_with(grant.pattern));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include <atomic>
+#include <mutex>
 
 #include "base/log.h"
 #include "node/admin/access.h"
@@ -27,6 +28,21 @@ void report_readiness(Node& node, Responder respond) {
       });
 }
 
+// Logs who asked for what and from where. The returned Responder also logs the outcome.
+Responder audit_request(const HttpRequest& request, const std::string& operation, Json arguments,
+                        Responder respond) {
+  constexpr std::size_t kMaxLoggedSize = 2048;
+  arguments.erase("verifiers");
+  const std::string origin = fmt::format("operation={:?} client={:?} address={}", operation,
+                                         request.certificate_name, request.client_address);
+  const std::string text = arguments.dump(-1, ' ', true, Json::error_handler_t::replace);
+  log_info("event=admin_request {} arguments={:?}", origin, text.substr(0, kMaxLoggedSize));
+  return [origin, respond = std::move(respond)](HttpResponse response) mutable {
+    log_info("event=admin_response {} status={}", origin, response.status);
+    respond(std::move(response));
+  };
+}
+
 class HttpAdminServer final : public AdminServer {
  public:
   explicit HttpAdminServer(NodeConfig config) : config_(std::move(config)) {}
@@ -45,6 +61,12 @@ class HttpAdminServer final : public AdminServer {
   void attach_node(Node& node, io::EventLoop& first_loop) override {
     first_loop_ = &first_loop;
     node_ = &node;
+  }
+
+  void reload_certificates(const io::CertificateExpiry& expiry) override {
+    server_->reload_certificates();
+    const std::lock_guard lock(expiry_mutex_);
+    expiry_ = expiry;
   }
 
   int get_listening_descriptor() const override { return server_->get_listening_descriptor(); }
@@ -78,26 +100,25 @@ class HttpAdminServer final : public AdminServer {
 
   Result<> serve_operation(const HttpRequest& request, Responder& respond) {
     const std::string operation = request.path.substr(kOperationPathPrefix.size());
-    if (!is_read_only_operation(operation)) {
-      if (request.method != "POST") {
-        return make_error(ErrorCode::kPermissionDenied, "{:?} needs the method POST", operation);
-      }
-      log_info("event=admin_request operation={:?} client={:?}", operation,
-               request.certificate_name);
-    }
-    return call_operation(operation, TRY(decode_admin_arguments(request.body)), respond);
+    const bool is_read_only = is_read_only_operation(operation);
+    if (!is_read_only && request.method != "POST")
+      return make_error(ErrorCode::kPermissionDenied, "{:?} needs the method POST", operation);
+    const Json arguments = TRY(decode_admin_arguments(request.body));
+    if (!is_read_only) respond = audit_request(request, operation, arguments, std::move(respond));
+    return call_operation(operation, arguments, respond);
   }
 
   Result<> serve_metrics(Responder& respond) {
-    return post_to_node(
-        respond, [node_id = config_.options.node_id, text = format_process_metrics(config_)](
-                     Node& node, Responder responder) {
-          collect_metrics(
-              node, node_id,
-              [text, responder = std::move(responder)](const std::string& node_text) mutable {
-                responder({.content_type = "text/plain; version=0.0.4", .body = text + node_text});
-              });
-        });
+    const std::lock_guard lock(expiry_mutex_);
+    return post_to_node(respond, [node_id = config_.options.node_id,
+                                  text = format_process_metrics(config_, expiry_)](
+                                     Node& node, Responder responder) {
+      collect_metrics(
+          node, node_id,
+          [text, responder = std::move(responder)](const std::string& node_text) mutable {
+            responder({.content_type = "text/plain; version=0.0.4", .body = text + node_text});
+          });
+    });
   }
 
   // Runs task(node, responder) on the node's first event loop.
@@ -120,6 +141,8 @@ class HttpAdminServer final : public AdminServer {
   }
 
   const NodeConfig config_;
+  std::mutex expiry_mutex_;
+  std::optional<io::CertificateExpiry> expiry_;
   // Written before node_.
   io::EventLoop* first_loop_ = nullptr;
   std::atomic<Node*> node_ = nullptr;

@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "io/event_loop.h"
+#include "io/linux/tls_context.h"
 #include "node/config/config.h"
 #include "node/node.h"
 
@@ -22,6 +23,8 @@ class AdminServer {
   virtual ~AdminServer() = default;
 
   virtual void attach_node(Node& node, io::EventLoop& first_loop) = 0;
+  // Serves the current TLS files, which the caller has verified, to later connections.
+  virtual void reload_certificates(const io::CertificateExpiry& expiry) = 0;
 
   // For a successor process. It stays open until stop_accepting.
   virtual int get_listening_descriptor() const = 0;

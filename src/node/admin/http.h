@@ -27,6 +27,7 @@ struct HttpRequest {
   bool has_origin = false;
   // The common name of the client's verified certificate, or empty.
   std::string certificate_name;
+  io::Address client_address;
 };
 
 struct HttpResponse {
@@ -42,8 +43,7 @@ class HttpServer {
   using Responder = Function<void(HttpResponse)>;
   using Handler = Function<void(const HttpRequest&, Responder)>;
 
-  // Accepts on a duplicate of listening_descriptor, or binds address if that is -1. The files of
-  // tls are read again for new connections, so certificates change without a restart.
+  // Accepts on a duplicate of listening_descriptor, or binds address if that is -1.
   static Result<std::unique_ptr<HttpServer>> start_server(const io::Address& address,
                                                           int listening_descriptor,
                                                           std::optional<TlsFiles> tls,
@@ -53,6 +53,8 @@ class HttpServer {
 
   virtual int get_listening_descriptor() const = 0;
   virtual void stop_accepting() = 0;
+  // Reads the TLS files again, for later connections. A failure keeps the previous certificates.
+  virtual void reload_certificates() = 0;
 };
 
 // Blocks until the response arrives. kUnavailable means that the request was not sent; after kIo or

@@ -17,7 +17,6 @@ constexpr std::size_t kMaxConnectionCount = 256;
 constexpr std::size_t kMaxBodySize = 1U << 20U;
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kResponseTimeout = 60s;
-constexpr Duration kTlsReloadInterval = 1s;
 constexpr Duration kShutdownTimeout = 1s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr auto kAwaitErrorCode = asio::as_tuple(asio::use_awaitable);
@@ -27,15 +26,16 @@ std::string get_certificate_name(TlsStream& stream) {
   return certificate != nullptr ? io::get_common_name(*certificate) : "";
 }
 
-HttpRequest convert_request(http::request<http::string_body> message,
-                            std::string certificate_name) {
+HttpRequest convert_request(http::request<http::string_body> message, std::string certificate_name,
+                            const tcp::endpoint& client) {
   return {.method = message.method_string(),
           .path = message.target().substr(0, message.target().find('?')),
           .content_type = message[http::field::content_type],
           .body = std::move(message.body()),
           .host = message[http::field::host],
           .has_origin = message.count(http::field::origin) > 0,
-          .certificate_name = std::move(certificate_name)};
+          .certificate_name = std::move(certificate_name),
+          .client_address = {client.address().to_string(), client.port()}};
 }
 
 http::response<http::string_body> convert_response(HttpResponse response) {
@@ -93,6 +93,14 @@ class BeastServer final : public HttpServer {
 
   int get_listening_descriptor() const override { return descriptor_; }
 
+  void reload_certificates() override {
+    if (const auto context = load_http_tls_context(*tls_files_)) {
+      asio::post(*context_, [this, context] { tls_context_ = *context; });
+    } else {
+      log_warning("event=admin_tls_reload_failed cause={:?}", context.error().message);
+    }
+  }
+
   void stop_accepting() override {
     // release() removes the descriptor from epoll, which close() leaves to the kernel; the kernel
     // would keep it there while a successor holds a duplicate.
@@ -108,6 +116,7 @@ class BeastServer final : public HttpServer {
     beast::tcp_stream stream;
     // Cancelled once response is set.
     asio::steady_timer response_signal{stream.get_executor(), MonotonicTime::max()};
+    tcp::endpoint client;
     bool has_request = false;
     std::optional<HttpResponse> response;
   };
@@ -160,23 +169,11 @@ class BeastServer final : public HttpServer {
     return true;
   }
 
-  // Keeps the previous context while the files are invalid, as they are in the middle of a
-  // rotation.
-  std::shared_ptr<asio::ssl::context> refresh_tls_context() {
-    if (const auto now = std::chrono::steady_clock::now(); now >= next_tls_load_time_) {
-      next_tls_load_time_ = now + kTlsReloadInterval;
-      const auto context = load_http_tls_context(*tls_files_);
-      if (!context)
-        log_warning("event=admin_tls_reload_failed cause={:?}", context.error().message);
-      tls_context_ = context.value_or(tls_context_);
-    }
-    return tls_context_;
-  }
-
   asio::awaitable<void> serve_connection(std::shared_ptr<Connection> connection) {
+    connection->client = connection->stream.socket().remote_endpoint();
     connection->stream.expires_after(kRequestTimeout);
     if (!tls_files_) co_return co_await serve_request(connection->stream, connection, "");
-    const auto tls_context = refresh_tls_context();
+    const auto tls_context = tls_context_;
     TlsStream stream(connection->stream, *tls_context);
     co_await stream.async_handshake(TlsStream::server, asio::use_awaitable);
     co_await serve_request(stream, connection, get_certificate_name(stream));
@@ -192,7 +189,7 @@ class BeastServer final : public HttpServer {
       connection->response = describe_read_error(error);
     } else {
       connection->has_request = true;
-      handler_(convert_request(parser.release(), std::move(certificate_name)),
+      handler_(convert_request(parser.release(), std::move(certificate_name), connection->client),
                make_responder(connection));
       co_await connection->response_signal.async_wait(kAwaitErrorCode);
     }
@@ -216,7 +213,6 @@ class BeastServer final : public HttpServer {
   int descriptor_ = -1;
   std::optional<TlsFiles> tls_files_;
   std::shared_ptr<asio::ssl::context> tls_context_;
-  MonotonicTime next_tls_load_time_;
   Handler handler_;
   std::list<std::weak_ptr<Connection>> connections_;
   std::thread thread_;

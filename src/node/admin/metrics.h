@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "io/linux/tls_context.h"
 #include "node/config/config.h"
 #include "node/node.h"
 
@@ -13,6 +14,7 @@ void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_
 
 // Returns the metrics of the process, in the same format. It reads files, so no event loop may
 // call it.
-std::string format_process_metrics(const NodeConfig& config);
+std::string format_process_metrics(const NodeConfig& config,
+                                   const std::optional<io::CertificateExpiry>& expiry);
 
 }  // namespace vrlog::node

@@ -1,4 +1,3 @@
-#include <openssl/pem.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -9,21 +8,9 @@
 #include "node/admin/metrics.h"
 
 namespace vrlog::node {
-namespace {
 
-std::optional<std::time_t> read_expiry_time(const std::string& certificate_file) {
-  const std::shared_ptr<BIO> file(BIO_new_file(certificate_file.c_str(), "re"), BIO_free);
-  const std::shared_ptr<X509> certificate(
-      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
-  std::tm time{};
-  if (!certificate || !ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time))
-    return std::nullopt;
-  return timegm(&time);
-}
-
-}  // namespace
-
-std::string format_process_metrics(const NodeConfig& config) {
+std::string format_process_metrics(const NodeConfig& config,
+                                   const std::optional<io::CertificateExpiry>& expiry) {
   const NodeOptions& options = config.options;
   MetricSet set;
   set.add_gauge("build_info", "The running binary.", 1,
@@ -41,12 +28,11 @@ std::string format_process_metrics(const NodeConfig& config) {
     set.add_gauge("disk_size_bytes", "The size of the data file system.", space->total_bytes);
     set.add_gauge("disk_available_bytes", "Its available space.", space->available_bytes);
   }
-  for (const auto& [kind, path] :
-       {std::pair{"node", config.tls_certificate_file}, std::pair{"ca", config.tls_ca_file}}) {
-    if (const auto time = path.empty() ? std::nullopt : read_expiry_time(path)) {
-      set.add_gauge("certificate_expiry_timestamp_seconds", "When the certificate expires.", *time,
-                    fmt::format("certificate={:?}", kind));
-    }
+  if (!expiry) return set.format_text();
+  for (const auto& [kind, time] :
+       {std::pair{"node", expiry->certificate_time}, std::pair{"ca", expiry->authority_time}}) {
+    set.add_gauge("certificate_expiry_timestamp_seconds", "When the served certificate expires.",
+                  time, fmt::format("certificate={:?}", kind));
   }
   return set.format_text();
 }

@@ -5,8 +5,6 @@
 
 #include <future>
 
-#include "io/linux/tls_context.h"
-#include "net/identity.h"
 #include "node/process/channel.h"
 #include "node/process/preflight.h"
 #include "node/process/successor_process.h"
@@ -31,27 +29,6 @@ Result<std::uint32_t> choose_shard_count(const NodeConfig& config) {
 
 }  // namespace
 
-Result<io::LoopOptions> make_loop_options(const NodeConfig& config) {
-  io::LoopOptions options{.write_method = config.wal_write_method};
-  if (!config.has_tls()) return options;
-  const auto load_context = [&](io::TlsVerification verification) {
-    const io::TlsFiles files{config.tls_ca_file, config.tls_certificate_file, config.tls_key_file};
-    return io::TlsContext::load_context(files, verification).map_error([](const Error& error) {
-      return Error{ErrorCode::kRefused, error.message};
-    });
-  };
-  options.peer_tls = TRY(load_context(io::TlsVerification::kMutual));
-  if (config.has_kafka_tls())
-    options.client_tls = TRY(load_context(io::TlsVerification::kServerHost));
-  const std::string name = options.peer_tls->get_certificate_name();
-  const std::string expected_name = net::make_certificate_name(config.options.node_id);
-  if (name == expected_name) return options;
-  return make_error(ErrorCode::kRefused,
-                    "tls_certificate_file={} names {:?}, not {:?}; issue one for this node_id with "
-                    "`vrlog cert`",
-                    config.tls_certificate_file, name, expected_name);
-}
-
 NodeRuntime::~NodeRuntime() { stop_threads(); }
 
 void NodeRuntime::stop_threads() {
@@ -63,12 +40,11 @@ void NodeRuntime::stop_threads() {
 Result<> NodeRuntime::start_admin_server() {
   const io::Descriptor listener = TRY(listeners_->open_listener(config_.admin_listen_address));
   admin_server_ = TRY(AdminServer::start_server(config_, listener.get()));
-  if (node_) admin_server_->attach_node(*node_, *loops_.front());
+  attach_admin_server();
   return {};
 }
 
 Result<> NodeRuntime::boot_node() {
-  certificate_times_ = read_certificate_times();
   loop_options_ = TRY(make_loop_options(config_));
   loop_options_.listeners = listeners_;
   std::vector<io::EventLoop*> loops(TRY(choose_shard_count(config_)) +
@@ -83,7 +59,7 @@ Result<> NodeRuntime::boot_node() {
       loop.run_until_stopped();
     });
   }
-  if (admin_server_) admin_server_->attach_node(*node_, *loops_.front());
+  attach_admin_server();
   return {};
 }
 
@@ -167,24 +143,21 @@ void NodeRuntime::exit_after_takeover() {
   std::_Exit(EXIT_SUCCESS);
 }
 
-std::vector<std::filesystem::file_time_type> NodeRuntime::read_certificate_times() const {
-  std::error_code error;
-  return {std::filesystem::last_write_time(config_.tls_ca_file, error),
-          std::filesystem::last_write_time(config_.tls_certificate_file, error),
-          std::filesystem::last_write_time(config_.tls_key_file, error)};
+void NodeRuntime::attach_admin_server() {
+  if (!admin_server_ || !node_) return;
+  publish_certificates();
+  admin_server_->attach_node(*node_, *loops_.front());
+}
+
+void NodeRuntime::publish_certificates() {
+  if (!config_.has_tls()) return;
+  if (const auto expiry = loop_options_.peer_tls->verify_chain())
+    admin_server_->reload_certificates(*expiry);
 }
 
 void NodeRuntime::reload_certificates(bool is_forced) {
   if (!config_.has_tls()) return;
-  const auto previous_times = std::exchange(certificate_times_, read_certificate_times());
-  if (certificate_times_ == previous_times && !is_forced) return;
-  const Result<> result = [this]() -> Result<> {
-    TRY(make_loop_options(config_));
-    if (loop_options_.client_tls) TRY(loop_options_.client_tls->reload_files());
-    return loop_options_.peer_tls->reload_files();
-  }();
-  if (result) return log_info("event=certificates_reloaded");
-  log_warning("event=certificates_not_reloaded reason={:?}", result.error().message);
+  if (certificate_monitor_.reload_certificates(loop_options_, is_forced)) publish_certificates();
 }
 
 // Exits at once: closed connections make the peers change views, and a failed disk could block any

@@ -2,7 +2,6 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include <filesystem>
 #include <thread>
 
 #include "io/linux/linux_event_loop.h"
@@ -11,11 +10,9 @@
 #include "node/admin/admin_server.h"
 #include "node/config/config.h"
 #include "node/node.h"
+#include "node/process/certificate_monitor.h"
 
 namespace vrlog::node {
-
-// Loads the TLS files that config names.
-Result<io::LoopOptions> make_loop_options(const NodeConfig& config);
 
 // A Node with its shard threads and admin server. The main thread drives it with blocking calls.
 class NodeRuntime final : private NodeEnvironment {
@@ -57,13 +54,14 @@ class NodeRuntime final : private NodeEnvironment {
   // Runs start(node, on_done) on the first shard, and returns what it passes to on_done.
   template <typename Value>
   Result<Value> wait_for_call(Duration timeout, auto start);
-  std::vector<std::filesystem::file_time_type> read_certificate_times() const;
+  void attach_admin_server();
+  void publish_certificates();
 
   ConfigSource source_;
   NodeConfig config_;
   std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
   io::LoopOptions loop_options_;
-  std::vector<std::filesystem::file_time_type> certificate_times_;
+  CertificateMonitor certificate_monitor_{config_};
   std::vector<std::unique_ptr<io::LinuxEventLoop>> loops_;
   std::unique_ptr<Node> node_;
   std::vector<std::thread> threads_;

@@ -4,7 +4,7 @@
 
 #include "net/peer_network.h"
 #include "node/directory_check.h"
-#include "node/process/node_runtime.h"
+#include "node/process/certificate_monitor.h"
 #include "node/process/upgrade_socket.h"
 #include "node/schemas.h"
 #include "storage/data_directory.h"

@@ -65,6 +65,7 @@ class FakeBackend : public Backend {
     on_done(change_result);
   }
 
+  std::string get_decoy_key() const override { return decoy_key; }
   std::optional<Account> find_account(std::string_view user_name) const override {
     const auto account = accounts.find(std::string(user_name));
     return account == accounts.end() ? std::nullopt : std::optional(account->second);
@@ -77,6 +78,7 @@ class FakeBackend : public Backend {
   std::vector<TopicChange> changes;
   Result<> change_result;
   std::map<std::string, Account> accounts;
+  std::string decoy_key = "secret";
   FormatVersion format_floor = format::kSupportedVersions.max;
 
  private:

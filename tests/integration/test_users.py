@@ -1,0 +1,92 @@
+"""Users, their grants, and the log of administrative changes."""
+
+import base64
+import hmac
+import os
+import re
+import socket
+
+import pytest
+from kafka.protocol.admin import SaslAuthenticateRequest, SaslHandShakeRequest
+
+from harness.commands import wait_until
+from harness.kafka_requests import read_response, write_request
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
+    """One node with the user "ann", whose password is in tmp_path/password."""
+    cluster = start_cluster(1, kafka_security_protocol="SASL_PLAINTEXT")
+    (tmp_path / "password").write_text("secret\n")
+    cluster.run_admin("user", "set", "ann", "--password-file", tmp_path / "password")
+    return cluster
+
+
+def list_grants(cluster):
+    return cluster.query_admin("user", "list")["users"][0]["grants"]
+
+
+def test_revoking_nothing_fails_and_names_the_grants(cluster):
+    cluster.run_admin("user", "grant", "ann", "read", "--prefix=events")
+    for arguments in (["read", "--prefix=events*"], ["write", "--prefix=events"],
+                      ["read", "--name=events"], ["read", "--prefix=events", "--resource=group"]):
+        result = cluster.run_admin("user", "revoke", "ann", *arguments, expected_status=1)
+        assert 'its grants are: read on topic prefix "events"' in result.stderr
+    assert len(list_grants(cluster)) == 1
+    cluster.run_admin("user", "revoke", "ann", "read", "write", "--prefix=events")
+    assert list_grants(cluster) == []
+
+
+def test_grant_that_can_match_nothing_is_refused(cluster):
+    for arguments in (["--prefix=events*"], ["--name=*"], ["--name="], ["--name=a b"], [],
+                      ["--prefix=a*", "--resource=group"], ["--name=a", "--prefix=a"]):
+        cluster.run_admin("user", "grant", "ann", "read", *arguments, expected_status=1)
+    assert list_grants(cluster) == []
+
+
+def test_exact_grant_opens_no_other_topic(cluster, tmp_path):
+    def produce_line(topic):
+        return cluster.run_client("produce", topic, "--user=ann", "--password-file",
+                                  tmp_path / "password", input_text="a\n", expected_status=None)
+
+    cluster.create_topic("events", replica_count=1)
+    cluster.create_topic("events-payroll", replica_count=1)
+    cluster.run_admin("user", "grant", "ann", "write", "--name=events")
+    wait_until(lambda: produce_line("events").returncode == 0, "the grant")
+    assert "TopicAuthorizationFailed" in produce_line("events-payroll").stderr
+
+
+def test_new_user_does_not_get_the_password_of_the_environment(cluster, tmp_path):
+    result = cluster.run_admin(
+        "user", "set", "bob", expected_status=1, start_new_session=True,
+        env={**os.environ, "VRLOG_PASSWORD_FILE": str(tmp_path / "password")})
+    assert "--password-file" in result.stderr
+    assert [user["name"] for user in cluster.query_admin("user", "list")["users"]] == ["ann"]
+
+
+def test_salt_of_an_unknown_user_is_secret_and_survives_a_restart(cluster):
+    def request_salt():
+        with socket.create_connection(("127.0.0.1", cluster.get_kafka_port(1))) as connection:
+            for request in (SaslHandShakeRequest[1]("SCRAM-SHA-256"),
+                            SaslAuthenticateRequest[0](b"n,,n=bob,r=nonce")):
+                write_request(connection, request)
+                response = read_response(connection, request)
+        return base64.b64decode(response.sasl_auth_bytes.split(b",")[1][2:])
+
+    cluster_id = int(cluster.query_admin("cluster", "status")["cluster_id"], 16)
+    salt = request_salt()
+    assert salt != hmac.digest(str(cluster_id).encode(), b"bob", "sha256")[:len(salt)]
+    cluster.run_dev("kill", 1)
+    cluster.run_dev("up")
+    assert request_salt() == salt
+
+
+def test_log_names_the_origin_subject_and_outcome_of_each_change(cluster):
+    cluster.create_topic("events", replica_count=1)
+    cluster.run_admin("topic", "delete", "events")
+    cluster.run_admin("topic", "delete", "missing\nevent=forged", expected_status=1)
+    log = cluster.read_log(1)
+    origin = r'operation="topic.delete" client="" address=127.0.0.1:\d+'
+    assert re.search(rf"event=admin_request {origin} arguments=.*events", log)
+    assert re.findall(rf"event=admin_response {origin} status=(\d+)", log) == ["200", "404"]
+    assert "\nevent=forged" not in log and "stored_key" not in log
