@@ -7,6 +7,11 @@ namespace vrlog::control {
 void clear_newer_fields(MetadataDelta& /*snapshot*/, FormatVersion /*version*/) {}
 
 std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version) {
+  for (const auto& [name, user] : metadata.users) {
+    if (!kExactGrantVersions.contains(version) &&
+        std::ranges::any_of(user->grants, &Grant::is_exact))
+      return fmt::format("a right of user {:?} on an exact name; revoke it", name);
+  }
   MetadataDelta snapshot = metadata.make_snapshot();
   clear_newer_fields(snapshot, version);
   BufferBuilder output;

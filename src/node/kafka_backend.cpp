@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/decoy_key.h"
 #include "node/loop_callback.h"
 
 namespace vrlog::node {
@@ -242,13 +243,6 @@ std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_n
   return account;
 }
 
-// Incarnations are random, and no Kafka or admin response holds one.
-std::string KafkaBackend::get_decoy_key() const {
-  std::string key;
-  for (const format::Member& member :
-       view_.metadata->find_assignment(kControlGroup)->membership.members)
-    key += fmt::format("{:016x}", member.incarnation);
-  return key;
-}
+std::string KafkaBackend::get_decoy_key() const { return control::get_decoy_key(*view_.metadata); }
 
 }  // namespace vrlog::node

@@ -59,7 +59,8 @@ def test_running_node_keeps_its_certificate_when_the_new_one_is_foreign(start_cl
     issue_certificate(tmp_path, "--validity=5d")
     for name in ("node-1.key", "node-1.crt"):
         (tmp_path / name).replace(cluster.tls_directory / name)
-    wait_until(lambda: "does not verify" in cluster.read_log(1), "the refusal")
+    wait_until(lambda: "does not verify" in cluster.run_admin("cluster", "status").stdout,
+               "the refusal")
     assert get_remaining_days() == pytest.approx(3650, abs=0.1)
 
     issue_certificate(cluster.tls_directory, "--validity=40d")

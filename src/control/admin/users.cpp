@@ -126,7 +126,7 @@ Result<> check_new_grant(const ClusterView& view, const Grant& grant) {
       (grant.is_exact || !is_valid_topic_name(grant.pattern + "a"))) {
     return refuse_grant("no topic name matches it");
   }
-  if (grant.is_exact && !kExactGrantVersions.contains(view.get_metadata().formats.level)) {
+  if (grant.is_exact && !view.can_use_format(kExactGrantVersions.min)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "a right on an exact name needs format version {}; run `vrlog upgrade "
                       "finalize`",

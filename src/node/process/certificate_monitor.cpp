@@ -1,6 +1,7 @@
 #include "node/process/certificate_monitor.h"
 
 #include "base/log.h"
+#include "base/node_problem.h"
 #include "net/identity.h"
 
 namespace vrlog::node {
@@ -78,11 +79,15 @@ bool CertificateMonitor::reload_certificates(const io::LoopOptions& served, bool
   return result.has_value();
 }
 
-std::string CertificateMonitor::describe_problem(const io::LoopOptions& served) const {
-  if (const auto chain = served.peer_tls->verify_chain(); !chain)
-    return "new connections fail, because its certificate is invalid: " + chain.error().message;
-  if (refusal_reason_.empty()) return {};
-  return "it serves its previous certificate and would refuse to boot: " + refusal_reason_;
+void CertificateMonitor::record_problems(const io::LoopOptions& served) const {
+  if (const auto chain = served.peer_tls->verify_chain(); !chain) {
+    record_process_problem(NodeProblem::kCertificate,
+                           "the served certificate is invalid: " + chain.error().message);
+  }
+  if (refusal_reason_.empty()) return;
+  record_process_problem(
+      NodeProblem::kCertificateFile,
+      "the TLS files were not reloaded, and a boot would fail: " + refusal_reason_);
 }
 
 }  // namespace vrlog::node

@@ -22,8 +22,8 @@ class CertificateMonitor {
   // Returns whether it did.
   bool reload_certificates(const io::LoopOptions& served, bool is_forced);
 
-  // Returns why the served certificate or its replacement is unacceptable, or an empty string.
-  std::string describe_problem(const io::LoopOptions& served) const;
+  // Records a process problem while the served certificate or its replacement is unacceptable.
+  void record_problems(const io::LoopOptions& served) const;
 
  private:
   std::vector<std::filesystem::file_time_type> read_modification_times() const;

@@ -158,6 +158,7 @@ void NodeRuntime::publish_certificates() {
 void NodeRuntime::reload_certificates(bool is_forced) {
   if (!config_.has_tls()) return;
   if (certificate_monitor_.reload_certificates(loop_options_, is_forced)) publish_certificates();
+  certificate_monitor_.record_problems(loop_options_);
 }
 
 // Exits at once: closed connections make the peers change views, and a failed disk could block any
