@@ -1,5 +1,6 @@
 #include "partition/append_handler.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "partition/retention.h"
 
@@ -8,6 +9,11 @@ namespace {
 
 // Only an entry of one batch is larger.
 constexpr std::size_t kMaxEntrySize = std::size_t{1} << 20U;
+// Replaces kSequenceGapTimeoutMs for a producer whose earlier batches were probably acknowledged.
+// sarama gives up after 300 ms.
+constexpr std::int64_t kResumptionTimeoutMs = 250;
+// The log time until which the producers of a deleted topic are expected in its successor.
+constexpr LogTime kSuccessionEndTime{3'600'000};
 
 }  // namespace
 
@@ -46,14 +52,15 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
   }
   // A duplicate is refused too, because the salvaged copy may lack its original.
   if (context_.host.is_sealed()) return refuse_batch(batch, responder);
-  const bool can_append = !is_waiting_for_space() && !context_.config.is_deleted;
-  Verdict verdict = can_append ? Verdict::kAppend : Verdict::kRefuse;
-  if (batch.is_idempotent()) verdict = context_.state.producers.admit_batch(batch, can_append);
-  switch (verdict) {
+  switch (admit_batch(batch)) {
     case Verdict::kAppend:
       return accept_batch(batch, std::move(responder));
     case Verdict::kDuplicate:
       return responder.send_reply(resolve_batch(batch));
+    case Verdict::kTableFull:
+      log_full_table();
+      [[fallthrough]];
+    case Verdict::kUnknownProducer:
     case Verdict::kRefuse:
       return refuse_batch(batch, responder);
     case Verdict::kDefer:
@@ -61,6 +68,37 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
       deferred_.push_back({Buffer::copy_from(batch.get_bytes().first(storage::kBatchHeaderSize)),
                            std::move(responder)});
   }
+}
+
+ProducerTable::Verdict AppendHandler::admit_batch(BatchView batch) {
+  using Verdict = ProducerTable::Verdict;
+  const bool can_append = !is_waiting_for_space() && !context_.config.is_deleted;
+  if (!batch.is_idempotent()) return can_append ? Verdict::kAppend : Verdict::kRefuse;
+  ProducerTable& producers = context_.state.producers;
+  const Verdict verdict = producers.admit_batch(batch, can_append);
+  if (verdict != Verdict::kUnknownProducer) return verdict;
+  return producers.resume_producer(batch, context_.get_log_time(),
+                                   get_predecessor_timeout_ms(batch.get_producer_id()));
+}
+
+std::int64_t AppendHandler::get_predecessor_timeout_ms(std::int64_t producer_id) const {
+  const LogState& log = context_.state.log;
+  const bool may_have_expired =
+      context_.host.get_format_version() >= ExpiredProducers::kFirstVersion
+          ? log.expired_producers.may_contain(producer_id)
+          : log.last_expiry_time >= LogTime{kProducerLifetimeMs};
+  const bool may_have_moved =
+      context_.config.may_have_predecessor && context_.get_log_time() < kSuccessionEndTime;
+  return may_have_expired || may_have_moved ? kResumptionTimeoutMs : kSequenceGapTimeoutMs;
+}
+
+void AppendHandler::log_full_table() {
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + 1min;
+  log_warning("event=producer_table_full group={} producer_count={} effect={:?}", context_.group,
+              context_.state.producers.get_size(),
+              "new idempotent producers are refused until others have been idle for 15 minutes");
 }
 
 void AppendHandler::flush_appends() {

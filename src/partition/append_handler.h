@@ -40,6 +40,10 @@ class AppendHandler {
   };
 
   bool is_waiting_for_space() const { return has_unsequenced_refusal_ || context_.is_disk_full(); }
+  ProducerTable::Verdict admit_batch(BatchView batch);
+  // Returns how long a batch of an unknown producer waits for its predecessors.
+  std::int64_t get_predecessor_timeout_ms(std::int64_t producer_id) const;
+  void log_full_table();
   Status get_refusal_status() const;
   void refuse_batch(BatchView batch, Responder& responder);
   void accept_batch(BatchView batch, Responder responder);
@@ -69,6 +73,7 @@ class AppendHandler {
   // A batch without a sequence was refused for lack of space. Its successors may be in flight, and
   // must not be stored ahead of its retry.
   bool has_unsequenced_refusal_ = false;
+  MonotonicTime next_warning_time_;
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/running_clock.h"
 #include "partition/partition.h"
 #include "partition/partition_state.h"
 #include "partition/requests.h"
@@ -12,16 +13,17 @@ struct Context {
   GroupId group;
   vsr::StateMachineHost& host;
   io::EventLoop& loop;
+  io::RunningClock clock;
   storage::SegmentLog segments;
   TopicConfig config{.retention_ms = -1};
   PartitionState state;
   PartitionStatistics statistics;
-  // While leading, the time at which the log time would have been zero.
+  // While leading, the time of clock at which the log time would have been zero.
   MonotonicTime log_time_origin;
 
   bool is_disk_full() const { return host.is_disk_full() || segments.is_out_of_space(); }
   LogTime get_log_time() const {
-    return LogTime{(loop.get_monotonic_time() - log_time_origin) / 1ms};
+    return LogTime{(clock.get_monotonic_time() - log_time_origin) / 1ms};
   }
 };
 

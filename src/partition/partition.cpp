@@ -14,10 +14,11 @@ namespace {
 class SegmentPartition final : public Partition, private storage::SegmentListener {
  public:
   SegmentPartition(GroupId group, std::string directory, vsr::StateMachineHost& host,
-                   storage::SegmentCache& cache)
+                   storage::SegmentCache& cache, Duration max_tick_interval)
       : context_{.group = group,
                  .host = host,
                  .loop = cache.get_loop(),
+                 .clock = io::RunningClock(cache.get_loop(), max_tick_interval),
                  .segments = storage::SegmentLog(group, std::move(directory), cache, *this)} {}
 
   Result<> open_segments() override { return segments_.open_segments(); }
@@ -32,6 +33,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   PartitionStatistics get_statistics() const override {
     PartitionStatistics statistics = context_.statistics;
     statistics.producer_count = context_.state.producers.get_size();
+    statistics.is_producer_table_full = context_.state.producers.is_full();
     statistics.segment_count = segments_.get_segment_count();
     return statistics;
   }
@@ -49,6 +51,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (entry.kind == format::EntryKind::kCommand) {
       const Command command = TRY(format::decode_value<Command>(entry.body, entry.version));
       TRY(std::visit([this](const auto& value) { return this->apply_command(value); }, command));
+    }
+    if (vsr::get_next_format_version(entry) < ExpiredProducers::kFirstVersion) {
+      log_.expired_producers = {};
     }
     if (entry.end_offset == log_.end_offset) return {};
     return make_error(ErrorCode::kCorruption,
@@ -90,7 +95,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void start_leading() override {
-    context_.log_time_origin = context_.loop.get_monotonic_time() - (log_.log_time.value * 1ms);
+    context_.log_time_origin = context_.clock.get_monotonic_time() - (log_.log_time.value * 1ms);
     append_handler_.start_leading();
   }
 
@@ -133,14 +138,14 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void handle_tick() override {
+    const LogTime now = context_.get_log_time();
     append_handler_.handle_tick();
     delete_handler_.handle_tick();
     if (is_expiry_proposed_) return;
     TopicConfig config = context_.config;
     // An operator may have raised the limits, and a deletion cannot be undone.
     if (!context_.host.has_current_settings()) config.retention_ms = config.retention_bytes = -1;
-    const std::optional<ExpireCommand> command =
-        plan_expiry(context_.state, config, context_.get_log_time());
+    const std::optional<ExpireCommand> command = plan_expiry(context_.state, config, now);
     if (!command || !context_.host.can_propose()) return;
     is_expiry_proposed_ = true;
     context_.host.propose_command(
@@ -212,8 +217,10 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
 std::unique_ptr<Partition> create_partition(GroupId group, std::string directory,
                                             vsr::StateMachineHost& host,
-                                            storage::SegmentCache& cache) {
-  return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache);
+                                            storage::SegmentCache& cache,
+                                            Duration max_tick_interval) {
+  return std::make_unique<SegmentPartition>(group, std::move(directory), host, cache,
+                                            max_tick_interval);
 }
 
 Buffer get_entry_batches(const format::Entry& entry) {

@@ -15,6 +15,8 @@ struct PartitionStatistics {
   // Current values.
   std::uint64_t producer_count = 0;
   std::uint64_t segment_count = 0;
+  // New idempotent producers are refused.
+  bool is_producer_table_full = false;
 };
 
 // The state machine of one replica of a data partition. requests.h defines its operations. The
@@ -37,9 +39,12 @@ class Partition : public vsr::StateMachine {
 };
 
 // Does no I/O. directory holds only segments, and must exist durably before a record is stored.
+// A longer interval between two ticks than max_tick_interval is a pause or a jump of the clock, and
+// does not age records or producers.
 std::unique_ptr<Partition> create_partition(GroupId group, std::string directory,
                                             vsr::StateMachineHost& host,
-                                            storage::SegmentCache& cache);
+                                            storage::SegmentCache& cache,
+                                            Duration max_tick_interval = 6s);
 
 // Returns the batches that entry appends, if any.
 Buffer get_entry_batches(const format::Entry& entry);

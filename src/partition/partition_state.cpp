@@ -152,7 +152,9 @@ Result<> PartitionState::apply_command(const ExpireCommand& command) {
   TRY(log.advance_start(command.start_offset));
   log.log_time = command.log_time;
   log.last_expiry_time = command.log_time;
-  producers.expire_producers(command.min_producer_time);
+  producers.expire_producers(command, [this](std::int64_t producer_id) {
+    log.expired_producers.add_producer(producer_id);
+  });
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "partition/expired_producers.h"
 #include "partition/producer_table.h"
 #include "storage/segment/segment_file.h"
 
@@ -68,6 +69,8 @@ struct LogState {
   std::optional<DeleteRecordsCommand> partial_deletion;
   // The deletions that can still be undone, by increasing offset.
   std::vector<HideRecordsCommand> delayed_deletions;
+  // Empty below its kFirstVersion.
+  ExpiredProducers expired_producers;
 
   // The first offset that clients may read.
   Offset get_low_watermark() const {
@@ -99,6 +102,7 @@ struct LogState {
     field("spans", self.spans);
     field("partial_deletion", self.partial_deletion, {.min = DeleteRecordsCommand::kFirstVersion});
     field("delayed_deletions", self.delayed_deletions, {.min = HideRecordsCommand::kFirstVersion});
+    field("expired_producers", self.expired_producers, {.min = ExpiredProducers::kFirstVersion});
   }
 };
 

@@ -3,6 +3,12 @@
 #include "base/probe.h"
 
 namespace vrlog::partition {
+namespace {
+
+// How long the primary remembers that it has refused an unknown producer.
+constexpr std::int64_t kRefusalLifetimeMs = 10 * kSequenceGapTimeoutMs;
+
+}  // namespace
 
 ProducerTable::Position ProducerTable::Slot::get_expected_position() const {
   if (proposed_count > 0) return proposed_end;
@@ -11,9 +17,7 @@ ProducerTable::Position ProducerTable::Slot::get_expected_position() const {
 }
 
 bool ProducerTable::Slot::is_next_position(Position position) const {
-  // An unknown producer has expired, or its first batch was lost or overtaken. A client retries its
-  // oldest batch first, so a refused batch that returns has no predecessor in flight.
-  if (!is_known()) return position.sequence == 0 || position == refused;
+  if (!is_known()) return position.sequence == 0;
   const Position expected = get_expected_position();
   return position == expected || (position.epoch > expected.epoch && position.sequence == 0);
 }
@@ -24,10 +28,44 @@ bool ProducerTable::Slot::is_later_position(Position position) const {
          advance_sequence(position.sequence, -expected.sequence) <= INT32_MAX / 2;
 }
 
+void ProducerTable::Slot::record_proposal(BatchView batch) {
+  ++proposed_count;
+  proposed_end = {batch.get_producer_epoch(),
+                  advance_sequence(batch.get_base_sequence(), batch.get_record_count())};
+  refused.reset();
+  gap_time.reset();
+}
+
+ProducerTable::Slot* ProducerTable::find_slot(std::int64_t producer_id) {
+  if (const auto found = slots_.find(producer_id); found != slots_.end()) return &found->second;
+  const std::optional<ProducerState> state = idle_.take_producer(producer_id);
+  if (!state) return nullptr;
+  Slot& slot = add_slot(producer_id);
+  slot.state = state->convert_to<ActiveProducerState>();
+  return &slot;
+}
+
+ProducerTable::Slot& ProducerTable::add_slot(std::int64_t producer_id) {
+  if (activation_count_ == kActivationLimit) deactivate_producers();
+  ++activation_count_;
+  return slots_[producer_id];
+}
+
+void ProducerTable::deactivate_producers() {
+  activation_count_ = 0;
+  absl::erase_if(slots_, [this](const auto& entry) {
+    const Slot& slot = entry.second;
+    if (slot.proposed_count > 0 || slot.refused || slot.gap_time) return false;
+    if (slot.is_known()) idle_.add_producer(slot.state.convert_to<ProducerState>());
+    return true;
+  });
+}
+
 void ProducerTable::apply_batch(BatchView batch, LogTime log_time) {
-  Slot& slot = slots_[batch.get_producer_id()];
+  Slot* found = find_slot(batch.get_producer_id());
+  Slot& slot = found != nullptr ? *found : add_slot(batch.get_producer_id());
   if (slot.proposed_count > 0) --slot.proposed_count;
-  ProducerState& state = slot.state;
+  ActiveProducerState& state = slot.state;
   if (state.epoch != batch.get_producer_epoch()) state.window.clear();
   if (state.window.size() < kProducerWindowSize) {
     state.window.emplace_back();
@@ -43,59 +81,74 @@ void ProducerTable::apply_batch(BatchView batch, LogTime log_time) {
   state.last_time = log_time;
 }
 
-void ProducerTable::expire_producers(LogTime min_time) {
+void ProducerTable::expire_producers(const ExpireCommand& command,
+                                     absl::FunctionRef<void(std::int64_t)> on_expired) {
   for (auto& [producer_id, slot] : slots_) {
-    if (slot.state.last_time < min_time) slot.state.window.clear();
+    if (slot.state.window.empty() || slot.state.last_time >= command.min_producer_time) continue;
+    slot.state.window.clear();
+    on_expired(producer_id);
   }
-  erase_unknown_producers();
+  idle_.expire_producers(command.min_producer_time, on_expired);
+  erase_unknown_producers(std::max(command.log_time, LogTime{}) - kRefusalLifetimeMs);
 }
 
 std::vector<ProducerState> ProducerTable::save_producers() const {
-  std::vector<std::pair<std::int64_t, const ProducerState*>> sorted;
+  std::vector<std::pair<std::int64_t, const ActiveProducerState*>> sorted;
   for (const auto& [producer_id, slot] : slots_) {
     if (!slot.state.window.empty()) sorted.emplace_back(producer_id, &slot.state);
   }
   std::ranges::sort(sorted);
   std::vector<ProducerState> producers;
-  producers.reserve(sorted.size());
-  for (const auto& [producer_id, state] : sorted) producers.push_back(*state);
+  producers.reserve(get_size());
+  auto idle = idle_.get_states().begin();
+  const auto idle_end = idle_.get_states().end();
+  for (const auto& [producer_id, state] : sorted) {
+    for (; idle != idle_end && idle->first < producer_id; ++idle) producers.push_back(idle->second);
+    producers.push_back(state->convert_to<ProducerState>());
+  }
+  for (; idle != idle_end; ++idle) producers.push_back(idle->second);
   return producers;
 }
 
 void ProducerTable::load_producers(std::vector<ProducerState> producers) {
-  slots_.clear();
-  slots_.reserve(producers.size());
-  for (ProducerState& state : producers) std::swap(slots_[state.producer_id].state, state);
+  *this = {};
+  for (ProducerState& state : producers) idle_.add_producer(std::move(state));
 }
 
 ProducerTable::Verdict ProducerTable::admit_batch(BatchView batch, bool can_append) {
-  if (slots_.size() >= kMaxProducerCount && !slots_.contains(batch.get_producer_id())) {
-    return Verdict::kRefuse;
-  }
-  Slot& slot = slots_[batch.get_producer_id()];
+  Slot* found = find_slot(batch.get_producer_id());
+  if (found == nullptr && is_full()) return Verdict::kTableFull;
+  Slot& slot = found != nullptr ? *found : add_slot(batch.get_producer_id());
   const Position position = get_position(batch);
   const bool is_next = slot.is_next_position(position);
   if (is_next && can_append) {
-    ++slot.proposed_count;
-    slot.proposed_end = {position.epoch,
-                         advance_sequence(position.sequence, batch.get_record_count())};
-    slot.refused.reset();
-    slot.gap_time.reset();
+    slot.record_proposal(batch);
     return Verdict::kAppend;
   }
   if (is_next || !slot.is_known()) {
     hit_probe<"partition.idempotent_batch_refused">();
     slot.refused = std::min(slot.refused.value_or(position), position);
-    return Verdict::kRefuse;
+    return can_append ? Verdict::kUnknownProducer : Verdict::kRefuse;
   }
   return find_original(batch) != nullptr ? Verdict::kDuplicate : Verdict::kDefer;
 }
 
-const ProducerBatch* ProducerTable::find_original(BatchView batch) const {
-  const auto slot = slots_.find(batch.get_producer_id());
-  if (slot == slots_.end() || slot->second.state.epoch != batch.get_producer_epoch())
-    return nullptr;
-  for (const ProducerBatch& original : slot->second.state.window) {
+ProducerTable::Verdict ProducerTable::resume_producer(BatchView batch, LogTime log_time,
+                                                      std::int64_t timeout_ms) {
+  Slot& slot = slots_.at(batch.get_producer_id());
+  if (!slot.gap_time) slot.gap_time = log_time;
+  // A client retries its oldest batch first.
+  if (get_position(batch) != slot.refused || log_time - *slot.gap_time < timeout_ms) {
+    return Verdict::kRefuse;
+  }
+  slot.record_proposal(batch);
+  return Verdict::kAppend;
+}
+
+const ProducerBatch* ProducerTable::find_original(BatchView batch) {
+  const Slot* slot = find_slot(batch.get_producer_id());
+  if (slot == nullptr || slot->state.epoch != batch.get_producer_epoch()) return nullptr;
+  for (const ProducerBatch& original : slot->state.window) {
     if (original.base_sequence == batch.get_base_sequence() &&
         original.record_count == batch.get_record_count()) {
       return &original;
@@ -105,9 +158,9 @@ const ProducerBatch* ProducerTable::find_original(BatchView batch) const {
 }
 
 Status ProducerTable::classify_error(BatchView batch, LogTime log_time) {
-  const auto found = slots_.find(batch.get_producer_id());
-  if (found == slots_.end() || found->second.state.window.empty()) return Status::kRetry;
-  Slot& slot = found->second;
+  Slot* found = find_slot(batch.get_producer_id());
+  if (found == nullptr || found->state.window.empty()) return Status::kRetry;
+  Slot& slot = *found;
   if (batch.get_producer_epoch() < slot.state.epoch) return Status::kInvalidProducerEpoch;
   // The gap is not the client's fault if a predecessor was refused, or has arrived since.
   const bool may_close_gap =
@@ -125,11 +178,13 @@ void ProducerTable::discard_proposals() {
     slot.refused.reset();
     slot.gap_time.reset();
   }
-  erase_unknown_producers();
+  erase_unknown_producers({});
 }
 
-void ProducerTable::erase_unknown_producers() {
-  absl::erase_if(slots_, [](const auto& entry) { return !entry.second.is_known(); });
+void ProducerTable::erase_unknown_producers(LogTime min_gap_time) {
+  absl::erase_if(slots_, [&](const auto& entry) {
+    return !entry.second.is_known() && entry.second.gap_time < min_gap_time;
+  });
   if (slots_.size() < slots_.capacity() / 4) slots_.rehash(0);
 }
 

@@ -4,8 +4,7 @@ namespace vrlog::partition {
 namespace {
 
 constexpr std::int64_t kMillisecondsPerMinute = 60'000;
-constexpr std::int64_t kProducerLifetimeMs = kMillisecondsPerDay;
-// Applies when the producer table is nearly full. It is three times the longest default delivery
+// Applies when the producer table is half full. It is three times the longest default delivery
 // timeout of the stock clients.
 constexpr std::int64_t kShortProducerLifetimeMs = 15 * kMillisecondsPerMinute;
 
@@ -45,14 +44,14 @@ std::int64_t get_max_segment_age_ms(const TopicConfig& config) {
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
                                          LogTime now) {
   if (state.log.spans.empty() && state.producers.get_size() == 0) return std::nullopt;
-  const bool is_nearly_full = state.producers.get_size() >= kMaxProducerCount * 3 / 4;
+  const bool is_half_full = state.producers.is_half_full();
   const ExpireCommand command{
       .log_time = now,
       .start_offset = find_retention_start(state.log, config, now),
-      .min_producer_time = now - (is_nearly_full ? kShortProducerLifetimeMs : kProducerLifetimeMs)};
+      .min_producer_time = now - (is_half_full ? kShortProducerLifetimeMs : kProducerLifetimeMs)};
   // The periodic command also commits the log time of an idle partition. The next primary loses
   // only the time since the last one.
-  std::int64_t interval_ms = (is_nearly_full ? 1 : 10) * kMillisecondsPerMinute;
+  std::int64_t interval_ms = (is_half_full ? 1 : 10) * kMillisecondsPerMinute;
   if (!state.log.spans.empty()) interval_ms = get_time_granularity_ms(config, interval_ms);
   if (command.start_offset > state.log.start_offset ||
       now - state.log.last_expiry_time >= interval_ms) {

@@ -9,6 +9,9 @@
 // The primary's policy for sealing segments and for expiring records and producers.
 namespace vrlog::partition {
 
+// How long an idle producer is remembered, unless the producer table is half full.
+inline constexpr std::int64_t kProducerLifetimeMs = kMillisecondsPerDay;
+
 // A small retention_bytes lowers it, because retention deletes whole segments.
 std::uint64_t get_max_segment_size(const TopicConfig& config);
 

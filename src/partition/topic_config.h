@@ -20,6 +20,8 @@ struct TopicConfig {
   std::int64_t deletion_delay_ms = 0;
   // The topic is deleted, and can still be restored. The partition serves no request.
   bool is_deleted = false;
+  // A deleted topic may have had this name. Its producers then continue their sequences here.
+  bool may_have_predecessor = false;
 
   bool operator==(const TopicConfig&) const = default;
 };

@@ -1,4 +1,4 @@
-#include "partition/producer_table.h"
+#include "partition/partition_state.h"
 #include "test_replica.h"
 
 namespace vrlog::partition {
@@ -108,8 +108,54 @@ TEST_F(Append, SecondBatchDoesNotOvertakeLostFirstBatch) {
   }
 }
 
-TEST_F(Append, UnknownProducerContinuesOnRetryAndWrapsItsSequence) {
+TEST_F(Append, RetriedSecondBatchDoesNotOvertakeFirstBatch) {
+  primary.set_format(4);
+  primary.append_batch(make_sequenced_batch(0, 1, 0, 6));
+  primary.run_tick(25h);
+  ASSERT_EQ(primary.partition->get_statistics().producer_count, 0);
+  for (int attempt = 0; attempt < 29; ++attempt) {
+    EXPECT_EQ(primary.append_batch(make_sequenced_batch(1)).status, Status::kRetry);
+    primary.run_tick(1s);
+  }
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0)).base_offset, Offset{1});
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(1)).base_offset, Offset{2});
+}
+
+void expect_quick_resumption(TestReplica& replica, std::int32_t sequence) {
+  for (const int distance : {1, 1, 0}) {
+    EXPECT_EQ(replica.append_batch(make_sequenced_batch(sequence + distance)).status,
+              Status::kRetry);
+  }
+  replica.run_tick(300ms);
+  EXPECT_EQ(replica.append_batch(make_sequenced_batch(sequence + 1)).status, Status::kRetry);
+  EXPECT_EQ(replica.append_batch(make_sequenced_batch(sequence)).status, Status::kOk);
+  EXPECT_EQ(replica.append_batch(make_sequenced_batch(sequence + 1)).status, Status::kOk);
+}
+
+TEST_F(Append, ExpiredProducerResumesInOrderAtEachFormat) {
+  primary.append_batch(make_sequenced_batch(0));
+  for (std::int32_t sequence = 1; const std::uint16_t version : {3, 4, 3}) {
+    primary.set_format(version);
+    EXPECT_TRUE(check_snapshot(primary.partition->save_snapshot(FormatVersion{version}),
+                               FormatVersion{version}));
+    primary.run_tick(25h);
+    ASSERT_TRUE(primary.write_checkpoint());
+    primary.restart_replica();
+    primary.start_view();
+    expect_quick_resumption(primary, std::exchange(sequence, sequence + 2));
+  }
+}
+
+TEST_F(Append, ProducerOfDeletedTopicResumesInOrder) {
+  primary.set_config({.may_have_predecessor = true});
+  expect_quick_resumption(primary, 100);
+}
+
+TEST_F(Append, UnknownProducerContinuesAfterGapTimeoutAndWrapsItsSequence) {
+  world.run_for(590s);
   EXPECT_EQ(primary.append_batch(make_sequenced_batch(INT32_MAX, 2)).status, Status::kRetry);
+  // This tick commits an ExpireCommand.
+  primary.run_tick(30s);
   EXPECT_EQ(primary.append_batch(make_sequenced_batch(INT32_MAX, 2)).base_offset, Offset{0});
   EXPECT_EQ(primary.append_batch(make_sequenced_batch(1)).base_offset, Offset{2});
 }
@@ -170,18 +216,40 @@ TEST_F(Append, IdleProducersExpire) {
   EXPECT_EQ(primary.save_snapshot(), backup.save_snapshot());
 }
 
-TEST_F(Append, FullProducerTableRefusesNewProducersUntilSomeExpire) {
+TEST_F(Append, ServesAndDeduplicatesManyShortLivedProducers) {
+  constexpr std::int64_t kProducerCount = 120'000;
   TestReplica replica(world, "large", {});
   replica.set_config({});
   replica.start_view();
-  for (std::size_t id = 0; id < kMaxProducerCount; ++id) {
-    replica.submit_batch(make_sequenced_batch(0, 1, 0, id), false);
+  for (std::int64_t id = 0; id < kProducerCount; ++id) {
+    replica.submit_batch(make_sequenced_batch(0, 1, 0, id), id % 1000 == 999);
+    replica.commit_proposals();
   }
-  const Buffer extra_batch = make_sequenced_batch(0, 1, 0, kMaxProducerCount);
-  EXPECT_EQ(replica.append_batch(extra_batch).status, Status::kRetry);
-  EXPECT_EQ(replica.append_batch(make_sequenced_batch(0, 1, 0, 0)).base_offset, Offset{0});
-  replica.run_tick(16min);
-  EXPECT_EQ(replica.append_batch(extra_batch).status, Status::kOk);
+  replica.run_tick(23h);
+  for (std::int64_t id = 0; id < kProducerCount; id += 997) {
+    EXPECT_EQ(replica.append_batch(make_sequenced_batch(0, 1, 0, id)).base_offset, Offset{id});
+  }
+  EXPECT_EQ(replica.append_batch(make_sequenced_batch(1)).base_offset, Offset{kProducerCount});
+  TestReplica other(world, "other", {});
+  other.copy_entries_from(replica);
+  EXPECT_TRUE(other.save_snapshot() == replica.save_snapshot());
+}
+
+TEST_F(Append, FullProducerTableRefusesNewProducersUntilSomeExpire) {
+  for (int sequence = 0; sequence < 5; ++sequence)
+    primary.append_batch(make_sequenced_batch(sequence, 1, 0, 0));
+  Snapshot snapshot =
+      parse_snapshot(primary.save_snapshot(), format::kSupportedVersions.max).value();
+  snapshot.producers.resize(kMaxProducerBatchCount / kProducerWindowSize, snapshot.producers[0]);
+  for (std::int64_t id = 0; ProducerState & state : snapshot.producers) state.producer_id = id++;
+  ASSERT_TRUE(primary.partition->load_snapshot(format::encode_value(snapshot, format::kFormat1),
+                                               format::kFormat1));
+  const Buffer extra_batch = make_sequenced_batch(0, 1, 0, kMaxProducerBatchCount);
+  EXPECT_EQ(primary.append_batch(extra_batch).status, Status::kRetry);
+  EXPECT_TRUE(primary.partition->get_statistics().is_producer_table_full);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0, 1, 0, 0)).base_offset, Offset{0});
+  primary.run_tick(16min);
+  EXPECT_EQ(primary.append_batch(extra_batch).status, Status::kOk);
 }
 
 TEST_F(Append, RejectsMalformedRequestsAndEntries) {

@@ -49,7 +49,38 @@ TEST_F(Retention, IgnoresRecordTimestampsAndWallClock) {
   primary.run_tick(1h);
   EXPECT_EQ(get_start(), Offset{0});
   primary.machine.shift_wall_clock(-2 * 365 * 24h);
+  primary.run_tick(100ms);
   primary.run_tick(30 * 24h);
+  EXPECT_EQ(get_start(), Offset{2});
+}
+
+TEST_F(Retention, IgnoresJumpOfMonotonicClock) {
+  primary.set_config({.retention_ms = 2000});
+  primary.append_batches(1);
+  for (const Duration jump : {Duration(3s), Duration(31 * 24h)}) {
+    primary.machine.shift_wall_clock(-jump);
+    primary.run_tick(jump);
+    EXPECT_EQ(get_start(), Offset{0});
+  }
+  primary.run_tick(3s);
+  EXPECT_EQ(get_start(), Offset{1});
+}
+
+TEST_F(Retention, PauseOrJumpOfBothClocksExpiresNoRecordOrProducer) {
+  primary.max_tick_interval = 6s;
+  primary.restart_replica();
+  primary.set_config({.retention_ms = 60'000});
+  primary.start_view();
+  const Buffer batch = make_batch(1, {.producer_id = 7, .producer_epoch = 0, .base_sequence = 0});
+  primary.append_batch(batch);
+  for (int jump = 0; jump < 20; ++jump) primary.run_tick(31 * 24h);
+  // An append can read the clock before the next tick does.
+  world.run_for(31 * 24h);
+  primary.append_batches(1);
+  for (int tick = 0; tick < 29; ++tick) primary.run_tick(2s);
+  EXPECT_EQ(get_start(), Offset{0});
+  EXPECT_EQ(primary.append_batch(batch).base_offset, Offset{0});
+  primary.run_tick(3s);
   EXPECT_EQ(get_start(), Offset{2});
 }
 

@@ -34,7 +34,7 @@ void TestReplica::reopen_partition() {
   cache = std::make_unique<storage::SegmentCache>(
       machine.start_process().get_loop(), options,
       [this](std::size_t size) { reported_write_size += size; });
-  partition = create_partition(kGroup, kDirectory, host, *cache);
+  partition = create_partition(kGroup, kDirectory, host, *cache, max_tick_interval);
   partition->set_config(config);
   ASSERT_TRUE(partition->open_segments());
   ASSERT_TRUE(checkpoint.empty() ||

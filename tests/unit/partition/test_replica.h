@@ -123,6 +123,8 @@ class TestReplica {
   environment::FileSystem& file_system;
   storage::SegmentOptions options;
   TopicConfig config{.segment_bytes = 4096};
+  // By default one tick can stand for any number of days.
+  Duration max_tick_interval = Duration::max();
   std::vector<format::Entry> entries;
   std::size_t checkpoint_entry_count = 0;
   std::size_t reported_write_size = 0;
