@@ -75,6 +75,9 @@ void Shard::handle_tick() {
   storage_->tick_timer->start_timer(options_.tick_interval);
   ReplicaSet::HeartbeatsByNode heartbeats = storage_->replicas.handle_tick(now);
   storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
+  if (storage_->replicas.is_isolated()) {
+    post_to_all_loops([](Shard& shard) { shard.router_.record_isolation(); });
+  }
 }
 
 void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
@@ -297,8 +300,8 @@ void Shard::handle_message(const net::FrameSource& source, ForwardedRequests mes
   exchange_.handle_forwarded_requests(source.connection, std::move(message));
 }
 
-void Shard::handle_message(const net::FrameSource& /*source*/, ForwardedReplies message) {
-  router_.handle_replies(message.replies);
+void Shard::handle_message(const net::FrameSource& source, ForwardedReplies message) {
+  exchange_.handle_forwarded_replies(source.peer.node_id, std::move(message));
 }
 
 void Shard::handle_message(const net::FrameSource& source, const ReplicaCall& message) {

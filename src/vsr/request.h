@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/function.h"
+#include "base/time.h"
 #include "format/schema.h"
 
 // A request to a group's state machine, and its reply. The node routes them between shards and
@@ -56,6 +57,13 @@ struct Reply {
 
 using ReplyCallback = Function<void(Reply)>;
 
+// When a client's request reached this node.
+struct Arrival {
+  // That of the client's connection.
+  MonotonicTime accept_time;
+  MonotonicTime receive_time;
+};
+
 // Delivers requests to the primary of a group, on whichever shard or node it is.
 class RequestRouter {
  public:
@@ -66,6 +74,13 @@ class RequestRouter {
   // that no primary was reachable in time. When an ordered request fails, every later ordered
   // request that is pending for the group fails too, in order and in the same event-loop iteration.
   virtual void submit_request(GroupId group, Request request, ReplyCallback on_reply) = 0;
+  // The same for an ordered request whose order the state machine cannot check. If it is delayed
+  // until its client may have sent later ones to another node, it gets kNotExecuted, as do the
+  // pending unsequenced requests that follow it on its connection.
+  virtual void submit_unsequenced_request(GroupId group, Request request,
+                                          const Arrival& /*arrival*/, ReplyCallback on_reply) {
+    submit_request(group, std::move(request), std::move(on_reply));
+  }
 
   // The ordered requests that are pending for the group fail if they would have to be sent again.
   // Call it from on_reply after a state machine's refusal that they must not overtake.

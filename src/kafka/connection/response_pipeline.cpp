@@ -169,9 +169,15 @@ void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& bat
                       .version = version});
   pending_batch_size_ += records.size();
   context_.statistics.pending_append_size += records.size();
-  context_.router.submit_request(
-      batch.group, partition::make_append_request(std::move(records)),
-      [this, append_number](const vsr::Reply& reply) { complete_append(append_number, reply); });
+  vsr::Request request = partition::make_append_request(std::move(records));
+  const auto on_reply = [this, append_number](const vsr::Reply& reply) {
+    complete_append(append_number, reply);
+  };
+  if (batch.producer_id >= 0)
+    return context_.router.submit_request(batch.group, std::move(request), on_reply);
+  context_.router.submit_unsequenced_request(
+      batch.group, std::move(request), {connection_.get_accept_time(), context_.get_coarse_time()},
+      on_reply);
 }
 
 void ResponsePipeline::encode_response(const RequestFrame& frame, std::size_t first_append_index) {

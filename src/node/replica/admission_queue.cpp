@@ -12,6 +12,11 @@ void AdmissionQueue::set_location(PrimaryLocation location) {
 }
 
 void AdmissionQueue::add_request(RoutedRequest& routed, ReplyAddress reply_address) {
+  if (routed.has_expired && routed.token != AdmissionToken{} && routed.token == location_.token) {
+    // Another token refuses its successors too. Tokens are odd, so that none is AdmissionToken{}.
+    set_location(
+        {location_.node, location_.leader_epoch, AdmissionToken{location_.token.value + 2}});
+  }
   if (routed.token == AdmissionToken{}) {
     probes_.push_back(std::move(reply_address));
     if (is_location_final()) answer_probes();

@@ -34,8 +34,11 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
         return metadata_ && metadata_->is_topic_deleted(topic);
       });
     }
+    // A quiescent replica gets one tick in a third of this time.
+    const Duration max_tick_interval =
+        3 * vsr::kQuiescentIntervalFactor * context_.options.replica.failure_timeout;
     auto partition = partition::create_partition(group, store_.get_segment_directory(group), host,
-                                                 segment_cache_);
+                                                 segment_cache_, max_tick_interval);
     if (has_segments) TRY(partition->open_segments());
     slot.partition = partition.get();
     return partition;
@@ -59,6 +62,7 @@ void ReplicaSet::start_replica(Slot& slot) {
 
 void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
+  topic_names_.record_topics(*metadata_);
   update_willingness();
   const control::RebalanceState& rebalance = metadata_->rebalance;
   const bool has_limit = rebalance.bytes_per_second > 0;
@@ -173,13 +177,14 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
   const control::Assignment* assignment = metadata_->find_assignment(group);
   if (slot.partition == nullptr || assignment == nullptr) return;
   const control::TopicConfig& config = metadata_->find_topic(group.topic)->config;
-  slot.partition->set_config({.retention_ms = config.retention_ms,
-                              .retention_bytes = config.retention_bytes,
-                              .segment_bytes = config.segment_bytes,
-                              .segment_ms = config.segment_ms,
-                              .timestamp_type = config.uses_log_append_time
-                                                    ? partition::TimestampType::kLogAppendTime
-                                                    : partition::TimestampType::kCreateTime});
+  slot.partition->set_config(
+      {.retention_ms = config.retention_ms,
+       .retention_bytes = config.retention_bytes,
+       .segment_bytes = config.segment_bytes,
+       .segment_ms = config.segment_ms,
+       .timestamp_type = config.uses_log_append_time ? partition::TimestampType::kLogAppendTime
+                                                     : partition::TimestampType::kCreateTime,
+       .may_have_predecessor = topic_names_.has_predecessor(*metadata_->find_topic(group.topic))});
 }
 
 // Returns whether the group of the slot's replica, a sole member, cannot have entered a later

@@ -85,6 +85,8 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
       0;
   const bool ends_period = should_reconcile && should_send;
   if (monitor_.handle_tick()) for_each_replica(std::mem_fn(&HostedReplica::activate_replica));
+  isolated_tick_count_ =
+      !monitor_.list_nodes().empty() && has_peers() ? isolated_tick_count_ + 1 : 0;
   if (should_reconcile) activate_next_replicas();
   HeartbeatsByNode heartbeats;
   for (const GroupId group : select_groups(ends_period)) {
@@ -112,6 +114,14 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   if (should_reconcile) update_cache_share();
   if (tick_count_ % kTicksPerProblemReport == 0) report_problems();
   return heartbeats;
+}
+
+bool ReplicaSet::has_peers() const {
+  return std::ranges::any_of(running_, [](const auto& entry) {
+    const HostedReplica& replica = *entry.second.replica;
+    return !replica.is_suspended() && replica.get_protocol().get_role() != vsr::Role::kLearner &&
+           replica.get_protocol().get_membership().members.size() > 1;
+  });
 }
 
 // Returns the active groups that this tick visits, in rotation. Without a limit, an overloaded

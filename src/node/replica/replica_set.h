@@ -10,6 +10,7 @@
 #include "node/node_services.h"
 #include "node/replica/hosted_replica.h"
 #include "node/replica/primary_duties.h"
+#include "node/replica/topic_name_history.h"
 #include "node/routing/router.h"
 #include "node/statistics.h"
 #include "partition/partition.h"
@@ -67,7 +68,15 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   using HeartbeatsByNode = std::map<NodeId, std::vector<vsr::Heartbeat>>;
   // Once in each heartbeat interval, returns the heartbeats for every peer node (possibly none).
   HeartbeatsByNode handle_tick(MonotonicTime now);
-  void record_message(NodeId sender) { monitor_.record_message(sender); }
+  void record_message(NodeId sender) {
+    monitor_.record_message(sender);
+    isolated_tick_count_ = 0;
+  }
+  // Whether this shard has peers in its groups, and has heard none of them for failure_timeout.
+  bool is_isolated() const {
+    return isolated_tick_count_ * context_.options.tick_interval >=
+           context_.options.replica.failure_timeout;
+  }
   void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
   void set_draining(bool is_draining);
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
@@ -133,6 +142,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void reconcile_slot(GroupId group, Slot& slot, MonotonicTime now);
   void update_willingness();
   void update_cache_share();
+  bool has_peers() const;
   void update_duties(Slot& slot) const;
   void report_group(Slot& slot);
   void report_problems();
@@ -161,6 +171,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   TransferLimiter limiter_;
   ReplicaContext context_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
+  TopicNameHistory topic_names_;
+  std::int64_t isolated_tick_count_ = 0;
   vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /
                                                        context_.options.tick_interval)};
   std::map<GroupId, Slot> slots_;

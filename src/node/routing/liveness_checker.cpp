@@ -12,7 +12,7 @@ constexpr GroupId kAbsentGroup{.topic = kControlGroup.topic, .partition = 1};
 }  // namespace
 
 LivenessChecker::LivenessChecker(io::EventLoop& loop, RequestExchange& exchange)
-    : exchange_(exchange), timer_(loop.create_timer([this] { finish_round(); })) {}
+    : clock_(loop), exchange_(exchange), timer_(loop.create_timer([this] { finish_round(); })) {}
 
 void LivenessChecker::check_nodes(const std::vector<NodeId>& nodes, Task on_done) {
   next_round_.pending_nodes.insert(nodes.begin(), nodes.end());
@@ -21,7 +21,15 @@ void LivenessChecker::check_nodes(const std::vector<NodeId>& nodes, Task on_done
 }
 
 void LivenessChecker::handle_reply(std::uint64_t reply_id) {
-  if (reply_id >= kIdPrefix) finish_probe(NodeId(static_cast<std::uint32_t>(reply_id)));
+  if (reply_id < kIdPrefix) return;
+  const NodeId node(static_cast<std::uint32_t>(reply_id));
+  answer_times_[node] = clock_.get_monotonic_time();
+  finish_probe(node);
+}
+
+MonotonicTime LivenessChecker::get_answer_time(NodeId node) const {
+  const auto found = answer_times_.find(node);
+  return found == answer_times_.end() ? MonotonicTime::min() : found->second;
 }
 
 void LivenessChecker::finish_probe(NodeId node) {

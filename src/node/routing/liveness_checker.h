@@ -19,6 +19,8 @@ class LivenessChecker {
   void check_nodes(const std::vector<NodeId>& nodes, Task on_done);
 
   bool is_probing(NodeId node) const { return probed_nodes_.contains(node); }
+  // Returns MonotonicTime::min() if node has answered no probe.
+  MonotonicTime get_answer_time(NodeId node) const;
   // Ignores a reply_id that belongs to no probe.
   void handle_reply(std::uint64_t reply_id);
   void finish_probe(NodeId node);
@@ -32,7 +34,9 @@ class LivenessChecker {
   void start_round();
   void finish_round();
 
+  const io::Clock& clock_;
   RequestExchange& exchange_;
+  std::map<NodeId, MonotonicTime> answer_times_;
   std::unique_ptr<io::Timer> timer_;
   std::set<NodeId> probed_nodes_;
   Round current_round_;

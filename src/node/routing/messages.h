@@ -11,18 +11,25 @@ namespace vrlog::node {
 // accepted again, so a primary executes a prefix of the requests that are sent with one token.
 using AdmissionToken = StrongInteger<struct AdmissionTokenTag, std::uint64_t>;
 
+inline constexpr FormatVersion kFirstDeadlineVersion{4};
+
 struct RoutedRequest {
   std::uint64_t id = 0;
   GroupId group;
   // AdmissionToken{} makes this a probe, which asks only for a PrimaryLocation.
   AdmissionToken token;
   vsr::Request request;
+  // Unless it is 0, the time on the receiver's monotonic clock after which the request is refused.
+  std::int64_t deadline_ms = 0;
+  // Set by the receiver.
+  bool has_expired = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("id", self.id);
     field("group", self.group);
     field("token", self.token);
     field("request", self.request);
+    field("deadline_ms", self.deadline_ms, {.min = kFirstDeadlineVersion});
   }
 };
 
@@ -65,8 +72,13 @@ struct ForwardedReplies {
   static constexpr format::FrameType kFrameType{0x0702};
 
   std::vector<RoutedReply> replies;
+  // On the sender's monotonic clock.
+  std::optional<std::int64_t> send_time_ms;
 
-  static void visit_fields(auto& self, auto& field) { field("replies", self.replies); }
+  static void visit_fields(auto& self, auto& field) {
+    field("replies", self.replies);
+    field("send_time_ms", self.send_time_ms, {.min = kFirstDeadlineVersion});
+  }
 };
 
 }  // namespace vrlog::node

@@ -52,10 +52,33 @@ void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
   outbox->add_message(std::move(request));
 }
 
+std::int64_t RequestExchange::get_deadline_ms(NodeId node, Duration timeout) const {
+  if (node == node_id_ || peers_.format_level < kFirstDeadlineVersion) return 0;
+  const auto offset = clock_offsets_ms_.find(node);
+  return offset == clock_offsets_ms_.end() ? 0 : get_time_ms() + offset->second + (timeout / 1ms);
+}
+
+void RequestExchange::handle_forwarded_replies(NodeId sender, ForwardedReplies forwarded) {
+  if (forwarded.send_time_ms) {
+    clock_offsets_ms_[sender] = *forwarded.send_time_ms - get_time_ms();
+  } else {
+    clock_offsets_ms_.erase(sender);
+  }
+  handler_.handle_replies(forwarded.replies);
+}
+
+void RequestExchange::send_replies(net::ConnectionId connection, Replies replies) const {
+  ForwardedReplies forwarded{std::move(replies)};
+  if (peers_.format_level >= kFirstDeadlineVersion) forwarded.send_time_ms = get_time_ms();
+  peers_.send_reply(connection, forwarded);
+}
+
 void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
                                                 ForwardedRequests forwarded) {
   std::vector<Requests> requests_by_shard(exchanges_.size());
+  const std::int64_t now_ms = get_time_ms();
   for (RoutedRequest& request : forwarded.requests) {
+    request.has_expired = request.deadline_ms != 0 && request.deadline_ms < now_ms;
     const std::size_t index = get_shard_index(request.group, host_count_);
     requests_by_shard[index].push_back(std::move(request));
   }
@@ -71,7 +94,7 @@ void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
 OutboxPointer<RoutedReply> RequestExchange::make_connection_outbox(RequestExchange& receiver,
                                                                    net::ConnectionId connection) {
   const auto send = [&receiver, connection](Replies& replies) {
-    receiver.peers_.send_reply(connection, ForwardedReplies{std::move(replies)});
+    receiver.send_replies(connection, std::move(replies));
   };
   return new Outbox<RoutedReply>(
       loop_, [this, &receiver, send](Replies& replies) { pass_messages(receiver, replies, send); });

@@ -30,13 +30,18 @@ class RequestExchange {
   void connect_shards(const std::vector<RequestExchange*>& exchanges, std::size_t host_count);
 
   void send_request(NodeId node, RoutedRequest&& request);
+  // Returns RoutedRequest::deadline_ms for a request that must reach node within timeout.
+  std::int64_t get_deadline_ms(NodeId node, Duration timeout) const;
 
   // From now on, requests to this node go through the network, to the successor process.
   void forward_local_requests() { node_id_ = {}; }
 
   void handle_forwarded_requests(net::ConnectionId connection, ForwardedRequests forwarded);
+  void handle_forwarded_replies(NodeId sender, ForwardedReplies forwarded);
 
  private:
+  std::int64_t get_time_ms() const { return loop_.get_monotonic_time().time_since_epoch() / 1ms; }
+  void send_replies(net::ConnectionId connection, std::vector<RoutedReply> replies) const;
   void execute_requests(std::vector<RoutedRequest>& requests,
                         const OutboxPointer<RoutedReply>& reply_outbox);
   // Returns an outbox on this shard for replies that receiver sends on its connection.
@@ -56,6 +61,8 @@ class RequestExchange {
   std::vector<OutboxPointer<RoutedRequest>> shard_requests_;
   std::vector<OutboxPointer<RoutedReply>> shard_replies_;
   std::map<NodeId, OutboxPointer<RoutedRequest>> node_requests_;
+  // By how much each node's monotonic clock was ahead when its last reply arrived.
+  std::map<NodeId, std::int64_t> clock_offsets_ms_;
 };
 
 }  // namespace vrlog::node

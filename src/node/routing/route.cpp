@@ -17,17 +17,20 @@ constexpr std::uint32_t kImmediateProbeCount = 4;
 
 }  // namespace
 
-Route::Route(GroupId group, std::uint64_t id_prefix, RouteContext& context)
+Route::Route(GroupId group, std::uint64_t id_prefix, RouteContext& context,
+             InterruptionMonitor& interruptions)
     : group_(group),
       id_prefix_(id_prefix),
       context_(context),
+      interruptions_(interruptions),
       timer_(context.loop.create_timer([this] { check_deadlines(); })) {}
 
 std::uint64_t Route::make_id(IdKind kind, std::uint32_t sequence) const {
   return id_prefix_ | (static_cast<std::uint64_t>(kind) << 32U) | sequence;
 }
 
-void Route::submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply) {
+void Route::submit_request(vsr::Request&& request, const std::optional<vsr::Arrival>& arrival,
+                           vsr::ReplyCallback&& on_reply) {
   resume_checks();
   const bool is_ordered = request.is_ordered;
   const std::uint32_t sequence =
@@ -35,7 +38,10 @@ void Route::submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply
   PendingRequest& pending = is_ordered ? ordered_.emplace_back() : unordered_[sequence];
   pending.request = std::move(request);
   pending.on_reply = std::move(on_reply);
-  if (has_primary() && !has_waiting_requests_ && ordered_token_ == primary_.token) {
+  pending.arrival = arrival;
+  pending.arrival_epoch = primary_.leader_epoch;
+  if (has_primary() && !has_waiting_requests_ && ordered_token_ == primary_.token &&
+      !is_stale(pending)) {
     send_request(pending, is_ordered ? IdKind::kOrdered : IdKind::kUnordered, sequence);
   } else if (!std::exchange(has_waiting_requests_, true)) {
     send_waiting_requests();
@@ -58,10 +64,15 @@ void Route::send_request(PendingRequest& pending, IdKind kind, std::uint32_t seq
     pending.deadline = MonotonicTime::max();
   }
   if (primary_.node != context_.options.node_id) ++context_.statistics.forwarded_request_count;
+  const std::int64_t deadline_ms =
+      pending.arrival ? context_.exchange.get_deadline_ms(primary_.node,
+                                                          context_.options.replica.failure_timeout)
+                      : 0;
   context_.exchange.send_request(primary_.node, {.id = make_id(kind, sequence),
                                                  .group = group_,
                                                  .token = primary_.token,
-                                                 .request = pending.request});
+                                                 .request = pending.request,
+                                                 .deadline_ms = deadline_ms});
 }
 
 void Route::send_waiting_requests() {
@@ -76,6 +87,10 @@ void Route::send_waiting_requests() {
   if (ordered_in_flight_count_ > 0) return;
   if (!ordered_.empty() && ordered_.front().is_resubmission_cancelled) {
     return fail_ordered_requests();
+  }
+  if (std::ranges::any_of(ordered_, std::bind_front(&Route::is_stale, this))) {
+    // No callback may run inside submit_request.
+    return schedule_check({});
   }
   ordered_token_ = primary_.token;
   has_waiting_requests_ = false;
@@ -114,10 +129,7 @@ void Route::handle_ordered_reply(std::uint32_t sequence, vsr::Reply& reply) {
   } else {
     pending.node = {};
     vsr::ReplyCallback on_reply = std::exchange(pending.on_reply, nullptr);
-    while (!ordered_.empty() && !ordered_.front().on_reply) {
-      ordered_.pop_front();
-      ++first_ordered_sequence_;
-    }
+    remove_answered_requests();
     on_reply(std::move(reply));
   }
   if (ordered_in_flight_count_ == 0 || !has_primary()) send_waiting_requests();
@@ -140,6 +152,58 @@ void Route::requeue_request(PendingRequest& pending) {
   pending.node = {};
   if (!pending.request.is_ordered) pending.deadline.reset();
   has_waiting_requests_ = true;
+}
+
+bool Route::is_stale(const PendingRequest& pending) {
+  if (!pending.arrival || !pending.on_reply) return false;
+  const vsr::Arrival& arrival = *pending.arrival;
+  const bool is_local = primary_.node == context_.options.node_id;
+  // A local primary stores nothing in an epoch that has ended, so only a new one needs a check.
+  if (is_local &&
+      arrival.receive_time > epoch_change_time_ + InterruptionMonitor::kMaxBacklogDuration)
+    return false;
+  if (interruptions_.was_interrupted(arrival, is_local ? epoch_change_time_ : MonotonicTime::max()))
+    return true;
+  const MonotonicTime cutoff = context_.loop.get_monotonic_time() - interruptions_.get_max_delay();
+  if (arrival.receive_time >= cutoff) return false;
+  const bool has_missed_primary =
+      pending.arrival_epoch != LeaderEpoch{} && primary_.leader_epoch > pending.arrival_epoch + 1;
+  if (is_local || has_missed_primary) return has_missed_primary;
+  return known_epoch_time_ < cutoff ||
+         interruptions_.was_silent_since(primary_.node, arrival.receive_time);
+}
+
+void Route::fail_stale_requests() {
+  if (!has_waiting_requests_ || !has_primary() || ordered_in_flight_count_ > 0) return;
+  std::set<MonotonicTime> accept_times;
+  std::vector<vsr::ReplyCallback> callbacks;
+  for (PendingRequest& pending : ordered_) {
+    if (!pending.arrival || !pending.on_reply) continue;
+    // The later requests of a connection must not overtake the retry of a stale one.
+    if (is_stale(pending)) accept_times.insert(pending.arrival->accept_time);
+    if (accept_times.contains(pending.arrival->accept_time)) {
+      callbacks.push_back(std::exchange(pending.on_reply, nullptr));
+    }
+  }
+  remove_answered_requests();
+  for (vsr::ReplyCallback& on_reply : callbacks) {
+    hit_probe<"router.stale_request_refused">();
+    ++context_.statistics.failed_request_count;
+    on_reply({.outcome = Outcome::kNotExecuted});
+  }
+}
+
+void Route::watch_candidates() {
+  std::vector<NodeId> nodes = context_.list_candidates(group_);
+  std::erase(nodes, context_.options.node_id);
+  interruptions_.watch_nodes(nodes);
+}
+
+void Route::remove_answered_requests() {
+  while (!ordered_.empty() && !ordered_.front().on_reply) {
+    ordered_.pop_front();
+    ++first_ordered_sequence_;
+  }
 }
 
 void Route::fail_ordered_requests() {
@@ -223,6 +287,11 @@ void Route::handle_location(PrimaryLocation location) {
     candidate_index_ = 0;
     resume_checks();
     if (location.leader_epoch >= primary_.leader_epoch) primary_ = location;
+    if (location.leader_epoch > known_epoch_) {
+      if (std::exchange(known_epoch_, location.leader_epoch) != LeaderEpoch{})
+        epoch_change_time_ = now;
+      known_epoch_time_ = now;
+    }
   } else if (has_primary()) {
     return;
   } else if (++failed_probe_count_ % kImmediateProbeCount == 0) {
@@ -255,6 +324,11 @@ bool Route::has_only_long_polls() const {
 void Route::check_deadlines() {
   is_check_scheduled_ = false;
   const MonotonicTime now = context_.loop.get_monotonic_time();
+  const auto is_delayed = [](const PendingRequest& pending) {
+    return pending.arrival && pending.deadline;
+  };
+  if (std::ranges::any_of(ordered_, is_delayed)) watch_candidates();
+  fail_stale_requests();
   const auto check_expiry = [&](PendingRequest& pending) {
     if (!pending.deadline) pending.deadline = now + context_.options.request_hold_timeout;
     const bool is_remote = pending.node != NodeId{} && pending.node != context_.options.node_id;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "node/options.h"
-#include "node/routing/request_exchange.h"
+#include "node/routing/interruption_monitor.h"
 #include "node/statistics.h"
 
 namespace vrlog::node {
@@ -30,9 +30,12 @@ class Route {
   // The bits of a request ID that the route assigns. id_prefix supplies the higher ones.
   static constexpr unsigned kLocalIdBits = 36;
 
-  Route(GroupId group, std::uint64_t id_prefix, RouteContext& context);
+  Route(GroupId group, std::uint64_t id_prefix, RouteContext& context,
+        InterruptionMonitor& interruptions);
 
-  void submit_request(vsr::Request&& request, vsr::ReplyCallback&& on_reply);
+  // Only an unsequenced request has an arrival.
+  void submit_request(vsr::Request&& request, const std::optional<vsr::Arrival>& arrival,
+                      vsr::ReplyCallback&& on_reply);
   void cancel_resubmissions();
   // Answers every request. The callbacks must not submit to this route.
   void fail_requests();
@@ -61,6 +64,9 @@ class Route {
     // The requests with this flag form a prefix of ordered_.
     bool is_resubmission_cancelled = false;
     AdmissionToken token;
+    std::optional<vsr::Arrival> arrival;
+    // That of the primary that the route was using when the request arrived, or LeaderEpoch{}.
+    LeaderEpoch arrival_epoch;
   };
 
   bool has_primary() const { return primary_.token != AdmissionToken{}; }
@@ -73,6 +79,11 @@ class Route {
   void handle_unordered_reply(std::uint32_t sequence, vsr::Reply& reply);
   // Makes a request that was in flight wait for a primary again.
   void requeue_request(PendingRequest& pending);
+  // Whether later requests of the same client may have reached a primary through another node.
+  bool is_stale(const PendingRequest& pending);
+  void fail_stale_requests();
+  void watch_candidates();
+  void remove_answered_requests();
   void fail_ordered_requests();
   void fail_unordered_request(std::uint32_t sequence);
 
@@ -89,7 +100,13 @@ class Route {
   GroupId group_;
   std::uint64_t id_prefix_;
   RouteContext& context_;
+  InterruptionMonitor& interruptions_;
   PrimaryLocation primary_;
+  // The highest leader epoch that the route has seen, and when it first did.
+  LeaderEpoch known_epoch_;
+  MonotonicTime known_epoch_time_;
+  // When one known epoch last replaced another.
+  MonotonicTime epoch_change_time_ = MonotonicTime::min();
 
   std::deque<PendingRequest> ordered_;
   std::uint32_t first_ordered_sequence_ = 0;

@@ -2,13 +2,23 @@
 
 namespace vrlog::node {
 
-void Router::submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) {
+Route& Router::get_route(GroupId group) {
   Route*& route = routes_by_group_[group];
   if (route == nullptr) {
     const std::uint64_t id = next_route_id_++;
-    route = &routes_.try_emplace(id, group, id << Route::kLocalIdBits, context_).first->second;
+    route = &routes_.try_emplace(id, group, id << Route::kLocalIdBits, context_, interruptions_)
+                 .first->second;
   }
-  route->submit_request(std::move(request), std::move(on_reply));
+  return *route;
+}
+
+void Router::submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) {
+  get_route(group).submit_request(std::move(request), std::nullopt, std::move(on_reply));
+}
+
+void Router::submit_unsequenced_request(GroupId group, vsr::Request request,
+                                        const vsr::Arrival& arrival, vsr::ReplyCallback on_reply) {
+  get_route(group).submit_request(std::move(request), arrival, std::move(on_reply));
 }
 
 void Router::remove_routes(Function<bool(GroupId)> is_deleted) {

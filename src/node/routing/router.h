@@ -13,12 +13,15 @@ class Router final : public vsr::RequestRouter {
   explicit Router(RouteContext context) : context_(std::move(context)) {}
 
   void submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) override;
+  void submit_unsequenced_request(GroupId group, vsr::Request request, const vsr::Arrival& arrival,
+                                  vsr::ReplyCallback on_reply) override;
   void cancel_resubmissions(GroupId group) override {
     routes_by_group_.at(group)->cancel_resubmissions();
   }
 
   // Fails the requests to each deleted group, and frees its route.
   void remove_routes(Function<bool(GroupId)> is_deleted);
+  void record_isolation() { interruptions_.record_isolation(); }
   void forget_primary(NodeId node);
   void handle_replies(std::vector<RoutedReply>& replies);
   void handle_primary_hint(GroupId group, NodeId node);
@@ -28,8 +31,12 @@ class Router final : public vsr::RequestRouter {
   const RouterStatistics& get_statistics() const { return context_.statistics; }
 
  private:
+  Route& get_route(GroupId group);
+
   RouteContext context_;
   LivenessChecker liveness_checker_{context_.loop, context_.exchange};
+  InterruptionMonitor interruptions_{context_.loop, liveness_checker_,
+                                     context_.options.replica.failure_timeout};
   // By the high bits of a request ID. They are never reused, because a reply can outlive its route.
   std::map<std::uint64_t, Route> routes_;
   std::uint64_t next_route_id_ = 0;

@@ -26,7 +26,8 @@ class ClientFixture : public testing::Test {
 
   NodeCluster cluster;
   environment::World& world = cluster.world;
-  io::EventLoop& client_loop = world.add_machine("client").start_process().get_loop();
+  environment::Machine& client_machine = world.add_machine("client");
+  io::EventLoop& client_loop = client_machine.start_process().get_loop();
   int leader = 0;
   int backup = 0;
 };

@@ -46,8 +46,8 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
       exchange.handle_forwarded_requests(source.connection,
                                          format::decode_frame<ForwardedRequests>(frame).value());
     } else {
-      auto forwarded = format::decode_frame<ForwardedReplies>(frame).value();
-      router.handle_replies(forwarded.replies);
+      exchange.handle_forwarded_replies(source.peer.node_id,
+                                        format::decode_frame<ForwardedReplies>(frame).value());
     }
     return {};
   }
