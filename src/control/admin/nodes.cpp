@@ -20,6 +20,14 @@ Result<> check_decommission(const ClusterView& view, NodeId node, bool is_forced
                       node, topic->name, topic->replica_count, remaining_nodes.size());
   }
   for (const GroupId group : view.list_groups(node)) {
+    if (is_immovable(view, group) && !can_abandon_replica(view, group, node, is_forced)) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "cannot decommission node {}: it may hold the last records of {}, which is "
+          "sealed and has no primary to move them; salvage the partition, and then delete "
+          "its topic, or stop the node and use force",
+          node, view.format_group(group));
+    }
     if (is_forced ||
         count_racks(metadata, metadata.find_assignment(group)->target_nodes) <= rack_count)
       continue;
@@ -64,16 +72,17 @@ Result<Json> undrain_node(ClusterView& view, const Arguments& arguments) {
 
 Result<Json> decommission_node(ClusterView& view, const Arguments& arguments) {
   const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
+  const bool is_forced = TRY(arguments.get_value("force", false));
   if (node->state == NodeState::kActive) {
-    TRY(check_decommission(view, node->id, TRY(arguments.get_value("force", false))));
+    TRY(check_decommission(view, node->id, is_forced));
     view.change_node(node->id, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
     repair_assignments(view);
   }
-  finish_decommissions(view);
+  finish_decommissions(view, is_forced ? node->id : NodeId{});
   std::size_t remaining_count = 0;
   std::string problem;
   for (const GroupId group : view.list_groups(node->id)) {
-    if (view.get_metadata().find_assignment(group)->is_sealed) continue;
+    if (can_abandon_replica(view, group, node->id, is_forced)) continue;
     ++remaining_count;
     if (view.find_serving_report(group) == nullptr) {
       problem = fmt::format("; {} cannot move: {}", view.format_group(group),

@@ -89,16 +89,17 @@ std::size_t repair_assignments(ClusterView& view) {
       return;
     // A group with no primary cannot change its members, and its last copies must stay where they
     // are.
-    if (moves.size() == kMaxRepairCount || assignment.is_sealed ||
-        view.find_serving_report(group) == nullptr)
-      return;
+    if (moves.size() == kMaxRepairCount || view.find_serving_report(group) == nullptr) return;
     Layout& layout = layouts.try_emplace(std::min(group.topic, kFirstUserTopic), view, group.topic)
                          .first->second;
     std::vector<NodeId> targets =
         repair_targets(view, layout, old_targets, replica_count, evicted_nodes);
     if (targets == old_targets || !can_change_targets(view, assignment, targets)) return;
-    const auto position = std::ranges::lower_bound(layout.groups, group, {}, &Layout::Group::id);
-    layout.set_targets(position - layout.groups.begin(), targets);
+    // A layout has no sealed groups.
+    if (!assignment.is_sealed) {
+      const auto position = std::ranges::lower_bound(layout.groups, group, {}, &Layout::Group::id);
+      layout.set_targets(position - layout.groups.begin(), targets);
+    }
     moves.push_back({group, old_targets, std::move(targets)});
   });
   view.change_targets(moves);
@@ -113,13 +114,28 @@ std::optional<GroupId> find_abandoned_move(const ClusterView& view) {
   return found;
 }
 
-void finish_decommissions(ClusterView& view) {
-  const auto is_sealed = [&](GroupId group) {
-    return view.get_metadata().find_assignment(group)->is_sealed;
-  };
+bool is_immovable(const ClusterView& view, GroupId group) {
+  return view.get_metadata().find_assignment(group)->is_sealed &&
+         view.find_serving_report(group) == nullptr;
+}
+
+bool can_abandon_replica(const ClusterView& view, GroupId group, NodeId node, bool is_forced) {
+  if (!is_immovable(view, group) || !view.is_down(node)) return false;
+  const ClusterMetadata& metadata = view.get_metadata();
+  return is_forced ||
+         std::ranges::any_of(
+             metadata.find_assignment(group)->list_member_nodes(), [&](NodeId member) {
+               return view.is_up(member) && metadata.find_node(member)->state == NodeState::kActive;
+             });
+}
+
+void finish_decommissions(ClusterView& view, NodeId forced_node) {
   for (const auto& node : view.list_nodes()) {
+    const auto can_abandon = [&](GroupId group) {
+      return can_abandon_replica(view, group, node->id, node->id == forced_node);
+    };
     if (node->state != NodeState::kDecommissioning ||
-        !std::ranges::all_of(view.list_groups(node->id), is_sealed))
+        !std::ranges::all_of(view.list_groups(node->id), can_abandon))
       continue;
     // A reconfiguration that no primary has reported yet can name a replica that the node holds.
     const NodeObservation& observation = view.get_observation(node->id);

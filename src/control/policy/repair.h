@@ -18,8 +18,15 @@ std::set<std::string> list_down_racks(const ClusterView& view);
 // number.
 std::size_t repair_assignments(ClusterView& view);
 
-// Marks each decommissioning node that no assignment includes as decommissioned.
-void finish_decommissions(ClusterView& view);
+// Returns whether group is sealed and has no primary, which it may never have again.
+bool is_immovable(const ClusterView& view, GroupId group);
+
+// Returns whether node may be retired without moving its replica of group: the group is immovable,
+// the node is down, and another member survives for salvage unless is_forced.
+bool can_abandon_replica(const ClusterView& view, GroupId group, NodeId node, bool is_forced);
+
+// Marks each decommissioning node that has no replica left to move as decommissioned.
+void finish_decommissions(ClusterView& view, NodeId forced_node = {});
 
 // Returns a group whose only member may be on a node that its assignment no longer names. No node
 // that is down is retired while there is one.
