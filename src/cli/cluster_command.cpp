@@ -67,6 +67,11 @@ Command make_cluster_command() {
         make_line_printer("The control group is on nodes {control_nodes}."),
         call_until_complete,
         "10m"},
+       {"cluster.recover_metadata",
+        "Give a control group that was restored from an old copy the newer metadata of the node at "
+        "--admin.",
+        {},
+        make_line_printer("The control group is at metadata version {metadata_version}.")},
        {"rack.confirm_loss",
         "Rebuild the replicas of a rack whose nodes are all permanently lost.",
         {{"rack", make_positional("RACK", "The rack.")}},

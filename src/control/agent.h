@@ -91,6 +91,10 @@ class Agent {
   virtual void handle_disconnected(const net::Disconnection& disconnection) = 0;
   virtual void handle_requester_closed(net::ConnectionId connection) = 0;
 
+  // Returns false while the node's address has changed and another process may still run as this
+  // node at the old one. No replica may start then; the Agent publishes the metadata afterwards.
+  virtual bool is_identity_checked() const = 0;
+
   // The last published metadata. Never null.
   virtual std::shared_ptr<const ClusterMetadata> get_metadata() const = 0;
   // Returns the control primary that this process is registered with now, or NodeId{}.

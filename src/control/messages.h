@@ -25,6 +25,15 @@ struct Contacts {
 struct Register {
   static constexpr format::FrameType kFrameType{0x0501};
 
+  static std::uint64_t make_session_id(BranchId branch, std::uint32_t random_value) {
+    return (std::uint64_t{branch.value} << 32U) | random_value;
+  }
+  // Returns the branch of metadata_version. Builds before format 4 send a wholly random session_id.
+  std::optional<BranchId> find_branch() const {
+    if (node.format_versions.max < FormatVersion{4}) return std::nullopt;
+    return BranchId{static_cast<std::uint32_t>(session_id >> 32U)};
+  }
+
   std::uint64_t session_id = 0;
   NodeRegistration node;
   std::vector<std::uint64_t> boot_wal_positions;
@@ -136,7 +145,7 @@ struct ReserveRequest {
   static void visit_fields(auto& self, auto& field) { field("process_id", self.process_id); }
 };
 
-// The second phase of `cluster init`.
+// With version 1, the second phase of `cluster init`. With a later one, `cluster recover-metadata`.
 struct FoundRequest {
   MetadataDelta snapshot;
 

@@ -48,6 +48,10 @@ void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta,
   };
   for (const TopicDefinition& definition : delta.topics) {
     Topic& topic = get_mutable_topic(definition.id);
+    // A renamed topic releases its old name.
+    if (const auto old = metadata.topic_ids.find(topic.name);
+        old != metadata.topic_ids.end() && old->second == definition.id)
+      metadata.topic_ids.erase(old);
     static_cast<TopicDefinition&>(topic) = definition;
     topic.config = make_topic_config(definition.settings);
     metadata.topic_ids[definition.name] = definition.id;

@@ -96,7 +96,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     }
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
-    for (Shard* shard : all_shards_.shards) shard->apply_metadata(agent_->get_metadata());
+    if (agent_->is_identity_checked()) {
+      for (Shard* shard : all_shards_.shards) shard->apply_metadata(agent_->get_metadata());
+    }
     return {};
   }
 

@@ -10,12 +10,14 @@ constexpr std::uint32_t kMaxTopicPartitionCount = 10'000;
 constexpr std::size_t kMaxClusterPartitionCount = 50'000;
 
 Json make_topic_json(const TopicDefinition& topic, std::size_t partition_count) {
+  TopicSettings settings = topic.settings;
+  settings.erase(kLineageSetting);
   return {{"name", topic.name},
           {"topic_id", topic.id},
           {"partition_count", partition_count},
           {"replica_count", topic.replica_count},
           {"format_version", topic.format_version},
-          {"config", topic.settings}};
+          {"config", settings}};
 }
 
 Result<> apply_settings(TopicDefinition& topic, const Json* changes) {
@@ -98,7 +100,7 @@ Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
   TRY(validate_topic_name(name));
   if (metadata.topic_ids.contains(name))
     return make_error(ErrorCode::kAlreadyExists, "topic {:?} already exists", name);
-  TopicDefinition topic = make_default_topic(metadata, metadata.next_topic_id, name);
+  TopicDefinition topic = make_default_topic(metadata, metadata.get_new_topic_id(), name);
   TRY(apply_arguments(view, arguments, topic));
   const std::uint32_t partition_count = TRY(arguments.get_value<std::uint32_t>("partitions", 1));
   return store_topic(view, topic, partition_count, TRY(arguments.get_value("dry_run", false)));

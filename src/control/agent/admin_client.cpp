@@ -57,6 +57,8 @@ void AdminClient::continue_call(std::uint64_t call_id) {
   } else if (is_outage && call.kind == OperationKind::kRead &&
              cache_.get_latest().version > MetadataVersion{1}) {
     answer_locally(call_id);
+  } else if (is_expired && !session_.get_retry_reason().empty()) {
+    finish_call(call_id, make_error(ErrorCode::kUnavailable, "{}", session_.get_retry_reason()));
   } else if (is_expired) {
     std::vector<NodeId> nodes;
     for (const auto& [node, address] : discovery_.make_contacts({}).control_nodes)

@@ -4,8 +4,11 @@
 
 #include "base/log.h"
 #include "control/agent/admin_client.h"
+#include "control/agent/clone_check.h"
 #include "control/agent/founding.h"
+#include "control/agent/metadata_recovery.h"
 #include "control/agent/producer_ids.h"
+#include "control/agent/version_survey.h"
 #include "control/primary/primary.h"
 
 namespace vrlog::control {
@@ -58,15 +61,19 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     if (primary_) primary_->handle_connection_closed(connection);
   }
 
+  bool is_identity_checked() const override { return !clone_check_.is_holding_replicas(); }
+
   std::shared_ptr<const ClusterMetadata> get_metadata() const override {
     return cache_.get_published();
   }
   NodeId get_control_primary() const override { return session_.get_primary(); }
   std::vector<NodeId> list_later_control_nodes() const override {
     const Contacts contacts = discovery_.make_contacts({});
+    const Assignment* known = cache_.get_latest().find_assignment(kControlGroup);
     std::vector<NodeId> nodes;
     for (const auto& [node, address] : contacts.control_nodes) {
-      if (contacts.version > cache_.get_latest().version && node != context_.get_node_id())
+      if (contacts.version > cache_.get_latest().version && node != context_.get_node_id() &&
+          (known == nullptr || known->membership.find_member(node) == nullptr))
         nodes.push_back(node);
     }
     return nodes;
@@ -102,6 +109,9 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
                   AdminCallback on_done) override {
     if (operation == "cluster.init") {
       founding_.initialize_cluster(arguments, make_posting_callback(std::move(on_done)));
+    } else if (operation == "cluster.recover_metadata") {
+      offer_metadata(context_, cache_.get_latest(), discovery_.make_contacts({}), arguments,
+                     make_posting_callback(std::move(on_done)));
     } else {
       admin_.call_operation(operation, arguments, std::nullopt,
                             make_posting_callback(std::move(on_done)));
@@ -140,13 +150,14 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void stop_primary() override {
     primary_.reset();
+    survey_.reset();
     dependencies_.reset();
   }
 
   void handle_primary_tick() override {
     if (primary_) {
       primary_->handle_tick();
-    } else if (dependencies_) {
+    } else if (dependencies_ && !survey_) {
       create_primary();
     }
   }
@@ -158,7 +169,18 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       discovery_.accept_founding_snapshot();
       return;
     }
+    // After an ordinary failover, this node knows that the log has lost nothing.
+    if (session_.is_recently_confirmed() &&
+        cache_.get_latest().version <= dependencies_->state.get_metadata().version) {
+      return activate_primary(std::nullopt);
+    }
+    survey_.emplace(context_, cache_.get_latest(),
+                    [this](const NodeVersions& versions) { activate_primary(versions); });
+  }
+
+  void activate_primary(const std::optional<NodeVersions>& surveyed_versions) {
     primary_ = std::make_unique<Primary>(*dependencies_, cache_.get_latest(), leaders_.get_table());
+    if (surveyed_versions) primary_->handle_cold_start(*surveyed_versions);
     session_.connect_to(context_.get_node_id());
   }
 
@@ -225,11 +247,20 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   }
 
   void handle_call(NodeId /*caller*/, const FoundRequest& request, ReplyCallback on_reply) {
-    founding_.handle_found(request, std::move(on_reply));
+    if (request.snapshot.version <= MetadataVersion{1}) {
+      founding_.handle_found(request, std::move(on_reply));
+    } else if (is_primary()) {
+      primary_->recover_metadata(request.snapshot, std::move(on_reply));
+    } else {
+      on_reply(Failure{FailureCode::kUnavailable, "the node is not the control primary"});
+    }
   }
 
   void handle_call(NodeId /*caller*/, const ReportRequest& /*request*/, ReplyCallback on_reply) {
-    on_reply(session_.make_full_report());
+    ReportSet reports = session_.make_full_report();
+    if (is_primary() && primary_->get_history_guard().is_behind())
+      reports.replica_problems[kControlGroup] = primary_->get_history_guard().describe_problem();
+    on_reply(std::move(reports));
   }
 
   void handle_call(NodeId /*caller*/, const AdminRequest& request, ReplyCallback on_reply) {
@@ -244,6 +275,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   Transport transport_;
   AgentContext context_;
   MetadataCache cache_{context_};
+  CloneCheck clone_check_{context_, cache_};
   ProducerIdAllocator producer_ids_{context_, cache_};
   Discovery discovery_{context_, cache_};
   Founding founding_{context_, cache_, discovery_};
@@ -253,6 +285,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   bool is_creating_consumer_topic_ = false;
   // Present while the local replica of the control group leads.
   std::optional<Primary::Dependencies> dependencies_;
+  std::optional<VersionSurvey> survey_;
   std::unique_ptr<Primary> primary_;
 };
 

@@ -15,6 +15,8 @@ struct AgentContext {
   AgentStatistics statistics;
   // Set by Agent::stop_reporting and by a refusal.
   bool is_stopped = false;
+  // False while the CloneCheck runs.
+  bool may_register = true;
 
   NodeId get_node_id() const { return options.node.id; }
   MonotonicTime get_time() const { return loop.get_monotonic_time(); }

@@ -38,7 +38,8 @@ void Discovery::learn_peer(const net::PeerIdentity& peer) {
         std::max(context_.options.node.format_versions.min, peer.format_support.versions.min));
   }
   if (peer.cluster_id != ClusterId{}) {
-    joined_peer_ = peer.node_id;
+    // An empty node may have the address of a dead node of a cluster that its seeds are not in.
+    if (cache_.get_cluster_id() != ClusterId{}) joined_peer_ = peer.node_id;
     context_.transport.set_peer_max_version(peer.node_id, peer.format_support.versions.max);
   } else if (metadata.nodes.contains(peer.node_id)) {
     // It may be a second process with the same node ID.
@@ -64,7 +65,7 @@ void Discovery::learn_contacts(const Contacts& contacts) {
   context_.network.probe_address(
       own_entry->second, lifetime_.guard_callback([this](const Result<net::PeerIdentity>& peer) {
         if (peer && peer->cluster_id != ClusterId{} && peer->node_id == context_.get_node_id() &&
-            peer->disk_id != context_.options.node.disk_id) {
+            peer->process_id != context_.options.node.process_id) {
           context_.refuse_join({ErrorCode::kRefused,
                                 describe_duplicate_node(peer->node_id, peer->advertised_address)});
         }

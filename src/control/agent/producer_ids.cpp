@@ -39,8 +39,11 @@ void ProducerIdAllocator::watch_metadata() {
   const NodeInfo* node = metadata.find_node(context_.get_node_id());
   if (node != nullptr && node->process_id == context_.options.node.process_id &&
       node->registration_version > reservation_.block) {
-    reservation_ = {.disk_id = node->disk_id, .block = node->registration_version};
-    next_index_ = 0;
+    // A restored control group can grant a block again. A random start avoids the earlier IDs.
+    next_index_ = context_.loop.generate_random() % (kBlockSize / 2);
+    reservation_ = {.disk_id = node->disk_id,
+                    .block = node->registration_version,
+                    .reserved_count = next_index_};
     can_use_block_ = true;
   }
   serve_waiters();

@@ -80,6 +80,7 @@ void Session::handle_start(NodeId sender, const SessionStart& start) {
   log_info("event=control_session_started primary={}", sender);
   ++context_.statistics.session_count;
   is_established_ = true;
+  retry_reason_.clear();
   schedule_heartbeat();
   handle_update(sender, start.update);
   if (is_established_) failure_count_ = 0;
@@ -107,6 +108,7 @@ void Session::handle_update(NodeId sender, const Update& update) {
     leaders_.remove_deleted_topics();
   for (const LeaderInfo& leader : update.leaders) leaders_.merge_leader(leader);
   if (update.down_nodes) publish_down_nodes(*update.down_nodes);
+  if (now >= backlog_end_time_) confirmation_end_time_ = now + options.session_timeout;
   if (now >= backlog_end_time_ && cache_.has_published_topic_settings())
     context_.host.confirm_topic_settings();
 }
@@ -159,6 +161,7 @@ void Session::prepare_standby_connections() {
 }
 
 void Session::send_register() {
+  if (!context_.may_register) return timer_->start_timer(1ms);
   cache_.flush_changes();
   target_ = discovery_.choose_control_node();
   // Stale hints during an ordinary failover also add up to that many failures.
@@ -171,7 +174,9 @@ void Session::send_register() {
     return;
   }
   context_.options.node.max_command_size = context_.host.get_max_command_size();
-  session_id_ = context_.loop.generate_random();
+  session_id_ =
+      Register::make_session_id(cache_.get_latest().lineage->branch,
+                                static_cast<std::uint32_t>(context_.loop.generate_random()));
   changed_groups_.clear();
   changed_problems_.clear();
   timer_->start_timer(context_.options.control.session_timeout /

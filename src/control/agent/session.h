@@ -16,6 +16,10 @@ class Session {
   NodeId get_primary() const { return is_established_ ? target_ : NodeId{}; }
   // Returns how long there has been no session.
   Duration get_outage_duration() const;
+  // Returns whether a control primary has confirmed the node's metadata within session_timeout.
+  bool is_recently_confirmed() const { return context_.get_time() < confirmation_end_time_; }
+  // Returns why a control primary last deferred the registration, or an empty string.
+  const std::string& get_retry_reason() const { return retry_reason_; }
   ReportSet make_full_report() const;
 
   void report_group(GroupReport report);
@@ -51,6 +55,7 @@ class Session {
   std::uint32_t failure_count_ = 0;
   std::string retry_reason_;
   MonotonicTime backlog_end_time_;
+  MonotonicTime confirmation_end_time_ = MonotonicTime::min();
   MonotonicTime last_update_time_;
   MonotonicTime last_heartbeat_time_;
   std::set<NodeId> down_nodes_;

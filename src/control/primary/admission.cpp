@@ -3,8 +3,33 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/policy/formats.h"
+#include "control/policy/history.h"
 
 namespace vrlog::control {
+namespace {
+
+// Returns an empty string if nothing shows that the disk has lost writes.
+std::string describe_disk_rollback(const ClusterMetadata& metadata, const Register& request,
+                                   const WalWitness* witness) {
+  const NodeRegistration& node = request.node;
+  if (metadata.lineage->is_disk_retired(node.disk_id))
+    return fmt::format("the control group has retired disk_id={:#x}", node.disk_id);
+  if (witness == nullptr || witness->disk_id != node.disk_id) return {};
+  // The same process goes backwards if its machine resumes a snapshot that includes memory.
+  const bool is_same_process = witness->process_id == node.process_id;
+  const std::vector<std::uint64_t>& positions =
+      is_same_process ? request.reports.node.wal_positions : request.boot_wal_positions;
+  for (std::size_t shard = 0; shard < std::min(positions.size(), witness->positions.size());
+       ++shard) {
+    if (positions[shard] >= witness->positions[shard]) continue;
+    return fmt::format(
+        "shard {} {} at WAL position {}, but the control group has heard position {}", shard,
+        is_same_process ? "is" : "booted", positions[shard], witness->positions[shard]);
+  }
+  return {};
+}
+
+}  // namespace
 
 std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& request,
                                        const WalWitness* witness) {
@@ -19,12 +44,6 @@ std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& reques
                               "with an empty data directory",
                               node.id)};
   }
-  if (request.metadata_version > metadata.version) {
-    // The node keeps serving from its own copy, which later deltas would not fit.
-    return SessionEnd{.reason = fmt::format("the node has metadata version {} and the control "
-                                            "group only {}: it was restored from an old copy",
-                                            request.metadata_version, metadata.version)};
-  }
   // A rollback wins its race with a finalize that has changed no group yet.
   if (const auto& pending = metadata.formats.pending_finalize;
       pending && node.format_versions.max < pending->version &&
@@ -35,21 +54,10 @@ std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& reques
     return SessionEnd{.cause = SessionEndCause::kUnsupportedVersion,
                       .reason = result.error().message};
   }
-  if (witness == nullptr || witness->disk_id != node.disk_id ||
-      witness->process_id == node.process_id)
-    return std::nullopt;
-  const std::vector<std::uint64_t>& positions = request.boot_wal_positions;
-  for (std::size_t shard = 0; shard < std::min(positions.size(), witness->positions.size());
-       ++shard) {
-    if (positions[shard] >= witness->positions[shard]) continue;
-    hit_probe<"control.disk_rollback_detected">();
-    return SessionEnd{
-        .cause = SessionEndCause::kDiskRollback,
-        .reason = fmt::format(
-            "shard {} booted at WAL position {}, but the control group has heard position {}",
-            shard, positions[shard], witness->positions[shard])};
-  }
-  return std::nullopt;
+  std::string rollback = describe_disk_rollback(metadata, request, witness);
+  if (rollback.empty()) return std::nullopt;
+  hit_probe<"control.disk_rollback_detected">();
+  return SessionEnd{.cause = SessionEndCause::kDiskRollback, .reason = std::move(rollback)};
 }
 
 void register_process(ClusterView& view, const NodeRegistration& node) {
@@ -58,7 +66,10 @@ void register_process(ClusterView& view, const NodeRegistration& node) {
   NodeRegistration& registration = info;
   if (registration == node && info.registration_version != MetadataVersion{}) return;
   const bool has_new_disk = known != nullptr && known->disk_id != node.disk_id;
-  if (has_new_disk) hit_probe<"control.disk_replaced">();
+  if (has_new_disk) {
+    hit_probe<"control.disk_replaced">();
+    retire_disk(view, info.disk_id);
+  }
   log_info(
       "event=node_registered node={} rack={:?} build_version={:?} build_id={:?} has_new_disk={}",
       node.id, node.rack, node.build_version, node.build_id, has_new_disk);

@@ -6,8 +6,8 @@
 
 namespace vrlog::control {
 
-// Returns why the process may not register: it is decommissioned, has newer metadata, cannot read
-// the cluster's formats, or booted from a disk that is behind witness, which may be null.
+// Returns why the process may not register: it is decommissioned, cannot read the cluster's
+// formats, or has a disk that is retired or behind witness, which may be null.
 std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& request,
                                        const WalWitness* witness);
 

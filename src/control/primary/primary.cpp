@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "control/admin/operations.h"
 #include "control/policy/formats.h"
+#include "control/policy/history.h"
 #include "control/policy/permits.h"
 #include "control/policy/rebalance.h"
 #include "control/policy/repair.h"
@@ -51,8 +52,41 @@ bool Primary::has_quorum() const {
   return loop_.get_monotonic_time() - quorum_time_ < view_.options.session_timeout;
 }
 
+void Primary::handle_cold_start(const std::map<NodeId, MetadataVersion>& node_versions) {
+  for (const auto& [node, version] : node_versions) {
+    history_guard_.record_copy(view_.get_metadata(), node,
+                               {.version = version, .report_time = view_.now});
+  }
+  is_branch_pending_ = view_.get_metadata().version > MetadataVersion{1};
+  start_pending_branch();
+}
+
+void Primary::start_pending_branch() {
+  if (!history_guard_.is_behind() && std::exchange(is_branch_pending_, false))
+    start_branch(view_, loop_.generate_random());
+}
+
+void Primary::recover_metadata(const MetadataDelta& snapshot, Function<void(ReplyBody)> on_reply) {
+  refresh_view();
+  if (!history_guard_.is_behind()) {
+    return on_reply(Failure{FailureCode::kFailedPrecondition,
+                            "no node has reported metadata that the control group lacks"});
+  }
+  const MetadataVersion old_version = view_.get_metadata().version;
+  if (const Result<> merged = merge_metadata(view_, snapshot, loop_.generate_random()); !merged)
+    return on_reply(make_failure(merged.error()));
+  const MetadataVersion version = view_.get_metadata().version;
+  is_branch_pending_ = false;
+  change_fence_ = ChangeFence(version);
+  history_guard_.remove_copies(view_.get_metadata(),
+                               view_.now - (2 * view_.options.session_timeout));
+  finish_admin(AdminReply{.version = version}, version - old_version, std::move(on_reply));
+}
+
 void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)> on_reply) {
   refresh_view();
+  if (history_guard_.is_behind())
+    return on_reply(Failure{FailureCode::kUnavailable, history_guard_.describe_problem()});
   if (view_.get_metadata().nodes.size() > kMaxInlineReadNodeCount &&
       is_read_operation(request.operation)) {
     worker_->submit_job(
@@ -104,7 +138,7 @@ void Primary::finish_admin(ReplyBody reply, std::uint64_t delta_count,
 void Primary::handle_tick() {
   refresh_view();
   confirm_quorum();
-  if (has_quorum()) {
+  if (has_quorum() && !history_guard_.is_behind()) {
     expire_sessions();
     supervise_cluster();
   } else {

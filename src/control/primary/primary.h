@@ -3,6 +3,7 @@
 #include "control/leader_table.h"
 #include "control/policy/cluster_view.h"
 #include "control/primary/change_fence.h"
+#include "control/primary/history_guard.h"
 #include "control/primary/send_queue.h"
 #include "control/primary/state_machine.h"
 #include "control/transport.h"
@@ -32,6 +33,12 @@ class Primary {
   // While this is false the Primary must be given no request: another one may have replaced it.
   bool has_quorum() const;
 
+  const HistoryGuard& get_history_guard() const { return history_guard_; }
+
+  // The control group may have restarted from old disks. Call it before any request.
+  void handle_cold_start(const std::map<NodeId, MetadataVersion>& node_versions);
+  // Runs `cluster.recover_metadata` with a node's copy.
+  void recover_metadata(const MetadataDelta& snapshot, Function<void(ReplyBody)> on_reply);
   void handle_register(Sender sender, const Register& request);
   // Returns false if sender has no such session.
   bool handle_heartbeat(Sender sender, const Heartbeat& heartbeat);
@@ -56,6 +63,7 @@ class Primary {
   };
 
   // Defined in sessions.cpp.
+  std::optional<SessionEnd> check_history(const Register& request);
   std::optional<SessionEnd> find_identity_conflict(const NodeRegistration& node);
   std::size_t start_session(NodeId node, MetadataVersion version,
                             const std::vector<std::uint64_t>& leader_digests);
@@ -74,6 +82,7 @@ class Primary {
   ReplyBody make_admin_reply(const Result<std::string>& result) const;
   // Sends reply once the metadata that it was computed from is known to be committed.
   void finish_admin(ReplyBody reply, std::uint64_t delta_count, Function<void(ReplyBody)> on_reply);
+  void start_pending_branch();
   void confirm_quorum();
   void supervise_cluster();
   // Reports kCompleted once all changes made so far are committed under this primary.
@@ -88,6 +97,8 @@ class Primary {
   Transport& transport_;
   ClusterView view_;
   ChangeFence change_fence_{view_.get_metadata().version};
+  HistoryGuard history_guard_;
+  bool is_branch_pending_ = false;
 
   std::vector<vsr::ProposalCallback> commit_waiters_;
   bool is_proposal_scheduled_ = false;

@@ -16,7 +16,8 @@ constexpr int kMaxBroadcastBurst = 3;
 void Primary::handle_register(Sender sender, const Register& request) {
   refresh_view();
   const NodeId node = sender.node;
-  std::optional<SessionEnd> refusal = find_identity_conflict(request.node);
+  std::optional<SessionEnd> refusal = check_history(request);
+  if (!refusal) refusal = find_identity_conflict(request.node);
   if (!refusal) {
     const auto witness = witnesses_.find(node);
     refusal =
@@ -55,6 +56,17 @@ void Primary::handle_register(Sender sender, const Register& request) {
   wait_for_commit(lifetime_.guard_callback([this, start](vsr::Outcome outcome) {
     if (outcome == vsr::Outcome::kCompleted) sends_.enqueue_send(start);
   }));
+}
+
+// While the control group is behind, each node keeps serving from its own copy.
+std::optional<SessionEnd> Primary::check_history(const Register& request) {
+  history_guard_.record_copy(view_.get_metadata(), request.node.id,
+                             {request.find_branch(), request.metadata_version, view_.now});
+  start_pending_branch();
+  if (!history_guard_.is_behind()) return std::nullopt;
+  is_branch_pending_ = true;
+  end_all_sessions();
+  return SessionEnd{.reason = history_guard_.describe_problem()};
 }
 
 // A process with another disk or address replaces the registered one only once that one is down. It

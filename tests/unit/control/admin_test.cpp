@@ -1,7 +1,6 @@
 #include <absl/strings/escaping.h>
 
 #include "control/leader_table.h"
-#include "control/primary/admission.h"
 #include "control/primary/state_machine.h"
 #include "model_cluster.h"
 
@@ -149,14 +148,6 @@ TEST(ControlState, KeepsDeltasInProportionToTheMetadata) {
     ASSERT_TRUE(state.apply_command({.deltas = cluster.view.take_changes(SIZE_MAX)}));
     EXPECT_EQ(state.list_deltas(old_version).at(0).cluster_id.has_value(), expects_snapshot);
   }
-}
-
-TEST(Admission, DefersANodeWhoseMetadataIsNewerThanTheControlGroups) {
-  ModelCluster cluster(3, 3);
-  Register request{.node = {.id = NodeId{4}}, .metadata_version = cluster.get_metadata().version};
-  EXPECT_FALSE(find_refusal(cluster.view, request, nullptr));
-  ++request.metadata_version;
-  EXPECT_EQ(find_refusal(cluster.view, request, nullptr).value().cause, SessionEndCause::kRetry);
 }
 
 TEST(ClusterMetadata, RefusesADeltaThatDoesNotFit) {

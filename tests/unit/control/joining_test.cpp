@@ -72,8 +72,7 @@ TEST(Registration, RefillsEachNodeInTurnAfterItsDiskIsWiped) {
     TestNode& node = cluster.get_node(index);
     node.kill_process();
     node.wipe_disk();
-    // Node 1 finds the cluster only through the peers that connect to it.
-    node.options.seeds.resize(1);
+    node.options.seeds.resize(index == 1 ? 2 : 1);
     node.start_process();
     cluster.wait_until_healthy(index);
   }

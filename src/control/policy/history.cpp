@@ -1,0 +1,134 @@
+#include "control/policy/history.h"
+
+#include "base/log.h"
+#include "control/metadata_format.h"
+#include "format/encoder.h"
+
+namespace vrlog::control {
+namespace {
+
+// A branch skips at most this fraction of the unused topic IDs, and at least a sixteenth of that.
+constexpr std::uint32_t kTopicIdGapDivisor = 4096;
+
+void change_lineage(ClusterView& view, const Lineage& lineage, MetadataDelta delta = {}) {
+  delta.topics.emplace_back(*view.get_metadata().find_topic(kControlTopic))
+      .settings[kLineageSetting] = encode_lineage(lineage);
+  view.change_metadata(std::move(delta));
+}
+
+void delete_records(ClusterView& view, const ClusterMetadata& copy) {
+  MetadataDelta delta;
+  for (const auto& [id, topic] : view.get_metadata().topics) {
+    if (copy.is_topic_deleted(id)) delta.deleted_topics.push_back(id);
+  }
+  for (const auto& [name, user] : view.get_metadata().users) {
+    if (!copy.users.contains(name)) delta.users.try_emplace(name);
+  }
+  view.change_metadata(std::move(delta));
+}
+
+// Each history can have created a topic of the same name. The copy's topic keeps it.
+void rename_conflicting_topics(ClusterView& view, const ClusterMetadata& copy) {
+  MetadataDelta delta;
+  for (const auto& [id, topic] : view.get_metadata().topics) {
+    if (copy.topics.contains(id) || !copy.topic_ids.contains(topic->name)) continue;
+    delta.topics.emplace_back(*topic).name = fmt::format("{:.200}-conflict-{}", topic->name, id);
+    log_warning("event=topic_renamed old_name={:?} new_name={:?}", topic->name,
+                delta.topics.back().name);
+  }
+  view.change_metadata(std::move(delta));
+}
+
+// Returns the records of snapshot that replace those of metadata.
+MetadataDelta select_records(const ClusterMetadata& metadata, MetadataDelta snapshot) {
+  snapshot.cluster_id.reset();
+  snapshot.next_topic_id.reset();
+  std::erase_if(snapshot.topics,
+                [&](const TopicDefinition& topic) { return metadata.is_topic_deleted(topic.id); });
+  for (TopicDefinition& topic : snapshot.topics) {
+    if (topic.id != kControlTopic) continue;
+    topic.settings = metadata.find_topic(kControlTopic)->settings;
+    topic.replica_count = metadata.find_topic(kControlTopic)->replica_count;
+  }
+  std::erase_if(snapshot.assignments, [&](const auto& entry) {
+    const Assignment* known = metadata.find_assignment(entry.first);
+    return entry.first == kControlGroup || metadata.is_topic_deleted(entry.first.topic) ||
+           (known != nullptr && (known->membership.epoch > entry.second.membership.epoch ||
+                                 format::have_equal_encoding(*known, entry.second)));
+  });
+  for (auto& [group, assignment] : snapshot.assignments) {
+    const Assignment* known = metadata.find_assignment(group);
+    assignment.is_sealed |= known != nullptr && known->is_sealed;
+  }
+  return snapshot;
+}
+
+Lineage merge_lineages(const ClusterMetadata& metadata, const ClusterMetadata& copy) {
+  Lineage lineage = *metadata.lineage;
+  for (const EndedBranch& ended : copy.lineage->ended_branches) lineage.add_ended_branch(ended);
+  lineage.add_ended_branch({copy.lineage->branch, copy.version});
+  for (const auto& [first, end] : copy.lineage->earlier_topic_ids)
+    lineage.add_topic_ids(first, end);
+  lineage.add_topic_ids(copy.lineage->first_topic_id, copy.next_topic_id);
+  // The gap of the current branch now follows the IDs of both histories.
+  if (copy.next_topic_id > metadata.next_topic_id)
+    lineage.first_topic_id = lineage.first_topic_id + (copy.next_topic_id - metadata.next_topic_id);
+  for (const DiskId disk : copy.lineage->retired_disks) lineage.add_retired_disk(disk);
+  lineage.merge_version = metadata.version + 1;
+  return lineage;
+}
+
+}  // namespace
+
+void start_branch(ClusterView& view, std::uint64_t random_value) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  Lineage lineage = *metadata.lineage;
+  lineage.add_ended_branch({lineage.branch, metadata.version});
+  lineage.add_topic_ids(lineage.first_topic_id, metadata.next_topic_id);
+  lineage.branch = BranchId{static_cast<std::uint32_t>(random_value >> 32U) | 1U};
+  const std::uint32_t max_gap = (UINT32_MAX - metadata.next_topic_id.value) / kTopicIdGapDivisor;
+  const std::uint32_t gap =
+      max_gap - (static_cast<std::uint32_t>(random_value) % (1 + max_gap - (max_gap / 16)));
+  lineage.first_topic_id = metadata.next_topic_id + gap;
+  log_info("event=metadata_branch_started branch={:08x} metadata_version={}", lineage.branch,
+           metadata.version + 1);
+  change_lineage(view, lineage);
+}
+
+void retire_disk(ClusterView& view, DiskId disk) {
+  Lineage lineage = *view.get_metadata().lineage;
+  lineage.add_retired_disk(disk);
+  change_lineage(view, lineage);
+}
+
+Result<> merge_metadata(ClusterView& view, const MetadataDelta& snapshot,
+                        std::uint64_t random_value) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  if (snapshot.cluster_id != metadata.cluster_id)
+    return make_error(ErrorCode::kInvalidArgument, "the metadata belongs to another cluster");
+  ClusterMetadata copy;
+  TRY(copy.apply_delta(snapshot));
+  const FormatVersion version = std::min(metadata.get_format_version(), view.entry_format_version);
+  if (const std::string blocker = find_metadata_revert_blocker(copy, version); !blocker.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the control group is at format version {} and the node's metadata uses {}; "
+                      "restore the control nodes from a copy made after `upgrade finalize`",
+                      version, blocker);
+  }
+  // The copy's branch is added last, so an interrupted merge leaves the control group behind.
+  start_branch(view, random_value);
+  delete_records(view, copy);
+  rename_conflicting_topics(view, copy);
+  MetadataDelta records = snapshot;
+  clear_newer_fields(records, version);
+  view.change_metadata(select_records(metadata, std::move(records)));
+  // A node ignores the versions up to its own.
+  while (metadata.version < copy.version) view.change_metadata({});
+  change_lineage(view, merge_lineages(metadata, copy),
+                 {.next_topic_id = std::max(metadata.next_topic_id, copy.next_topic_id)});
+  log_warning("event=metadata_recovered copy_version={} metadata_version={}", copy.version,
+              metadata.version);
+  return {};
+}
+
+}  // namespace vrlog::control

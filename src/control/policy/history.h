@@ -1,0 +1,18 @@
+#pragma once
+
+#include "control/policy/cluster_view.h"
+
+// The changes of the metadata's Lineage.
+namespace vrlog::control {
+
+// Starts a branch, and skips the topic IDs that a lost part of the previous one may have issued.
+void start_branch(ClusterView& view, std::uint64_t random_value);
+
+void retire_disk(ClusterView& view, DiskId disk);
+
+// Adds the changes of a node's copy that the control group has lost. A topic is deleted only if one
+// of the two histories deleted it. For any other record that both have, the copy prevails.
+Result<> merge_metadata(ClusterView& view, const MetadataDelta& snapshot,
+                        std::uint64_t random_value);
+
+}  // namespace vrlog::control
