@@ -9,7 +9,9 @@
 #include "base/result.h"
 
 // Blocking file operations. Call them during boot or from a job on a DiskQueue, never from a
-// running event loop. Errors are kNotFound, kAlreadyExists, kNoSpace or kIo, and name the path.
+// running event loop. Errors name the path, and are kNotFound, kAlreadyExists, kNoSpace (bytes,
+// inodes, a quota or the file size limit), kRefused (permissions or a read-only file system) or
+// kIo.
 namespace vrlog::io {
 
 // The alignment of the address, position and length of direct I/O.
@@ -49,6 +51,8 @@ class File {
   // Advises that the synced bytes below end_position will not be read soon.
   virtual void release_cache(std::uint64_t /*end_position*/) {}
   virtual Result<> set_size(std::uint64_t size) = 0;
+  // Allocates the first size bytes. A reflink copy on XFS does not share them.
+  virtual Result<> allocate_space(std::uint64_t size) { return set_size(size); }
   virtual Result<std::uint64_t> get_size() = 0;
   // Returns the first position at which a write needs disk space.
   virtual Result<std::uint64_t> find_first_hole() { return get_size(); }
@@ -64,6 +68,9 @@ class DirectoryLock {
 struct DiskSpace {
   std::uint64_t total_bytes = 0;
   std::uint64_t available_bytes = 0;
+  // Both are 0 if the file system has no limit.
+  std::uint64_t total_inodes = 0;
+  std::uint64_t available_inodes = 0;
 };
 
 // Thread-safe.

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "storage/node_store.h"
 #include "storage/shard_recovery.h"
+#include "storage/space_reserve.h"
 
 namespace vrlog::storage {
 namespace {
@@ -12,11 +13,6 @@ namespace {
 constexpr std::string_view kFormatMarkerName = "formatting";
 constexpr std::uint64_t kNodeTableId = 0;
 constexpr std::uint32_t kMaxShardCount = 1024;
-
-bool is_storage_name(std::string_view name) {
-  return name.starts_with("shard-") || name.ends_with(kNodeFileSuffix) ||
-         (name.starts_with("node-") && name.size() == std::string_view("node-0").size());
-}
 
 std::shared_ptr<RecordTable> make_node_table(const std::string& path) {
   return std::make_shared<RecordTable>(path + "/node", kNodeTableId);
@@ -119,7 +115,7 @@ Result<> read_node_file(io::Disk& disk, DataDirectory& directory, const std::str
   const std::string path = directory.options.path + '/' + file_name;
   const Result<format::Frame> frame =
       read_frame_file(disk, path, directory.options.support.versions);
-  if (!frame && frame.error().code == ErrorCode::kUnsupportedVersion) {
+  if (!frame && !is_damage(frame.error())) {
     return tl::make_unexpected(frame.error());
   }
   const Result<NodeFile> file = frame.and_then(format::decode_frame<NodeFile>);
@@ -208,11 +204,31 @@ Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& opt
 
 }  // namespace
 
+bool is_storage_name(std::string_view name) {
+  return name.starts_with("shard-") || name.ends_with(kNodeFileSuffix) ||
+         (name.starts_with("node-") && name.size() == std::string_view("node-0").size());
+}
+
 Result<std::optional<NodeRecord>> read_node_record(io::Disk& disk, DirectoryOptions options) {
   options.should_lock = false;
   const DataDirectory directory = TRY(open_directory(disk, options));
   if (directory.is_empty) return std::nullopt;
   return directory.node;
+}
+
+std::optional<std::uint64_t> find_wal_size(io::Disk& disk, const DirectoryOptions& options,
+                                           const NodeRecord& node) {
+  DataDirectory directory;
+  directory.options = options;
+  directory.node = node;
+  for (std::uint32_t index = 0; index < node.shard_count; ++index) {
+    const auto slots =
+        make_empty_shard(directory, index).image->table->read_slots(disk, options.support.versions);
+    if (!slots || !slots->front().content) continue;
+    if (const auto* record = std::get_if<ShardRecord>(&*slots->front().content))
+      return record->wal.size;
+  }
+  return std::nullopt;
 }
 
 Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& options) {
@@ -242,7 +258,13 @@ Result<> erase_directory(io::Disk& disk, const std::string& path) {
 
 Result<> start_directory(io::EventLoop& loop, DataDirectory& directory) {
   CHECK(directory.lock, "path={} was inspected without its lock", directory.options.path);
-  TRY(directory.is_empty ? format_directory(loop, directory) : recover_directory(loop, directory));
+  const Result<> result =
+      directory.is_empty ? format_directory(loop, directory) : recover_directory(loop, directory);
+  if (!result && result.error().code == ErrorCode::kNoSpace) {
+    for (const RecoveredShard& shard : directory.shards)
+      release_reserve(loop.get_disk(), shard.image->path);
+  }
+  TRY(result);
   return loop.get_disk().sync_directory(directory.options.path);
 }
 

@@ -64,8 +64,15 @@ struct DataDirectory {
   std::shared_ptr<io::DirectoryLock> lock;
 };
 
+// Whether an entry of the data directory belongs to the node.
+bool is_storage_name(std::string_view name);
+
 // Reads only the node record, without the lock. Returns nullopt for an empty directory.
 Result<std::optional<NodeRecord>> read_node_record(io::Disk& disk, DirectoryOptions options);
+
+// Returns the size of the WAL of the first shard that has an intact record.
+std::optional<std::uint64_t> find_wal_size(io::Disk& disk, const DirectoryOptions& options,
+                                           const NodeRecord& node);
 
 // Reads everything but the segments, and changes no byte. Returns kRefused or kUnsupportedVersion,
 // with the file and the next step, if this build must not use the directory.
@@ -73,6 +80,7 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
 
 // Formats an empty directory. Otherwise makes the damage that was found durable, repairs record
 // copies and erases incomplete WAL writes. Uses only the disk and the random generator of loop.
+// It releases the reserves before it fails with kNoSpace, so another boot may succeed.
 Result<> start_directory(io::EventLoop& loop, DataDirectory& directory);
 
 // Empties the directory of a node that has joined no cluster, so that any build can format it.

@@ -77,7 +77,7 @@ Result<format::Frame> read_frame_file(io::Disk& disk, const std::string& path,
 Result<> replace_file(io::Disk& disk, const std::string& directory, const std::string& name,
                       Bytes bytes) {
   const std::string path = directory + '/' + name;
-  const std::string temporary_path = path + ".tmp";
+  const std::string temporary_path = path + std::string(kTemporarySuffix);
   const auto write_temporary_file = [&]() -> Result<> {
     const auto file =
         TRY(disk.open_file(temporary_path, {.is_writable = true, .should_create = true}));

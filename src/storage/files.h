@@ -11,6 +11,7 @@ namespace vrlog::storage {
 
 inline constexpr std::string_view kCheckpointPrefix = "checkpoint-";
 inline constexpr std::string_view kNodeFileSuffix = ".frame";
+inline constexpr std::string_view kTemporarySuffix = ".tmp";
 inline constexpr io::OpenOptions kDirectWriteOptions{
     .is_writable = true, .should_create = true, .is_direct = true, .is_synchronous = true};
 
@@ -26,6 +27,12 @@ std::optional<GroupId> parse_replica_name(const std::string& name);
 Result<std::unique_ptr<io::File>> open_direct_reader(io::Disk& disk, const std::string& path);
 // Fills output, with zeros for each block that is unreadable or beyond the end. file may be null.
 void read_blocks(io::File* file, std::uint64_t position, MutableBytes output);
+
+// Whether the error of a read means that the data is gone, and not that this process cannot use it.
+inline bool is_damage(const Error& error) {
+  return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound ||
+         error.code == ErrorCode::kIo;
+}
 
 // Reads a file that holds exactly one frame. The error names path.
 Result<format::Frame> read_frame_file(io::Disk& disk, const std::string& path,

@@ -1,5 +1,7 @@
 #include "storage/node_store.h"
 
+#include "storage/space_reserve.h"
+
 namespace vrlog::storage {
 
 DiskId generate_disk_id(io::EventLoop& loop) { return DiskId{loop.generate_random() | 1U}; }
@@ -19,9 +21,7 @@ NodeStore::NodeStore(io::EventLoop& loop, const DataDirectory& directory,
       on_fatal_error_(std::move(on_fatal_error)),
       records_(loop, directory.node_table, statistics_,
                [this](const Error& error) { handle_error(error); }),
-      files_(loop, [this](const Error& error) {
-        if (error.code != ErrorCode::kNoSpace) handle_error(error);
-      }) {}
+      files_(loop, [this](const Error& error) { handle_error(error); }) {}
 
 void NodeStore::set_cluster_id(ClusterId cluster_id, Task on_durable) {
   record_.cluster_id = cluster_id;
@@ -48,7 +48,7 @@ void NodeStore::write_file(const std::string& name, VersionedContent content, Ta
   files_.submit_work(
       [path = options_.path, file_name = name + std::string(kNodeFileSuffix),
        frame = format::encode_frame(NodeFile{name, content.content}, content.version)](
-          io::Disk& disk) { return replace_file(disk, path, file_name, frame); },
+          io::Disk& disk) { return replace_node_file(disk, path, file_name, frame); },
       std::move(on_durable));
 }
 
@@ -57,6 +57,7 @@ void NodeStore::write_record(Task on_durable) {
 }
 
 void NodeStore::handle_error(const Error& error) {
+  if (error.code == ErrorCode::kNoSpace) return;
   records_.stop_writing();
   files_.cancel_work();
   if (on_fatal_error_) std::exchange(on_fatal_error_, nullptr)(error);

@@ -43,15 +43,12 @@ void RecordWriter::schedule_batch() {
 void RecordWriter::start_batch() {
   is_start_pending_ = is_delayed_;
   if (is_stopped_ || is_delayed_) return;
-  RecordBatch batch = table_->take_batch();
-  queue_->submit_job(
-      [batch = std::move(batch)](io::Disk&) { return batch.write_copies(); },
-      [this, completions = std::exchange(completions_, {}), sequence = table_->get_sequence(),
-       start_time = loop_.get_monotonic_time()](const Result<>& result) mutable {
-        if (!result) {
-          on_error_(result.error());
-          return;
-        }
+  const auto batch = std::make_shared<RecordBatch>(table_->take_batch());
+  batch_start_time_ = loop_.get_monotonic_time();
+  write_batch(
+      batch, [this, completions = std::exchange(completions_, {}),
+              sequence = table_->get_sequence(), start_time = *batch_start_time_]() mutable {
+        batch_start_time_.reset();
         durable_sequence_ = sequence;
         ++statistics_.record_batch_count;
         statistics_.record_batch_latency.record_latency(loop_.get_monotonic_time() - start_time);
@@ -61,6 +58,27 @@ void RecordWriter::start_batch() {
           if (!is_stopped_) completion();
         });
         for (Task& completion : completions) run_completion(completion);
+      });
+}
+
+void RecordWriter::write_batch(std::shared_ptr<RecordBatch> batch, Task on_durable) {
+  // A retry continues with the failed copy, so that a crash never finds two torn ones.
+  const auto write_remaining_copies = [batch](io::Disk&) -> Result<> {
+    for (auto& files = batch->files; !files.empty(); files.erase(files.begin())) {
+      TRY(RecordBatch{.files = {files.front()}, .ranges = batch->ranges}.write_copies());
+    }
+    return {};
+  };
+  queue_->submit_job(
+      write_remaining_copies, [this, batch = std::move(batch),
+                               on_durable = std::move(on_durable)](const Result<>& result) mutable {
+        if (result) return on_durable();
+        if (result.error().code == ErrorCode::kNoSpace) {
+          space_waiter_.schedule_retry([this, batch, on_durable = std::move(on_durable)]() mutable {
+            if (!is_stopped_) write_batch(batch, std::move(on_durable));
+          });
+        }
+        on_error_(result.error());
       });
 }
 

@@ -3,6 +3,7 @@
 #include "base/lifetime.h"
 #include "io/event_loop.h"
 #include "storage/record_table.h"
+#include "storage/space_waiter.h"
 #include "storage/statistics.h"
 
 namespace vrlog::storage {
@@ -10,6 +11,7 @@ namespace vrlog::storage {
 // Group commit for a RecordTable: one batch is in flight while the next collects changes.
 class RecordWriter {
  public:
+  // on_error receives every error. After kNoSpace, the batch is written again.
   RecordWriter(io::EventLoop& loop, std::shared_ptr<RecordTable> table,
                StorageStatistics& statistics, Function<void(const Error&)> on_error);
 
@@ -24,10 +26,14 @@ class RecordWriter {
   RecordTable& get_table() { return *table_; }
   // The sequence of the last batch that is durable.
   std::uint64_t get_durable_sequence() const { return durable_sequence_; }
+  bool has_write_older_than(MonotonicTime time) const {
+    return batch_start_time_ && *batch_start_time_ < time;
+  }
 
  private:
   void schedule_batch();
   void start_batch();
+  void write_batch(std::shared_ptr<RecordBatch> batch, Task on_durable);
 
   io::EventLoop& loop_;
   std::shared_ptr<RecordTable> table_;
@@ -42,6 +48,9 @@ class RecordWriter {
   bool is_start_pending_ = false;
   std::unique_ptr<io::Timer> delay_timer_;
   std::unique_ptr<io::DiskQueue> queue_;
+  // Set while a batch is in flight.
+  std::optional<MonotonicTime> batch_start_time_;
+  SpaceWaiter space_waiter_{loop_};
   Lifetime lifetime_;
 };
 

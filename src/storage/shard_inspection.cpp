@@ -240,7 +240,7 @@ class ShardInspector {
     if (checkpoint) {
       replica.checkpoint_version = checkpoint->version;
       recovered.checkpoint = *std::move(checkpoint);
-    } else if (checkpoint.error().code == ErrorCode::kUnsupportedVersion) {
+    } else if (!is_damage(checkpoint.error())) {
       return tl::make_unexpected(checkpoint.error());
     } else {
       hit_probe<"storage.checkpoint_lost">();

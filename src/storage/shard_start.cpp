@@ -72,7 +72,7 @@ Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
 }
 
 Result<> prepare_replica_directories(io::Disk& disk, ShardImage& image) {
-  for (const auto& [group, replica] : image.replicas) {
+  for (auto& [group, replica] : image.replicas) {
     const std::string path = get_replica_path(image.path, group);
     if (replica.is_removed) {
       TRY(remove_tree(disk, path));
@@ -81,7 +81,11 @@ Result<> prepare_replica_directories(io::Disk& disk, ShardImage& image) {
       image.free_slots.insert(replica.slot);
     } else if (replica.record) {
       for (const std::string& file : replica.obsolete_files) TRY(remove_tree(disk, file));
-      if (!replica.has_directories) TRY(ensure_replica_directories(disk, path));
+      if (replica.has_directories) continue;
+      // Without space, the ShardStore creates them later.
+      Result<> created = ensure_replica_directories(disk, path);
+      if (!created && created.error().code != ErrorCode::kNoSpace) return created;
+      replica.has_directories = created.has_value();
     }
   }
   std::erase_if(image.replicas, [](const auto& item) { return item.second.is_removed; });

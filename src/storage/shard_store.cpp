@@ -41,10 +41,10 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
       level_(image->format_level),
       record_(image->record),
       records_(loop, image->table, statistics_,
-               [this](const Error& error) { handle_fatal_error(error); }),
+               [this](const Error& error) { handle_file_error(error); }),
       wal_(loop, take_wal(*image), image->options, records_, statistics_,
            {.on_progress = [this] { handle_wal_progress(); },
-            .on_error = [this](const Error& error) { handle_fatal_error(error); }}),
+            .on_error = [this](const Error& error) { handle_file_error(error); }}),
       space_(loop, path_, image->options, image->shard_count,
              [this](bool is_full) { listener_.handle_disk_full_changed(is_full); }),
       table_growth_(loop, [this](const Error& error) { handle_file_error(error); }),
@@ -57,6 +57,11 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
     ReplicaSlot& slot = slots_.try_emplace(group, group, *this).first->second;
     slot.index = replica.slot;
     if (!replica.record) continue;
+    if (!replica.has_directories) {
+      slot.files.submit_work([path = get_replica_path(path_, group)](
+                                 io::Disk& disk) { return ensure_replica_directories(disk, path); },
+                             nullptr);
+    }
     slot.live.emplace(*replica.record, *this);
     newest_version_ = std::max(
         {newest_version_, replica.record->state.format_version, replica.checkpoint_version});
@@ -308,7 +313,7 @@ void ShardStore::wait_for_file_work(Task on_done) {
 
 void ShardStore::handle_file_error(const Error& error) {
   if (error.code == ErrorCode::kNoSpace) {
-    space_.report_no_space();
+    space_.report_no_space(error);
   } else {
     handle_fatal_error(error);
   }

@@ -64,6 +64,12 @@ class ShardStore {
   bool is_disk_full() const { return space_.is_full(); }
   // Keeps is_disk_full current while segments grow.
   void report_segment_write(std::size_t size) { space_.report_write(size); }
+  void report_no_space(const Error& error) { space_.report_no_space(error); }
+  const std::string& get_space_shortage() const { return space_.get_shortage(); }
+  // Whether a durable write that started before time is incomplete.
+  bool has_write_older_than(MonotonicTime time) const {
+    return wal_.has_write_older_than(time) || records_.has_write_older_than(time);
+  }
   std::size_t get_max_entry_size() const { return max_entry_size_; }
   // The end of the durable writes, for heartbeats.
   WalPosition get_wal_position() const {

@@ -2,35 +2,66 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "storage/space_reserve.h"
 
 namespace vrlog::storage {
 namespace {
 
-struct SpaceStatus {
-  bool is_full = false;
-  bool has_reserve = false;
-  std::uint64_t available_bytes = 0;
-};
-
-// Writes zeros, because set_size allocates nothing.
-Result<> allocate_file(io::Disk& disk, const std::string& path, std::uint64_t size) {
-  const auto file = TRY(disk.open_file(path, {.is_writable = true, .should_create = true}));
-  std::uint64_t position = TRY(file->get_size());
-  if (position >= size) return {};
-  const std::vector<std::uint8_t> zeros(std::min<std::uint64_t>(size, 64 << 10));
-  for (; position < size; position += zeros.size()) TRY(file->write_at(position, zeros));
-  return file->sync_data();
-}
+// Longer than the delay of any writer between two attempts.
+constexpr Duration kFailureLifetime = 900ms;
 
 }  // namespace
+
+struct SpaceMonitor::PollJob {
+  std::string path;
+  StorageOptions options;
+  std::uint32_t shard_count = 0;
+  std::string failure;
+  Status status;
+
+  Status operator()(io::Disk& disk) const {
+    const Result<io::DiskSpace> space = disk.get_space(path);
+    if (!space) return status;
+    std::string shortage = describe_shortage(*space, !status.shortage.empty());
+    if (shortage.empty()) shortage = failure;
+    if (!shortage.empty()) {
+      if (status.shortage.empty()) release_reserve(disk, path);
+      return {.shortage = std::move(shortage)};
+    }
+    if (status.has_reserve || !describe_shortage(*space, true).empty()) return status;
+    const Result<> filled = fill_reserve(disk, path, options.reserve_file_size);
+    if (filled || filled.error().code != ErrorCode::kNoSpace)
+      return {.has_reserve = filled.has_value()};
+    release_reserve(disk, path);
+    return {.shortage = filled.error().message};
+  }
+
+  // The margin leaves room for the reserves of all shards.
+  std::string describe_shortage(const io::DiskSpace& space, bool has_margin) const {
+    const auto add_margin = [&](std::uint64_t minimum, std::uint64_t reserve) {
+      return has_margin ? minimum + (minimum / 8) + (2 * reserve * shard_count) : minimum;
+    };
+    const std::uint64_t min_bytes =
+        add_margin(options.min_available_bytes, options.reserve_file_size);
+    if (space.available_bytes < min_bytes) {
+      return fmt::format("fewer than {} bytes are available (min_free_space={})", min_bytes,
+                         options.min_available_bytes);
+    }
+    const std::uint64_t reserved_count = get_reserved_inode_count(space);
+    const std::uint64_t min_inodes = add_margin(8 * reserved_count, reserved_count);
+    if (space.available_inodes < min_inodes)
+      return fmt::format("fewer than {} inodes are available", min_inodes);
+    return {};
+  }
+};
 
 SpaceMonitor::SpaceMonitor(io::EventLoop& loop, std::string shard_path,
                            const StorageOptions& options, std::uint32_t shard_count,
                            Function<void(bool)> on_change)
-    : path_(std::move(shard_path)),
+    : loop_(loop),
+      path_(std::move(shard_path)),
       options_(options),
-      resume_threshold_(options.min_available_bytes + (options.min_available_bytes / 8) +
-                        (2 * options.reserve_file_size * shard_count)),
+      shard_count_(shard_count),
       on_change_(std::move(on_change)),
       queue_(loop.create_disk_queue(io::DiskPriority::kBackground)),
       timer_(loop.create_timer([this] { poll_space(); })) {
@@ -45,42 +76,27 @@ void SpaceMonitor::report_write(std::size_t size) {
   }
 }
 
-void SpaceMonitor::report_no_space() {
-  has_failed_write_ = true;
-  poll_space();
+void SpaceMonitor::report_no_space(const Error& error) {
+  failure_ = error.message;
+  failure_expiry_time_ = loop_.get_monotonic_time() + kFailureLifetime;
+  if (!is_full()) poll_space();
 }
 
 void SpaceMonitor::poll_space() {
   if (std::exchange(is_polling_, true)) return;
   written_size_since_poll_ = 0;
+  if (loop_.get_monotonic_time() >= failure_expiry_time_) failure_.clear();
   queue_->submit_job(
-      [path = path_, options = options_, resume_threshold = resume_threshold_,
-       has_failed_write = std::exchange(has_failed_write_, false),
-       status = SpaceStatus{is_full_, has_reserve_}](io::Disk& disk) mutable {
-        const Result<io::DiskSpace> space = disk.get_space(path);
-        if (!space) return status;
-        status.available_bytes = space->available_bytes;
-        const std::string reserve_path = path + "/reserve";
-        if (has_failed_write || space->available_bytes < options.min_available_bytes) {
-          if (!std::exchange(status.is_full, true)) (void)disk.remove_path(reserve_path);
-          status.has_reserve = false;
-        } else if (space->available_bytes >= resume_threshold) {
-          status.is_full = false;
-          status.has_reserve = status.has_reserve || options.reserve_file_size == 0 ||
-                               allocate_file(disk, reserve_path, options.reserve_file_size);
-        }
-        return status;
-      },
-      [this](SpaceStatus status) {
+      PollJob{path_, options_, shard_count_, failure_, status_}, [this](Status status) {
         is_polling_ = false;
-        has_reserve_ = status.has_reserve;
         timer_->start_timer(options_.space_poll_interval);
-        if (std::exchange(is_full_, status.is_full) == status.is_full) return;
+        const bool was_full = is_full();
+        status_ = std::move(status);
+        if (is_full() == was_full) return;
         hit_probe<"storage.disk_full_changed">();
-        log_warning("event={} path={:?} available_bytes={} min_available_bytes={} resume_bytes={}",
-                    is_full_ ? "disk_full" : "disk_space_available", path_, status.available_bytes,
-                    options_.min_available_bytes, resume_threshold_);
-        on_change_(is_full_);
+        log_warning("event={} path={:?} shortage={:?}",
+                    is_full() ? "disk_full" : "disk_space_available", path_, status_.shortage);
+        on_change_(is_full());
       });
 }
 

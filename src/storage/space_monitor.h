@@ -5,34 +5,42 @@
 
 namespace vrlog::storage {
 
-// Polls the available space of a shard's disk. While there is enough, it keeps a reserve file, and
-// deletes it when the disk becomes full. Checkpoints and retention then have room even if another
-// program has used every other byte.
+// Polls the available bytes and inodes of a shard's disk. It releases the shard's reserve when the
+// disk becomes full, and the disk stays full until the reserve has been restored.
 class SpaceMonitor {
  public:
   SpaceMonitor(io::EventLoop& loop, std::string shard_path, const StorageOptions& options,
                std::uint32_t shard_count, Function<void(bool is_full)> on_change);
 
-  bool is_full() const { return is_full_; }
+  bool is_full() const { return !status_.shortage.empty(); }
+  // What the disk lacks, or an empty string.
+  const std::string& get_shortage() const { return status_.shortage; }
   // Polls whenever the reported sizes add up to a small fraction of min_available_bytes.
   void report_write(std::size_t size);
   // A write failed with kNoSpace, which a quota can cause whatever the available space is.
-  void report_no_space();
+  void report_no_space(const Error& error);
 
  private:
+  struct Status {
+    std::string shortage;
+    bool has_reserve = false;
+  };
+  struct PollJob;
+
   // Polls now, unless a poll is running.
   void poll_space();
 
+  io::EventLoop& loop_;
   std::string path_;
   StorageOptions options_;
-  // A full disk needs this many available bytes to stop being full.
-  std::uint64_t resume_threshold_;
+  std::uint32_t shard_count_;
   Function<void(bool)> on_change_;
   std::uint64_t written_size_since_poll_ = 0;
-  bool is_full_ = false;
+  Status status_;
   bool is_polling_ = false;
-  bool has_reserve_ = false;
-  bool has_failed_write_ = false;
+  // The last failed write counts until failure_expiry_time_.
+  std::string failure_;
+  MonotonicTime failure_expiry_time_;
   std::unique_ptr<io::DiskQueue> queue_;
   std::unique_ptr<io::Timer> timer_;
 };

@@ -244,12 +244,23 @@ void WalWriter::submit_write(WalPosition position, const Buffer& bytes) {
     const std::size_t length =
         std::min<std::uint64_t>(bytes.size() - start, wal_.geometry.size - file_position);
     ++writes_.back().pending_part_count;
-    loop_.start_write(wal_.file, file_position, bytes.slice(start, length),
-                      lifetime_.guard_callback([this, end = wal_.head](const Result<>& result) {
-                        if (!is_stopped_) handle_write_result(end, result);
-                      }));
+    submit_part(wal_.head, file_position, bytes.slice(start, length));
     start += length;
   }
+}
+
+void WalWriter::submit_part(WalPosition end, std::uint64_t file_position, const Buffer& bytes) {
+  auto on_done = [=, this](const Result<>& result) {
+    if (is_stopped_) return;
+    if (result) return handle_part_durable(end);
+    if (result.error().code == ErrorCode::kNoSpace) {
+      space_waiter_.schedule_retry([=, this] { submit_part(end, file_position, bytes); });
+    }
+    callbacks_.on_error(result.error());
+  };
+  if (!is_stopped_)
+    loop_.start_write(wal_.file, file_position, bytes,
+                      lifetime_.guard_callback(std::move(on_done)));
 }
 
 AlignedBuffer WalWriter::take_buffer(std::size_t size) {
@@ -265,11 +276,7 @@ AlignedBuffer WalWriter::take_buffer(std::size_t size) {
   return buffer;
 }
 
-void WalWriter::handle_write_result(WalPosition end, const Result<>& result) {
-  if (!result) {
-    callbacks_.on_error(result.error());
-    return;
-  }
+void WalWriter::handle_part_durable(WalPosition end) {
   --std::ranges::find(writes_, end, &StartedWrite::end)->pending_part_count;
   if (writes_.front().pending_part_count > 0) return;
   const MonotonicTime now = loop_.get_monotonic_time();

@@ -6,6 +6,7 @@
 #include "storage/aligned_buffer.h"
 #include "storage/options.h"
 #include "storage/record_writer.h"
+#include "storage/space_waiter.h"
 #include "storage/wal_format.h"
 #include "storage/wal_index.h"
 
@@ -32,6 +33,7 @@ class WalWriter {
   struct Callbacks {
     // The durable position has advanced, or is_full() has changed.
     Task on_progress;
+    // After kNoSpace, the write is repeated.
     Function<void(const Error&)> on_error;
   };
 
@@ -65,6 +67,9 @@ class WalWriter {
   // Whether a summary or entry with a version outside range is queued, or stored from the tail on.
   bool has_version_outside(format::VersionRange range) const;
   // A write waits for the tail to advance.
+  bool has_write_older_than(MonotonicTime time) const {
+    return !writes_.empty() && writes_.front().start_time < time;
+  }
   bool is_full() const { return is_full_; }
   // Nothing will be written until an entry is appended or the tail advances.
   bool is_idle() const;
@@ -100,7 +105,8 @@ class WalWriter {
   void start_write(Queue& queue, std::size_t count);
   void submit_write(WalPosition position, const Buffer& bytes);
   AlignedBuffer take_buffer(std::size_t size);
-  void handle_write_result(WalPosition end, const Result<>& result);
+  void submit_part(WalPosition end, std::uint64_t file_position, const Buffer& bytes);
+  void handle_part_durable(WalPosition end);
   void start_marker_timer();
   void handle_marker_timeout();
 
@@ -136,6 +142,7 @@ class WalWriter {
   Duration min_write_interval_{};
   MonotonicTime last_write_time_;
   std::unique_ptr<io::Timer> delay_timer_ = loop_.create_timer([this] { schedule_flush(); });
+  SpaceWaiter space_waiter_{loop_};
   Lifetime lifetime_;
 };
 

@@ -23,6 +23,7 @@ ErrorCode classify_error(int error_number) {
       return ErrorCode::kAlreadyExists;
     case ENOSPC:
     case EDQUOT:
+    case EFBIG:
       return ErrorCode::kNoSpace;
     case EAGAIN:
     case ECONNREFUSED:

@@ -1,5 +1,7 @@
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -18,13 +20,53 @@ namespace {
 constexpr mode_t kFileMode = 0600;
 constexpr mode_t kDirectoryMode = 0700;
 
+// A file that the node may not use is intact, so the error must never be taken for damage.
+tl::unexpected<Error> make_path_error(std::string_view operation, const std::string& path,
+                                      int error_number = errno) {
+  auto error = make_system_error(operation, path, error_number);
+  if (error_number != EACCES && error_number != EPERM && error_number != EROFS) return error;
+  return make_error(
+      ErrorCode::kRefused, "{}; {}", error.value().message,
+      error_number == EROFS
+          ? "mount the file system read-write"
+          : fmt::format("correct the owner (chown -R {}) and the permissions", ::geteuid()));
+}
+
 Result<> check_status(int status, std::string_view operation, const std::string& path) {
-  if (status != 0) return make_system_error(operation, path);
+  if (status != 0) return make_path_error(operation, path);
   return {};
 }
 
+// Returns false unless error_number is a lack of descriptors. The caller then tries again, so
+// that the node sees a slow disk and not a failed one.
+bool wait_for_descriptor(int error_number, const std::string& path) {
+  constexpr Duration kRetryDelay = 20ms;
+  if (error_number != EMFILE && error_number != ENFILE) return false;
+  // This records the problem.
+  std::ignore = make_system_error("open", path, error_number);
+  std::this_thread::sleep_for(kRetryDelay);
+  return true;
+}
+
+Result<Descriptor> open_path(const std::string& path, int flags) {
+  while (true) {
+    if (Descriptor file(::open(path.c_str(), flags, kFileMode)); file) return file;
+    if (!wait_for_descriptor(errno, path)) return make_path_error("open", path);
+  }
+}
+
 Result<Descriptor> open_directory(const std::string& path) {
-  return own_descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path);
+  return open_path(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+}
+
+// btrfs then overwrites the file in place, which needs no free space. It has no effect on a file
+// that has data, or on other file systems.
+void disable_copy_on_write(const Descriptor& file) {
+  int flags = 0;
+  if (::lseek(file.get(), 0, SEEK_END) > 0 || ::ioctl(file.get(), FS_IOC_GETFLAGS, &flags) != 0)
+    return;
+  flags |= FS_NOCOW_FL;
+  ::ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
 }
 
 Result<> wait_for_earlier_writes(const Descriptor& file, const std::string& path) {
@@ -49,7 +91,8 @@ class LinuxDisk final : public Disk {
     const int flags = O_CLOEXEC | (options.is_writable ? O_RDWR : O_RDONLY) |
                       (options.should_create ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0) |
                       (options.is_synchronous ? O_DSYNC : 0);
-    Descriptor file = TRY(own_descriptor(::open(path.c_str(), flags, kFileMode), "open", path));
+    Descriptor file = TRY(open_path(path, flags));
+    if (options.should_create && options.is_direct) disable_copy_on_write(file);
     if (options.is_writable && options.is_direct) TRY(wait_for_earlier_writes(file, path));
     if (!options.should_read_ahead) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
     return std::make_unique<LinuxFile>(std::move(file), path);
@@ -71,16 +114,20 @@ class LinuxDisk final : public Disk {
   }
 
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
-    std::vector<std::string> names;
-    try {
-      for (const auto& entry : std::filesystem::directory_iterator(path)) {
-        names.push_back(entry.path().filename());
+    while (true) {
+      try {
+        std::vector<std::string> names;
+        for (const auto& entry : std::filesystem::directory_iterator(path)) {
+          names.push_back(entry.path().filename());
+        }
+        std::ranges::sort(names);
+        return names;
+      } catch (const std::filesystem::filesystem_error& error) {
+        const int error_number = error.code().value();
+        if (!wait_for_descriptor(error_number, path))
+          return make_path_error("list", path, error_number);
       }
-    } catch (const std::filesystem::filesystem_error& error) {
-      return make_system_error("list", path, error.code().value());
     }
-    std::ranges::sort(names);
-    return names;
   }
 
   Result<std::unique_ptr<DirectoryLock>> lock_directory(const std::string& path) override {
@@ -94,7 +141,9 @@ class LinuxDisk final : public Disk {
     struct statvfs status{};
     TRY(check_status(::statvfs(path.c_str(), &status), "get free space of", path));
     return DiskSpace{.total_bytes = status.f_blocks * status.f_frsize,
-                     .available_bytes = status.f_bavail * status.f_frsize};
+                     .available_bytes = status.f_bavail * status.f_frsize,
+                     .total_inodes = status.f_files,
+                     .available_inodes = status.f_favail};
   }
 };
 
@@ -145,6 +194,12 @@ Result<> LinuxFile::set_size(std::uint64_t size) {
   return check_status(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "resize", path_);
 }
 
+Result<> LinuxFile::allocate_space(std::uint64_t size) {
+  const int error_number = ::posix_fallocate(descriptor_.get(), 0, static_cast<off_t>(size));
+  if (error_number != 0) return make_system_error("allocate", path_, error_number);
+  return {};
+}
+
 Result<std::uint64_t> LinuxFile::get_size() {
   const off_t size = ::lseek(descriptor_.get(), 0, SEEK_END);
   if (size < 0) return make_system_error("get size of", path_);
@@ -174,6 +229,12 @@ bool LinuxFile::lock_until_writes_end() {
   struct flock lock{.l_type = F_WRLCK};
   is_locked_ = is_locked_ || ::fcntl(descriptor_.get(), F_OFD_SETLK, &lock) == 0;
   return is_locked_;
+}
+
+Result<> check_path_access(const std::string& path, bool is_directory) {
+  const int mode = R_OK | W_OK | (is_directory ? X_OK : 0);
+  return check_status(::faccessat(AT_FDCWD, path.c_str(), mode, AT_EACCESS),
+                      "cannot read and write", path);
 }
 
 Disk& get_linux_disk() {

@@ -16,6 +16,7 @@ class LinuxFile final : public File {
   Result<> write_back(std::uint64_t position, std::uint64_t size) override;
   void release_cache(std::uint64_t end_position) override;
   Result<> set_size(std::uint64_t size) override;
+  Result<> allocate_space(std::uint64_t size) override;
   Result<std::uint64_t> get_size() override;
   Result<std::uint64_t> find_first_hole() override;
   Result<FileIdentity> get_identity() override;
@@ -32,5 +33,8 @@ class LinuxFile final : public File {
   std::string path_;
   bool is_locked_ = false;
 };
+
+// Returns kRefused unless this process may read and write path.
+Result<> check_path_access(const std::string& path, bool is_directory);
 
 }  // namespace vrlog::io
