@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -27,6 +28,22 @@ enum class NodeProblem : std::uint8_t {
   kSetting = 132,
   kCertificateFile = 133,
 };
+
+inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, const char*>>({
+    {NodeProblem::kDiskSpace, "disk_space"},
+    {NodeProblem::kDiskStall, "disk_stall"},
+    {NodeProblem::kDescriptors, "descriptors"},
+    {NodeProblem::kConnectionLimit, "connection_limit"},
+    {NodeProblem::kKernelMemory, "kernel_memory"},
+    {NodeProblem::kPorts, "ports"},
+    {NodeProblem::kCertificate, "certificate"},
+    {NodeProblem::kThreads, "threads"},
+    {NodeProblem::kIoUring, "io_uring"},
+    {NodeProblem::kLogOutput, "log_output"},
+    {NodeProblem::kNameResolution, "name_resolution"},
+    {NodeProblem::kSetting, "setting"},
+    {NodeProblem::kCertificateFile, "certificate_file"},
+});
 
 using NodeProblems = std::map<NodeProblem, std::string>;
 

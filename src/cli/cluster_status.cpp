@@ -18,7 +18,11 @@ std::string describe_node(const Json& node) {
   if (node.at("state") != "active") states.push_back(node.at("state"));
   if (node.at("is_draining")) states.emplace_back("draining");
   if (node.at("has_permit")) states.emplace_back("restarting");
-  if (node.at("is_disk_full")) states.emplace_back("disk full");
+  if (node.at("is_disk_full")) {
+    states.emplace_back("disk full");
+  } else if (node.value("has_append_problem", false)) {
+    states.emplace_back("impaired");
+  }
   if (states[0] == "up" && node.at("lagging_replica_count") != 0)
     states.emplace_back("catching up");
   return fmt::to_string(fmt::join(states, ", "));

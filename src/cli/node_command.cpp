@@ -3,6 +3,7 @@
 #include "cli/progress.h"
 #include "cli/upgrade_options.h"
 #include "node/config/settings.h"
+#include "node/config/stored_settings.h"
 #include "node/process/certificate_monitor.h"
 #include "node/process/run_node.h"
 
@@ -47,6 +48,8 @@ Result<> run_start(const Arguments& arguments) {
 Result<> run_config(const Arguments& arguments) {
   node::NodeConfig config = TRY(node::load_config(make_config_source(arguments)));
   TRY(node::make_loop_options(config));
+  TRY(node::apply_directory_settings(config));
+  TRY(node::check_cluster_settings(config));
   Json values;
   for (const node::Setting& setting : node::bind_settings(config)) {
     values[setting.name] = setting.field.format_value();

@@ -21,6 +21,8 @@ class NodeEnvironment {
   // Ends the process. Any shard may call it. kRefused and kUnsupportedVersion mean exit status 78.
   // It may return; the shard then acknowledges nothing more.
   virtual void stop_node(const Error& error) = 0;
+  // The problems of the process and its machine.
+  virtual NodeProblems list_problems() { return {}; }
 };
 
 // A client connection between two requests, as one process passes it to its successor.

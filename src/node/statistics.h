@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/node_problem.h"
 #include "control/agent.h"
 #include "kafka/server.h"
 #include "net/peer_network.h"
@@ -34,6 +35,7 @@ struct ReplicaTotals {
   std::uint64_t unapplied_entry_count = 0;
   // Replicas with a hole in their log or a damaged range of records.
   std::uint64_t damaged_replica_count = 0;
+  std::uint64_t leaderless_replica_count = 0;
 
   void add_counters(const vsr::ReplicaStatistics& statistics);
   void add_gauges(const vsr::ReplicaStatus& status, const vsr::RecordStore* records);
@@ -56,6 +58,7 @@ struct NodeStatistics {
   std::shared_ptr<const control::ClusterMetadata> metadata;
   // NodeId{} while this node is registered with none.
   NodeId control_primary;
+  NodeProblems problems;
 };
 
 }  // namespace vrlog::node

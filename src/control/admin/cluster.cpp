@@ -29,6 +29,12 @@ Json make_node_json(const ClusterView& view, const NodeInfo& node) {
   json["is_draining"] = node.is_draining;
   json["has_permit"] = node.permit.has_value();
   json["is_disk_full"] = observation.report.is_disk_full;
+  json["problems"] = Json::array();
+  json["has_append_problem"] = false;
+  for (const auto& [problem, description] : list_node_problems(view, node.id)) {
+    json["problems"].push_back(description);
+    if (can_fail_appends(problem)) json["has_append_problem"] = true;
+  }
   json["build_version"] = node.build_version;
   json["build_id"] = node.build_id;
   json["min_format_version"] = node.format_versions.min;
@@ -49,6 +55,10 @@ Json make_node_json(const ClusterView& view, const NodeInfo& node) {
 std::vector<std::string> list_warnings(const ClusterView& view) {
   const ClusterMetadata& metadata = view.get_metadata();
   std::vector<std::string> warnings;
+  for (const auto& node : view.list_nodes()) {
+    for (const auto& [problem, description] : list_node_problems(view, node->id))
+      warnings.push_back(fmt::format("node {}: {}", node->id, description));
+  }
   if (const FormatVersion common = get_common_versions(view).max;
       common > get_active_versions(metadata).min) {
     warnings.push_back(
@@ -66,10 +76,6 @@ std::vector<std::string> list_warnings(const ClusterView& view) {
         fmt::format("all nodes of rack {:?} are down; their replicas are rebuilt only after its "
                     "loss is confirmed",
                     rack));
-  }
-  for (const auto& node : view.list_nodes()) {
-    if (view.get_observation(node->id).report.is_disk_full)
-      warnings.push_back(fmt::format("the disk of node {} is full", node->id));
   }
   const std::vector<NodeId> active_nodes = list_active_nodes(metadata);
   const std::vector<NodeId>& control_nodes = metadata.find_assignment(kControlGroup)->target_nodes;
@@ -98,8 +104,10 @@ void add_node_status(const ClusterView& view, Json& status, std::vector<std::str
   std::vector<NodeId> down_nodes;
   std::vector<NodeId> unknown_nodes;
   std::vector<NodeId> permit_holders;
+  std::vector<NodeId> impaired_nodes;
   for (const auto& node : view.list_nodes()) {
     nodes.push_back(make_node_json(view, *node));
+    if (nodes.back()["has_append_problem"]) impaired_nodes.push_back(node->id);
     if (view.is_down(node->id)) {
       down_nodes.push_back(node->id);
     } else if (!view.is_up(node->id)) {
@@ -111,6 +119,9 @@ void add_node_status(const ClusterView& view, Json& status, std::vector<std::str
   add_node_blocker(down_nodes, "is down", "are down", blockers);
   add_node_blocker(unknown_nodes, "has not reported", "have not reported", blockers);
   add_node_blocker(permit_holders, "holds a restart permit", "hold restart permits", blockers);
+  add_node_blocker(impaired_nodes, "has a problem that can fail appends",
+                   "have problems that can fail appends", blockers);
+  status["impaired_node_count"] = impaired_nodes.size();
   status["node_count"] = nodes.size();
   status["live_node_count"] = nodes.size() - down_nodes.size() - unknown_nodes.size();
   status["nodes"] = std::move(nodes);
@@ -211,7 +222,7 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
   add_node_status(view, status, blockers);
   add_group_status(view, max_groups, status, blockers);
   status["is_healthy"] = has_quorum && status["live_node_count"] == status["node_count"] &&
-                         status["unhealthy_group_count"] == 0;
+                         status["impaired_node_count"] == 0 && status["unhealthy_group_count"] == 0;
   status["is_restart_safe"] = blockers.empty();
   status["restart_blockers"] = blockers;
   return status;

@@ -16,7 +16,43 @@ std::string describe_member_problem(const ClusterView& view, GroupId group, Node
   return fmt::format("node {}: {}", node, problem->second);
 }
 
+// Adds a reason for each member whose disk is full or stalled. Returns whether too few others
+// remain.
+bool add_disk_problems(const ClusterView& view, GroupId group, std::vector<std::string>& reasons) {
+  const format::Membership& membership = view.get_metadata().find_assignment(group)->membership;
+  std::size_t problem_count = 0;
+  std::size_t writable_count = 0;
+  for (const format::Member& member : membership.members) {
+    const NodeObservation& observation = view.get_observation(member.node);
+    if (observation.liveness == Liveness::kDown) continue;
+    // The control group keeps committing on a full disk.
+    const bool is_full = observation.report.is_disk_full && group != kControlGroup;
+    if (is_full ||
+        observation.replica_problems.contains(get_problem_key(NodeProblem::kDiskStall))) {
+      reasons.push_back(
+          fmt::format("the disk of node {} is {}", member.node, is_full ? "full" : "stalled"));
+      ++problem_count;
+    } else {
+      ++writable_count;
+    }
+  }
+  return problem_count > 0 && writable_count < membership.get_majority_size();
+}
+
 }  // namespace
+
+NodeProblems list_node_problems(const ClusterView& view, NodeId node) {
+  NodeProblems problems;
+  const NodeObservation& observation = view.get_observation(node);
+  if (observation.liveness == Liveness::kDown) return problems;
+  if (observation.report.is_disk_full) problems[NodeProblem::kDiskSpace] = "its disk is full";
+  const auto& reported = observation.replica_problems;
+  for (auto entry = reported.upper_bound(kControlGroup);
+       entry != reported.end() && entry->first.topic == kControlTopic; ++entry) {
+    problems[static_cast<NodeProblem>(entry->first.partition)] = entry->second;
+  }
+  return problems;
+}
 
 bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node) {
   const NodeObservation& observation = view.get_observation(node);
@@ -43,9 +79,11 @@ GroupHealth get_group_health(const ClusterView& view, GroupId group) {
       reasons.push_back(fmt::format("node {} is catching up", member.node));
     }
   }
+  const bool lacks_disks = add_disk_problems(view, group, reasons);
   if (reasons.empty()) return {};
   Health health = unknown_count == reasons.size() ? Health::kUnknown : Health::kDegraded;
   if (report == nullptr) health = unknown_count > 0 ? Health::kUnknown : Health::kUnavailable;
+  if (lacks_disks) health = Health::kUnavailable;
   return {.health = health, .reason = join_values(reasons, "; ")};
 }
 

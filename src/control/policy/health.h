@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/node_problem.h"
 #include "control/policy/cluster_view.h"
 
 namespace vrlog::control {
@@ -11,6 +12,15 @@ struct GroupHealth {
   Health health = Health::kHealthy;
   std::string reason;
 };
+
+// A node reports its own problems among those of its replicas, which every format version can hold.
+// Their keys are partitions of the control topic that do not exist.
+constexpr GroupId get_problem_key(NodeProblem problem) {
+  return {.topic = kControlTopic, .partition = static_cast<std::uint32_t>(problem)};
+}
+
+// Returns what node has reported, unless it is down.
+NodeProblems list_node_problems(const ClusterView& view, NodeId node);
 
 // Returns whether the primary lists node as in sync and node itself is up and agrees.
 bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "io/linux/descriptor_budget.h"
 #include "io/linux/openssl.h"
 #include "node/admin/http_transport.h"
 
@@ -74,12 +75,17 @@ class BeastServer final : public HttpServer {
   Result<> start_thread(const io::Address& address, int listening_descriptor) {
     if (tls_files_) tls_context_ = TRY(load_http_tls_context(*tls_files_));
     try {
-      const tcp::endpoint endpoint =
-          *tcp::resolver(*context_).resolve(address.host, std::to_string(address.port)).begin();
       if (listening_descriptor >= 0) {
-        acceptor_.assign(endpoint.protocol(), dup(listening_descriptor));
+        int family = AF_INET;
+        socklen_t size = sizeof(family);
+        getsockopt(listening_descriptor, SOL_SOCKET, SO_DOMAIN, &family, &size);
+        acceptor_.assign(family == AF_INET ? tcp::v4() : tcp::v6(), dup(listening_descriptor));
       } else {
-        acceptor_ = tcp::acceptor(*context_, endpoint);
+        acceptor_ =
+            tcp::acceptor(*context_, tcp::resolver(*context_)
+                                         .resolve(address.host, std::to_string(address.port))
+                                         .begin()
+                                         ->endpoint());
       }
     } catch (const boost::system::system_error& error) {
       return make_error(ErrorCode::kIo, "cannot listen on {}: {}", address, error.code().message());
@@ -143,7 +149,7 @@ class BeastServer final : public HttpServer {
     asio::steady_timer retry_timer(*context_);
     while (acceptor_.is_open()) {
       auto [error, socket] = co_await acceptor_.async_accept(kAwaitErrorCode);
-      if (!error && reserve_connection()) {
+      if (!error && reserve_connection(socket)) {
         fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
         std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), error);
         const auto connection = std::make_shared<Connection>(std::move(socket));
@@ -156,11 +162,26 @@ class BeastServer final : public HttpServer {
     }
   }
 
-  // At the limit, closes the oldest connection without a request, so that idle connections cannot
-  // exclude an operator.
-  bool reserve_connection() {
+  // At a limit, an idle connection makes room, so that idle connections cannot exclude an operator.
+  bool reserve_connection(tcp::socket& socket) {
     connections_.remove_if([](const auto& connection) { return connection.expired(); });
-    if (connections_.size() < kMaxConnectionCount) return true;
+    if (io::is_within_budget(socket.native_handle(), io::ConnectionClass::kAdmin)) {
+      return connections_.size() < kMaxConnectionCount || close_idle_connection();
+    }
+    io::record_descriptor_shortage();
+    if (!close_idle_connection()) return false;
+    // The connection moves to the descriptor that became free, unless another thread took it.
+    const io::Descriptor accepted(socket.release());
+    io::Descriptor lowest(fcntl(accepted.get(), F_DUPFD_CLOEXEC, 0));
+    if (!io::is_within_budget(lowest.get(), io::ConnectionClass::kAdmin)) return false;
+    beast::error_code error;
+    if (!socket.assign(acceptor_.local_endpoint().protocol(), lowest.get(), error))
+      lowest.release();
+    return !error;
+  }
+
+  // Closes the oldest connection that has sent no request.
+  bool close_idle_connection() {
     const auto oldest = std::ranges::find_if(
         connections_, [](const auto& connection) { return !connection.lock()->has_request; });
     if (oldest == connections_.end()) return false;

@@ -57,6 +57,8 @@ void add_replica_metrics(MetricSet& set, const ReplicaTotals& replicas,
   set.add_gauge("stored_bytes", "Retained record bytes.", replicas.stored_bytes);
   set.add_gauge("lag_entries", "Log entries that are known and not applied yet.",
                 replicas.unapplied_entry_count);
+  set.add_gauge("leaderless_replicas", "Members of partitions that reach no serving primary.",
+                replicas.leaderless_replica_count);
   set.add_gauge("damaged_replicas", "Replicas that await repair.", replicas.damaged_replica_count);
   set.add_counter("committed_entries", "Log entries committed.", counters.committed_entry_count);
   set.add_counter("fetched_entries", "Entries fetched from peers.", counters.fetched_entry_count);
@@ -102,6 +104,11 @@ std::string format_node_metrics(const NodeStatistics& statistics) {
   }
   set.add_gauge("disk_full", "1 if appends are refused for lack of disk space.",
                 std::ranges::any_of(statistics.shards, &ShardStatistics::is_disk_full));
+  for (const auto& [problem, name] : kNodeProblemNames) {
+    set.add_gauge(
+        "node_problem", "1 while the node has this problem.", statistics.problems.contains(problem),
+        fmt::format(R"(problem="{}",fails_appends="{}")", name, can_fail_appends(problem)));
+  }
   set.add_gauge("control_connected", "1 if the node is registered with a control primary.",
                 statistics.control_primary != NodeId{});
   set.add_gauge("format_version", "The cluster's active format version.",

@@ -27,6 +27,8 @@ std::string format_process_metrics(const NodeConfig& config,
   if (const auto space = io::get_linux_disk().get_space(options.data_directory)) {
     set.add_gauge("disk_size_bytes", "The size of the data file system.", space->total_bytes);
     set.add_gauge("disk_available_bytes", "Its available space.", space->available_bytes);
+    set.add_gauge("disk_inodes", "Its inodes, or 0 if it has no limit.", space->total_inodes);
+    set.add_gauge("disk_available_inodes", "Its available inodes.", space->available_inodes);
   }
   if (!expiry) return set.format_text();
   for (const auto& [kind, time] :

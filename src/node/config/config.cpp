@@ -49,6 +49,7 @@ Result<> apply_assignments(const Assignments& assignments, NodeConfig& config) {
       return make_error(ErrorCode::kRefused, "{}: {}: {}", assignment.origin, name,
                         result.error().message);
     }
+    config.origins[name] = assignment.origin;
   }
   return {};
 }

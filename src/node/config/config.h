@@ -40,6 +40,9 @@ struct NodeConfig {
   SecurityProtocol kafka_security_protocol = SecurityProtocol::kPlaintext;
   bool is_insecure = false;
 
+  // The file and line, or the flag, of each setting that is set.
+  std::map<std::string, std::string> origins;
+
   // Whether the peer and admin listeners use mutual TLS.
   bool has_tls() const { return !tls_certificate_file.empty(); }
   bool has_kafka_tls() const {

@@ -5,10 +5,9 @@
 
 #include <future>
 
+#include "base/log_output.h"
 #include "node/process/channel.h"
-#include "node/process/preflight.h"
 #include "node/process/successor_process.h"
-#include "storage/data_directory.h"
 
 namespace vrlog::node {
 namespace {
@@ -21,10 +20,20 @@ constexpr Duration kCallTimeout = 30s;
 // Short, because the rollback of a crashing release has no control quorum to wait for.
 constexpr Duration kAdminTimeout = 3s;
 
-Result<std::uint32_t> choose_shard_count(const NodeConfig& config) {
-  const auto record =
-      TRY(storage::read_node_record(io::get_linux_disk(), make_inspection_options(config.options)));
-  return record ? record->shard_count : config.shard_count;
+Result<std::unique_ptr<Node>> boot_using_reserves(const NodeOptions& options,
+                                                  const std::vector<io::EventLoop*>& loops,
+                                                  NodeEnvironment& environment) {
+  auto node = Node::boot_node(options, loops, environment);
+  // The failed attempt has released the reserves.
+  if (!node && node.error().code == ErrorCode::kNoSpace)
+    node = Node::boot_node(options, loops, environment);
+  if (node || node.error().code != ErrorCode::kNoSpace) return node;
+  return make_error(
+      ErrorCode::kRefused,
+      "data_directory={} is too full to boot: {}; free bytes, inodes or quota on its volume, or "
+      "delete the "
+      "snapshots and reflink copies of its files, which make overwrites copy-on-write",
+      options.data_directory, node.error().message);
 }
 
 }  // namespace
@@ -47,12 +56,12 @@ Result<> NodeRuntime::start_admin_server() {
 Result<> NodeRuntime::boot_node() {
   loop_options_ = TRY(make_loop_options(config_));
   loop_options_.listeners = listeners_;
-  std::vector<io::EventLoop*> loops(TRY(choose_shard_count(config_)) +
-                                    config_.options.frontend_count);
+  std::vector<io::EventLoop*> loops(config_.shard_count + config_.options.frontend_count);
   for (io::EventLoop*& loop : loops) {
     loop = loops_.emplace_back(TRY(io::create_event_loop(loop_options_))).get();
+    TRY(loops_.back()->reserve_threads());
   }
-  node_ = TRY(Node::boot_node(config_.options, loops, *this));
+  node_ = TRY(boot_using_reserves(config_.options, loops, *this));
   for (const auto& loop : loops_) {
     threads_.emplace_back([&loop = *loop, name = fmt::format("vrlog-shard-{}", threads_.size())] {
       ::pthread_setname_np(::pthread_self(), name.c_str());
@@ -170,6 +179,7 @@ void NodeRuntime::stop_node(const Error& error) {
   }
   log_error("event={} reason={:?}", is_refusal(error) ? "node_refused" : "node_failed",
             error.message);
+  flush_log_output(100ms);
   std::_Exit(is_refusal(error) ? EX_CONFIG : EXIT_FAILURE);
 }
 

@@ -49,6 +49,7 @@ class NodeRuntime final : private NodeEnvironment {
 
  private:
   void stop_node(const Error& error) override;
+  NodeProblems list_problems() override { return list_process_problems(); }
   void stop_threads();
 
   // Runs start(node, on_done) on the first shard, and returns what it passes to on_done.

@@ -2,7 +2,10 @@
 
 #include <sys/auxv.h>
 
+#include "base/log_output.h"
 #include "base/memory.h"
+#include "node/config/stored_settings.h"
+#include "node/process/environment.h"
 #include "node/process/node_process.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
@@ -42,6 +45,7 @@ Result<> serve_until_stopped(NodeProcess& process) {
   while (!process.signals.is_stop_requested()) {
     process.runtime.reload_certificates(process.signals.take_reload_request());
     release_idle_memory();
+    poll_environment();
     // Any local user can bind the abstract name first, which must not disable upgrades for good.
     if (!process.upgrade_listener) {
       if (auto listener = listen_for_upgrades(options.data_directory)) {
@@ -73,7 +77,13 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
   config.options.build_version = build.version;
   config.options.build_id = build.id;
   set_log_level(config.log_level);
-  io::raise_descriptor_limit();
+  TRY(prepare_environment(config));
+  if (Result<> result = check_cluster_settings(config); !result) {
+    // Another node's setting can have fixed the value, which must not keep this one down.
+    if (predecessor) return result;
+    record_process_problem(NodeProblem::kSetting, result.error().message, Duration::max());
+  }
+  if (predecessor) prefetch_peer_addresses(config.options);
 
   NodeProcess process{signals, NodeRuntime(source, std::move(config))};
   TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));
@@ -87,6 +97,7 @@ Result<> run_node(const ConfigSource& source) {
   std::optional<Channel> predecessor = take_predecessor_channel();
   Result<> result = run_process(source, predecessor);
   if (!result && predecessor) predecessor->send_failure(result.error());
+  flush_log_output(1s);
   return result;
 }
 

@@ -108,7 +108,8 @@ class SegmentCache {
  public:
   // on_write receives the size of the batches of each completed write or repair.
   explicit SegmentCache(io::EventLoop& loop, SegmentOptions options = {},
-                        Function<void(std::size_t)> on_write = nullptr);
+                        Function<void(std::size_t)> on_write = nullptr,
+                        Function<void(const Error&)> on_no_space = nullptr);
 
   io::EventLoop& get_loop() const { return loop_; }
   const SegmentOptions& get_options() const { return options_; }
@@ -123,6 +124,9 @@ class SegmentCache {
   // The remaining functions are for the segment logs.
   ReadScheduler& get_read_scheduler() { return read_scheduler_; }
   void report_write(std::size_t size);
+  void report_no_space(const Error& error) {
+    if (on_no_space_) on_no_space_(error);
+  }
   void charge_unwritten_block(CacheItem& block) { unwritten_.charge_item(block); }
   void charge_written_block(CacheItem& block);
   // Evicts other indexes if the cache is full.
@@ -145,6 +149,7 @@ class SegmentCache {
   io::EventLoop& loop_;
   SegmentOptions options_;
   Function<void(std::size_t)> on_write_;
+  Function<void(const Error&)> on_no_space_;
   SegmentStatistics statistics_;
   ReadScheduler read_scheduler_{loop_};
   MemoryAccount unwritten_;

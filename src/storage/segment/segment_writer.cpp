@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "storage/files.h"
 
 namespace vrlog::storage {
 namespace {
@@ -18,6 +19,16 @@ Result<> make_error_final(Result<> result) {
   return result;
 }
 
+Result<std::unique_ptr<io::File>> open_segment_file(io::Disk& disk, const SegmentName& name,
+                                                    bool is_new) {
+  constexpr io::OpenOptions kOptions{.is_writable = true, .should_create = true};
+  auto file = disk.open_file(name.get_data_path(), kOptions);
+  if (file || file.error().code != ErrorCode::kNotFound || !is_new) return file;
+  // A boot on a full disk may have been unable to create the directories.
+  TRY(ensure_replica_directories(disk, name.directory.substr(0, name.directory.rfind('/'))));
+  return disk.open_file(name.get_data_path(), kOptions);
+}
+
 }  // namespace
 
 Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
@@ -26,8 +37,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   if (file) {
     permit = std::move(segment->permit);
   } else {
-    file = TRY(disk.open_file(segment->name.get_data_path(),
-                              {.is_writable = true, .should_create = true}));
+    file = TRY(open_segment_file(disk, segment->name, segment->end.position == 0));
   }
   if (batches.size > 0) {
     segment->end = TRY(storage::write_batches(*file, segment->name, segment->end, batches.pieces));
@@ -195,6 +205,7 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
 void SegmentWriter::handle_failure(const Error& error) {
   if (error.code == ErrorCode::kNoSpace) {
     hit_probe<"segment.write_found_no_space">();
+    cache_.report_no_space(error);
     if (!retry_timer_) {
       log_warning("event=segment_writes_paused group={} cause={:?}", table_.get_group(),
                   error.message);

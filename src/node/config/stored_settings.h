@@ -1,0 +1,19 @@
+#pragma once
+
+#include "control/metadata.h"
+#include "node/config/config.h"
+
+// The settings whose first value is stored and then stays in effect.
+namespace vrlog::node {
+
+// Gives shard_count and wal_size the values of the data directory, and returns kRefused if the
+// configuration sets others. A directory that cannot be read is left for the boot to report.
+Result<> apply_directory_settings(NodeConfig& config);
+
+// Returns the metadata that the node stored last, which is empty if it cannot be read.
+control::ClusterMetadata read_stored_metadata(const NodeOptions& options);
+
+// Returns kRefused if the cluster has another consumer_group_partition_count than config sets.
+Result<> check_cluster_settings(const NodeConfig& config);
+
+}  // namespace vrlog::node

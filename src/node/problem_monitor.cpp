@@ -1,0 +1,86 @@
+#include "node/problem_monitor.h"
+
+#include "base/log.h"
+#include "control/policy/health.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kMaxWriteDuration = 3s;
+constexpr Duration kRefusalLifetime = 5s;
+
+struct ShardProblems {
+  NodeProblems problems;
+  std::uint64_t refused_connection_count = 0;
+};
+
+ShardProblems list_shard_problems(Shard& shard) {
+  ShardProblems result{.refused_connection_count =
+                           shard.get_server().get_statistics().refused_connection_count};
+  if (shard.get_replicas() == nullptr) return result;
+  const ReplicaContext& context = shard.get_replicas()->get_context();
+  if (context.store.is_disk_full())
+    result.problems[NodeProblem::kDiskSpace] =
+        "its disk is full: " + context.store.get_space_shortage();
+  if (context.store.has_write_older_than(context.loop.get_monotonic_time() - kMaxWriteDuration)) {
+    result.problems[NodeProblem::kDiskStall] =
+        fmt::format("a disk write has not completed within {} s", kMaxWriteDuration / 1s);
+  }
+  return result;
+}
+
+}  // namespace
+
+ProblemMonitor::ProblemMonitor(const ShardSet& all_shards, NodeEnvironment& environment,
+                               control::Agent& agent)
+    : shards_(all_shards),
+      environment_(environment),
+      agent_(agent),
+      refusal_expiry_time_(all_shards.loop.get_monotonic_time()),
+      timer_(all_shards.loop.create_timer([this] { poll_problems(); })) {
+  timer_->start_timer(kPollInterval);
+}
+
+std::string ProblemMonitor::describe_append_problem() const {
+  return problems_.empty() || !can_fail_appends(problems_.begin()->first)
+             ? ""
+             : problems_.begin()->second;
+}
+
+void ProblemMonitor::poll_problems() {
+  shards_.query_all(list_shard_problems, [this](std::vector<ShardProblems> shards) {
+    timer_->start_timer(kPollInterval);
+    NodeProblems problems = environment_.list_problems();
+    std::uint64_t refused_count = 0;
+    for (ShardProblems& shard : shards) {
+      problems.merge(shard.problems);
+      refused_count += shard.refused_connection_count;
+    }
+    const MonotonicTime now = shards_.loop.get_monotonic_time();
+    if (std::exchange(refused_connection_count_, refused_count) != refused_count)
+      refusal_expiry_time_ = now + kRefusalLifetime;
+    if (now < refusal_expiry_time_)
+      problems[NodeProblem::kConnectionLimit] =
+          "it refuses connections; raise max_connection_count";
+    publish_problems(std::move(problems));
+  });
+}
+
+void ProblemMonitor::publish_problems(NodeProblems problems) {
+  if (problems == problems_) return;
+  for (const auto& [problem, name] : kNodeProblemNames) {
+    const bool is_present = problems.contains(problem);
+    const std::string description = is_present ? problems.at(problem) : "";
+    agent_.report_replica_problem(control::get_problem_key(problem), description);
+    if (is_present == problems_.contains(problem)) continue;
+    if (is_present) {
+      log_warning("event=problem_started problem={} description={:?}", name, description);
+    } else {
+      log_info("event=problem_ended problem={}", name);
+    }
+  }
+  problems_ = std::move(problems);
+}
+
+}  // namespace vrlog::node

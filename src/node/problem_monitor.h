@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/node_problem.h"
+#include "control/agent.h"
+#include "node/node.h"
+#include "node/shard_set.h"
+
+namespace vrlog::node {
+
+// Polls the problems of the shards and the process, logs their changes, and reports them to the
+// control group. It runs on shard 0.
+class ProblemMonitor {
+ public:
+  ProblemMonitor(const ShardSet& all_shards, NodeEnvironment& environment, control::Agent& agent);
+
+  const NodeProblems& get_problems() const { return problems_; }
+  // Returns the description of a problem that can fail appends, or an empty string.
+  std::string describe_append_problem() const;
+
+ private:
+  void poll_problems();
+  void publish_problems(NodeProblems problems);
+
+  const ShardSet& shards_;
+  NodeEnvironment& environment_;
+  control::Agent& agent_;
+  NodeProblems problems_;
+  std::uint64_t refused_connection_count_ = 0;
+  MonotonicTime refusal_expiry_time_;
+  std::unique_ptr<io::Timer> timer_;
+};
+
+}  // namespace vrlog::node
