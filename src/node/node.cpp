@@ -11,6 +11,7 @@
 #include "node/load_meter.h"
 #include "node/node_status.h"
 #include "node/preflight_peers.h"
+#include "node/problem_monitor.h"
 #include "node/restore_confirmation.h"
 #include "node/salvage_operations.h"
 #include "node/schemas.h"
@@ -94,6 +95,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard->get_exchange().connect_shards(exchanges, shard_count);
       shard->set_format_level(directory.node.format_level);
     }
+    problem_monitor_.emplace(all_shards_, environment_, *agent_);
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
     if (agent_->is_identity_checked()) {
@@ -141,7 +143,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
           on_done({.shards = std::move(shards),
                    .agent = agent_->get_statistics(),
                    .metadata = agent_->get_metadata(),
-                   .control_primary = agent_->get_control_primary()});
+                   .control_primary = agent_->get_control_primary(),
+                   .problems = problem_monitor_->get_problems()});
         });
   }
 
@@ -372,6 +375,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::optional<FormatLevels> levels_;
   std::optional<ClusterVerifier> verifier_;
   std::unique_ptr<control::Agent> agent_;
+  std::optional<ProblemMonitor> problem_monitor_;
   std::unique_ptr<io::Listener> client_listener_;
   Function<void(ExportedConnection)> on_exported_;
   std::optional<ClientBalancer> balancer_;

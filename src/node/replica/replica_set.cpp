@@ -17,8 +17,10 @@ constexpr std::size_t kMaxPeriodsPerVisit = 10;
 ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard& recovered)
     : dependencies_(dependencies),
       store_(dependencies.loop, recovered, *this),
-      segment_cache_(dependencies.loop, dependencies.options.segments,
-                     [this](std::size_t size) { store_.report_segment_write(size); }),
+      segment_cache_(
+          dependencies.loop, dependencies.options.segments,
+          [this](std::size_t size) { store_.report_segment_write(size); },
+          [this](const Error& error) { store_.report_no_space(error); }),
       limiter_(dependencies.loop, dependencies.options.transfer_rate / dependencies.shard_count),
       context_{.options = dependencies.options,
                .loop = dependencies.loop,
@@ -282,6 +284,10 @@ void ReplicaSet::add_statistics(ShardStatistics& statistics) const {
   statistics.is_disk_full = store_.is_disk_full();
   statistics.replicas = closed_totals_;
   for_each_replica([&](const HostedReplica& replica) {
+    if (replica.get_group() != kControlGroup && !replica.is_voting() && !replica.is_sealed() &&
+        replica.get_protocol().get_role() != vsr::Role::kLearner) {
+      ++statistics.replicas.leaderless_replica_count;
+    }
     statistics.replicas.add_counters(replica.get_protocol().get_statistics());
     statistics.replicas.add_gauges(replica.get_protocol().get_status(),
                                    replica.get_machine().get_record_store());
