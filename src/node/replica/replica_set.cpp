@@ -284,7 +284,8 @@ void ReplicaSet::add_statistics(ShardStatistics& statistics) const {
   statistics.is_disk_full = store_.is_disk_full();
   statistics.replicas = closed_totals_;
   for_each_replica([&](const HostedReplica& replica) {
-    if (replica.get_group() != kControlGroup && !replica.is_voting() && !replica.is_sealed() &&
+    if (replica.get_group() != kControlGroup && !replica.is_voting() &&
+        !replica.get_protocol().get_durable_state().is_sealed &&
         replica.get_protocol().get_role() != vsr::Role::kLearner) {
       ++statistics.replicas.leaderless_replica_count;
     }
