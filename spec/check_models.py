@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Check vsr.pml exhaustively with Spin, and check that every seeded bug has a counterexample."""
+"""Check the models exhaustively with Spin, and that every seeded bug has a counterexample."""
 
 import argparse
 import os
@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-MODEL_PATH = Path(__file__).resolve().with_name("vsr.pml")
+MODEL_DIRECTORY = Path(__file__).resolve().parent
 
 CRASHES = "VIEW_COUNT=3 ENTRY_COUNT=2 CRASHES"
 LONG_LOGS = "VIEW_COUNT=3 ENTRY_COUNT=3 CRASHES"
@@ -78,9 +78,53 @@ SEEDED_BUGS = {
     "BUG_EPOCH_STARTS_BEFORE_COMMIT": EPOCHS,
 }
 
+THREE = "MEMBER_COUNT=3 VIEW_COUNT=3 ENTRY_COUNT=2"
+FIVE = "MEMBER_COUNT=5 VIEW_COUNT=2 ENTRY_COUNT=1"
+LEARNER = "MEMBER_COUNT=3 RECONFIGURATION EPOCH_VIEW=2 VIEW_COUNT=4 ENTRY_COUNT=2"
+ATTESTATION = THREE + " FORKS WRONG_ATTESTATION"
+
+# Without FAULTY, every replica may be restored, one after the other.
+FRESHNESS_CONFIGURATIONS = {
+    "freshness_three_members": THREE,
+} | {
+    f"freshness_{name}_replica{replica}": f"{definitions} FAULTY={replica}"
+    for name, definitions, replica_count in [
+        ("five_members", FIVE, 3),
+        ("learner", LEARNER, 4),
+        ("no_false_fork", THREE + " FORKS", 3),
+        ("wrong_attestation", ATTESTATION, 3),
+    ]
+    for replica in range(replica_count)
+}
+
+LARGE_FRESHNESS_CONFIGURATIONS = {
+    f"freshness_five_members_three_views_replica{replica}":
+        f"MEMBER_COUNT=5 VIEW_COUNT=3 ENTRY_COUNT=1 FAULTY={replica}"
+    for replica in range(4)
+} | {
+    f"freshness_five_members_learner_replica{replica}":
+        f"MEMBER_COUNT=5 RECONFIGURATION EPOCH_VIEW=1 VIEW_COUNT=3 ENTRY_COUNT=2 FAULTY={replica}"
+    for replica in (0, 1, 2, 5)
+}
+
+FRESHNESS_BUGS = {
+    "BUG_UNPROVEN_VOTE_COUNTS_IN_MAJORITY": THREE,
+    "BUG_UNPROVEN_REPLICA_LEADS_REPORTED_VIEW": THREE,
+    "BUG_PROOF_NEEDS_ONLY_A_BARE_MAJORITY": THREE,
+    "BUG_FRESH_BEFORE_LOG_IS_DURABLE": THREE,
+    "BUG_STRICT_QUORUM_IGNORES_ITS_HIGHEST_LOG": THREE,
+    "BUG_VOTE_NEEDS_NO_OBSERVER": FIVE + " FAULTY=2",
+    "BUG_LEARNER_IS_FRESH_IN_ANY_VIEW": LEARNER + " FAULTY=3",
+    "BUG_FRESH_AT_END_OF_EPOCH": LEARNER + " FAULTY=1",
+    "BUG_VIEW_REPLACES_COMMITTED_ENTRIES": ATTESTATION + " FAULTY=1",
+    "BUG_CATCH_UP_SKIPS_ANCESTRY": ATTESTATION + " FAULTY=1",
+    "BUG_SHORTER_START_VIEW_PROVES_FORK": THREE + " FORKS FAULTY=2",
+}
+
 
 @dataclass(frozen=True)
 class Check:
+    model: str
     name: str
     definitions: str
     expects_violation: bool
@@ -92,7 +136,7 @@ def run_verifier(check: Check) -> str:
     # A search that stops at a counterexample takes less time than optimizing its verifier.
     level = "-O0" if check.expects_violation else "-O1"
     commands = [
-        ["spin", *definitions, "-a", str(MODEL_PATH)],
+        ["spin", *definitions, "-a", str(MODEL_DIRECTORY / check.model)],
         ["gcc", level, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=4096", "-o", "pan", "pan.c"],
         # -E: a run ends when it has used all views and entries, which is not a deadlock.
         ["./pan", "-E", "-n", "-m100000", "-w22"],
@@ -124,16 +168,23 @@ def run_check(check: Check) -> bool:
     return True
 
 
+def list_checks(model: str, configurations: dict[str, str], bugs: dict[str, str]) -> list[Check]:
+    checks = [Check(model, name, defined, False) for name, defined in configurations.items()]
+    return checks + [Check(model, bug, f"{defined} {bug}", True) for bug, defined in bugs.items()]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="", help="run the checks that contain this")
     parser.add_argument("--large", action="store_true", help="add searches of up to 4 GiB each")
     parser.add_argument("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))))
     arguments = parser.parse_args()
-    configurations = CONFIGURATIONS | (LARGE_CONFIGURATIONS if arguments.large else {})
-    checks = [Check(name, definitions, False) for name, definitions in configurations.items()]
-    checks += [Check(bug, f"{definitions} {bug}", True) for bug, definitions in SEEDED_BUGS.items()]
-    checks = [check for check in checks if arguments.pattern in check.name]
+    checks = list_checks("vsr.pml", CONFIGURATIONS, SEEDED_BUGS)
+    checks += list_checks("freshness.pml", FRESHNESS_CONFIGURATIONS, FRESHNESS_BUGS)
+    if arguments.large:
+        checks += list_checks("vsr.pml", LARGE_CONFIGURATIONS, {})
+        checks += list_checks("freshness.pml", LARGE_FRESHNESS_CONFIGURATIONS, {})
+    checks = [check for check in checks if arguments.pattern in f"{check.model} {check.name}"]
     if not checks:
         parser.error(f"no check's name contains pattern={arguments.pattern!r}")
     with ThreadPoolExecutor(arguments.jobs) as executor:
