@@ -7,6 +7,15 @@ namespace {
 // A longer gap between two events is a pause of this process.
 constexpr Duration kMaxClockStep = 3 * kTickInterval;
 
+bool is_fresh_at_boot(const BootState& boot, const ReplicaOptions& options) {
+  const format::Membership& membership = boot.durable.membership;
+  // A disk that is rolled back to before a replica existed founds it a second time.
+  const bool trusts_founder = membership.epoch == MembershipEpoch{} &&
+                              options.cold_start_quorum == ColdStartQuorum::kMajority;
+  return boot.is_fresh ||
+         (boot.is_new && (trusts_founder || !membership.contains(boot.durable.identity)));
+}
+
 }  // namespace
 
 Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot)
@@ -28,23 +37,14 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       checkpoint_(boot.durable.checkpoint),
       offset_limit_(boot.durable.offset_limit),
       recorded_commit_(boot.durable.commit),
-      is_head_unknown_(boot.durable.damage.is_head_unknown),
-      is_restored_(boot.durable.damage.is_restored),
-      // A disk that is rolled back to before a replica existed founds it a second time.
-      is_confirmed_(boot.is_fresh ||
-                    (boot.is_new &&
-                     (!is_member() || (membership_.epoch == MembershipEpoch{} &&
-                                       options.cold_start_quorum != ColdStartQuorum::kStrict)))),
-      is_diverged_(boot.fork.has_value()),
-      fork_(boot.fork),
+      recovery_(boot.durable.damage, is_fresh_at_boot(boot, options), boot.fork, view_),
       is_sealed_(boot.durable.is_sealed),
-      view_floor_(view_),
       writes_(std::move(boot.durable)),
       peers_(identity_.node, boot_id_) {
   peers_.set_membership(membership_, now_);
   recover_log(std::move(boot.entries));
   // Every founder's durable record already holds the log of view 0, which is empty.
-  current_.is_normal = boot.is_new && is_confirmed_ && is_member() && view_ == format::EpochView{};
+  current_.is_normal = boot.is_new && is_fresh() && is_member() && view_ == format::EpochView{};
 }
 
 void Replica::start_protocol(MonotonicTime now) {
@@ -207,7 +207,7 @@ format::DurableState Replica::make_durable_state() const {
       .commit = commit_,
       .checkpoint = checkpoint_,
       .offset_limit = offset_limit_,
-      .damage = {.is_head_unknown = is_head_unknown_, .is_restored = is_restored_},
+      .damage = {.is_head_unknown = recovery_.is_head_unknown(), .is_restored = is_restored()},
       .is_sealed = is_sealed_,
       .replicated_op = get_replicated_op()};
   if (recorded_head_) {

@@ -8,6 +8,7 @@
 #include "vsr/messages.h"
 #include "vsr/options.h"
 #include "vsr/peer_table.h"
+#include "vsr/recovery_state.h"
 #include "vsr/staged_entries.h"
 #include "vsr/status.h"
 #include "vsr/write_tracker.h"
@@ -131,17 +132,17 @@ class Replica {
   // The disk is restored and the group serves without this replica. The host replaces it with a
   // Replica built from make_reincarnated_state.
   bool needs_new_incarnation() const;
-  bool is_restored() const { return is_restored_; }
+  bool is_restored() const { return recovery_.is_restored(); }
   // The host has found, after the boot, that the disk or the process was rolled back.
   void mark_restored(MonotonicTime now);
   // The completed writes include everything that this identity has acknowledged or promised. The
   // host reads it after each event, and passes it to the next boot as BootState::is_fresh.
-  bool is_fresh() const { return is_confirmed_ && !is_restored_; }
+  bool is_fresh() const { return recovery_.is_fresh(); }
   // Supplies the proof of BootState::is_fresh after the boot. A restored replica ignores it.
   void confirm_freshness(MonotonicTime now);
   // Set once the replica has stopped because of a fork. It then votes, acknowledges, serves and
   // deletes nothing. The host makes that durable, and passes it to each boot as BootState::fork.
-  const std::optional<Fork>& get_fork() const { return fork_; }
+  const std::optional<Fork>& get_fork() const { return recovery_.get_fork(); }
   // The host has found that the committed state of fork.peer does not descend from this replica's.
   void report_fork(Fork fork, MonotonicTime now);
   // Sets a permanent flag that needs no quorum, is stored in the durable record and spreads to
@@ -239,11 +240,7 @@ class Replica {
   bool is_primary() const { return current_.is_normal && is_view_primary(); }
   bool is_backup() const { return current_.is_normal && !is_view_primary(); }
   // The group is new and has served nobody. Its nodes may be busy creating thousands of others.
-  bool is_founding() const {
-    return is_confirmed_ && commit_ == Op{} && view_ == format::EpochView{};
-  }
-  bool is_recovering() const { return is_head_unknown_ || is_restored_; }
-  bool may_have_forgotten_views() const { return !is_confirmed_ || is_restored_; }
+  bool is_founding() const { return is_fresh() && commit_ == Op{} && view_ == format::EpochView{}; }
   bool has_holes() const { return recorded_head_ || lost_head_; }
   bool is_view_durable() const { return writes_.get_durable_view() == view_; }
   // The condition for sending StartView, Prepare and PrepareOk.
@@ -378,17 +375,8 @@ class Replica {
   std::optional<ChainTarget> recorded_head_;
   std::optional<ChainTarget> lost_head_;
   const Op recorded_commit_;
-  bool is_head_unknown_;
-  bool is_restored_;
-  std::optional<MembershipEpoch> confirmed_epoch_;
-  // The replica is new, or has joined a view since it booted whose log did not end its epoch.
-  bool is_confirmed_;
-  bool is_diverged_ = false;
-  std::optional<Fork> fork_;
+  RecoveryState recovery_;
   bool is_sealed_;
-  // The highest view that this replica had at boot or that a peer first reported afterwards. A
-  // view above it began after the boot.
-  format::EpochView view_floor_;
 
   WriteTracker writes_;
   PeerTable peers_;

@@ -89,7 +89,7 @@ void Replica::request_entries(NodeId source, Op first_op, std::optional<format::
   // The reply could not be stored before the pending write of the durable record completes.
   const bool awaits_write =
       durable.offset_limit < offset_limit_ || durable.checkpoint.entry.op < installed_op_;
-  if (now_ < fetch_.retry_time || awaits_write || is_backlogged() || is_diverged_) return;
+  if (now_ < fetch_.retry_time || awaits_write || is_backlogged() || get_fork()) return;
   fetch_.source = source;
   fetch_.retry_time = now_ + options_.failure_timeout;
   send_message(source, GetEntries{.group = group_,
@@ -110,7 +110,7 @@ Op Replica::choose_last_reply_op(const Peer& peer, Op first_op) const {
 }
 
 void Replica::receive_message(NodeId sender, const GetEntries& request) {
-  if (is_diverged_) return;
+  if (get_fork()) return;
   const Op head = log_.get_head().op;
   Entries reply{.group = group_,
                 .request_id = request.request_id,
@@ -172,7 +172,7 @@ Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
   }
   statistics_.fetched_entry_count += entries.size();
   for (format::Entry& entry : entries) {
-    if (entry.op <= commit_ || is_diverged_) continue;
+    if (entry.op <= commit_ || get_fork()) continue;
     if (entry.op <= reply.commit) {
       has_progress |= adopt_committed_entry(sender, std::move(entry));
     } else if (!log_.contains(entry.get_id())) {

@@ -43,15 +43,15 @@ bool Replica::can_acknowledge() const {
 }
 
 Candidacy Replica::get_candidacy() const {
-  if (!is_member() || is_diverged_ || is_disk_stalled() || !reaches_voting_quorum()) {
+  if (!is_member() || get_fork() || is_disk_stalled() || !reaches_voting_quorum()) {
     return Candidacy::kIneligible;
   }
-  // No view of this epoch is above view_floor_, so each one that it started would fail at once.
-  if (may_have_forgotten_views() && view_floor_.epoch > view_.epoch) return Candidacy::kIneligible;
+  // No view of this epoch is above the view floor, so each one that it started would fail at once.
+  if (!is_fresh() && recovery_.get_view_floor().epoch > view_.epoch) return Candidacy::kIneligible;
   const std::size_t backup_count = peers_.count_peers([](const Peer& peer) {
     return peer.is_connected_member() && peer.heartbeat.can_acknowledge;
   });
-  const bool is_fallback = !is_willing_to_lead_ || is_recovering() || has_holes() ||
+  const bool is_fallback = !is_willing_to_lead_ || recovery_.is_recovering() || has_holes() ||
                            fetch_.needs_state_transfer ||
                            1 + backup_count < membership_.get_majority_size();
   return is_fallback ? Candidacy::kFallback : Candidacy::kEligible;
@@ -81,7 +81,7 @@ bool Replica::suspects_primary() const {
 
 bool Replica::requests_view_change() const {
   if (!is_member() || !is_view_durable()) return false;
-  const bool needs_later_view = is_restored_ && view_ <= view_floor_ &&
+  const bool needs_later_view = is_restored() && view_ <= recovery_.get_view_floor() &&
                                 count_reported_members() == membership_.members.size();
   return needs_later_view || suspects_primary();
 }

@@ -17,7 +17,7 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
   if (heartbeat.is_sealed) mark_sealed();
   if (peer->is_fresh() && !peer->has_reported_view) {
     peer->has_reported_view = true;
-    view_floor_ = std::max(view_floor_, heartbeat.view);
+    recovery_.raise_view_floor(heartbeat.view);
   }
   if (heartbeat.view.epoch == view_.epoch) {
     request_view(std::max(heartbeat.view.view, heartbeat.next_view));

@@ -87,7 +87,7 @@ void Replica::commit_through(Op op) {
     truncate_after(op);
     enter_epoch(get_next_membership(entry));
     // All members start view 0 with the same log, so it needs no view change.
-    if (is_confirmed_ && !is_restored_) enter_normal_status();
+    if (is_fresh()) enter_normal_status();
   }
 }
 

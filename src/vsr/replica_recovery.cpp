@@ -20,7 +20,7 @@ void Replica::recover_log(std::vector<format::Entry> entries) {
   for (format::Entry& entry : entries) {
     if (entry.end_offset > durable.offset_limit) {
       hit_probe<"vsr.stale_durable_record">();
-      is_restored_ = true;
+      recovery_.mark_restored();
       reserve_offsets_through(entry.end_offset);
     }
     extend_head(entry.prepared_in, entry.get_id());
@@ -34,9 +34,9 @@ void Replica::recover_log(std::vector<format::Entry> entries) {
   repair_holes();
   reserve_offsets_through(log_.get_end_offset(log_.get_head().op));
   if (has_holes()) hit_probe<"vsr.booted_with_holes">();
-  if (has_holes() || is_recovering()) {
+  if (has_holes() || recovery_.is_recovering()) {
     log_warning("event=log_damaged group={} has_holes={} is_head_unknown={} is_restored={}", group_,
-                has_holes(), is_head_unknown_, is_restored_);
+                has_holes(), recovery_.is_head_unknown(), is_restored());
   }
 }
 
@@ -71,16 +71,17 @@ std::size_t Replica::count_reported_members() const {
 // If true, every member rejects the votes of this replica's earlier boots, and none had reached
 // the current view before it did so.
 bool Replica::is_above_view_floor() const {
-  return view_ > view_floor_ && count_reported_members() == membership_.members.size() &&
-         !needs_epoch_confirmation();
+  return view_ > recovery_.get_view_floor() &&
+         count_reported_members() == membership_.members.size() && !needs_epoch_confirmation();
 }
 
 bool Replica::needs_epoch_confirmation() const {
-  if (membership_.members.size() > 1 || !is_member() || confirmed_epoch_ == membership_.epoch)
+  if (membership_.members.size() > 1 || !is_member() ||
+      recovery_.is_epoch_confirmed(membership_.epoch))
     return false;
   const bool suspects_rollback = options_.cold_start_quorum == ColdStartQuorum::kStrict ||
                                  now_.time_since_epoch() < options_.boot_wait;
-  return is_restored_ || (!is_confirmed_ && suspects_rollback);
+  return is_restored() || (!is_fresh() && suspects_rollback);
 }
 
 void Replica::confirm_epoch(MonotonicTime now) {
@@ -90,27 +91,29 @@ void Replica::confirm_epoch(MonotonicTime now) {
   };
   if (membership_hint_.epoch > membership_.epoch || peers_.count_peers(is_in_later_epoch) > 0)
     return;
-  if (is_restored_) {
+  if (is_restored()) {
     hit_probe<"vsr.restored_epoch_confirmed">();
     log_info("event=epoch_confirmed group={} epoch={}", group_, membership_.epoch);
   }
-  confirmed_epoch_ = membership_.epoch;
+  recovery_.confirm_epoch(membership_.epoch);
   advance_protocol();
 }
 
 bool Replica::may_join_view() const {
-  if (is_diverged_) return false;
-  if (is_restored_) return is_above_view_floor();
+  if (get_fork()) return false;
+  if (is_restored()) return is_above_view_floor();
   // A deposed primary's StartView is fresh too. Only other members know a forgotten promise.
-  return is_confirmed_ || options_.cold_start_quorum != ColdStartQuorum::kStrict || !is_member() ||
-         (count_reported_members() >= get_strict_quorum_size(membership_) && view_ >= view_floor_);
+  return is_fresh() || options_.cold_start_quorum != ColdStartQuorum::kStrict || !is_member() ||
+         (count_reported_members() >= get_strict_quorum_size(membership_) &&
+          view_ >= recovery_.get_view_floor());
 }
 
 // If head ends the epoch, an old disk may have acted in the next one, with only the members of that
-// epoch as witnesses. Their reports raise view_floor_. Returns nothing once enough have reported.
+// epoch as witnesses. Their reports raise recovery_.get_view_floor(). Returns nothing once enough
+// have reported.
 std::vector<NodeId> Replica::list_awaited_next_members(const format::Entry* head) const {
-  const bool is_strict = !is_confirmed_ && options_.cold_start_quorum == ColdStartQuorum::kStrict;
-  if (!(is_restored_ || is_strict) || !is_member() || head == nullptr || head->op <= commit_ ||
+  const bool is_strict = !is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict;
+  if (!(is_restored() || is_strict) || !is_member() || head == nullptr || head->op <= commit_ ||
       head->kind != format::EntryKind::kReconfigure) {
     return {};
   }
@@ -122,7 +125,7 @@ std::vector<NodeId> Replica::list_awaited_next_members(const format::Entry* head
     if (member != identity_ && (peer == nullptr || !peer->has_reported_view))
       nodes.push_back(member.node);
   }
-  if (!is_restored_ && next.members.size() - nodes.size() >= get_strict_quorum_size(next))
+  if (!is_restored() && next.members.size() - nodes.size() >= get_strict_quorum_size(next))
     return {};
   return nodes;
 }
@@ -139,22 +142,24 @@ void Replica::adopt_opened_epoch() {
 }
 
 bool Replica::needs_new_incarnation() const {
-  if (!is_restored_ || current_.is_normal || is_above_view_floor()) return false;
+  if (!is_restored() || current_.is_normal || is_above_view_floor()) return false;
   const StartView* start_view = find_start_view();
   return start_view != nullptr && start_view->is_serving && find_primary_peer()->is_connected();
 }
 
 void Replica::mark_restored(MonotonicTime now) {
-  if (std::exchange(is_restored_, true)) return;
+  if (is_restored()) return;
+  recovery_.mark_restored();
   advance_clock(now);
-  view_floor_ = std::max(view_floor_, view_);
+  recovery_.raise_view_floor(view_);
   writes_.mark_state_changed();
   leave_normal_status("its state was rolled back");
   advance_protocol();
 }
 
 void Replica::confirm_freshness(MonotonicTime now) {
-  if (is_restored_ || std::exchange(is_confirmed_, true)) return;
+  if (!recovery_.is_unproven()) return;
+  recovery_.mark_fresh();
   advance_clock(now);
   advance_protocol();
 }
@@ -179,11 +184,10 @@ void Replica::mark_sealed() {
 
 // Two committed logs differ, so a fault outside the fault model has occurred. Nothing is deleted.
 void Replica::stop_diverged_replica(NodeId node, Op op) {
-  if (is_diverged_) return;
+  if (get_fork()) return;
   log_error("event=log_diverged group={} node={} op={}", group_, node, op);
   ++statistics_.checksum_mismatch_count;
-  is_diverged_ = true;
-  fork_ = {.peer = node, .op = op};
+  recovery_.set_fork(Fork{.peer = node, .op = op});
   leave_normal_status("its committed log differs from a peer's");
 }
 

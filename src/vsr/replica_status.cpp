@@ -12,7 +12,7 @@ NodeId Replica::get_primary() const {
 Role Replica::get_role() const {
   if (!is_member()) return Role::kLearner;
   if (current_.is_normal) return is_view_primary() ? Role::kPrimary : Role::kBackup;
-  return is_recovering() || is_diverged_ ? Role::kRecovering : Role::kViewChange;
+  return recovery_.is_recovering() || get_fork() ? Role::kRecovering : Role::kViewChange;
 }
 
 ReplicaStatus Replica::get_status() const {
@@ -25,7 +25,7 @@ ReplicaStatus Replica::get_status() const {
                        .has_holes = has_holes()};
   status.wait_reason = describe_wait();
   if (status.wait_reason.empty()) return status;
-  status.awaits_freshness = is_member() && !is_confirmed_ && !is_restored_ && !fork_ &&
+  status.awaits_freshness = is_member() && recovery_.is_unproven() && !get_fork() &&
                             options_.cold_start_quorum == ColdStartQuorum::kStrict;
   for (const Peer& peer : peers_) {
     if (peer.member_incarnation && !peer.is_connected_member()) {
@@ -41,7 +41,7 @@ ReplicaStatus Replica::get_status() const {
 }
 
 std::string Replica::describe_wait() const {
-  if (is_diverged_) return "its committed log differs from a peer's, so it has stopped";
+  if (get_fork()) return "its committed log differs from a peer's, so it has stopped";
   if (is_disk_stalled()) return "a disk write has not completed";
   // The log of a failed primary is no longer needed: the replica then waits for the next view.
   if (has_holes() || !suspects_primary()) {
@@ -56,16 +56,17 @@ std::string Replica::describe_wait() const {
     return fmt::format(
         "its disk {} an old copy, and the group may have other members by now: it needs one of "
         "them, a control group that knows of no move, or `vrlog node confirm-restore`",
-        is_restored_ ? "is" : "may be");
+        is_restored() ? "is" : "may be");
   }
-  if (is_restored_) return "its disk is an old copy: it needs a serving primary or every member";
-  if (is_head_unknown_) return "the end of its log is damaged: it needs a primary or every member";
+  if (is_restored()) return "its disk is an old copy: it needs a serving primary or every member";
+  if (recovery_.is_head_unknown())
+    return "the end of its log is damaged: it needs a primary or every member";
   if (!is_member()) return "it needs a primary to follow";
   if (!reaches_majority()) return "it reaches no majority";
-  if (!is_confirmed_ && options_.cold_start_quorum == ColdStartQuorum::kStrict) {
+  if (!is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict) {
     return "cold_start_quorum=strict needs one member more than a majority after a boot";
   }
-  if (!is_confirmed_ && now_.time_since_epoch() < options_.boot_wait) {
+  if (!is_fresh() && now_.time_since_epoch() < options_.boot_wait) {
     return "it needs a primary or every member until boot_wait has passed";
   }
   return fmt::format("view={} needs the votes of an intact majority or of every member", view_);

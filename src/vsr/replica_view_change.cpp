@@ -52,7 +52,7 @@ void Replica::enter_epoch(const format::Membership& membership) {
   // The earlier epochs are decided, and nothing was acknowledged in this one.
   recorded_head_.reset();
   lost_head_.reset();
-  is_head_unknown_ = false;
+  recovery_.handle_epoch_entered();
   writes_.mark_log_replaced();
   needs_advance_ = true;
   ++statistics_.reconfiguration_count;
@@ -70,30 +70,30 @@ void Replica::leave_normal_status(std::string_view reason) {
 }
 
 VoteScope Replica::get_vote_scope() const {
-  if (is_recovering() || is_diverged_) return VoteScope::kAllMembers;
-  if (is_confirmed_) return VoteScope::kMajority;
+  if (recovery_.is_recovering() || get_fork()) return VoteScope::kAllMembers;
+  if (is_fresh()) return VoteScope::kMajority;
   if (now_.time_since_epoch() < options_.boot_wait) return VoteScope::kAllMembers;
   return options_.cold_start_quorum == ColdStartQuorum::kStrict ? VoteScope::kStrictQuorum
                                                                 : VoteScope::kMajority;
 }
 
 std::optional<DoViewChange> Replica::make_vote() const {
-  if (log_view_ == view_ || !is_view_durable() || !is_member() || is_diverged_ ||
+  if (log_view_ == view_ || !is_view_durable() || !is_member() || get_fork() ||
       get_durable_state().log_view.epoch < view_.epoch ||
-      (is_restored_ && !is_above_view_floor()) || needs_epoch_confirmation()) {
+      (is_restored() && !is_above_view_floor()) || needs_epoch_confirmation()) {
     return std::nullopt;
   }
   DoViewChange vote{.log_view = log_view_,
                     .head = log_.get_head(),
                     .has_holes = has_holes(),
-                    .is_recovering = is_recovering()};
+                    .is_recovering = recovery_.is_recovering()};
   if (has_holes()) vote.head = (lost_head_ ? lost_head_ : recorded_head_)->head;
   return vote;
 }
 
-// A disk that was rolled back may have forgotten that it led a view up to view_floor_.
+// A disk that was rolled back may have forgotten that it led a view up to the view floor.
 bool Replica::may_lead_view() const {
-  return log_view_ < view_ && !is_diverged_ && (view_ > view_floor_ || !may_have_forgotten_views());
+  return log_view_ < view_ && !get_fork() && (view_ > recovery_.get_view_floor() || is_fresh());
 }
 
 // Nothing about the selection is written or sent until it is installed, so later votes may change
@@ -165,16 +165,12 @@ void Replica::advance_view_change() {
 // The log is now that of view_. One write of the durable record switches both on disk.
 void Replica::enter_normal_status() {
   const Op head = log_.get_head().op;
-  if (is_head_unknown_) hit_probe<"vsr.unknown_head_recovered">();
-  if (is_restored_) hit_probe<"vsr.restored_replica_joined">();
-  // If this log ends the epoch, the replica may have acted in the next one and forgotten it.
-  if (head == commit_ || log_.find_entry(head)->kind != format::EntryKind::kReconfigure) {
-    is_restored_ = false;
-    is_confirmed_ = true;
-  }
+  const bool ends_epoch =
+      head > commit_ && log_.find_entry(head)->kind == format::EntryKind::kReconfigure;
+  recovery_.handle_log_installed(ends_epoch);
+  if (!ends_epoch) recovery_.mark_fresh();
   recorded_head_.reset();
   lost_head_.reset();
-  is_head_unknown_ = false;
   log_view_ = view_;
   writes_.mark_log_replaced();
   staged_.discard_prepared_before(view_);
