@@ -36,6 +36,9 @@ struct BootState {
   // promised: the disk reaches the last positions of a Replica for which is_fresh() was true, or
   // the replica is a new founder of a group that no earlier process can have heard of.
   bool is_fresh = false;
+  // What Replica::get_commit_id last returned in an earlier boot, if the host knows. The durable
+  // record lags behind it, and a fork can replace entries that are not known to be committed.
+  format::EntryId known_commit;
   // What Replica::get_fork returned in an earlier boot. The replica then stays stopped.
   std::optional<Fork> fork;
   // Random, and different for each Replica object.

@@ -11,16 +11,23 @@ auto get_rank(const Vote& vote) { return std::tuple(vote.message.log_view, vote.
 
 bool has_quorum(const Vote& candidate, const std::vector<Vote>& votes,
                 const format::Membership& membership) {
-  const auto count_votes = [&](VoteScope min_scope) -> std::size_t {
-    return std::ranges::count_if(votes, [&](const Vote& vote) {
-      return !vote.message.is_recovering && vote.scope >= min_scope &&
-             get_rank(vote) <= get_rank(candidate);
-    });
-  };
   const bool has_all_members = votes.size() == membership.members.size();
-  return count_votes(has_all_members ? VoteScope::kAllMembers : VoteScope::kMajority) >=
-             membership.get_majority_size() ||
-         count_votes(VoteScope::kStrictQuorum) >= get_strict_quorum_size(membership);
+  std::size_t vote_count = 0;
+  std::size_t intact_count = 0;
+  std::size_t fresh_count = 0;
+  for (const Vote& vote : votes) {
+    if (get_rank(vote) > get_rank(candidate)) continue;
+    ++vote_count;
+    if (vote.message.is_recovering) continue;
+    ++intact_count;
+    if (vote.scope == VoteScope::kMajority ||
+        (vote.scope == VoteScope::kAllMembers && has_all_members)) {
+      ++fresh_count;
+    }
+  }
+  const std::size_t majority_size = membership.get_majority_size();
+  if (fresh_count >= majority_size) return !candidate.message.is_recovering;
+  return intact_count >= majority_size && vote_count >= get_strict_quorum_size(membership);
 }
 
 }  // namespace
@@ -29,9 +36,8 @@ std::vector<Vote> select_logs(std::vector<Vote> votes, const format::Membership&
   std::ranges::sort(votes, std::ranges::greater{},
                     [](const Vote& vote) { return std::pair(get_rank(vote), vote.node); });
   std::vector<Vote> selected;
-  std::ranges::copy_if(votes, std::back_inserter(selected), [&](const Vote& vote) {
-    return !vote.message.is_recovering && has_quorum(vote, votes, membership);
-  });
+  std::ranges::copy_if(votes, std::back_inserter(selected),
+                       [&](const Vote& vote) { return has_quorum(vote, votes, membership); });
   if (selected.empty() && votes.size() == membership.members.size()) {
     hit_probe<"vsr.all_members_selection">();
     return {votes.front()};

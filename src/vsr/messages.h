@@ -13,9 +13,9 @@ namespace vrlog::vsr {
 
 // The quorums in which a DoViewChange counts.
 enum class VoteScope : std::uint8_t {
-  // The sender is recovering, or has just booted.
+  // The sender is recovering, or has just booted with ColdStartQuorum::kMajority.
   kAllMembers,
-  // The sender has joined no view since it booted with ColdStartQuorum::kStrict.
+  // One more than a majority. The sender is not fresh, or too few members know of its vote.
   kStrictQuorum,
   kMajority,
 };

@@ -34,11 +34,13 @@ PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& he
   Peer& peer = add_peer(sender, now);
   const bool is_same_boot = heartbeat.boot_id == peer.heartbeat.boot_id;
   if (is_same_boot && heartbeat.sequence <= peer.heartbeat.sequence) return {};
-  if (!is_same_boot && peer.has_heartbeat()) {
+  const bool has_rebooted = !is_same_boot && peer.has_heartbeat();
+  if (has_rebooted) {
     // A new nonce invalidates every delayed message of the peer's other boots.
     peer.nonce = allocate_nonce();
     peer.stream = {};
     peer.first_cached_op = {};
+    peer.has_forked = false;
     if (heartbeat.incarnation != peer.heartbeat.incarnation) peer.has_reported_view = false;
   }
   const bool needs_reply = !peer.is_heard() || heartbeat.nonce != peer.heartbeat.nonce;
@@ -47,7 +49,12 @@ PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& he
   peer.receive_time = now;
   peer.has_failed = false;
   if (!heartbeat.can_acknowledge) peer.stall_time = now;
-  return {.peer = &peer, .needs_reply = needs_reply};
+  return {.peer = &peer, .needs_reply = needs_reply, .has_rebooted = has_rebooted};
+}
+
+void PeerTable::renew_nonces() {
+  ++renewal_count_;
+  for (Peer& peer : peers_) peer.nonce = allocate_nonce();
 }
 
 void PeerTable::expire_peers(MonotonicTime silent_since, const format::Membership& hint) {

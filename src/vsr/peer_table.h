@@ -35,7 +35,11 @@ struct Peer {
   bool has_failed = false;
   // This incarnation has sent a fresh heartbeat since this replica booted.
   bool has_reported_view = false;
+  // This boot of the peer has committed an entry that contradicts one committed here.
+  bool has_forked = false;
   Op commit;
+  // The last commit point of the peer for which this replica gave up leading.
+  format::EntryId deposing_commit;
   // A lower bound, from the peer's last Entries message.
   Op first_cached_op;
   // This replica's head at its last reply to the peer, if that reply ended below the head.
@@ -46,9 +50,16 @@ struct Peer {
   bool is_member() const { return has_heartbeat() && member_incarnation == heartbeat.incarnation; }
   bool is_fresh() const { return has_heartbeat() && heartbeat.echoed_nonce == nonce; }
   bool is_heard() const { return has_heartbeat() && !has_failed; }
-  // Messages pass in both directions.
-  bool is_connected() const { return !has_failed && is_fresh() && heartbeat.hears_receiver; }
+  // Messages pass in both directions, and may be used.
+  bool is_connected() const {
+    return !has_failed && !has_forked && is_fresh() && heartbeat.hears_receiver;
+  }
   bool is_connected_member() const { return is_member() && is_connected(); }
+  // A connected peer's vote belongs to its present boot, and its log can be fetched.
+  const DoViewChange* find_vote(format::EpochView view) const {
+    return heartbeat.view == view && is_connected_member() ? heartbeat.find_message<DoViewChange>()
+                                                           : nullptr;
+  }
 };
 
 // The other members, the nodes of a membership hint, and every node that sends heartbeats.
@@ -79,9 +90,14 @@ class PeerTable {
     Peer* peer = nullptr;
     // The peer does not know yet that it is heard, or its nonce has not been echoed.
     bool needs_reply = false;
+    bool has_rebooted = false;
   };
   // Stores heartbeat. The result has no peer if a later heartbeat has already arrived.
   Update record_heartbeat(NodeId sender, const Heartbeat& heartbeat, MonotonicTime now);
+
+  // Afterwards only heartbeats that were sent later are fresh.
+  void renew_nonces();
+  std::uint64_t get_renewal_count() const { return renewal_count_; }
 
   // Removes the silent peers that neither the membership nor hint names.
   void expire_peers(MonotonicTime silent_since, const format::Membership& hint);
@@ -92,6 +108,7 @@ class PeerTable {
 
   NodeId local_node_;
   std::uint64_t next_nonce_;
+  std::uint64_t renewal_count_ = 0;
   std::vector<Peer> peers_;
 };
 

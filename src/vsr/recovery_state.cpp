@@ -13,11 +13,6 @@ RecoveryState::RecoveryState(const format::LogDamage& damage, bool is_fresh,
   if (is_fresh) mark_fresh();
 }
 
-void RecoveryState::mark_restored() {
-  freshness_ = Freshness::kRestored;
-  confirmed_epoch_.reset();
-}
-
 void RecoveryState::mark_fresh() {
   if (is_unproven()) freshness_ = Freshness::kFresh;
 }

@@ -37,9 +37,10 @@ class RecoveryState {
   // above it began after the boot.
   format::EpochView get_view_floor() const { return view_floor_; }
   bool is_epoch_confirmed(MembershipEpoch epoch) const { return confirmed_epoch_ == epoch; }
+  bool is_loss_confirmed() const { return is_loss_confirmed_; }
   const std::optional<Fork>& get_fork() const { return fork_; }
 
-  void mark_restored();
+  void mark_restored() { freshness_ = Freshness::kRestored; }
   // Has no effect in Freshness::kRestored.
   void mark_fresh();
   // The replica has the log of a view that it may join. If that log ends the epoch, the replica may
@@ -49,6 +50,7 @@ class RecoveryState {
   void handle_epoch_entered() { is_head_unknown_ = false; }
   void raise_view_floor(format::EpochView view) { view_floor_ = std::max(view_floor_, view); }
   void confirm_epoch(MembershipEpoch epoch) { confirmed_epoch_ = epoch; }
+  void confirm_loss() { is_loss_confirmed_ = true; }
   void set_fork(std::optional<Fork> fork) { fork_ = fork; }
 
  private:
@@ -56,6 +58,7 @@ class RecoveryState {
   bool is_head_unknown_;
   format::EpochView view_floor_;
   std::optional<MembershipEpoch> confirmed_epoch_;
+  bool is_loss_confirmed_ = false;
   std::optional<Fork> fork_;
 };
 

@@ -23,6 +23,7 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       effects_(effects),
       group_(boot.durable.group),
       identity_(boot.durable.identity),
+      is_new_(boot.is_new),
       boot_id_(boot.boot_id),
       membership_(boot.durable.membership),
       format_version_(boot.durable.format_version),
@@ -43,8 +44,9 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       peers_(identity_.node, boot_id_) {
   peers_.set_membership(membership_, now_);
   recover_log(std::move(boot.entries));
+  if (log_.contains(boot.known_commit)) commit_through(boot.known_commit.op);
   // Every founder's durable record already holds the log of view 0, which is empty.
-  current_.is_normal = boot.is_new && is_fresh() && is_member() && view_ == format::EpochView{};
+  current_.is_normal = is_founding() && is_fresh() && is_member();
 }
 
 void Replica::start_protocol(MonotonicTime now) {
@@ -164,8 +166,9 @@ void Replica::advance_clock(MonotonicTime now) {
 
 // Takes every step that the current state allows. It is idempotent, so any event may call it.
 void Replica::advance_protocol() {
-  do {
-    needs_advance_ = false;
+  needs_advance_ = true;
+  while (std::exchange(needs_advance_, false) && !get_fork()) {
+    prove_freshness();
     if (is_primary()) review_leadership();
     count_view_change_requests();
     if (!current_.is_normal) advance_view_change();
@@ -174,10 +177,10 @@ void Replica::advance_protocol() {
     write_state_if_needed();
     if (is_backup()) advance_backup();
     reserve_offsets_through(log_.get_end_offset(log_.get_head().op));
-  } while (needs_advance_);
+  }
   write_state_if_needed();
   announce_changes();
-  if (!is_primary()) fetch_entries();
+  if (!is_primary() && !get_fork()) fetch_entries();
 }
 
 // Ends an event of the append path, which rarely needs advance_protocol.

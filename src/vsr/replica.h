@@ -96,6 +96,7 @@ class Replica {
   // Returns an entry that is in memory, committed or not, or null. Salvage reads the unapplied
   // ones.
   const format::Entry* find_entry(Op op) const { return log_.find_entry(op); }
+  format::EntryId get_commit_id() const { return log_.get_id(commit_); }
   format::EntryId get_applied_id() const { return log_.get_id(applied_); }
   Offset get_applied_end_offset() const { return log_.get_end_offset(applied_); }
   const AppliedState& get_applied_state() const { return applied_state_; }
@@ -106,8 +107,12 @@ class Replica {
   Log take_log() { return std::move(log_); }
   // Names a durable checkpoint file of applied state in the next Effects::write_state.
   void record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now);
+  // False if a checkpoint at id would replace committed entries. The host verifies the ancestry of
+  // one that lies beyond them.
+  bool may_install_checkpoint(format::EntryId id) const;
   // Continues from a peer's checkpoint, whose file and records are durable here. Requires
   // checkpoint.entry.op >= get_applied_id().op, so the host applies nothing during a transfer.
+  // Unless may_install_checkpoint, the replica keeps its log and stops at a fork.
   void install_checkpoint(const format::CheckpointId& checkpoint, const AppliedState& applied,
                           MonotonicTime now);
   void set_format_policy(FormatPolicy policy) { format_policy_ = policy; }
@@ -129,12 +134,16 @@ class Replica {
   bool needs_epoch_confirmation() const;
   // Since this boot, the host has learned that the group never left the replica's present epoch.
   void confirm_epoch(MonotonicTime now);
+  // The disk is restored. Until the host calls confirm_loss, this member votes only beside a
+  // majority of other members, so a group whose majority was restored reuses no offset.
+  bool needs_loss_confirmation() const {
+    return is_restored() && is_member() && !recovery_.is_loss_confirmed();
+  }
+  void confirm_loss(MonotonicTime now);
   // The disk is restored and the group serves without this replica. The host replaces it with a
   // Replica built from make_reincarnated_state.
   bool needs_new_incarnation() const;
   bool is_restored() const { return recovery_.is_restored(); }
-  // The host has found, after the boot, that the disk or the process was rolled back.
-  void mark_restored(MonotonicTime now);
   // The completed writes include everything that this identity has acknowledged or promised. The
   // host reads it after each event, and passes it to the next boot as BootState::is_fresh.
   bool is_fresh() const { return recovery_.is_fresh(); }
@@ -145,6 +154,8 @@ class Replica {
   const std::optional<Fork>& get_fork() const { return recovery_.get_fork(); }
   // The host has found that the committed state of fork.peer does not descend from this replica's.
   void report_fork(Fork fork, MonotonicTime now);
+  // Lets a stopped replica take part again. It stops once more if the fork persists.
+  void clear_fork(MonotonicTime now);
   // Sets a permanent flag that needs no quorum, is stored in the durable record and spreads to
   // every peer. A primary has it before it counts another vote or acknowledgement of this replica.
   void seal_group(MonotonicTime now);
@@ -182,6 +193,8 @@ class Replica {
     NodeId target_source;
     // The members of the next epoch whose reports the installation of target waits for.
     std::vector<NodeId> awaited_next_members;
+    // See verify_shorter_view.
+    std::optional<Op> commit_at_new_nonces;
     // On a backup, the highest ops that the primary has announced.
     Op primary_head;
     Op primary_commit;
@@ -218,6 +231,7 @@ class Replica {
     MembershipEpoch committed_epoch;
     FormatVersion format_version;
     std::optional<StateDigest> digest;
+    std::uint64_t nonce_renewal_count = 0;
 
     bool operator==(const Announcement&) const = default;
   };
@@ -240,7 +254,10 @@ class Replica {
   bool is_primary() const { return current_.is_normal && is_view_primary(); }
   bool is_backup() const { return current_.is_normal && !is_view_primary(); }
   // The group is new and has served nobody. Its nodes may be busy creating thousands of others.
-  bool is_founding() const { return is_fresh() && commit_ == Op{} && view_ == format::EpochView{}; }
+  bool is_founding() const { return is_new_ && commit_ == Op{} && view_ == format::EpochView{}; }
+  bool needs_freshness_proof() const {
+    return !is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict;
+  }
   bool has_holes() const { return recorded_head_ || lost_head_; }
   bool is_view_durable() const { return writes_.get_durable_view() == view_; }
   // The condition for sending StartView, Prepare and PrepareOk.
@@ -248,8 +265,9 @@ class Replica {
 
   // replica_heartbeat.cpp
   void receive_message(NodeId sender, const Heartbeat& heartbeat);
+  void follow_peer(Peer& peer);
   void receive_view_message(Peer& peer);
-  void receive_commit(const Peer& peer);
+  void receive_commit(Peer& peer);
   void handle_unknown_commit();
   Announcement make_announcement() const;
   Heartbeat make_heartbeat(const Peer& peer);
@@ -269,6 +287,7 @@ class Replica {
   // replica_log.cpp
   Op get_durable_op() const;
   bool is_backlogged() const;
+  bool has_pending_reconfiguration() const;
   bool reserve_offsets_through(Offset end_offset);
   bool admit_entry(const format::Entry& entry);
   void append_entry(format::Entry entry);
@@ -298,11 +317,11 @@ class Replica {
   void restart_view_deadline();
   void enter_epoch(const format::Membership& membership);
   void leave_normal_status(std::string_view reason);
-  VoteScope get_vote_scope() const;
   std::optional<DoViewChange> make_vote() const;
   bool may_lead_view() const;
   void select_target();
   const StartView* find_start_view() const;
+  void follow_start_view();
   void advance_view_change();
   void enter_normal_status();
 
@@ -310,13 +329,27 @@ class Replica {
   void recover_log(std::vector<format::Entry> entries);
   void repair_holes();
   bool repair_chain(ChainTarget& target);
-  std::size_t count_reported_members() const;
-  bool is_above_view_floor() const;
-  bool may_join_view() const;
-  std::vector<NodeId> list_awaited_next_members(const format::Entry* head) const;
+  bool may_vote_after_restore() const;
   void adopt_opened_epoch();
   void mark_sealed();
-  void stop_diverged_replica(NodeId node, Op op);
+
+  // replica_freshness.cpp
+  std::size_t count_reported_members() const;
+  bool has_all_reports() const;
+  bool is_view_confirmed() const;
+  bool is_above_view_floor() const;
+  bool may_join_view() const;
+  void prove_freshness();
+  bool is_vote_observed() const;
+  VoteScope get_vote_scope() const;
+  std::vector<NodeId> list_awaited_next_members(const format::Entry* head) const;
+
+  // replica_forks.cpp
+  bool contradicts_commit(format::EntryId id) const;
+  bool may_extend_commit(format::EntryId head) const;
+  void exclude_forked_peer(NodeId node, Op op);
+  void verify_shorter_view(format::EntryId primary_head);
+  void stop_at_fork(Fork fork);
 
   // replica_catch_up.cpp
   void fetch_entries();
@@ -330,12 +363,14 @@ class Replica {
   bool adopt_committed_entry(NodeId sender, format::Entry entry);
 
   // replica_status.cpp
+  std::vector<NodeId> list_unproven_nodes() const;
   std::string describe_wait() const;
 
   const ReplicaOptions options_;
   Effects& effects_;
   const GroupId group_;
   const format::Member identity_;
+  const bool is_new_;
   const std::uint64_t boot_id_;
   // now_ starts at zero and leaves out pauses of this process, which say nothing about a peer.
   MonotonicTime now_;

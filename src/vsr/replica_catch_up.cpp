@@ -89,7 +89,7 @@ void Replica::request_entries(NodeId source, Op first_op, std::optional<format::
   // The reply could not be stored before the pending write of the durable record completes.
   const bool awaits_write =
       durable.offset_limit < offset_limit_ || durable.checkpoint.entry.op < installed_op_;
-  if (now_ < fetch_.retry_time || awaits_write || is_backlogged() || get_fork()) return;
+  if (now_ < fetch_.retry_time || awaits_write || is_backlogged()) return;
   fetch_.source = source;
   fetch_.retry_time = now_ + options_.failure_timeout;
   send_message(source, GetEntries{.group = group_,
@@ -150,6 +150,8 @@ void Replica::receive_message(NodeId sender, const GetEntries& request) {
 }
 
 Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
+  const Peer* source = peers_.find_peer(sender);
+  if (get_fork() || (source != nullptr && source->has_forked)) return {};
   std::vector<format::Entry> entries;
   entries.reserve(reply.entries.size());
   Op first_cached_op = reply.first_cached_op;
@@ -172,7 +174,7 @@ Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
   }
   statistics_.fetched_entry_count += entries.size();
   for (format::Entry& entry : entries) {
-    if (entry.op <= commit_ || get_fork()) continue;
+    if (entry.op <= commit_) continue;
     if (entry.op <= reply.commit) {
       has_progress |= adopt_committed_entry(sender, std::move(entry));
     } else if (!log_.contains(entry.get_id())) {
@@ -195,7 +197,7 @@ bool Replica::adopt_committed_entry(NodeId sender, format::Entry entry) {
   const Op op = entry.op;
   if (!log_.contains(entry.get_id())) {
     if (!log_.contains(get_parent_id(entry))) {
-      if (op == commit_ + 1) stop_diverged_replica(sender, commit_);
+      if (op == commit_ + 1) exclude_forked_peer(sender, commit_);
       reserve_offsets_through(entry.end_offset);
       return false;
     }

@@ -24,9 +24,11 @@ bool Replica::reaches_voting_quorum() const {
       return peer.is_connected_member() && peer.heartbeat.vote_scope >= min_scope;
     });
   };
-  return count_voters(VoteScope::kMajority) >= membership_.get_majority_size() ||
-         count_voters(VoteScope::kStrictQuorum) >= get_strict_quorum_size(membership_) ||
-         count_voters(VoteScope::kAllMembers) == membership_.members.size();
+  const std::size_t voter_count = count_voters(VoteScope::kAllMembers);
+  const bool has_strict_quorum = voter_count >= get_strict_quorum_size(membership_);
+  return voter_count == membership_.members.size() ||
+         count_voters(has_strict_quorum ? VoteScope::kStrictQuorum : VoteScope::kMajority) >=
+             membership_.get_majority_size();
 }
 
 bool Replica::is_disk_stalled() const {
@@ -60,11 +62,13 @@ Candidacy Replica::get_candidacy() const {
 const Peer* Replica::find_primary_peer() const { return peers_.find_peer(get_view_primary().node); }
 
 bool Replica::suspects_primary() const {
+  if (get_fork()) return true;
   if (is_primary()) return now_ > current_.deadline && !reaches_majority();
   if (now_ > current_.deadline + get_replica_timeout()) return true;
   if (is_view_primary()) {
     // A state transfer or a stalled write takes longer than another view change.
     return !may_lead_view() || !reaches_majority() ||
+           (now_ > current_.deadline && !reaches_voting_quorum()) ||
            ((fetch_.needs_state_transfer || is_disk_stalled()) &&
             peers_.count_peers(is_eligible) > 0);
   }
@@ -81,8 +85,8 @@ bool Replica::suspects_primary() const {
 
 bool Replica::requests_view_change() const {
   if (!is_member() || !is_view_durable()) return false;
-  const bool needs_later_view = is_restored() && view_ <= recovery_.get_view_floor() &&
-                                count_reported_members() == membership_.members.size();
+  const bool needs_later_view =
+      is_restored() && view_ <= recovery_.get_view_floor() && has_all_reports();
   return needs_later_view || suspects_primary();
 }
 

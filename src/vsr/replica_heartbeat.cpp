@@ -11,20 +11,14 @@ void Replica::collect_heartbeats(MonotonicTime now,
 }
 
 void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
-  const auto [peer, needs_reply] = peers_.record_heartbeat(sender, heartbeat, now_);
-  if (peer == nullptr) return;
+  const auto [peer, needs_reply, has_rebooted] = peers_.record_heartbeat(sender, heartbeat, now_);
+  if (peer == nullptr || get_fork()) return;
   needs_advance_ = true;
   if (heartbeat.is_sealed) mark_sealed();
-  if (peer->is_fresh() && !peer->has_reported_view) {
-    peer->has_reported_view = true;
-    recovery_.raise_view_floor(heartbeat.view);
-  }
-  if (heartbeat.view.epoch == view_.epoch) {
-    request_view(std::max(heartbeat.view.view, heartbeat.next_view));
-    if (heartbeat.view > view_) enter_view(heartbeat.view);
-    if (heartbeat.view == view_) receive_view_message(*peer);
-  }
-  receive_commit(*peer);
+  // After a wrong attestation, another boot can lead the same view with another log.
+  if (has_rebooted && peer == find_primary_peer()) leave_normal_status("the primary has restarted");
+  if (contradicts_commit(heartbeat.commit)) exclude_forked_peer(sender, heartbeat.commit.op);
+  if (!peer->has_forked) follow_peer(*peer);
   if (!needs_reply && heartbeat.hears_receiver) return;
   // A primary that waits for its first majority gives the exchange of nonces time to finish.
   if (needs_reply && is_primary()) restart_view_deadline();
@@ -32,6 +26,19 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
   const Announcement previous = announced_;
   advance_protocol();
   if (announced_ == previous) send_message(sender, make_heartbeat(*peers_.find_peer(sender)));
+}
+
+void Replica::follow_peer(Peer& peer) {
+  const Heartbeat& heartbeat = peer.heartbeat;
+  if (peer.is_fresh() && !std::exchange(peer.has_reported_view, true)) {
+    recovery_.raise_view_floor(heartbeat.view);
+  }
+  if (heartbeat.view.epoch == view_.epoch) {
+    request_view(std::max(heartbeat.view.view, heartbeat.next_view));
+    if (heartbeat.view > view_) enter_view(heartbeat.view);
+    if (heartbeat.view == view_) receive_view_message(peer);
+  }
+  receive_commit(peer);
 }
 
 void Replica::receive_view_message(Peer& peer) {
@@ -49,15 +56,15 @@ void Replica::receive_view_message(Peer& peer) {
 }
 
 // An EntryId names a whole prefix, so a peer's commit point is valid in any view or epoch.
-void Replica::receive_commit(const Peer& peer) {
+void Replica::receive_commit(Peer& peer) {
   const format::EntryId commit = peer.heartbeat.commit;
   if (log_.contains(commit)) {
     commit_through(commit.op);
-  } else if (commit.op > commit_) {
+  } else if (commit.op > commit_ && is_primary() &&
+             (commit != peer.deposing_commit || peer.heartbeat.view.epoch > view_.epoch)) {
+    // A peer with a forked log would otherwise depose every primary for as long as it runs.
+    peer.deposing_commit = commit;
     handle_unknown_commit();
-  } else if (commit.op >= log_.get_base_op() && &peer == find_primary_peer() &&
-             find_start_view() != nullptr) {
-    stop_diverged_replica(peer.node, commit.op);
   }
 }
 
@@ -69,6 +76,7 @@ void Replica::handle_unknown_commit() {
 }
 
 Replica::Announcement Replica::make_announcement() const {
+  if (get_fork()) return {};
   const format::EpochView durable_view = writes_.get_durable_view();
   const auto is_acknowledging = [](const Peer& peer) {
     return peer.is_connected_member() && peer.stream.acknowledged && peer.heartbeat.can_acknowledge;
@@ -88,7 +96,8 @@ Replica::Announcement Replica::make_announcement() const {
                         1 + peers_.count_peers(is_acknowledging) >= membership_.get_majority_size(),
           .committed_epoch = membership_.epoch,
           .format_version = format_version_,
-          .digest = digest_};
+          .digest = digest_,
+          .nonce_renewal_count = peers_.get_renewal_count()};
 }
 
 Heartbeat Replica::make_heartbeat(const Peer& peer) {
@@ -110,7 +119,13 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .commit = log_.get_id(commit_),
                       .digest = digest_,
                       .target_format = format_policy_.target};
-  if (announced_.vote) {
+  if (get_fork()) {
+    // No peer, of any release, then counts this replica, follows it or fetches from it.
+    heartbeat.echoed_nonce = 0;
+    heartbeat.hears_receiver = false;
+    heartbeat.commit = {};
+    heartbeat.digest.reset();
+  } else if (announced_.vote) {
     heartbeat.view_message = *announced_.vote;
   } else if (announced_.is_operating && is_view_primary()) {
     heartbeat.view_message =

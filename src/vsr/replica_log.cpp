@@ -20,6 +20,11 @@ bool Replica::is_backlogged() const {
          is_saving_space() || effects_.should_defer_entries();
 }
 
+bool Replica::has_pending_reconfiguration() const {
+  const Op head = log_.get_head().op;
+  return head > commit_ && log_.find_entry(head)->kind == format::EntryKind::kReconfigure;
+}
+
 bool Replica::reserve_offsets(std::uint64_t offset_count, MonotonicTime now) {
   advance_clock(now);
   const bool is_reserved = reserve_offsets_through(log_.get_end_offset(log_.get_head().op) +
@@ -87,7 +92,7 @@ void Replica::commit_through(Op op) {
     truncate_after(op);
     enter_epoch(get_next_membership(entry));
     // All members start view 0 with the same log, so it needs no view change.
-    if (is_fresh()) enter_normal_status();
+    if (is_fresh() && is_started_) enter_normal_status();
   }
 }
 
@@ -133,6 +138,10 @@ void Replica::install_checkpoint(const format::CheckpointId& checkpoint,
   const Op op = checkpoint.entry.op;
   CHECK(op >= applied_, "group={} op={} applied={}", group_, op, applied_);
   advance_clock(now);
+  if (!may_install_checkpoint(checkpoint.entry)) {
+    report_fork({.op = op}, now);
+    return;
+  }
   log_info("event=checkpoint_installed group={} op={} previous_commit={}", group_, op, commit_);
   if (log_.contains(checkpoint.entry)) {
     hit_probe<"vsr.checkpoint_inside_log">();

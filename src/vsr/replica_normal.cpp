@@ -119,7 +119,10 @@ void Replica::advance_primary() {
   }
   // StartView precedes the first Prepare, so a backup's two writes overlap.
   announce_changes();
-  current_.view_start_op = prepare_entry(format::EntryKind::kViewStart, {}, 0).op;
+  // The body tells two histories apart even if an old disk leads the same view from the same log.
+  current_.view_start_op = prepare_entry(format::EntryKind::kViewStart,
+                                         format::encode_value(boot_id_, format_version_), 0)
+                               .op;
 }
 
 Result<> Replica::receive_message(NodeId /*sender*/, const Prepare& prepare) {
@@ -215,7 +218,9 @@ void Replica::commit_acknowledged_entries() {
 bool Replica::is_caught_up(const Peer& peer) const {
   const ReplicationStream& stream = peer.stream;
   const Op head = log_.get_head().op;
-  return peer.is_connected() && peer.heartbeat.can_acknowledge && stream.acknowledged &&
+  // A learner that is not fresh yet could not count toward a majority of the next epoch.
+  return peer.is_connected() && peer.heartbeat.can_acknowledge &&
+         peer.heartbeat.vote_scope == VoteScope::kMajority && stream.acknowledged &&
          stream.sent == head &&
          (stream.acknowledged == head || now_ - stream.sample_time < options_.failure_timeout / 2);
 }

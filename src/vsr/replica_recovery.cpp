@@ -1,8 +1,6 @@
 // Boot, and the rules for damaged and old disks.
 #include "base/log.h"
 #include "base/probe.h"
-#include "vsr/log_selection.h"
-#include "vsr/protocol_entry.h"
 #include "vsr/replica.h"
 
 namespace vrlog::vsr {
@@ -61,20 +59,6 @@ bool Replica::repair_chain(ChainTarget& target) {
   return chain && splice_chain(*std::move(chain));
 }
 
-// Counts this replica and the members that have told it their view since it booted.
-std::size_t Replica::count_reported_members() const {
-  return (is_member() ? 1 : 0) + peers_.count_peers([](const Peer& peer) {
-    return peer.is_member() && peer.has_reported_view;
-  });
-}
-
-// If true, every member rejects the votes of this replica's earlier boots, and none had reached
-// the current view before it did so.
-bool Replica::is_above_view_floor() const {
-  return view_ > recovery_.get_view_floor() &&
-         count_reported_members() == membership_.members.size() && !needs_epoch_confirmation();
-}
-
 bool Replica::needs_epoch_confirmation() const {
   if (membership_.members.size() > 1 || !is_member() ||
       recovery_.is_epoch_confirmed(membership_.epoch))
@@ -99,35 +83,19 @@ void Replica::confirm_epoch(MonotonicTime now) {
   advance_protocol();
 }
 
-bool Replica::may_join_view() const {
-  if (get_fork()) return false;
-  if (is_restored()) return is_above_view_floor();
-  // A deposed primary's StartView is fresh too. Only other members know a forgotten promise.
-  return is_fresh() || options_.cold_start_quorum != ColdStartQuorum::kStrict || !is_member() ||
-         (count_reported_members() >= get_strict_quorum_size(membership_) &&
-          view_ >= recovery_.get_view_floor());
+// The others' votes must cover every committed entry. Restored members wait for each other here.
+bool Replica::may_vote_after_restore() const {
+  const std::size_t vote_count =
+      peers_.count_peers([this](const Peer& peer) { return peer.find_vote(view_) != nullptr; });
+  return is_above_view_floor() &&
+         (recovery_.is_loss_confirmed() ||
+          vote_count >= std::min(membership_.get_majority_size(), membership_.members.size() - 1));
 }
 
-// If head ends the epoch, an old disk may have acted in the next one, with only the members of that
-// epoch as witnesses. Their reports raise recovery_.get_view_floor(). Returns nothing once enough
-// have reported.
-std::vector<NodeId> Replica::list_awaited_next_members(const format::Entry* head) const {
-  const bool is_strict = !is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict;
-  if (!(is_restored() || is_strict) || !is_member() || head == nullptr || head->op <= commit_ ||
-      head->kind != format::EntryKind::kReconfigure) {
-    return {};
-  }
-  const format::Membership next = get_next_membership(*head);
-  if (!next.contains(identity_)) return {};
-  std::vector<NodeId> nodes;
-  for (const format::Member& member : next.members) {
-    const Peer* peer = peers_.find_peer(member.node);
-    if (member != identity_ && (peer == nullptr || !peer->has_reported_view))
-      nodes.push_back(member.node);
-  }
-  if (!is_restored() && next.members.size() - nodes.size() >= get_strict_quorum_size(next))
-    return {};
-  return nodes;
+void Replica::confirm_loss(MonotonicTime now) {
+  advance_clock(now);
+  recovery_.confirm_loss();
+  advance_protocol();
 }
 
 // A founder that was created in a later epoch has a log_view of epoch 0, and no vote, until it
@@ -142,32 +110,10 @@ void Replica::adopt_opened_epoch() {
 }
 
 bool Replica::needs_new_incarnation() const {
-  if (!is_restored() || current_.is_normal || is_above_view_floor()) return false;
+  if (!is_restored() || get_fork() || current_.is_normal || is_above_view_floor()) return false;
   const StartView* start_view = find_start_view();
-  return start_view != nullptr && start_view->is_serving && find_primary_peer()->is_connected();
-}
-
-void Replica::mark_restored(MonotonicTime now) {
-  if (is_restored()) return;
-  recovery_.mark_restored();
-  advance_clock(now);
-  recovery_.raise_view_floor(view_);
-  writes_.mark_state_changed();
-  leave_normal_status("its state was rolled back");
-  advance_protocol();
-}
-
-void Replica::confirm_freshness(MonotonicTime now) {
-  if (!recovery_.is_unproven()) return;
-  recovery_.mark_fresh();
-  advance_clock(now);
-  advance_protocol();
-}
-
-void Replica::report_fork(Fork fork, MonotonicTime now) {
-  advance_clock(now);
-  stop_diverged_replica(fork.peer, fork.op);
-  advance_protocol();
+  return start_view != nullptr && start_view->is_serving && find_primary_peer()->is_connected() &&
+         may_extend_commit(start_view->head);
 }
 
 void Replica::seal_group(MonotonicTime now) {
@@ -180,15 +126,6 @@ void Replica::mark_sealed() {
   if (std::exchange(is_sealed_, true)) return;
   log_info("event=replica_sealed group={} head={}", group_, log_.get_head().op);
   writes_.mark_state_changed();
-}
-
-// Two committed logs differ, so a fault outside the fault model has occurred. Nothing is deleted.
-void Replica::stop_diverged_replica(NodeId node, Op op) {
-  if (get_fork()) return;
-  log_error("event=log_diverged group={} node={} op={}", group_, node, op);
-  ++statistics_.checksum_mismatch_count;
-  recovery_.set_fork(Fork{.peer = node, .op = op});
-  leave_normal_status("its committed log differs from a peer's");
 }
 
 }  // namespace vrlog::vsr

@@ -25,8 +25,8 @@ ReplicaStatus Replica::get_status() const {
                        .has_holes = has_holes()};
   status.wait_reason = describe_wait();
   if (status.wait_reason.empty()) return status;
-  status.awaits_freshness = is_member() && recovery_.is_unproven() && !get_fork() &&
-                            options_.cold_start_quorum == ColdStartQuorum::kStrict;
+  status.unproven_nodes = list_unproven_nodes();
+  status.awaits_freshness = std::ranges::count(status.unproven_nodes, identity_.node) > 0;
   for (const Peer& peer : peers_) {
     if (peer.member_incarnation && !peer.is_connected_member()) {
       status.awaited_nodes.push_back(peer.node);
@@ -40,6 +40,25 @@ ReplicaStatus Replica::get_status() const {
   return status;
 }
 
+// Returns nothing unless the reachable members would form a quorum if all of them were fresh.
+std::vector<NodeId> Replica::list_unproven_nodes() const {
+  if (!is_member() || get_fork()) return {};
+  const bool is_unproven = needs_freshness_proof() && !is_restored();
+  if (is_unproven && (needs_epoch_confirmation() || !current_.awaited_next_members.empty())) {
+    return {identity_.node};
+  }
+  if (!reaches_majority() || reaches_voting_quorum()) return {};
+  std::vector<NodeId> nodes;
+  if (is_unproven) nodes.push_back(identity_.node);
+  for (const Peer& peer : peers_) {
+    if (peer.is_connected_member() && peer.heartbeat.vote_scope == VoteScope::kStrictQuorum) {
+      nodes.push_back(peer.node);
+    }
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
 std::string Replica::describe_wait() const {
   if (get_fork()) return "its committed log differs from a peer's, so it has stopped";
   if (is_disk_stalled()) return "a disk write has not completed";
@@ -50,8 +69,7 @@ std::string Replica::describe_wait() const {
       return fmt::format("it needs the entry at op={} from a peer", missing->op);
     }
   }
-  if (is_primary()) return announced_.is_serving ? "" : "a majority has not acknowledged its view";
-  if (current_.is_normal && !suspects_primary()) return "";
+  if (is_primary() ? announced_.is_serving : current_.is_normal && !suspects_primary()) return "";
   if (needs_epoch_confirmation()) {
     return fmt::format(
         "its disk {} an old copy, and the group may have other members by now: it needs one of "
@@ -62,11 +80,15 @@ std::string Replica::describe_wait() const {
   if (recovery_.is_head_unknown())
     return "the end of its log is damaged: it needs a primary or every member";
   if (!is_member()) return "it needs a primary to follow";
-  if (!reaches_majority()) return "it reaches no majority";
-  if (!is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict) {
-    return "cold_start_quorum=strict needs one member more than a majority after a boot";
+  if (const std::vector<NodeId> nodes = list_unproven_nodes(); !nodes.empty()) {
+    return fmt::format(
+        "the disks of nodes [{}] may be old copies: it needs one more member, or `vrlog node "
+        "attest-disk` if they were not restored",
+        fmt::join(nodes, ", "));
   }
-  if (!is_fresh() && now_.time_since_epoch() < options_.boot_wait) {
+  if (is_primary()) return "a majority has not acknowledged its view";
+  if (!reaches_majority()) return "it reaches no majority";
+  if (get_vote_scope() == VoteScope::kAllMembers) {
     return "it needs a primary or every member until boot_wait has passed";
   }
   return fmt::format("view={} needs the votes of an intact majority or of every member", view_);

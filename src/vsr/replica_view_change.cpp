@@ -69,18 +69,10 @@ void Replica::leave_normal_status(std::string_view reason) {
   needs_advance_ = true;
 }
 
-VoteScope Replica::get_vote_scope() const {
-  if (recovery_.is_recovering() || get_fork()) return VoteScope::kAllMembers;
-  if (is_fresh()) return VoteScope::kMajority;
-  if (now_.time_since_epoch() < options_.boot_wait) return VoteScope::kAllMembers;
-  return options_.cold_start_quorum == ColdStartQuorum::kStrict ? VoteScope::kStrictQuorum
-                                                                : VoteScope::kMajority;
-}
-
 std::optional<DoViewChange> Replica::make_vote() const {
-  if (log_view_ == view_ || !is_view_durable() || !is_member() || get_fork() ||
+  if (log_view_ == view_ || !is_view_durable() || !is_member() ||
       get_durable_state().log_view.epoch < view_.epoch ||
-      (is_restored() && !is_above_view_floor()) || needs_epoch_confirmation()) {
+      (is_restored() && !may_vote_after_restore()) || needs_epoch_confirmation()) {
     return std::nullopt;
   }
   DoViewChange vote{.log_view = log_view_,
@@ -93,7 +85,7 @@ std::optional<DoViewChange> Replica::make_vote() const {
 
 // A disk that was rolled back may have forgotten that it led a view up to the view floor.
 bool Replica::may_lead_view() const {
-  return log_view_ < view_ && !get_fork() && (view_ > recovery_.get_view_floor() || is_fresh());
+  return log_view_ < view_ && (view_ > recovery_.get_view_floor() || is_fresh());
 }
 
 // Nothing about the selection is written or sent until it is installed, so later votes may change
@@ -104,14 +96,13 @@ void Replica::select_target() {
   if (own_vote) {
     votes.push_back({.node = identity_.node, .scope = get_vote_scope(), .message = *own_vote});
     for (const Peer& peer : peers_) {
-      const auto* vote = peer.heartbeat.find_message<DoViewChange>();
-      // A connected peer's vote is fresh, and its log can be fetched.
-      if (vote != nullptr && peer.heartbeat.view == view_ && peer.is_connected_member()) {
+      if (const DoViewChange* vote = peer.find_vote(view_)) {
         votes.push_back({.node = peer.node, .scope = peer.heartbeat.vote_scope, .message = *vote});
       }
     }
   }
-  const std::vector<Vote> logs = select_logs(std::move(votes), membership_);
+  std::vector<Vote> logs = select_logs(std::move(votes), membership_);
+  std::erase_if(logs, [this](const Vote& vote) { return !may_extend_commit(vote.message.head); });
   if (logs.empty()) {
     current_.target.reset();
     return;
@@ -127,11 +118,25 @@ void Replica::select_target() {
 // Returns the StartView of the current view if its primary sent it after this replica booted.
 const StartView* Replica::find_start_view() const {
   const Peer* primary = find_primary_peer();
-  if (primary == nullptr || !primary->is_member() || !primary->is_fresh() ||
+  if (primary == nullptr || !primary->is_member() || !primary->is_fresh() || primary->has_forked ||
       primary->heartbeat.view != view_) {
     return nullptr;
   }
   return primary->heartbeat.find_message<StartView>();
+}
+
+void Replica::follow_start_view() {
+  const bool may_join = may_join_view();
+  if (!may_join) current_.target.reset();
+  const StartView* start_view = find_start_view();
+  // The target stays fixed while the primary's head moves, so catch-up finishes under load.
+  if (start_view == nullptr || current_.target) return;
+  if (!may_extend_commit(start_view->head)) {
+    verify_shorter_view(start_view->head);
+  } else if (may_join) {
+    current_.target.emplace(start_view->head);
+    current_.target_source = get_view_primary().node;
+  }
 }
 
 void Replica::advance_view_change() {
@@ -140,17 +145,13 @@ void Replica::advance_view_change() {
   current_.awaited_next_members.clear();
   if (is_view_primary()) {
     select_target();
-  } else if (!may_join_view()) {
-    current_.target.reset();
-  } else if (const StartView* start_view = find_start_view();
-             start_view != nullptr && !current_.target) {
-    // The target stays fixed while the primary's head moves, so catch-up finishes under load.
-    current_.target.emplace(start_view->head);
-    current_.target_source = get_view_primary().node;
+  } else {
+    follow_start_view();
   }
   if (!current_.target) return;
   auto chain = staged_.trace_chain(*current_.target, log_, commit_);
-  if (!chain) return;
+  // A log that branches off below commit_ belongs to an obsolete view, or to a fork.
+  if (!chain || contradicts_commit(current_.target->missing)) return;
   const format::EntryId head = current_.target->head;
   current_.awaited_next_members =
       list_awaited_next_members(chain->empty() ? log_.find_entry(head.op) : &chain->back());
@@ -165,10 +166,7 @@ void Replica::advance_view_change() {
 // The log is now that of view_. One write of the durable record switches both on disk.
 void Replica::enter_normal_status() {
   const Op head = log_.get_head().op;
-  const bool ends_epoch =
-      head > commit_ && log_.find_entry(head)->kind == format::EntryKind::kReconfigure;
-  recovery_.handle_log_installed(ends_epoch);
-  if (!ends_epoch) recovery_.mark_fresh();
+  recovery_.handle_log_installed(has_pending_reconfiguration());
   recorded_head_.reset();
   lost_head_.reset();
   log_view_ = view_;

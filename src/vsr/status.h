@@ -33,8 +33,9 @@ struct ReplicaStatus {
   std::string wait_reason;
   // The members that wait_reason names.
   std::vector<NodeId> awaited_nodes;
-  // The replica waits for awaited_nodes because it is not fresh. Replica::confirm_freshness would
-  // let it count toward a majority.
+  // The reachable members whose proof of freshness would end the wait for awaited_nodes.
+  std::vector<NodeId> unproven_nodes;
+  // This replica is among them. Replica::confirm_freshness lets it count toward a majority.
   bool awaits_freshness = false;
 };
 

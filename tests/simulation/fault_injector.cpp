@@ -334,7 +334,7 @@ void FaultInjector::schedule_quorum_review() {
   world_.schedule_event(4s, [this] {
     for (SimulatedNode& node : cluster_.get_nodes()) {
       const auto review_status = [&node](const Result<json>& status) {
-        if (!absl::StrContains(status.value().dump(), "after a boot; the members on nodes")) return;
+        if (!absl::StrContains(status.value().dump(), "restored; the members on nodes")) return;
         node.get_options().replica.cold_start_quorum = vsr::ColdStartQuorum::kMajority;
         node.get_machine().kill_processes();
       };

@@ -174,11 +174,13 @@ TEST_F(StaleMessages, RestoredReplicaVotesOnlyAboveEveryReportedView) {
   boot.durable.damage.is_restored = true;
   start_replica();
   deliver_message(kNode3, make_heartbeat(kNode3, 0));
-  deliver_message(kNode3, make_heartbeat(kNode3, 2));
+  deliver_message(kNode3, make_heartbeat(kNode3, 2, DoViewChange{}));
   EXPECT_FALSE(sent_heartbeats.at(kNode3).view_message);
-  deliver_message(kNode1, make_heartbeat(kNode1, 2));
+  deliver_message(kNode1, make_heartbeat(kNode1, 2, DoViewChange{}));
   EXPECT_FALSE(sent_heartbeats.at(kNode3).view_message);
-  deliver_message(kNode1, make_heartbeat(kNode1, 3));
+  deliver_message(kNode1, make_heartbeat(kNode1, 3, DoViewChange{}));
+  EXPECT_FALSE(sent_heartbeats.at(kNode3).view_message);
+  deliver_message(kNode3, make_heartbeat(kNode3, 3, DoViewChange{}));
   EXPECT_THAT(sent_heartbeats.at(kNode1).find_message<DoViewChange>(),
               testing::Pointee(DoViewChange{.is_recovering = true}));
 }

@@ -1,0 +1,76 @@
+// Committed logs that differ, which takes a fault outside the fault model. Nothing is deleted.
+#include "base/log.h"
+#include "base/probe.h"
+#include "vsr/replica.h"
+
+namespace vrlog::vsr {
+
+bool Replica::contradicts_commit(format::EntryId id) const {
+  return id.op >= log_.get_base_op() && !may_extend_commit(id);
+}
+
+// False also for an entry that has been trimmed, and so cannot be compared.
+bool Replica::may_extend_commit(format::EntryId head) const {
+  return head.op > commit_ || log_.contains(head);
+}
+
+// node has committed another entry at op. The side that can still form a majority goes on.
+void Replica::exclude_forked_peer(NodeId node, Op op) {
+  Peer* peer = peers_.find_peer(node);
+  if (peer == nullptr || std::exchange(peer->has_forked, true)) return;
+  hit_probe<"vsr.forked_peer_excluded">();
+  log_error("event=peer_diverged group={} node={} op={}", group_, node, op);
+  ++statistics_.checksum_mismatch_count;
+  if (peer == find_primary_peer()) leave_normal_status("the primary has another committed log");
+  const std::size_t forked_count =
+      peers_.count_peers([](const Peer& other) { return other.is_member() && other.has_forked; });
+  if (membership_.members.size() - forked_count < membership_.get_majority_size()) {
+    stop_at_fork({.peer = node, .op = op});
+  }
+}
+
+// The primary's log ends at or below commit_ and cannot be matched. Its heartbeat or its whole view
+// may just be old, unless a majority still works in that view after new nonces were drawn.
+void Replica::verify_shorter_view(format::EntryId primary_head) {
+  if (!current_.commit_at_new_nonces) {
+    current_.commit_at_new_nonces = commit_;
+    peers_.renew_nonces();
+    return;
+  }
+  const std::size_t operating_count = peers_.count_peers([this](const Peer& peer) {
+    return peer.is_member() && peer.is_fresh() && peer.heartbeat.view == view_ &&
+           peer.heartbeat.view_message && peer.heartbeat.find_message<DoViewChange>() == nullptr;
+  });
+  if (primary_head.op < *current_.commit_at_new_nonces &&
+      operating_count >= membership_.get_majority_size()) {
+    hit_probe<"vsr.fork_below_checkpoint">();
+    stop_at_fork({.peer = get_view_primary().node, .op = primary_head.op + 1});
+  }
+}
+
+void Replica::stop_at_fork(Fork fork) {
+  if (get_fork()) return;
+  log_error("event=log_diverged group={} node={} op={}", group_, fork.peer, fork.op);
+  ++statistics_.checksum_mismatch_count;
+  recovery_.set_fork(fork);
+  leave_normal_status("its committed log differs from a peer's");
+}
+
+void Replica::report_fork(Fork fork, MonotonicTime now) {
+  advance_clock(now);
+  stop_at_fork(fork);
+  advance_protocol();
+}
+
+void Replica::clear_fork(MonotonicTime now) {
+  advance_clock(now);
+  recovery_.set_fork(std::nullopt);
+  for (Peer& peer : peers_) peer.has_forked = false;
+  advance_protocol();
+}
+
+bool Replica::may_install_checkpoint(format::EntryId id) const {
+  return !get_fork() && !contradicts_commit(id);
+}
+
+}  // namespace vrlog::vsr

@@ -1,0 +1,99 @@
+// What a replica may do until it has proof that its disk is not an old copy, and how it gets that
+// proof from its peers.
+#include "base/log.h"
+#include "base/probe.h"
+#include "vsr/log_selection.h"
+#include "vsr/protocol_entry.h"
+#include "vsr/replica.h"
+
+namespace vrlog::vsr {
+
+// Counts the other members that have told this replica their view since it booted.
+std::size_t Replica::count_reported_members() const {
+  return peers_.count_peers(
+      [](const Peer& peer) { return peer.is_member() && peer.has_reported_view; });
+}
+
+bool Replica::has_all_reports() const {
+  return count_reported_members() + (is_member() ? 1 : 0) == membership_.members.size();
+}
+
+// If true, no later view had started when this replica booted: the members that have reported
+// intersect every majority, even one that included this replica.
+bool Replica::is_view_confirmed() const {
+  return view_ >= recovery_.get_view_floor() &&
+         (count_reported_members() >= membership_.get_majority_size() || has_all_reports());
+}
+
+// If true, every member rejects the votes of this replica's earlier boots, and none had reached
+// the current view before it did so.
+bool Replica::is_above_view_floor() const {
+  return view_ > recovery_.get_view_floor() && has_all_reports() && !needs_epoch_confirmation();
+}
+
+bool Replica::may_join_view() const {
+  if (is_restored()) return is_above_view_floor();
+  // A deposed primary's StartView echoes the nonce too. Only other members know a forgotten
+  // promise.
+  return !needs_freshness_proof() || !is_member() || is_view_confirmed();
+}
+
+// A learner needs the same proof as a member, because it may have forgotten that it became one.
+void Replica::prove_freshness() {
+  if (!recovery_.is_unproven() || !is_operating() || has_pending_reconfiguration() ||
+      (needs_freshness_proof() && !is_view_confirmed())) {
+    return;
+  }
+  recovery_.mark_fresh();
+}
+
+// With five members, a later boot of this replica need not hear from the primary that holds its
+// vote. Enough other members must have the view for that boot to learn of it.
+bool Replica::is_vote_observed() const {
+  const std::size_t observer_count = peers_.count_peers([this](const Peer& peer) {
+    return peer.is_member() && peer.is_fresh() && peer.heartbeat.view >= view_ &&
+           peer.node != get_view_primary().node;
+  });
+  return observer_count >= membership_.members.size() - get_strict_quorum_size(membership_);
+}
+
+VoteScope Replica::get_vote_scope() const {
+  if (recovery_.is_recovering()) return VoteScope::kAllMembers;
+  if (options_.cold_start_quorum == ColdStartQuorum::kMajority) {
+    const bool has_waited = now_.time_since_epoch() >= options_.boot_wait;
+    return is_fresh() || has_waited ? VoteScope::kMajority : VoteScope::kAllMembers;
+  }
+  const bool sends_vote = log_view_ < view_ && !is_view_primary();
+  return is_fresh() && (!sends_vote || is_vote_observed()) ? VoteScope::kMajority
+                                                           : VoteScope::kStrictQuorum;
+}
+
+void Replica::confirm_freshness(MonotonicTime now) {
+  if (!recovery_.is_unproven()) return;
+  advance_clock(now);
+  recovery_.mark_fresh();
+  advance_protocol();
+}
+
+// If head ends the epoch, an old disk may have acted in the next one, with only the members of that
+// epoch as witnesses. Their reports raise the view floor. Returns nothing once enough have
+// reported.
+std::vector<NodeId> Replica::list_awaited_next_members(const format::Entry* head) const {
+  if (!(is_restored() || needs_freshness_proof()) || !is_member() || head == nullptr ||
+      head->op <= commit_ || head->kind != format::EntryKind::kReconfigure) {
+    return {};
+  }
+  const format::Membership next = get_next_membership(*head);
+  if (!next.contains(identity_)) return {};
+  std::vector<NodeId> nodes;
+  for (const format::Member& member : next.members) {
+    const Peer* peer = peers_.find_peer(member.node);
+    if (member != identity_ && (peer == nullptr || !peer->has_reported_view))
+      nodes.push_back(member.node);
+  }
+  if (!is_restored() && next.members.size() - nodes.size() >= get_strict_quorum_size(next))
+    return {};
+  return nodes;
+}
+
+}  // namespace vrlog::vsr
