@@ -57,6 +57,8 @@ class File {
   // Returns the first position at which a write needs disk space.
   virtual Result<std::uint64_t> find_first_hole() { return get_size(); }
   virtual Result<FileIdentity> get_identity() = 0;
+  // The time of the last write or change of attributes, which no program can set. 0 if unknown.
+  virtual Result<std::int64_t> get_change_time_ns() { return 0; }
 };
 
 // Holds an exclusive lock until it is destroyed or the process ends.

@@ -396,7 +396,9 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
                         .node_id = options.node_id,
                         .shard_count = shard_count,
                         .support = make_format_support(options.format_versions),
-                        .storage = options.storage}));
+                        .storage = options.storage,
+                        .volatile_memory = &environment.get_volatile_memory(),
+                        .has_voting_predecessor = environment.has_voting_predecessor()}));
   TRY(check_replicas(loop.get_disk(), directory));
   if (!directory.is_empty && directory.shards.size() != shard_count) {
     return make_error(ErrorCode::kRefused,

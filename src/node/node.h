@@ -21,6 +21,9 @@ class NodeEnvironment {
   // Ends the process. Any shard may call it. kRefused and kUnsupportedVersion mean exit status 78.
   // It may return; the shard then acknowledges nothing more.
   virtual void stop_node(const Error& error) = 0;
+  virtual io::VolatileMemory& get_volatile_memory() = 0;
+  // See storage::DirectoryOptions.
+  virtual bool has_voting_predecessor() const { return false; }
   // The problems of the process and its machine.
   virtual NodeProblems list_problems() { return {}; }
 };

@@ -159,6 +159,8 @@ Result<> format_directory(io::EventLoop& loop, DataDirectory& directory) {
   for (std::uint32_t index = 0; index < options.shard_count; ++index) {
     directory.shards.push_back(make_empty_shard(directory, index));
     TRY(start_shard(loop, directory.shards.back()));
+    // A new disk has founded nothing, whatever the metadata.
+    directory.shards.back().image->table->get_witness().set_founding_proof(0);
   }
   TRY(directory.node_table->repair_copies(disk));
   TRY(write_node_record(directory));

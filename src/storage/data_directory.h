@@ -30,6 +30,10 @@ struct RecoveredReplica {
   bool is_checkpoint_lost = false;
   // The valid entries above the checkpoint in WAL order, with duplicates and abandoned branches.
   std::vector<format::Entry> entries;
+  // The replica was fresh in the previous process, and the files hold all of its writes.
+  bool is_fresh = false;
+  // An entry that an earlier process knew to be committed. The log need not contain it.
+  format::EntryId known_commit;
 };
 
 // What a ShardStore takes over from boot.
@@ -42,6 +46,8 @@ struct RecoveredShard {
   // only if the disk has lost completed writes.
   WalPosition wal_position = 0;
   std::shared_ptr<ShardImage> image;
+  // The witness proves that the files hold every write that any process has completed.
+  bool is_current = false;
 };
 
 class RecordTable;

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "format/support.h"
+#include "io/volatile_memory.h"
 
 namespace vrlog::storage {
 
@@ -41,6 +42,10 @@ struct DirectoryOptions {
   // and can report concurrent writes as damage.
   bool should_lock = true;
   StorageOptions storage;
+  // Holds the ShardWitness of each shard. It may be null.
+  io::VolatileMemory* volatile_memory = nullptr;
+  // A process that keeps no witness, and whose members all voted, has just released the directory.
+  bool has_voting_predecessor = false;
 };
 
 }  // namespace vrlog::storage

@@ -36,6 +36,22 @@ Result<> RecordBatch::write_copies() const {
   return {};
 }
 
+Result<ChangeTimes> RecordBatch::read_change_times() const {
+  ChangeTimes times{};
+  for (std::size_t copy = 0; copy < files.size(); ++copy)
+    times[copy] = TRY(files[copy]->get_change_time_ns());
+  return times;
+}
+
+Result<ChangeTimes> RecordTable::read_change_times(io::Disk& disk) const {
+  ChangeTimes times{};
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, get_copy_path(copy)));
+    times[copy] = file ? TRY(file->get_change_time_ns()) : -1;
+  }
+  return times;
+}
+
 std::string RecordTable::get_copy_path(std::size_t copy) const {
   return fmt::format("{}-{}", prefix_, copy);
 }
@@ -107,6 +123,7 @@ OpenedSlot RecordTable::choose_copy(const SlotCopies& copies, std::uint32_t inde
     return {.unconfirmed_content = newest->slot.content, .version = newest->envelope.version};
   }
   std::copy_n(chosen->bytes.data(), kSlotSize, get_slot_bytes(index).data());
+  stamps_[index] = {chosen->slot.sequence, chosen->envelope.checksum};
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     if (!copies[copy]) {
       damaged_blocks_[copy].insert(index / kSlotsPerBlock);
@@ -124,6 +141,7 @@ std::size_t RecordTable::count_damaged_copies() const {
 void RecordTable::discard_slots_from(std::uint32_t slot_count) {
   max_file_size_ = slot_count * kSlotSize;
   image_.resize(max_file_size_);
+  stamps_.resize(slot_count);
   for (auto* blocks_by_copy : {&damaged_blocks_, &outvoted_blocks_}) {
     for (std::set<std::uint32_t>& blocks : *blocks_by_copy) {
       blocks.erase(blocks.lower_bound(slot_count / kSlotsPerBlock), blocks.end());
@@ -173,11 +191,22 @@ void RecordTable::convert_slots(std::uint32_t slot_count, FormatVersion version)
   }
 }
 
-RecordBatch RecordTable::take_batch() { return encode_batch(std::exchange(staged_, {})); }
+RecordBatch RecordTable::take_batch() {
+  last_batch_slots_.clear();
+  for (const auto& [index, staged] : staged_) last_batch_slots_.push_back(index);
+  return encode_batch(std::exchange(staged_, {}));
+}
+
+void RecordTable::finish_batch(const ChangeTimes& change_times) {
+  for (const std::uint32_t index : last_batch_slots_)
+    witness_.record_slot_completion(index, stamps_[index]);
+  if (!is_growing_) witness_.record_change_times(change_times);
+}
 
 RecordBatch RecordTable::make_free_slots(std::uint32_t first_index, std::uint32_t slot_count,
                                          FormatVersion version) {
   CHECK(first_index % kSlotsPerBlock == 0, "first_index={}", first_index);
+  is_growing_ = true;
   std::map<std::uint32_t, StagedSlot> slots;
   for (std::uint32_t index = first_index; index < slot_count; ++index) {
     slots.emplace(index, StagedSlot{FreeSlot{}, version});
@@ -186,7 +215,7 @@ RecordBatch RecordTable::make_free_slots(std::uint32_t first_index, std::uint32_
 }
 
 RecordBatch RecordTable::encode_batch(std::map<std::uint32_t, StagedSlot> slots) {
-  if (!slots.empty()) ++sequence_;
+  if (!slots.empty()) witness_.record_batch_start(++sequence_);
   std::set<std::uint32_t> blocks;
   for (auto& [index, staged] : slots) {
     const MutableBytes bytes = get_slot_bytes(index);
@@ -196,6 +225,7 @@ RecordBatch RecordTable::encode_batch(std::map<std::uint32_t, StagedSlot> slots)
         RecordSlot{table_id_, index, sequence_, parent, std::move(staged.content)}, staged.version);
     CHECK(frame.size() <= kSlotSize, "slot index={} size={}", index, frame.size());
     std::fill(std::copy_n(frame.data(), frame.size(), bytes.begin()), bytes.end(), 0);
+    stamps_[index] = {sequence_, format::parse_envelope(frame).value().checksum};
     blocks.insert(index / kSlotsPerBlock);
   }
   return {.files = files_, .ranges = copy_ranges(blocks)};
@@ -218,6 +248,7 @@ std::vector<RecordBatch::Range> RecordTable::copy_ranges(
 
 MutableBytes RecordTable::get_slot_bytes(std::uint32_t index) {
   image_.resize(std::max(image_.size(), ((index / kSlotsPerBlock) + 1) * io::kBlockSize));
+  stamps_.resize(image_.size() / kSlotSize);
   return MutableBytes(image_).subspan(index * kSlotSize, kSlotSize);
 }
 

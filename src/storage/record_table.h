@@ -5,12 +5,12 @@
 #include <set>
 
 #include "storage/files.h"
+#include "storage/shard_witness.h"
 
 namespace vrlog::storage {
 
 inline constexpr std::size_t kSlotSize = 512;
 inline constexpr std::uint32_t kSlotsPerBlock = io::kBlockSize / kSlotSize;
-inline constexpr std::size_t kCopyCount = 4;
 
 // The same ranges, to be written to each copy in turn.
 struct RecordBatch {
@@ -21,9 +21,13 @@ struct RecordBatch {
 
   std::vector<std::shared_ptr<io::File>> files;
   std::vector<Range> ranges;
+  // Where RecordWriter continues after a failure.
+  std::size_t written_copy_count = 0;
 
   // Blocks. A crash leaves at most one copy torn.
   Result<> write_copies() const;
+  // Blocks.
+  Result<ChangeTimes> read_change_times() const;
 };
 
 struct OpenedSlot {
@@ -39,8 +43,8 @@ struct OpenedSlot {
 // not. This class holds the image in memory and blocks; RecordWriter drives it from an event loop.
 class RecordTable {
  public:
-  RecordTable(std::string prefix, std::uint64_t table_id)
-      : prefix_(std::move(prefix)), table_id_(table_id) {}
+  RecordTable(std::string prefix, std::uint64_t table_id, ShardWitness witness = {})
+      : prefix_(std::move(prefix)), table_id_(table_id), witness_(std::move(witness)) {}
 
   // Reads all copies and changes no byte. Fails if any intact copy has an unreadable version, or if
   // the files belong to another table.
@@ -62,6 +66,15 @@ class RecordTable {
   // Returns a batch of only the free slots [first_index, slot_count), which start at a block.
   RecordBatch make_free_slots(std::uint32_t first_index, std::uint32_t slot_count,
                               FormatVersion version);
+  // Report that the result of take_batch or make_free_slots is durable.
+  void finish_batch(const ChangeTimes& change_times);
+  void finish_growth() { is_growing_ = false; }
+
+  ShardWitness& get_witness() { return witness_; }
+  // Of the content that each slot was opened with, or has in its last batch.
+  const std::vector<SlotStamp>& get_stamps() const { return stamps_; }
+  // Blocks. A missing copy has the time -1.
+  Result<ChangeTimes> read_change_times(io::Disk& disk) const;
 
   // The sequence of the last batch.
   std::uint64_t get_sequence() const { return sequence_; }
@@ -85,6 +98,10 @@ class RecordTable {
 
   std::string prefix_;
   std::uint64_t table_id_;
+  ShardWitness witness_;
+  std::vector<SlotStamp> stamps_;
+  std::vector<std::uint32_t> last_batch_slots_;
+  bool is_growing_ = false;
   std::uint64_t sequence_ = 0;
   std::vector<std::uint8_t> image_;
   // repair_copies truncates a longer file.

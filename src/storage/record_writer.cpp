@@ -63,16 +63,19 @@ void RecordWriter::start_batch() {
 
 void RecordWriter::write_batch(std::shared_ptr<RecordBatch> batch, Task on_durable) {
   // A retry continues with the failed copy, so that a crash never finds two torn ones.
-  const auto write_remaining_copies = [batch](io::Disk&) -> Result<> {
-    for (auto& files = batch->files; !files.empty(); files.erase(files.begin())) {
-      TRY(RecordBatch{.files = {files.front()}, .ranges = batch->ranges}.write_copies());
+  const auto write_remaining_copies = [batch](io::Disk&) -> Result<ChangeTimes> {
+    for (std::size_t& copy = batch->written_copy_count; copy < batch->files.size(); ++copy) {
+      TRY(RecordBatch{.files = {batch->files[copy]}, .ranges = batch->ranges}.write_copies());
     }
-    return {};
+    return batch->read_change_times();
   };
   queue_->submit_job(
-      write_remaining_copies, [this, batch = std::move(batch),
-                               on_durable = std::move(on_durable)](const Result<>& result) mutable {
-        if (result) return on_durable();
+      write_remaining_copies, [this, batch = std::move(batch), on_durable = std::move(on_durable)](
+                                  const Result<ChangeTimes>& result) mutable {
+        if (result) {
+          table_->finish_batch(*result);
+          return on_durable();
+        }
         if (result.error().code == ErrorCode::kNoSpace) {
           space_waiter_.schedule_retry([this, batch, on_durable = std::move(on_durable)]() mutable {
             if (!is_stopped_) write_batch(batch, std::move(on_durable));

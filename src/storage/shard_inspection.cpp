@@ -276,9 +276,11 @@ RecoveredShard make_empty_shard(const DataDirectory& directory, std::uint32_t sh
   image->options = directory.options.storage;
   image->format_level = directory.node.format_level;
   image->shard_count = directory.node.shard_count;
+  image->directory_id = directory.node.directory_id;
   image->lock = directory.lock;
-  image->table = std::make_shared<RecordTable>(image->path + "/records",
-                                               directory.node.directory_id + shard_index);
+  image->table = std::make_shared<RecordTable>(
+      image->path + "/records", directory.node.directory_id + shard_index,
+      ShardWitness(directory.options.volatile_memory, directory.options.path, shard_index));
   image->needs_new_wal = true;
   return {.image = image};
 }
@@ -287,18 +289,21 @@ Result<RecoveredShard> inspect_shard(io::Disk& disk, DataDirectory& directory,
                                      std::uint32_t shard_index) {
   RecoveredShard shard = make_empty_shard(directory, shard_index);
   TRY(ShardInspector(disk, directory, shard).inspect_files());
+  TRY(consult_witness(disk, directory, shard));
   return shard;
 }
 
 void publish_states(RecoveredShard& shard, std::uint32_t restore_count) {
   const bool is_restored =
       std::exchange(shard.image->record.restore_count, restore_count) != restore_count;
+  shard.is_current &= !is_restored;
   for (RecoveredReplica& recovered : shard.replicas) {
     ReplicaImage& replica = shard.image->replicas.at(recovered.group);
     if (!replica.record) continue;
     replica.is_changed |= is_restored;
     replica.record->state.damage.is_restored |= is_restored;
     recovered.state = replica.record->state;
+    recovered.is_fresh &= !is_restored;
   }
 }
 

@@ -89,6 +89,7 @@ void ShardStore::delete_replica_files(ReplicaSlot& slot, bool is_removed, Task o
 void ShardStore::write_initial_record(ReplicaSlot& slot) {
   // A position that is not durable yet could be reused after a crash, by entries of this replica.
   const ReplicaRecord record{*slot.changes.front().state, wal_.get_head(), wal_.get_head()};
+  get_witness().record_replica(slot.index, std::exchange(slot.witnessed, {}));
   auto activate_replica = [this, &slot, record] {
     slot.live.emplace(record, *this).checkpoints = std::exchange(slot.retained_checkpoints, {});
     live_slots_[slot.group] = &slot;
@@ -128,6 +129,7 @@ void ShardStore::assign_free_slots() {
       },
       [this, slot_count, use_slots] {
         record_.slot_count = slot_count;
+        records_.get_table().finish_growth();
         records_.get_table().convert_slots(slot_count, level_);
         write_shard_record(use_slots);
       });

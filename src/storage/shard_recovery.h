@@ -24,6 +24,7 @@ struct ShardImage {
   StorageOptions options;
   FormatVersion format_level;
   std::uint32_t shard_count = 0;
+  std::uint64_t directory_id = 0;
   std::shared_ptr<io::DirectoryLock> lock;
 
   std::shared_ptr<RecordTable> table;
@@ -41,6 +42,8 @@ struct ShardImage {
   bool is_restored = false;
   // A lost slot may have held a replica whose group is unknown.
   bool has_unknown_replica = false;
+  // Why no replica can be fresh although no restore was detected, or an empty string.
+  std::string unproven_reason;
 };
 
 // Returns the image of a shard that has no files.
@@ -49,6 +52,12 @@ RecoveredShard make_empty_shard(const DataDirectory& directory, std::uint32_t sh
 // Reads one shard of directory, whose node record is known, and adds to directory.findings.
 Result<RecoveredShard> inspect_shard(io::Disk& disk, DataDirectory& directory,
                                      std::uint32_t shard_index);
+
+// Returns the positions that boot has found in the files, or has brought them to.
+Result<ShardPositions> read_positions(io::Disk& disk, const ShardImage& image);
+
+// Compares an inspected shard with its witness, and marks the fresh replicas or the restore.
+Result<> consult_witness(io::Disk& disk, DataDirectory& directory, RecoveredShard& shard);
 
 // Applies the node's restore_count, and fills in the states of shard.replicas.
 void publish_states(RecoveredShard& shard, std::uint32_t restore_count);

@@ -1,4 +1,5 @@
 // The writing phase of a shard's boot.
+#include "base/log.h"
 #include "storage/shard_recovery.h"
 
 namespace vrlog::storage {
@@ -97,6 +98,11 @@ Result<> prepare_replica_directories(io::Disk& disk, ShardImage& image) {
 Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard) {
   io::Disk& disk = loop.get_disk();
   ShardImage& image = *shard.image;
+  ShardWitness& witness = image.table->get_witness();
+  if (!shard.is_current) witness.clear_proofs();
+  if (!image.unproven_reason.empty())
+    log_info("event=disk_unproven path={:?} reason={:?}", image.path, image.unproven_reason);
+  witness.record_change_times({});
   TRY(ensure_directory(disk, image.path));
   TRY(image.table->repair_copies(disk));
   image.table->raise_sequence(image.scan.record_sequence);
@@ -107,6 +113,7 @@ Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard) {
   image.table->convert_slots(image.record.slot_count, image.format_level);
   TRY(write_shard_record(image, WalPhase::kOpen));
   shard.wal_position = image.scan.head + image.record.wal.discarded_size;
+  witness.record_positions(TRY(read_positions(disk, image)));
   return {};
 }
 

@@ -88,6 +88,14 @@ std::string ShardStore::get_segment_directory(GroupId group) const {
   return get_segment_path(get_replica_path(path_, group));
 }
 
+void ShardStore::witness_replica(GroupId group, const WitnessedReplica& replica) {
+  if (const auto found = live_slots_.find(group); found != live_slots_.end()) {
+    get_witness().record_replica(found->second->index, replica);
+  } else if (!is_closing_) {
+    slots_.at(group).witnessed = replica;
+  }
+}
+
 WalSequence ShardStore::append_entry(const format::Entry& entry) {
   CHECK(entry.frame.size() <= max_entry_size_, "entry size={} max_entry_size={}",
         entry.frame.size(), max_entry_size_);
@@ -259,6 +267,7 @@ void ShardStore::run_when_wal_durable(Task task) {
 }
 
 void ShardStore::handle_wal_progress() {
+  get_witness().record_wal_completion(get_wal_position());
   const WalSequence sequence = wal_.get_durable_sequence();
   while (!waiting_states_.empty() && waiting_states_.begin()->first <= sequence) {
     waiting_states_.extract(waiting_states_.begin()).mapped()();

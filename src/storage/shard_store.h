@@ -41,6 +41,9 @@ class ShardStore {
   // Deletes the record and all files, and drops the pending state and checkpoint completions.
   void remove_replica(GroupId group, Task on_removed);
   std::string get_segment_directory(GroupId group) const;
+  // Tells the next process about the replica, which may also be one that is being created.
+  void witness_replica(GroupId group, const WitnessedReplica& replica);
+  ShardWitness& get_witness() { return records_.get_table().get_witness(); }
 
   // Queues the entry for this iteration's write. Requires frame size <= get_max_entry_size().
   WalSequence append_entry(const format::Entry& entry);
@@ -130,6 +133,8 @@ class ShardStore {
     // 0 until a slot of the table is assigned.
     std::uint32_t index = 0;
     std::optional<LiveReplica> live;
+    // For the replica that is being created.
+    WitnessedReplica witnessed;
     // The oldest WAL position and the checkpoint files of a replica that is being replaced.
     WalPosition pinned_position = kNoWalPosition;
     std::vector<LiveReplica::Checkpoint> retained_checkpoints;

@@ -20,12 +20,12 @@ constexpr std::size_t kMaxDelayedSize = 4 * io::kBlockSize;
 }  // namespace
 
 WalWriter::WalWriter(io::EventLoop& loop, OpenWal wal, const StorageOptions& options,
-                     const RecordWriter& records, StorageStatistics& statistics,
-                     Callbacks callbacks)
+                     RecordWriter& records, StorageStatistics& statistics, Callbacks callbacks)
     : loop_(loop),
       wal_(std::move(wal)),
       options_(options),
       records_(records),
+      witness_(records.get_table().get_witness()),
       statistics_(statistics),
       callbacks_(std::move(callbacks)),
       summary_{.current = std::move(wal_.last_write)},
@@ -224,6 +224,7 @@ void WalWriter::start_write(Queue& queue, std::size_t count) {
 
   queued_size_ -= entry_size;
   wal_.head += size;
+  witness_.record_wal_start(wal_.head);
   is_marker_due_ = false;
   ++statistics_.wal_write_count;
   statistics_.wal_written_bytes += size;

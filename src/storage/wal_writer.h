@@ -37,8 +37,8 @@ class WalWriter {
     Function<void(const Error&)> on_error;
   };
 
-  WalWriter(io::EventLoop& loop, OpenWal wal, const StorageOptions& options,
-            const RecordWriter& records, StorageStatistics& statistics, Callbacks callbacks);
+  WalWriter(io::EventLoop& loop, OpenWal wal, const StorageOptions& options, RecordWriter& records,
+            StorageStatistics& statistics, Callbacks callbacks);
 
   // Adds the entry to index when its write starts.
   WalSequence append_entry(WalEntry entry, WalIndex& index);
@@ -114,6 +114,7 @@ class WalWriter {
   OpenWal wal_;
   StorageOptions options_;
   const RecordWriter& records_;
+  ShardWitness& witness_;
   StorageStatistics& statistics_;
   Callbacks callbacks_;
   FormatVersion level_ = format::kFormat1;

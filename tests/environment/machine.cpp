@@ -35,6 +35,7 @@ void Machine::interrupt_power() {
   if (!std::exchange(is_powered_, false)) return;
   for (const auto& process : processes_) process->interrupt_process();
   fabric_.discard_segments_from(*this);
+  memory_.clear_regions();
   file_system_.lose_power(options_.power_loss_mode);
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "environment/file_system.h"
+#include "environment/machine_memory.h"
 #include "environment/process.h"
 #include "environment/scheduler.h"
 
@@ -72,13 +73,15 @@ class Machine {
   const std::string& get_host() const { return host_; }
   MachineOptions& get_options() { return options_; }
   FileSystem& get_file_system() { return file_system_; }
+  MachineMemory& get_memory() { return memory_; }
   Scheduler& get_scheduler() const { return scheduler_; }
   Fabric& get_fabric() const { return fabric_; }
 
   // Powers the machine on if necessary. The result is valid as long as the World.
   Process& start_process(std::size_t loop_count = 1);
   void kill_processes();
-  // Kills all processes without closing their connections, and applies power_loss_mode.
+  // Kills all processes without closing their connections, clears the MachineMemory, and applies
+  // power_loss_mode.
   void power_off();
   bool is_powered() const { return is_powered_; }
 
@@ -111,6 +114,7 @@ class Machine {
   std::string host_;
   MachineOptions options_;
   FileSystem file_system_;
+  MachineMemory memory_;
   bool is_powered_ = true;
   MonotonicTime boot_origin_;
   Duration wall_clock_offset_{};

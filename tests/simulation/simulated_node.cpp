@@ -59,7 +59,8 @@ void SimulatedNode::boot_process() {
       storage::inspect_directory(process_->get_loop().get_disk(),
                                  {.path = options_.data_directory,
                                   .support = node::make_format_support(options_.format_versions),
-                                  .should_lock = false});
+                                  .should_lock = false,
+                                  .volatile_memory = &get_volatile_memory()});
   if (directory) {
     disk_observer_.observe_boot(*directory);
   } else if (directory.error().code != ErrorCode::kUnsupportedVersion) {

@@ -53,6 +53,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   void accept_clients();
   void release_storage(bool has_successor, Function<void(node::Node&)> on_released);
   void stop_node(const Error& error) override;
+  io::VolatileMemory& get_volatile_memory() override { return machine_.get_memory(); }
 
   environment::Machine& machine_;
   environment::Scheduler& scheduler_;

@@ -225,6 +225,12 @@ Result<FileIdentity> LinuxFile::get_identity() {
                       .birth_time_ns = has_birth_time ? birth_time.count() : 0};
 }
 
+Result<std::int64_t> LinuxFile::get_change_time_ns() {
+  struct stat status{};
+  TRY(check_status(::fstat(descriptor_.get(), &status), "get change time of", path_));
+  return (std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec)).count();
+}
+
 bool LinuxFile::lock_until_writes_end() {
   struct flock lock{.l_type = F_WRLCK};
   is_locked_ = is_locked_ || ::fcntl(descriptor_.get(), F_OFD_SETLK, &lock) == 0;

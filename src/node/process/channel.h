@@ -43,6 +43,7 @@ class Channel {
   Result<std::vector<io::Descriptor>> take_descriptors(std::size_t expected_count);
 
   int get_descriptor() const { return socket_.get(); }
+  FormatVersion get_version() const { return version_; }
 
  private:
   Result<> send_frame(Bytes frame, std::span<const int> descriptors);

@@ -7,12 +7,16 @@
 #include "io/linux/linux_event_loop.h"
 #include "io/linux/listener_table.h"
 #include "io/linux/thread_class.h"
+#include "io/linux/tmpfs_memory.h"
 #include "node/admin/admin_server.h"
 #include "node/config/config.h"
 #include "node/node.h"
 #include "node/process/certificate_monitor.h"
 
 namespace vrlog::node {
+
+// Returns the directory on tmpfs in which the nodes of this user keep their witnesses.
+std::string get_witness_directory();
 
 // A Node with its shard threads and admin server. The main thread drives it with blocking calls.
 class NodeRuntime final : private NodeEnvironment {
@@ -24,6 +28,8 @@ class NodeRuntime final : private NodeEnvironment {
   // In either order. Until the node has booted, the admin server reports that it is not ready.
   Result<> start_admin_server();
   Result<> boot_node();
+  // Precedes boot_node. See storage::DirectoryOptions::has_voting_predecessor.
+  void record_voting_predecessor() { has_voting_predecessor_ = true; }
 
   void set_loop_class(io::ThreadClass thread_class);
   void post_call(Function<void(Node&)> call);
@@ -49,6 +55,8 @@ class NodeRuntime final : private NodeEnvironment {
 
  private:
   void stop_node(const Error& error) override;
+  io::VolatileMemory& get_volatile_memory() override { return volatile_memory_; }
+  bool has_voting_predecessor() const override { return has_voting_predecessor_; }
   NodeProblems list_problems() override { return list_process_problems(); }
   void stop_threads();
 
@@ -60,6 +68,8 @@ class NodeRuntime final : private NodeEnvironment {
 
   ConfigSource source_;
   NodeConfig config_;
+  io::TmpfsMemory volatile_memory_{get_witness_directory()};
+  bool has_voting_predecessor_ = false;
   std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
   io::LoopOptions loop_options_;
   CertificateMonitor certificate_monitor_{config_};

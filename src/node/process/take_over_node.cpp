@@ -9,6 +9,8 @@ namespace {
 // Clients stay with the predecessor, which knows the primaries, for at most this long after boot.
 constexpr Duration kWarmUpTimeout = 300ms;
 constexpr Duration kCatchUpPollInterval = 100ms;
+// Every build that supports this version keeps a witness.
+constexpr FormatVersion kFirstWitnessVersion{4};
 
 Result<BootRequest> receive_boot_request(NodeProcess& process, Channel& predecessor) {
   while (wait_until_readable({process.signals.get_descriptor(), predecessor.get_descriptor()},
@@ -43,6 +45,8 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   TRY(run_preflight(runtime.get_config(), TRY(predecessor.receive_message<PreflightRequest>())));
   TRY(predecessor.send_message(StepReport{TakeoverStep::kPreflightPassed}));
   const BootRequest request = TRY(receive_boot_request(process, predecessor));
+  if (request.must_catch_up && predecessor.get_version() < kFirstWitnessVersion)
+    runtime.record_voting_predecessor();
 
   // From here on, this process serves the node even if the predecessor dies.
   TRY(runtime.boot_node());

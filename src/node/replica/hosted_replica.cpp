@@ -253,7 +253,16 @@ void HostedReplica::schedule_advance() {
   }));
 }
 
+void HostedReplica::update_witness() {
+  const storage::WitnessedReplica current{
+      .fresh_incarnation =
+          replica_.is_fresh() ? replica_.get_durable_state().identity.incarnation : Incarnation{}};
+  if (!is_closed_ && std::exchange(witnessed_, current) != current)
+    context_.store.witness_replica(group_, current);
+}
+
 void HostedReplica::advance_replica() {
+  update_witness();
   apply_entries();
   if (is_closed_) return;
   if (!is_leading() && can_start_leading()) {

@@ -121,6 +121,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void install_snapshot(Result<ReplicaSnapshot> snapshot);
   void repair_state(NodeId donor);
   void advance_replica();
+  void update_witness();
   void apply_entries();
   bool can_start_leading() const;
   void stop_leading();
@@ -145,6 +146,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   ProposalTracker proposals_;
   std::pair<format::EpochView, Op> last_proposal_;
   std::deque<storage::WalSequence> wal_sequences_;
+  storage::WitnessedReplica witnessed_;
   Checkpointer checkpointer_;
   // While it exists, no entry is applied.
   std::unique_ptr<StateTransfer> transfer_;

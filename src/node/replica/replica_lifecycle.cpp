@@ -15,7 +15,9 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
       slots_[replica.group].state = SlotState::kUnusable;
       continue;
     }
-    TRY(open_replica({.durable = *replica.state, .entries = std::move(replica.entries)},
+    TRY(open_replica({.durable = *replica.state,
+                      .entries = std::move(replica.entries),
+                      .is_fresh = replica.is_fresh},
                      replica.checkpoint));
   }
   return {};
@@ -84,6 +86,13 @@ void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> 
       }
     }
   }
+  if (is_process_registered() && !is_closing_) founding_proof_.establish_proof(metadata_->version);
+}
+
+// Only metadata with this process's registration includes every change from before the boot.
+bool ReplicaSet::is_process_registered() const {
+  const control::NodeInfo* node = metadata_->find_node(context_.options.node_id);
+  return node != nullptr && node->process_id == dependencies_.process_id;
 }
 
 void ReplicaSet::create_assigned_replica(GroupId group, const control::Assignment& assignment) {
@@ -196,11 +205,8 @@ bool ReplicaSet::is_epoch_current(const Slot& slot) const {
   const bool is_asserted = slot.operator_confirmed_epoch == epoch;
   // The control group has no other group to ask, and an old copy need not name any later member.
   if (group == kControlGroup) return is_asserted || !protocol.is_restored();
-  // Only metadata with this process's registration includes every change from before the boot.
-  const control::NodeInfo* node = metadata_->find_node(context_.options.node_id);
   const control::Assignment* assignment = metadata_->find_assignment(group);
-  if (node == nullptr || node->process_id != dependencies_.process_id || assignment == nullptr)
-    return false;
+  if (!is_process_registered() || assignment == nullptr) return false;
   // A primary ends an epoch only after the assignment has had that epoch and other target nodes.
   const bool may_have_ended = assignment->is_moving() || assignment->has_abandoned_move;
   return assignment->membership.epoch < epoch ||
@@ -257,11 +263,17 @@ void ReplicaSet::create_replica(const format::DurableState& state,
                                 std::optional<storage::VersionedContent> checkpoint) {
   if (is_closing_) return;
   slots_[state.group].state = SlotState::kChanging;
-  store_.create_replica(state, [this, state, checkpoint = std::move(checkpoint)] {
+  // A learner has a new incarnation, which cannot have acted before.
+  const bool is_fresh = !state.membership.contains(state.identity) ||
+                        founding_proof_.covers_version(metadata_->version);
+  if (!is_fresh) founding_proof_.begin_unproven_founding();
+  store_.create_replica(state, [this, state, is_fresh, checkpoint = std::move(checkpoint)] {
+    if (!is_fresh) founding_proof_.end_unproven_founding();
     if (is_closing_) return;
     log_info("event=replica_created group={} incarnation={:x}", state.group,
              state.identity.incarnation);
-    const Result<> opened = open_replica({.durable = state, .is_new = true}, checkpoint);
+    const Result<> opened =
+        open_replica({.durable = state, .is_new = true, .is_fresh = is_fresh}, checkpoint);
     if (!opened) {
       handle_fatal_error(opened.error());
       return;
@@ -269,6 +281,8 @@ void ReplicaSet::create_replica(const format::DurableState& state,
     start_replica(slots_.at(state.group));
     reconcile_replica(state.group);
   });
+  if (is_fresh)
+    store_.witness_replica(state.group, {.fresh_incarnation = state.identity.incarnation});
 }
 
 void ReplicaSet::close_replica(GroupId group, Task on_closed) {
@@ -301,6 +315,7 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
 }
 
 void ReplicaSet::remove_replica(GroupId group) {
+  founding_proof_.record_removal(metadata_->version);
   close_replica(group, [this, group] {
     if (is_closing_) return;
     store_.remove_replica(group, [this, group] {

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 
+#include "node/freshness/founding_proof.h"
 #include "node/node_services.h"
 #include "node/replica/hosted_replica.h"
 #include "node/replica/primary_duties.h"
@@ -85,6 +86,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::map<GroupId, std::string> list_problems() const;
   void add_statistics(ShardStatistics& statistics) const;
   ReplicaContext& get_context() { return context_; }
+  FoundingProof& get_founding_proof() { return founding_proof_; }
 
  private:
   enum class SlotState : std::uint8_t {
@@ -156,6 +158,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void observe_departed_group(const vsr::Heartbeat& heartbeat);
   void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
+  bool is_process_registered() const;
   bool is_epoch_current(const Slot& slot) const;
   void confirm_current_epoch(const Slot& slot) const;
   void create_learner(GroupId group);
@@ -167,6 +170,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
 
   Dependencies dependencies_;
   storage::ShardStore store_;
+  FoundingProof founding_proof_{store_.get_witness()};
   storage::SegmentCache segment_cache_;
   TransferLimiter limiter_;
   ReplicaContext context_;

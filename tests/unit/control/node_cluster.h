@@ -19,6 +19,7 @@ struct TestNode final : node::NodeEnvironment {
   void kill_process() const { machine.kill_processes(); }
   void wipe_disk() const { machine.get_file_system().wipe_directory(options.data_directory); }
   void stop_node(const Error& error) override;
+  io::VolatileMemory& get_volatile_memory() override { return machine.get_memory(); }
 
   environment::Machine& machine;
   node::NodeOptions options;

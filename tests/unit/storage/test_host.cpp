@@ -35,7 +35,11 @@ void TestHost::forget_replica(GroupId group) {
 
 void TestHost::create_replica(GroupId group) {
   forget_replica(group);
-  const format::DurableState state{.group = group, .format_version = version};
+  const format::Member identity{NodeId{1}, Incarnation{1 + group.partition}};
+  const format::DurableState state{.group = group,
+                                   .identity = identity,
+                                   .format_version = version,
+                                   .membership = {.members = {identity}}};
   store_.create_replica(state, [this, state] {
     if (--pending_change_counts_[state.group] > 0) return;
     pending_change_counts_.erase(state.group);

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "io/volatile_memory.h"
+#include "storage/records.h"
+
+namespace vrlog::storage {
+
+inline constexpr std::size_t kCopyCount = 4;
+
+// Identifies one content of a record slot. SlotStamp{} stands for a slot that is lost.
+struct SlotStamp {
+  std::uint64_t sequence = 0;
+  Checksum checksum;
+};
+
+// io::File::get_change_time_ns of each copy of a record table.
+using ChangeTimes = std::array<std::int64_t, kCopyCount>;
+
+// How far the writes to a shard's files have come.
+struct ShardPositions {
+  std::uint64_t directory_id = 0;
+  std::uint32_t restore_count = 0;
+  WalPosition wal_head = 0;
+  // wal_head plus WalRecord::discarded_size.
+  WalPosition wal_position = 0;
+  std::uint64_t record_sequence = 0;
+  std::vector<SlotStamp> slots;
+  ChangeTimes change_times{};
+};
+
+struct WitnessedReplica {
+  // Incarnation{} if the replica is not fresh.
+  Incarnation fresh_incarnation;
+  format::EntryId commit;
+
+  bool operator==(const WitnessedReplica&) const = default;
+};
+
+struct WitnessVerdict {
+  enum class Kind : std::uint8_t {
+    // The files hold every write that any process has completed.
+    kCurrent,
+    kUnknown,
+    // The files lack a completed write.
+    kRolledBack,
+  };
+
+  Kind kind = Kind::kUnknown;
+  std::string reason;
+};
+
+// A shard's positions, and which of its replicas are fresh, in io::VolatileMemory. The next process
+// compares them with the files. Each update is one store, so a process may die at any point.
+class ShardWitness {
+ public:
+  // Without a region, the witness records and proves nothing.
+  ShardWitness() = default;
+  // memory may be null.
+  ShardWitness(io::VolatileMemory* memory, const std::string& data_directory,
+               std::uint32_t shard_index);
+
+  bool is_available() const { return !words_.empty(); }
+  WitnessVerdict compare_positions(const ShardPositions& files) const;
+
+  // Forgets the fresh replicas and the founding proof.
+  void clear_proofs();
+  // Replaces all positions with those of a finished boot.
+  void record_positions(const ShardPositions& files);
+
+  // A start is recorded before its write begins, and a completion before anything depends on it.
+  void record_wal_start(WalPosition wal_head);
+  void record_wal_completion(WalPosition wal_position);
+  void record_batch_start(std::uint64_t record_sequence);
+  void record_slot_completion(std::uint32_t slot_index, SlotStamp stamp);
+  // Requires that no write to the record table is in progress.
+  void record_change_times(const ChangeTimes& change_times);
+
+  // A process that dies inside record_replica can leave a commit that names no entry.
+  WitnessedReplica get_replica(std::uint32_t slot_index) const;
+  void record_replica(std::uint32_t slot_index, const WitnessedReplica& replica);
+  // The metadata version of node::FoundingProof.
+  std::optional<std::uint64_t> get_founding_proof() const;
+  void set_founding_proof(std::uint64_t metadata_version);
+
+ private:
+  std::string find_missing_write(const ShardPositions& files) const;
+  std::uint64_t load_word(std::size_t index) const;
+  void store_word(std::size_t index, std::uint64_t value);
+  void map_words(std::size_t word_count);
+  void disable_witness(const Error& error);
+
+  std::unique_ptr<io::VolatileRegion> region_;
+  std::span<std::uint64_t> words_;
+};
+
+}  // namespace vrlog::storage
