@@ -17,8 +17,6 @@ namespace {
 
 // Selects the gzip wrapper and the largest window.
 constexpr int kGzipWindowBits = MAX_WBITS + 16;
-constexpr std::string_view kXerialMagic{"\x82SNAPPY\0", 8};
-// The magic, and two 4-byte version numbers.
 constexpr std::size_t kXerialHeaderSize = 16;
 constexpr std::size_t kMaxDoubledSize = std::size_t{2} << 20U;
 
@@ -135,7 +133,7 @@ Result<> append_snappy_block(Bytes block, std::size_t max_size, BufferBuilder& o
 
 Result<Buffer> decompress_snappy(Bytes input, std::size_t max_size) {
   BufferBuilder output;
-  if (input.size() < kXerialHeaderSize || !to_string_view(input).starts_with(kXerialMagic)) {
+  if (!has_xerial_header(input)) {
     TRY(append_snappy_block(input, max_size, output));
     return output.finish();
   }
@@ -192,6 +190,10 @@ std::size_t compress_into(Compression compression, Bytes input, MutableBytes out
 }
 
 }  // namespace
+
+bool has_xerial_header(Bytes input) {
+  return input.size() >= kXerialHeaderSize && to_string_view(input).starts_with(kXerialMagic);
+}
 
 Buffer compress_bytes(Compression compression, Bytes input) {
   // Snappy expands the most; the constant covers the headers and trailers of the other codecs.

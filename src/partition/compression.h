@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -9,6 +10,11 @@ namespace vrlog::partition {
 
 // The values are those of bits 0 to 2 of a batch's attributes.
 enum class Compression : std::uint8_t { kNone, kGzip, kSnappy, kLz4, kZstd };
+
+inline constexpr std::string_view kXerialMagic{"\x82SNAPPY\0", 8};
+
+// Returns whether snappy input starts with kXerialMagic and two 4-byte version numbers.
+bool has_xerial_header(Bytes input);
 
 Buffer compress_bytes(Compression compression, Bytes input);
 

@@ -1,6 +1,7 @@
 #include "partition/record_batch.h"
 
 #include "base/checksum.h"
+#include "partition/portable_compression.h"
 
 namespace vrlog::partition {
 namespace {
@@ -98,18 +99,29 @@ bool parse_record(Bytes bytes, BatchView batch, std::int32_t index, bool should_
   return header_count == 0 && reader.is_complete();
 }
 
-Result<> visit_records(BatchView batch, bool should_keep_headers, std::size_t max_size,
-                       const auto& visitor) {
+struct VisitOptions {
+  std::size_t max_decompressed_size = kMaxDecompressedSize;
+  bool should_keep_headers = false;
+  // Unset for stored batches, which an earlier release may have accepted without that check.
+  bool should_check_portability = false;
+};
+
+Result<> visit_records(BatchView batch, VisitOptions options, const auto& visitor) {
   Bytes records = batch.get_bytes().subspan(kBatchHeaderSize);
   Buffer decompressed;
   if (get_compression(batch) != Compression::kNone) {
-    decompressed = TRY(decompress_bytes(get_compression(batch), records, max_size));
+    decompressed =
+        TRY(decompress_bytes(get_compression(batch), records, options.max_decompressed_size));
+    if (options.should_check_portability) {
+      TRY(check_portable_compression(get_compression(batch), records, decompressed));
+    }
     records = decompressed;
   }
   RecordReader reader(records);
   Record record;
   for (std::int32_t index = 0; index < batch.get_record_count(); ++index) {
-    if (!parse_record(reader.read_prefixed_bytes(), batch, index, should_keep_headers, record)) {
+    if (!parse_record(reader.read_prefixed_bytes(), batch, index, options.should_keep_headers,
+                      record)) {
       return make_error(ErrorCode::kCorruption,
                         "record index={} of record_count={} is malformed or has a wrong offset",
                         index, batch.get_record_count());
@@ -223,7 +235,8 @@ tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& 
   if (auto result = validate_header(view, limits); !result) return result;
   std::int64_t max_timestamp = INT64_MIN;
   const Result<> result = visit_records(
-      view, false, limits.max_decompressed_size,
+      view,
+      {.max_decompressed_size = limits.max_decompressed_size, .should_check_portability = true},
       [&](const Record& record) { max_timestamp = std::max(max_timestamp, record.timestamp); });
   if (!result) {
     // The CRC matched, so a retry would fail again: neither status is retriable.
@@ -292,7 +305,7 @@ Result<> for_each_record(Bytes batches, absl::FunctionRef<void(const Record&)> v
                         "the batch at remaining_size={} has an invalid header or CRC",
                         remaining_size);
     }
-    TRY(visit_records(*batch, should_keep_headers, kMaxDecompressedSize, visitor));
+    TRY(visit_records(*batch, {.should_keep_headers = should_keep_headers}, visitor));
   }
   return {};
 }
