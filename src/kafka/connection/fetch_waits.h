@@ -4,6 +4,7 @@
 
 #include "base/lifetime.h"
 #include "io/event_loop.h"
+#include "kafka/connection/fetch_history.h"
 #include "partition/requests.h"
 
 namespace vrlog::kafka {
@@ -36,6 +37,9 @@ class FetchWaits {
                                                   std::int32_t client_epoch,
                                                   std::size_t cursor_index, MonotonicTime now);
 
+  // Shared, because a partition can reply after its Fetch and the connection have ended.
+  const std::shared_ptr<FetchHistory>& get_history() const { return history_; }
+
  private:
   struct Wait {
     partition::FetchReply offsets;
@@ -53,6 +57,7 @@ class FetchWaits {
   std::weak_ptr<Listener> listener_;
   std::uint64_t listener_id_ = 0;
   std::uint64_t last_wait_id_ = 0;
+  std::shared_ptr<FetchHistory> history_ = std::make_shared<FetchHistory>();
   Lifetime lifetime_;
 };
 

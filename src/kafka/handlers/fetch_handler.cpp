@@ -6,6 +6,7 @@
 #include "kafka/connection/fetch_waits.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
+#include "storage/segment/segment_file.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -16,13 +17,11 @@ constexpr std::int32_t kMaxWaitMs = 60'000;
 // Partitions wait this much longer than the client asked, so that the connection's later Fetch
 // requests can adopt the waits. It also bounds the age of a reported log start offset.
 constexpr std::uint32_t kWaitExtensionMs = 10'000;
-// How long records are held back for partitions that have not reported their offsets.
-constexpr Duration kQueryTimeout = 20ms;
 constexpr Duration kBudgetRetryInterval = 5ms;
 // A longer wait closes stalled clients. Reads in progress can fill the budget for a shorter time.
 constexpr Duration kMaxBudgetWait = 200ms;
-// Estimates the memory of a read from the number of unread records.
-constexpr std::int64_t kAssumedRecordSize = 4096;
+// Reserved for a read until the connection has measured a batch of the topic.
+constexpr std::int64_t kAssumedBatchSize = 1024 * 1024;
 // The size of a response while the shard's output budget is low. A writable socket usually accepts
 // all of it, so it takes no memory even if the client does not read it.
 constexpr std::int64_t kReducedFetchSize = 128 * 1024;
@@ -32,7 +31,8 @@ constexpr std::int64_t kMaxTailingSize = 16 * 1024;
 
 // One Fetch request. A partition without a wait to adopt is first asked for its offsets, which
 // takes no memory. If it has records, they are read within the budgets; otherwise a wait is
-// started.
+// started. The first partition of the request that has records gets at least one batch, whichever
+// partition replies first.
 class FetchOperation final : public FetchWaits::Listener,
                              public std::enable_shared_from_this<FetchOperation> {
  public:
@@ -49,7 +49,8 @@ class FetchOperation final : public FetchWaits::Listener,
     std::size_t partition_count = 0;
     for (const FetchTopic& topic : request.topics) partition_count += topic.partitions.size();
     cursors_.reserve(partition_count);
-    for (const FetchTopic& topic : request.topics) add_topic(topic);
+    CursorIndex cursor_index(partition_count);
+    for (const FetchTopic& topic : request.topics) add_topic(topic, cursor_index);
   }
 
   void start_queries() {
@@ -82,10 +83,14 @@ class FetchOperation final : public FetchWaits::Listener,
     absl::InlinedVector<Buffer, 1> chunks;
   };
 
+  using CursorIndex = absl::flat_hash_map<GroupId, Cursor*>;
+
   // Any other request is answered at once, so it could overtake the reply to an adopted wait.
   bool is_long_poll() const { return max_wait_ms_ > 0 && min_size_ > 0; }
 
-  void add_topic(const FetchTopic& topic) {
+  std::size_t get_index(const Cursor& cursor) const { return &cursor - cursors_.data(); }
+
+  void add_topic(const FetchTopic& topic, CursorIndex& cursor_index) {
     const TopicAccess access = call_->frame.version >= 13
                                    ? call_->access_topic(Right::kRead, topic.topic_id)
                                    : call_->access_topic(Right::kRead, topic.name);
@@ -93,14 +98,22 @@ class FetchOperation final : public FetchWaits::Listener,
     auto& results = response_.topics.back().partitions;
     results.reserve(topic.partitions.size());
     for (const FetchPartition& query : topic.partitions) {
-      results.push_back({.index = query.index});
       const GroupId group = access.get_group(query.index);
       if (const KafkaError error = context_.check_serving(access, query.index); error != kNoError) {
+        results.push_back({.index = query.index});
         set_error(group, error, results.back());
         continue;
       }
-      cursors_.push_back({group, Offset(query.fetch_offset), query.current_leader_epoch,
-                          std::max(query.max_bytes, 1), &results.back()});
+      // As in Kafka, a repeated partition has its first position and its last values.
+      Cursor*& cursor = cursor_index[group];
+      if (cursor == nullptr) {
+        results.push_back({.index = query.index});
+        cursors_.push_back({.group = group, .result = &results.back()});
+        cursor = &cursors_.back();
+      }
+      cursor->offset = Offset(query.fetch_offset);
+      cursor->client_epoch = query.current_leader_epoch;
+      cursor->remaining_size = std::max(query.max_bytes, 1);
     }
   }
 
@@ -122,7 +135,7 @@ class FetchOperation final : public FetchWaits::Listener,
 
   bool adopt_wait(Cursor& cursor) {
     const auto offsets = waits_.adopt_wait(cursor.group, cursor.offset, cursor.client_epoch,
-                                           &cursor - cursors_.data(), start_time_);
+                                           get_index(cursor), start_time_);
     if (offsets) set_offsets(cursor, *offsets);
     return offsets.has_value();
   }
@@ -133,7 +146,7 @@ class FetchOperation final : public FetchWaits::Listener,
                        .max_size = static_cast<std::uint32_t>(max_size),
                        .max_wait_ms = max_wait_ms_ + kWaitExtensionMs,
                        .wait_token = wait_token_},
-                      cursor.offsets, &cursor - cursors_.data(), context_.get_coarse_time());
+                      cursor.offsets, get_index(cursor), context_.get_coarse_time());
   }
 
   void submit_fetch(Cursor& cursor, Step step, std::int64_t max_size) {
@@ -147,6 +160,9 @@ class FetchOperation final : public FetchWaits::Listener,
   }
 
   void handle_reply(Cursor& cursor, Step step, vsr::Reply reply) {
+    if (step == Step::kQuery && reply.outcome == vsr::Outcome::kCompleted) {
+      history_->record_query(loop_.get_monotonic_time() - start_time_);
+    }
     if (!call_->is_active()) return;
     query_count_ -= step == Step::kQuery;
     read_count_ -= step == Step::kRead;
@@ -160,6 +176,7 @@ class FetchOperation final : public FetchWaits::Listener,
     if (error != kNoError && cursor.chunks.empty()) return set_error(cursor.group, error, result);
     // An adopted wait has the deadline and the size limit of an earlier request.
     const auto size = static_cast<std::int64_t>(reply.data.size());
+    if (size > 0) history_->record_read(cursor.group.topic, reply.data);
     const bool has_usable_records = size > 0 && size <= std::min(cursor.remaining_size, max_size_);
     if (step == Step::kQuery || (step == Step::kWait && error == kNoError && !has_usable_records)) {
       (cursor.offset < body.end_offset ? readable_cursors_ : idle_cursors_).push_back(&cursor);
@@ -176,11 +193,12 @@ class FetchOperation final : public FetchWaits::Listener,
   // Returns whether it added records and the response has room for more from this partition.
   bool add_records(Cursor& cursor, Buffer records) {
     const auto size = static_cast<std::int64_t>(records.size());
-    // The first batch of a response, or of a partition, may exceed the respective limit.
-    if (size == 0 || (record_size_ > 0 && size > max_size_ - record_size_) ||
+    // send_response removes what exceeds max_size_.
+    if (size == 0 || (record_size_ >= max_size_ && get_index(cursor) >= first_filled_index_) ||
         (!cursor.chunks.empty() && size > cursor.remaining_size)) {
       return false;
     }
+    first_filled_index_ = std::min(first_filled_index_, get_index(cursor));
     record_size_ += size;
     cursor.remaining_size -= size;
     Bytes batches = cursor.chunks.emplace_back(std::move(records));
@@ -192,7 +210,7 @@ class FetchOperation final : public FetchWaits::Listener,
   // The replies of one event-loop iteration share a response.
   void schedule_advance() {
     if (std::exchange(is_advance_scheduled_, true)) return;
-    context_.loop.defer_task([self = shared_from_this()] {
+    loop_.defer_task([self = shared_from_this()] {
       self->is_advance_scheduled_ = false;
       self->advance_operation();
     });
@@ -207,17 +225,24 @@ class FetchOperation final : public FetchWaits::Listener,
     if (record_size_ + reserved_size_ == 0 && context_.is_output_budget_low()) {
       max_size_ = std::min(max_size_, kReducedFetchSize);
     }
+    if (read_count_ == 0) first_read_index_ = SIZE_MAX;
     std::ranges::sort(readable_cursors_, std::greater{});
     call_->set_output_reservation(record_size_ + reserved_size_);
     while (!readable_cursors_.empty() &&
            context_.statistics.output_size < context_.options.output_budget) {
       Cursor& cursor = *readable_cursors_.back();
-      const std::int64_t free_size = max_size_ - record_size_ - reserved_size_;
+      const bool is_first = get_index(cursor) < std::min(first_filled_index_, first_read_index_);
+      const std::int64_t free_size = max_size_ - (is_first ? 0 : record_size_ + reserved_size_);
       // A read for the last few percent would mostly return a batch that does not fit.
       if (free_size <= max_size_ / 16) return;
       const std::int64_t size = std::min(cursor.remaining_size, free_size);
       const std::int64_t record_count = cursor.result->high_watermark - cursor.offset.value;
-      cursor.reserved_size = std::min(size, std::min(size, record_count) * kAssumedRecordSize);
+      const std::int64_t expected_size =
+          history_->estimate_read_size(cursor.group.topic, record_count, size)
+              .value_or(std::clamp(kAssumedBatchSize, size, free_size));
+      if (expected_size > free_size && !is_first) return;
+      first_read_index_ = std::min(first_read_index_, get_index(cursor));
+      cursor.reserved_size = expected_size;
       reserved_size_ += cursor.reserved_size;
       call_->set_output_reservation(record_size_ + reserved_size_);
       ++read_count_;
@@ -236,18 +261,22 @@ class FetchOperation final : public FetchWaits::Listener,
 
   void advance_operation() {
     if (!call_->is_active()) return;
+    const Duration age = loop_.get_monotonic_time() - start_time_;
+    // Request order decides which partitions are read, so reads wait for all offsets.
+    if (!readable_cursors_.empty() && query_count_ > 0 && age < query_timeout_) {
+      return schedule_advance_after(query_timeout_ - age);
+    }
     start_reads();
     if (read_count_ > 0) return;
     if (!readable_cursors_.empty() && record_size_ == 0) return wait_for_budget();
-    const Duration age = context_.loop.get_monotonic_time() - start_time_;
     const Duration max_wait = std::chrono::milliseconds(max_wait_ms_);
     const bool has_result = should_stop_waiting_ || record_size_ > 0;
     const bool is_due = should_stop_waiting_ || record_size_ >= min_size_ || age >= max_wait ||
                         !readable_cursors_.empty();
-    if (is_due && (query_count_ == 0 || (has_result && age >= kQueryTimeout))) {
+    if (is_due && (query_count_ == 0 || (has_result && age >= query_timeout_))) {
       return send_response();
     }
-    if (is_due && has_result) return schedule_advance_after(kQueryTimeout - age);
+    if (is_due && has_result) return schedule_advance_after(query_timeout_ - age);
     for (Cursor* cursor : std::exchange(idle_cursors_, {})) {
       start_wait(*cursor, std::min(cursor->remaining_size, max_size_ - record_size_));
     }
@@ -268,23 +297,35 @@ class FetchOperation final : public FetchWaits::Listener,
     for (Cursor* cursor : idle_cursors_) {
       if (cursor->chunks.empty()) start_next_wait(*cursor);
     }
+    std::int64_t response_size = 0;
     for (Cursor& cursor : cursors_) {
       if (cursor.chunks.empty()) continue;
-      cursor.result->records = concatenate_buffers(cursor.chunks);
+      const Buffer batches = concatenate_buffers(cursor.chunks);
       cursor.chunks.clear();
+      // The first batch of a response may exceed max_size_.
+      const std::size_t min_size = response_size == 0 ? storage::BatchView(batches).get_size() : 0;
+      const std::size_t size = storage::measure_fitting_batches(
+          batches, std::max<std::int64_t>(max_size_ - response_size, min_size));
+      if (size == 0) continue;
+      response_size += static_cast<std::int64_t>(size);
+      cursor.result->records = batches.slice(0, size);
       start_next_wait(cursor);
     }
-    context_.statistics.fetched_byte_count += record_size_;
+    context_.statistics.fetched_byte_count += response_size;
     // Unanswered queries keep this object alive, so it must not keep the records.
     call_->send_response<FetchRequest>(std::exchange(response_, {}));
   }
 
   const CallPointer call_;
   ServerContext& context_;
+  io::EventLoop& loop_ = context_.loop;
   // Valid only while call_ is active.
   FetchWaits& waits_;
+  const std::shared_ptr<FetchHistory> history_ = waits_.get_history();
+  // How long records are held back for partitions that have not reported their offsets.
+  const Duration query_timeout_ = history_->take_query_timeout();
   const std::uint64_t wait_token_;
-  const MonotonicTime start_time_ = context_.loop.get_monotonic_time();
+  const MonotonicTime start_time_ = loop_.get_monotonic_time();
   const std::uint32_t max_wait_ms_;
   const std::int64_t min_size_;
   std::int64_t max_size_;
@@ -294,6 +335,9 @@ class FetchOperation final : public FetchWaits::Listener,
   // Cursors with no request in progress, which have unread records or are at the end of the log.
   std::vector<Cursor*> readable_cursors_;
   std::vector<Cursor*> idle_cursors_;
+  // The lowest index of a cursor that has records, and of one in the current round of reads.
+  std::size_t first_filled_index_ = SIZE_MAX;
+  std::size_t first_read_index_ = SIZE_MAX;
   std::size_t query_count_ = 0;
   std::size_t read_count_ = 0;
   std::int64_t budget_retry_count_ = 0;
@@ -307,7 +351,7 @@ class FetchOperation final : public FetchWaits::Listener,
 
 void handle_request(const CallPointer& call, const FetchRequest& request) {
   // Every response declines a fetch session, so only a session with another broker can be named.
-  if (request.session_id != 0 && request.session_epoch > 0) {
+  if (request.session_epoch > 0) {
     return call->send_response<FetchRequest>({.error = kFetchSessionIdNotFound});
   }
   call->is_repeatable = true;

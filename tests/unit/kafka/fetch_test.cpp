@@ -273,7 +273,10 @@ TEST_F(Fetch, KeepsSlowConsumersWhileAnotherWaits) {
   for (int count = 0; count < 20; ++count) {
     world.run_for(200ms);
     for (TestClient& client : stalled_clients) client.stream->set_input_paused(false);
-    world.run_for(10us);
+    // Each client reads once, in a task that precedes this one.
+    bool have_clients_read = false;
+    loop.post_task([&] { have_clients_read = true; });
+    ASSERT_TRUE(world.run_until([&] { return have_clients_read; }));
     for (TestClient& client : stalled_clients) client.stream->set_input_paused(true);
   }
   EXPECT_GT(server->get_statistics().output_size, 0);

@@ -22,6 +22,7 @@ class LocalRouter : public vsr::RequestRouter {
   void submit_request(GroupId group, vsr::Request request, vsr::ReplyCallback on_reply) override {
     Submission submission{group, std::move(request), std::move(on_reply)};
     if (held_groups.contains(group)) return held_requests.push_back(std::move(submission));
+    submission.on_reply = observe_reply(group, std::move(submission.on_reply));
     loop_.defer_task([this, submission = std::move(submission)]() mutable {
       Replica& replica = get_replica(submission.group);
       replica.machine->handle_request(std::move(submission.request),
@@ -57,6 +58,9 @@ class LocalRouter : public vsr::RequestRouter {
   std::set<TopicId> deleted_topics;
   std::set<GroupId> held_groups;
   std::vector<Submission> held_requests;
+  std::map<GroupId, Duration> reply_delays;
+  // The bytes of records in all replies.
+  std::size_t read_size = 0;
 
  private:
   struct Replica {
@@ -78,6 +82,16 @@ class LocalRouter : public vsr::RequestRouter {
       commit_proposals();
     }
   };
+
+  vsr::ReplyCallback observe_reply(GroupId group, vsr::ReplyCallback on_reply) {
+    return [this, group, on_reply = std::move(on_reply)](vsr::Reply reply) mutable {
+      read_size += reply.data.size();
+      if (!reply_delays.contains(group)) return on_reply(std::move(reply));
+      reply_timers_.push_back(loop_.create_timer(
+          [on_reply = std::move(on_reply), reply]() mutable { on_reply(std::move(reply)); }));
+      reply_timers_.back()->start_timer(reply_delays.at(group));
+    };
+  }
 
   std::unique_ptr<vsr::StateMachine> make_coordinator(Replica& replica) {
     return create_coordinator(loop_, replica.host,
@@ -107,6 +121,7 @@ class LocalRouter : public vsr::RequestRouter {
   io::EventLoop& loop_;
   storage::SegmentCache cache_{loop_, {}};
   std::map<GroupId, Replica> replicas_;
+  std::vector<std::unique_ptr<io::Timer>> reply_timers_;
   std::unique_ptr<io::Timer> timer_ = loop_.create_timer([this] { tick_replicas(); });
 };
 
