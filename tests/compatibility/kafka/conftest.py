@@ -6,7 +6,7 @@ import pytest
 
 from kafka_clients import Driver, build_driver
 
-# The client "confluent-idempotent" also covers cooperative rebalancing.
+# The idempotent clients also cover cooperative rebalancing.
 VARIANT_CONFIGS = {"produce_records": {"enable.idempotence": True},
                    "consume_records": {"partition.assignment.strategy": "cooperative-sticky"}}
 
@@ -20,7 +20,7 @@ def driver_build_directory(tmp_path_factory):
 def start_driver(driver_build_directory):
     """Starts drivers that end with the test. config holds settings of librdkafka."""
     def start(cluster, client, *arguments, security=None, config=None):
-        if client == "confluent-idempotent":
+        if client.endswith("-idempotent"):
             config = VARIANT_CONFIGS.get(arguments[0])
         driver = Driver([*build_driver(client, driver_build_directory), *arguments],
                         {"KAFKA_BOOTSTRAP": cluster.bootstrap,

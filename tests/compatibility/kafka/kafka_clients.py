@@ -25,6 +25,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import IO, Any, cast
 
+from current_librdkafka import LIBRDKAFKA_VERSION, build_current_librdkafka
 from harness.cluster import Cluster
 from harness.commands import run_command, wait_until
 
@@ -34,6 +35,7 @@ CLIENT_PYTHON = os.environ.get("VRLOG_CLIENT_PYTHON", sys.executable)
 ALL_CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
 # kafkajs includes only gzip. sarama 1.22 sends zstd at a Produce version that forbids it.
 CODECS = {"confluent": ALL_CODECS, "confluent-idempotent": ALL_CODECS, "kafka-python": ALL_CODECS,
+          "confluent-current": ALL_CODECS, "confluent-current-idempotent": ALL_CODECS,
           "kafkajs": ALL_CODECS[:2], "sarama": ALL_CODECS[:4]}
 CLIENTS = list(CODECS)
 
@@ -52,6 +54,11 @@ def build_driver(client: str, directory: Path) -> list[str | Path]:
         return [directory / "sarama_driver"]
     if client == "kafka-python":
         return [CLIENT_PYTHON, DRIVER_DIRECTORY / "kafka_python_driver.py"]
+    if client.startswith("confluent-current"):
+        python = ["env", f"LD_LIBRARY_PATH={build_current_librdkafka()}", sys.executable]
+        assert LIBRDKAFKA_VERSION in run_command(
+            *python, "-c", "import confluent_kafka; print(confluent_kafka.libversion())").stdout
+        return [*python, DRIVER_DIRECTORY / "confluent_driver.py"]
     return [CLIENT_PYTHON, DRIVER_DIRECTORY / "confluent_driver.py"]
 
 

@@ -106,7 +106,7 @@ def test_failover_loses_no_record(cluster, client, start_driver):
             producer.wait_for_events("acknowledged", len(producer.get_records()) + 100)
             cluster.run_dev("start", node_id)
             producer.wait_for_events("acknowledged", len(producer.get_records()) + 100)
-    if client == "confluent-idempotent":
+    if client.endswith("-idempotent"):
         assert producer.get_events("failed") == []
         assert set(consumer.get_records()) == set(producer.get_records())
 

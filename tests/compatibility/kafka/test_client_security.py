@@ -23,7 +23,8 @@ def make_security(cluster, mechanism=MECHANISMS[-1], password=PASSWORD):
 
 
 @pytest.mark.parametrize("client, mechanism", [
-    *((client, mechanism) for client in ("confluent", "kafka-python", "kafkajs")
+    *((client, mechanism)
+      for client in ("confluent", "confluent-current", "kafka-python", "kafkajs")
       for mechanism in MECHANISMS),
     # sarama includes no SCRAM implementation.
     ("sarama", "PLAIN"),
