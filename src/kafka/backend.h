@@ -32,12 +32,14 @@ struct TopicInfo {
 };
 
 struct PartitionInfo {
-  // The last known primary, or else the preferred one. Some clients reject a whole Metadata
-  // response in which one partition has no leader.
+  // The last known primary, or else another replica, because some clients reject a whole Metadata
+  // response in which one partition has no leader. Empty only while every replica is offline.
   NodeId leader;
   LeaderEpoch leader_epoch;
   std::vector<NodeId> replicas;
   std::vector<NodeId> in_sync_replicas;
+  // The replicas that list_brokers omits.
+  std::vector<NodeId> offline_replicas;
   // leader refused connections so recently that a client may still be backing off from it.
   bool was_leader_down = false;
 };
@@ -64,6 +66,14 @@ struct TopicChange {
   bool is_dry_run = false;
 };
 
+// A topic as a TopicChange leaves it, or would leave it.
+struct ChangedTopic {
+  TopicId id;
+  std::uint32_t partition_count = 0;
+  std::uint32_t replica_count = 0;
+  std::vector<TopicSetting> settings;
+};
+
 enum class MetadataState : std::uint8_t {
   // The node has just booted, and expects the latest metadata shortly.
   kLoading,
@@ -82,6 +92,9 @@ class Backend {
   // Empty while the node has no metadata at all.
   virtual ClusterId get_cluster_id() const = 0;
   virtual MetadataState get_metadata_state() const { return MetadataState::kCurrent; }
+  // Reports true once the metadata has every change that any node had acknowledged before this
+  // call, or false if the control group does not confirm that.
+  virtual void sync_metadata(Function<void(bool)> on_done) = 0;
   // The version at which this node encodes requests to groups and exported sessions.
   virtual FormatVersion get_format_version() const = 0;
   // Every node reads this version, and no group is above it.
@@ -89,7 +102,8 @@ class Backend {
   // Changes whenever a broker, topic, partition or account does. The Server caches by it.
   virtual std::uint64_t get_metadata_generation() const = 0;
 
-  // Includes this node, and every node that describe_partition names as a leader.
+  // Omits the nodes that are down, because clients send some requests to every broker. Includes
+  // this node, and every node that describe_partition names as a leader.
   virtual std::vector<BrokerInfo> list_brokers() const = 0;
   virtual std::optional<BrokerInfo> find_broker(NodeId node) const = 0;
 
@@ -116,11 +130,11 @@ class Backend {
 
   // Reports a producer ID that the cluster has never issued.
   virtual void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) = 0;
-  // Reports kAlreadyExists, kNotFound, kInvalidArgument (a setting), kFailedPrecondition (too few
+  // Reports kAlreadyExists, kNotFound, kInvalidArgument, kFailedPrecondition (too few
   // nodes for replica_count), or kUnavailable or kTimeout (no control quorum). The change does not
   // overwrite one that is made after is_client_connected() has become false.
   virtual void change_topic(const TopicChange& change, Function<bool()> is_client_connected,
-                            Function<void(Result<>)> on_done) = 0;
+                            Function<void(Result<ChangedTopic>)> on_done) = 0;
 
   virtual std::optional<Account> find_account(std::string_view user_name) const = 0;
   // A secret that all nodes share and no client can learn. It derives the salts of unknown users.

@@ -49,6 +49,21 @@ std::pair<std::string, nlohmann::json> make_admin_call(const kafka::TopicChange&
   return {change.kind == Kind::kCreate ? "topic.create" : "topic.alter", arguments};
 }
 
+std::vector<kafka::TopicSetting> to_kafka_settings(const control::TopicSettings& stored_settings) {
+  std::vector<kafka::TopicSetting> settings;
+  for (const auto& setting : control::list_effective_settings(stored_settings)) {
+    settings.push_back({setting.name, setting.value, setting.is_default});
+  }
+  return settings;
+}
+
+kafka::ChangedTopic parse_changed_topic(const nlohmann::json& topic) {
+  return {.id = TopicId(topic.at("topic_id").get<std::uint32_t>()),
+          .partition_count = topic.at("partition_count"),
+          .replica_count = topic.at("replica_count"),
+          .settings = to_kafka_settings(topic.at("config").get<control::TopicSettings>())};
+}
+
 }  // namespace
 
 void KafkaBackend::index_topics(std::size_t max_command_size) {
@@ -74,6 +89,18 @@ kafka::MetadataState KafkaBackend::get_metadata_state() const {
   return now < boot_time_ + kMetadataLoadTimeout ? kLoading : kUnconfirmed;
 }
 
+void KafkaBackend::sync_metadata(Function<void(bool)> on_done) {
+  auto reply = bind_to_loop(loop_, [this, on_done = std::move(on_done)](
+                                       const Result<nlohmann::json>& result) mutable {
+    // A control primary of release 1.2 lacks the operation.
+    if (!result) return on_done(result.error().code == ErrorCode::kNotFound);
+    on_done(view_.metadata->version.value >= result->at("metadata_version").get<std::uint64_t>());
+  });
+  node_.call_agent([reply = std::move(reply)](control::Agent& agent) mutable {
+    agent.call_admin("cluster.sync_metadata", nlohmann::json::object(), std::move(reply));
+  });
+}
+
 std::uint64_t KafkaBackend::get_metadata_generation() const {
   return view_.generation +
          (loop_.get_monotonic_time().time_since_epoch() / kMetadataCacheLifetime);
@@ -82,7 +109,8 @@ std::uint64_t KafkaBackend::get_metadata_generation() const {
 std::vector<kafka::BrokerInfo> KafkaBackend::list_brokers() const {
   std::vector<kafka::BrokerInfo> brokers{*find_broker(options_.node_id)};
   for (const auto& [id, node] : view_.metadata->nodes) {
-    if (id != options_.node_id && node->state != control::NodeState::kDecommissioned) {
+    if (id != options_.node_id && node->state != control::NodeState::kDecommissioned &&
+        !is_offline(id)) {
       brokers.push_back(to_broker(*node));
     }
   }
@@ -116,13 +144,9 @@ const kafka::TopicInfo* KafkaBackend::find_topic_by_id(TopicId id) const {
 }
 
 std::vector<kafka::TopicSetting> KafkaBackend::list_topic_settings(TopicId id) const {
-  std::vector<kafka::TopicSetting> settings;
-  if (const control::Topic* topic = view_.metadata->find_topic(id)) {
-    for (const auto& setting : control::list_effective_settings(topic->settings)) {
-      settings.push_back({setting.name, setting.value, setting.is_default});
-    }
-  }
-  return settings;
+  const control::Topic* topic = view_.metadata->find_topic(id);
+  if (topic == nullptr) return {};
+  return to_kafka_settings(topic->settings);
 }
 
 kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
@@ -144,21 +168,38 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
     info.in_sync_replicas = leader->in_sync_nodes;
   } else {
     info.leader = info.replicas.front();
+    info.in_sync_replicas = info.replicas;
   }
-  // Clients refresh their metadata when a leader's connection breaks, which is before the view
-  // change ends, and then not for a second. Any replica can hold and forward their requests
-  // meanwhile. It is the one least likely to lead next: librdkafka can stay with the dead node
-  // until the named leader changes again (journal/metadata-after-leader-exit.md).
-  if (is_unavailable(info.leader)) {
-    std::vector<NodeId> successors = info.replicas;
-    std::ranges::rotate(successors, std::ranges::find(successors, info.leader));
-    std::erase_if(successors, [this](NodeId node) { return is_unavailable(node); });
-    if (!successors.empty()) info.leader = successors.back();
-  }
+  std::ranges::copy_if(info.replicas, std::back_inserter(info.offline_replicas),
+                       [this](NodeId node) { return is_offline(node); });
+  for (const NodeId node : info.offline_replicas) std::erase(info.in_sync_replicas, node);
+  if (is_unavailable(info.leader)) info.leader = choose_substitute_leader(info);
   const auto refusal = view_.refusal_times.find(info.leader);
   info.was_leader_down = !is_redirecting_ && refusal != view_.refusal_times.end() &&
                          loop_.get_monotonic_time() < refusal->second + kMaxClientReconnectBackoff;
   return info;
+}
+
+// Clients refresh their metadata when a leader's connection breaks, which is before the view change
+// ends, and then not for a second. Any replica can hold and forward their requests meanwhile. It is
+// the one least likely to lead next: librdkafka can stay with the dead node until the named leader
+// changes again (journal/metadata-after-leader-exit.md).
+NodeId KafkaBackend::choose_substitute_leader(const kafka::PartitionInfo& info) const {
+  std::vector<NodeId> successors = info.replicas;
+  std::ranges::rotate(successors, std::ranges::find(successors, info.leader));
+  std::erase_if(successors, [this](NodeId node) { return is_offline(node); });
+  if (successors.empty()) return {};
+  const auto available = std::find_if(successors.rbegin(), successors.rend(),
+                                      [this](NodeId node) { return !is_unavailable(node); });
+  return available != successors.rend() ? *available : successors.front();
+}
+
+bool KafkaBackend::is_offline(NodeId node) const {
+  if (node == options_.node_id) return false;
+  if (view_.down_nodes.contains(node)) return true;
+  const auto refusal = view_.refusal_times.find(node);
+  return refusal != view_.refusal_times.end() && is_unavailable(node) &&
+         loop_.get_monotonic_time() < refusal->second + kResetLifetime;
 }
 
 bool KafkaBackend::was_peer_down_since(MonotonicTime time) const {
@@ -197,7 +238,7 @@ void KafkaBackend::allocate_producer_id(Function<void(Result<std::int64_t>)> on_
 
 void KafkaBackend::change_topic(const kafka::TopicChange& change,
                                 Function<bool()> is_client_connected,
-                                Function<void(Result<>)> on_done) {
+                                Function<void(Result<kafka::ChangedTopic>)> on_done) {
   send_topic_change(change, view_.metadata->version, std::move(is_client_connected),
                     std::move(on_done));
 }
@@ -205,7 +246,7 @@ void KafkaBackend::change_topic(const kafka::TopicChange& change,
 void KafkaBackend::send_topic_change(const kafka::TopicChange& change,
                                      control::MetadataVersion base_version,
                                      Function<bool()> is_client_connected,
-                                     Function<void(Result<>)> on_done) {
+                                     Function<void(Result<kafka::ChangedTopic>)> on_done) {
   if (!is_client_connected()) {
     return on_done(make_error(ErrorCode::kUnavailable, "the client has closed its connection"));
   }
@@ -213,7 +254,7 @@ void KafkaBackend::send_topic_change(const kafka::TopicChange& change,
       loop_, [this, change, is_client_connected = std::move(is_client_connected),
               on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
         if (!result || !result->contains(control::kRequiredVersionKey)) {
-          return on_done(result.map([](const nlohmann::json& /*topic*/) {}));
+          return on_done(result.map(parse_changed_topic));
         }
         const auto version = result->at(control::kRequiredVersionKey).get<std::uint64_t>();
         send_topic_change(change, control::MetadataVersion(version), std::move(is_client_connected),

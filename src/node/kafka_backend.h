@@ -31,6 +31,7 @@ class KafkaBackend final : public kafka::Backend {
   bool is_unavailable(NodeId node) const;
 
   kafka::MetadataState get_metadata_state() const override;
+  void sync_metadata(Function<void(bool)> on_done) override;
   ClusterId get_cluster_id() const override { return view_.metadata->cluster_id; }
   FormatVersion get_format_version() const override { return view_.metadata->formats.level; }
   FormatVersion get_format_floor() const override { return view_.metadata->formats.floor; }
@@ -48,13 +49,18 @@ class KafkaBackend final : public kafka::Backend {
   std::uint32_t get_coordinator_partition_count() override;
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
-                    Function<void(Result<>)> on_done) override;
+                    Function<void(Result<kafka::ChangedTopic>)> on_done) override;
   std::optional<kafka::Account> find_account(std::string_view user_name) const override;
   std::string get_decoy_key() const override;
 
  private:
+  // Unlike is_unavailable, it is false for a node whose connections a takeover has reset.
+  bool is_offline(NodeId node) const;
+  // Returns the replica to name in place of the unavailable info.leader.
+  NodeId choose_substitute_leader(const kafka::PartitionInfo& info) const;
   void send_topic_change(const kafka::TopicChange& change, control::MetadataVersion base_version,
-                         Function<bool()> is_client_connected, Function<void(Result<>)> on_done);
+                         Function<bool()> is_client_connected,
+                         Function<void(Result<kafka::ChangedTopic>)> on_done);
   const NodeOptions& options_;
   io::EventLoop& loop_;
   const ClusterView& view_;

@@ -14,8 +14,14 @@ struct Operation {
   std::string_view argument_names;
 };
 
+// It is not of kind kRead, so that it needs a quorum and its caller's node waits for the version.
+Result<Json> get_metadata_version(ClusterView& view, const Arguments& /*arguments*/) {
+  return Json{{"metadata_version", view.get_metadata().version}};
+}
+
 constexpr auto kOperations = std::to_array<Operation>({
     {"cluster.status", get_cluster_status, kRead, "max_groups"},
+    {"cluster.sync_metadata", get_metadata_version, kIdempotent, ""},
     {"topic.create", create_topic, kNonIdempotent, "name partitions replicas config dry_run"},
     {"topic.alter", alter_topic, kIdempotent, "name partitions replicas config dry_run"},
     {"topic.delete", delete_topic, kNonIdempotent, "name dry_run"},

@@ -62,6 +62,8 @@ class Call {
   const std::string user_name;
   // Set by a handler that can wait long: a takeover then lets the successor start the request anew.
   bool is_repeatable = false;
+  // Set by wait_for_current_metadata: a topic that this node does not know may exist.
+  bool has_stale_metadata = false;
 
  private:
   Connection* connection_;

@@ -5,7 +5,9 @@
 
 #include "base/checksum.h"
 #include "base/lifetime.h"
+#include "base/topic_name.h"
 #include "kafka/connection/frame_allocator.h"
+#include "kafka/connection/metadata_barrier.h"
 #include "kafka/protocol/produce.h"
 #include "kafka/security/password_checker.h"
 #include "kafka/server.h"
@@ -22,6 +24,13 @@ struct TopicAccess {
     return static_cast<std::uint32_t>(index) < topic->partition_count
                ? protocol::kNoError
                : protocol::kUnknownTopicOrPartition;
+  }
+
+  // Returns error, or one that clients do not retry if no topic can have name.
+  protocol::KafkaError check_name(std::string_view name) const {
+    return error == protocol::kUnknownTopicOrPartition && !is_valid_topic_name(name)
+               ? protocol::kInvalidTopic
+               : error;
   }
 
   GroupId get_group(std::int32_t index) const {
@@ -82,6 +91,7 @@ class ServerContext {
   vsr::RequestRouter& router;
   Backend& backend;
   ServerStatistics statistics;
+  MetadataBarrier metadata_barrier{backend};
   PasswordChecker password_checker{loop};
   FrameAllocator frame_allocator;
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.

@@ -11,6 +11,8 @@ constexpr std::int32_t kMaxSessionTimeoutMs = 30 * 60 * 1000;
 constexpr Duration kInitialRebalanceDelay = 500ms;
 constexpr std::size_t kMaxMemberCount = 10'000;
 constexpr std::size_t kMaxProtocolCount = 16;
+// ListGroups returns the type of every group to every client.
+constexpr std::size_t kMaxProtocolTypeSize = 255;
 
 MemberRecord make_member(const JoinQuery& query) {
   return {.instance_id = query.instance_id,
@@ -86,7 +88,8 @@ KafkaError ConsumerGroup::check_join(const JoinQuery& query, const std::string& 
   const auto is_common = [&](const GroupProtocol& candidate) {
     return is_supported_by_others(candidate.name, replaced_id);
   };
-  if (query.protocol_type.empty() || query.protocols.size() > kMaxProtocolCount ||
+  if (query.protocol_type.empty() || query.protocol_type.size() > kMaxProtocolTypeSize ||
+      query.protocols.size() > kMaxProtocolCount ||
       (!sessions_.empty() && query.protocol_type != record_.protocol_type) ||
       std::ranges::none_of(query.protocols, is_common)) {
     return kInconsistentGroupProtocol;
@@ -144,13 +147,17 @@ void ConsumerGroup::replace_static_member(const std::string& old_id, const std::
                                           MemberRecord member, Requester requester) {
   member.assignment = record_.members.at(old_id).assignment;
   erase_member(old_id, kFencedInstanceId);
-  if (record_.phase != GroupPhase::kStable || !member.find_metadata(record_.protocol_name)) {
+  store_member(new_id, member);
+  const std::string previous_leader_id = record_.leader_id;
+  if (record_.leader_id == old_id) record_.leader_id = new_id;
+  if (record_.phase != GroupPhase::kStable || select_protocol() != record_.protocol_name) {
     return wait_for_join(new_id, std::move(member), std::move(requester));
   }
-  store_member(new_id, std::move(member));
-  // The response names the previous leader ID, so that the member computes no new assignment.
-  replies_.add_response(requester, make_join_response(new_id));
-  if (record_.leader_id == old_id) record_.leader_id = new_id;
+  // The response names the previous leader ID, so that the member computes no new assignment. A
+  // leader's response has the members, from which its node derives that of JoinGroup version 9.
+  JoinGroupResponse response = make_join_response(new_id);
+  response.leader_id = previous_leader_id;
+  replies_.add_response(requester, std::move(response));
 }
 
 void ConsumerGroup::wait_for_join(const std::string& member_id, MemberRecord member,
@@ -192,7 +199,7 @@ void ConsumerGroup::erase_member(const std::string& member_id, KafkaError error)
 bool ConsumerGroup::erase_members(auto predicate) {
   std::vector<std::string> member_ids;
   for (const auto& [member_id, session] : sessions_) {
-    if (predicate(session)) member_ids.push_back(member_id);
+    if (predicate(record_.members.at(member_id), session)) member_ids.push_back(member_id);
   }
   for (const std::string& member_id : member_ids) erase_member(member_id, kUnknownMemberId);
   return !member_ids.empty();
@@ -203,12 +210,16 @@ void ConsumerGroup::extend_session(const std::string& member_id) {
       clock_.get_monotonic_time() + milliseconds(record_.members.at(member_id).session_timeout_ms);
 }
 
-void ConsumerGroup::start_phase(GroupPhase phase) {
+void ConsumerGroup::restart_phase_timeout() {
   std::int32_t timeout_ms = 0;
   for (const auto& [member_id, member] : record_.members) {
     timeout_ms = std::max(timeout_ms, member.rebalance_timeout_ms);
   }
   phase_deadline_ = clock_.get_monotonic_time() + milliseconds(timeout_ms);
+}
+
+void ConsumerGroup::start_phase(GroupPhase phase) {
+  restart_phase_timeout();
   record_.phase = phase;
   is_changed_ = true;
 }
@@ -226,15 +237,23 @@ void ConsumerGroup::start_rebalance() {
 }
 
 void ConsumerGroup::complete_join_if_ready() {
-  const auto is_absent = [](const MemberSession& session) { return !session.join_requester; };
+  const auto has_joined = [](const auto& entry) { return bool{entry.second.join_requester}; };
   const MonotonicTime now = clock_.get_monotonic_time();
   if (now >= phase_deadline_) {
-    erase_members(is_absent);
-  } else if (std::ranges::any_of(sessions_, [&](const auto& entry) {
-               return now < earliest_join_time_ || is_absent(entry.second);
-             })) {
+    // A static member stays, and gets an assignment, until its session expires.
+    erase_members([](const MemberRecord& member, const MemberSession& session) {
+      return !session.join_requester && !member.instance_id;
+    });
+  } else if (!sessions_.empty() &&
+             (now < earliest_join_time_ || !std::ranges::all_of(sessions_, has_joined))) {
     return;
   }
+  auto leader = sessions_.find(record_.leader_id);
+  if (leader == sessions_.end() || !has_joined(*leader)) {
+    leader = std::ranges::find_if(sessions_, has_joined);
+  }
+  // Only absent static members remain, and they get another rebalance timeout.
+  if (leader == sessions_.end() && !sessions_.empty()) return restart_phase_timeout();
   record_.generation = (record_.generation % INT32_MAX) + 1;
   earliest_join_time_ = {};
   if (sessions_.empty()) {
@@ -242,10 +261,11 @@ void ConsumerGroup::complete_join_if_ready() {
     return start_phase(GroupPhase::kEmpty);
   }
   record_.protocol_name = select_protocol();
-  if (!sessions_.contains(record_.leader_id)) record_.leader_id = sessions_.begin()->first;
+  record_.leader_id = leader->first;
   start_phase(GroupPhase::kCompletingRebalance);
   for (auto& [member_id, session] : sessions_) {
     record_.members.at(member_id).assignment = {};
+    if (!session.join_requester) continue;
     replies_.add_response(session.join_requester, make_join_response(member_id));
     extend_session(member_id);
   }
@@ -352,11 +372,14 @@ void ConsumerGroup::check_timeouts() {
   std::erase_if(issued_member_ids_, [&](const auto& entry) { return now >= entry.second; });
   const bool is_sync_overdue =
       record_.phase == GroupPhase::kCompletingRebalance && now >= phase_deadline_;
-  const bool has_expired = erase_members([&](const MemberSession& session) {
-    return !session.join_requester && !session.sync_requester &&
-           (is_sync_overdue || now >= session.expiry_time);
-  });
-  if (has_expired || record_.phase == GroupPhase::kPreparingRebalance) start_rebalance();
+  const bool has_expired =
+      erase_members([&](const MemberRecord& member, const MemberSession& session) {
+        return !session.join_requester && !session.sync_requester &&
+               ((is_sync_overdue && !member.instance_id) || now >= session.expiry_time);
+      });
+  if (has_expired || is_sync_overdue || record_.phase == GroupPhase::kPreparingRebalance) {
+    start_rebalance();
+  }
 }
 
 void ConsumerGroup::release_requesters() {

@@ -60,10 +60,12 @@ class ConsumerGroup {
   void erase_record(const std::string& member_id);
   // Answers the waiting requests of the member with error.
   void erase_member(const std::string& member_id, protocol::KafkaError error);
-  // Removes the members whose session satisfies predicate, and returns whether there were any.
+  // Removes the members that satisfy predicate(member, session), and returns whether there were
+  // any.
   bool erase_members(auto predicate);
   void extend_session(const std::string& member_id);
 
+  void restart_phase_timeout();
   void start_phase(GroupPhase phase);
   void start_rebalance();
   void complete_join_if_ready();

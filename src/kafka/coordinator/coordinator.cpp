@@ -1,10 +1,13 @@
 #include "kafka/coordinator/coordinator.h"
 
+#include <absl/strings/ascii.h>
+
 #include <list>
 #include <set>
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "io/running_clock.h"
 #include "kafka/coordinator/query_fence.h"
 
 namespace vrlog::kafka {
@@ -22,7 +25,7 @@ class Coordinator final : public vsr::StateMachine {
  public:
   Coordinator(const io::Clock& clock, vsr::StateMachineHost& host,
               Function<bool(TopicId)> is_topic_deleted)
-      : clock_(clock), host_(host), is_topic_deleted_(std::move(is_topic_deleted)) {}
+      : clock_(clock, 1s), host_(host), is_topic_deleted_(std::move(is_topic_deleted)) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
     if (entry.kind != format::EntryKind::kCommand) return {};
@@ -120,8 +123,7 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const JoinQuery& query, Requester& requester) {
-    const KafkaError error =
-        query.group_id.empty() ? kInvalidGroupId : check_creation(query.group_id);
+    const KafkaError error = check_creation(query.group_id);
     if (error != kNoError)
       return replies_.add_response(requester, JoinGroupResponse{.error = error});
     ConsumerGroup& group = get_group(query.group_id);
@@ -160,6 +162,7 @@ class Coordinator final : public vsr::StateMachine {
     if (format::get_encoded_size(query, version) > get_max_part_size()) {
       return kInvalidCommitOffsetSize;
     }
+    if (query.generation >= 0 && !state_.groups.contains(query.group_id)) return kIllegalGeneration;
     KafkaError error = check_creation(query.group_id);
     if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
     if (error != kNoError) return error;
@@ -215,11 +218,14 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const ListGroupsRequest& request, Requester& requester) {
-    const std::set<std::string> states(request.states.begin(), request.states.end());
+    std::set<std::string> states;
+    for (const std::string& state : request.states) {
+      states.insert(absl::AsciiStrToLower(absl::StripAsciiWhitespace(state)));
+    }
     replies_.add_read(std::move(requester), [this, states] {
       ListGroupsResponse response{.groups = state_.list_groups()};
       std::erase_if(response.groups, [&](const ListedGroup& group) {
-        return !states.empty() && !states.contains(group.state);
+        return !states.empty() && !states.contains(absl::AsciiStrToLower(group.state));
       });
       return response;
     });
@@ -285,7 +291,8 @@ class Coordinator final : public vsr::StateMachine {
     };
   }
 
-  const io::Clock& clock_;
+  // A jump of the clock or a pause of the process expires no offsets and no members.
+  io::RunningClock clock_;
   vsr::StateMachineHost& host_;
   Function<bool(TopicId)> is_topic_deleted_;
   CoordinatorState state_;

@@ -2,6 +2,7 @@
 
 #include "kafka/connection/connection.h"
 #include "kafka/handlers/authorized_operations.h"
+#include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 
 namespace vrlog::kafka {
@@ -13,6 +14,10 @@ constexpr Duration kMinPollingInterval = 50ms;
 // For a connection that was opened after the last outage, whose client may not have seen it.
 constexpr Duration kMinNewConnectionPollingInterval = 900ms;
 constexpr Duration kMaxPollingInterval = 3500ms;
+// Some clients list all topics to find a new leader, possibly while the control group fails over.
+constexpr Duration kTopicListSyncTimeout = 100ms;
+constexpr std::int8_t kBrokerEndpoint = 1;
+constexpr std::int8_t kControllerEndpoint = 2;
 
 std::string format_cluster_id(const Backend& backend) {
   return fmt::format("{:016x}", backend.get_cluster_id());
@@ -32,6 +37,7 @@ MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic, boo
     entry.index = index;
     entry.replicas = to_broker_ids(partition.replicas);
     entry.in_sync_replicas = to_broker_ids(partition.in_sync_replicas);
+    entry.offline_replicas = to_broker_ids(partition.offline_replicas);
     if (partition.leader == NodeId{}) {
       entry.error = kLeaderNotAvailable;
     } else {
@@ -44,23 +50,39 @@ MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic, boo
   return result;
 }
 
+bool is_query_by_id(const MetadataRequestTopic& query) {
+  return query.name.empty() && query.topic_id != Uuid{};
+}
+
+bool lists_all_topics(const Call& call, const MetadataRequest& request) {
+  return !request.topics || (call.frame.version == 0 && request.topics->empty());
+}
+
+bool names_missing_topic(const Call& call, const std::vector<MetadataRequestTopic>& queries) {
+  return std::ranges::any_of(queries, [&](const MetadataRequestTopic& query) {
+    return is_query_by_id(query) ? call.context.backend.find_topic_by_id(TopicId(
+                                       static_cast<std::uint32_t>(query.topic_id.low))) == nullptr
+                                 : is_missing_topic(call.context.backend, query.name);
+  });
+}
+
 std::vector<MetadataTopic> describe_named_topics(const Call& call,
                                                  const std::vector<MetadataRequestTopic>& queries,
                                                  bool is_polling) {
   std::vector<MetadataTopic> topics;
   // Repeating a name must not multiply the size of the response.
   std::set<TopicId> described_topics;
+  std::set<std::string_view> refused_names;
   for (const MetadataRequestTopic& query : queries) {
-    const TopicAccess access = query.name.empty() && query.topic_id != Uuid{}
+    const TopicAccess access = is_query_by_id(query)
                                    ? call.access_topic(Right::kDescribe, query.topic_id)
                                    : call.access_topic(Right::kDescribe, query.name);
     if (access.topic == nullptr) {
+      if (!is_query_by_id(query) && !refused_names.insert(query.name).second) continue;
+      KafkaError error = access.check_name(query.name);
       // librdkafka fails all queued records of a topic that any broker calls unknown.
-      const bool may_exist = access.error != kTopicAuthorizationFailed &&
-                             call.context.backend.get_metadata_state() != MetadataState::kCurrent;
-      topics.push_back({.error = may_exist ? kLeaderNotAvailable : access.error,
-                        .name = query.name,
-                        .topic_id = query.topic_id});
+      if (call.has_stale_metadata && is_retriable(error)) error = kLeaderNotAvailable;
+      topics.push_back({.error = error, .name = query.name, .topic_id = query.topic_id});
     } else if (described_topics.insert(access.topic->id).second) {
       topics.push_back(describe_topic(call.context, *access.topic, is_polling));
     }
@@ -76,7 +98,7 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
   for (const BrokerInfo& broker : backend.list_brokers()) {
     response.brokers.push_back(to_protocol_broker(broker));
   }
-  if (request.topics && (call.frame.version > 0 || !request.topics->empty())) {
+  if (!lists_all_topics(call, request)) {
     response.topics = describe_named_topics(call, *request.topics, is_polling);
   } else {
     for (const TopicInfo* topic : backend.list_topics()) {
@@ -108,9 +130,9 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
   const Duration interval = now - call->get_connection().exchange_metadata_time(now).value_or(now);
   const bool is_polling = is_polling_interval(*call, interval);
   const RequestFrame& frame = call->frame;
-  std::string key =
-      fmt::format("{} {} {} {}{}", frame.version, is_polling, call->user_name.size(),
-                  call->user_name, to_string_view(frame.bytes).substr(frame.header_size));
+  std::string key = fmt::format("{} {} {} {} {}{}", frame.version, is_polling,
+                                call->has_stale_metadata, call->user_name.size(), call->user_name,
+                                to_string_view(frame.bytes).substr(frame.header_size));
   call->send_body<MetadataRequest>(call->context.get_cached_body(std::move(key), [&] {
     return call->encode_body<MetadataRequest>(build_metadata(*call, request, is_polling));
   }));
@@ -133,30 +155,45 @@ void handle_request(const CallPointer& call, const MetadataRequest& request) {
     return call->start_timer(2ms, [call, request] { handle_request(call, request); });
   }
   // A client can see a leader's exit before this node does, and does not ask again for a second.
-  call->context.backend.check_peers([call, request] {
-    if (call->is_active()) send_metadata(call, request);
-  });
+  const auto check_peers = [call, request] {
+    call->context.backend.check_peers([call, request] {
+      if (call->is_active()) send_metadata(call, request);
+    });
+  };
+  if (lists_all_topics(*call, request)) {
+    wait_for_current_metadata(call, kTopicListSyncTimeout, check_peers);
+  } else if (names_missing_topic(*call, *request.topics)) {
+    wait_for_current_metadata(call, kMetadataSyncTimeout, check_peers);
+  } else {
+    check_peers();
+  }
 }
 
 void handle_request(const CallPointer& call, const DescribeClusterRequest& request) {
-  const Backend& backend = call->context.backend;
-  DescribeClusterResponse response{.cluster_id = format_cluster_id(backend)};
-  response.controller_id = call->context.options.node_id.value;
-  if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;
-  if (request.endpoint_type != response.endpoint_type) {
-    response.error = kInvalidRequest;
-    response.error_message = "vrlog has broker endpoints only";
+  if (request.endpoint_type != kBrokerEndpoint) {
+    return call->send_response<DescribeClusterRequest>(
+        {.error = request.endpoint_type == kControllerEndpoint ? kMismatchedEndpointType
+                                                               : kUnsupportedEndpointType,
+         .error_message = "vrlog has broker endpoints only"});
   }
-  for (const BrokerInfo& broker : backend.list_brokers()) {
-    response.brokers.push_back({to_protocol_broker(broker)});
-  }
-  call->send_response<DescribeClusterRequest>(response);
+  call->is_repeatable = true;
+  call->context.backend.check_peers([call, request] {
+    const Backend& backend = call->context.backend;
+    DescribeClusterResponse response{.cluster_id = format_cluster_id(backend)};
+    response.controller_id = call->context.options.node_id.value;
+    if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;
+    for (const BrokerInfo& broker : backend.list_brokers()) {
+      response.brokers.push_back({to_protocol_broker(broker)});
+    }
+    call->send_response<DescribeClusterRequest>(response);
+  });
 }
 
 void handle_request(const CallPointer& call, const InitProducerIdRequest& request) {
   if (request.transactional_id) {
     return call->send_response<InitProducerIdRequest>(
-        {.error = kTransactionalIdAuthorizationFailed});
+        {.error = request.transactional_id->empty() ? kInvalidRequest
+                                                    : kTransactionalIdAuthorizationFailed});
   }
   call->is_repeatable = true;
   call->context.backend.allocate_producer_id([call](const Result<std::int64_t>& producer_id) {

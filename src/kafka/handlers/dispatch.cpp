@@ -1,6 +1,7 @@
 #include "kafka/handlers/dispatch.h"
 
 #include "kafka/connection/connection.h"
+#include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 
 namespace vrlog::kafka {
@@ -13,6 +14,22 @@ constexpr std::size_t kMaxCallSize = std::size_t{4} << 20U;
 
 using UnauthenticatedRequests =
     boost::mp11::mp_list<ApiVersionsRequest, SaslHandshakeRequest, SaslAuthenticateRequest>;
+
+// Their handlers decide from the node's copy of a topic's existence, partition count or settings.
+using TopicAdminRequests =
+    boost::mp11::mp_list<DeleteTopicsRequest, CreatePartitionsRequest, DescribeConfigsRequest,
+                         AlterConfigsRequest, IncrementalAlterConfigsRequest, DeleteRecordsRequest>;
+using PartitionRequests =
+    boost::mp11::mp_list<ListOffsetsRequest, OffsetForLeaderEpochRequest, OffsetCommitRequest>;
+
+// Metadata and OffsetFetch decide in their handlers. Clients retry Produce and Fetch.
+template <typename Request>
+bool needs_current_metadata(const Backend& backend, const Request& request) {
+  if constexpr (boost::mp11::mp_contains<PartitionRequests, Request>::value) {
+    return names_missing_partition(backend, request.topics);
+  }
+  return boost::mp11::mp_contains<TopicAdminRequests, Request>::value;
+}
 
 // The body has version 0, which every client can parse, and names the versions to retry with.
 void refuse_api_versions(Call& call) {
@@ -37,7 +54,13 @@ Result<> dispatch_request(const CallPointer& call) {
       return make_error(ErrorCode::kInvalidArgument, "{} request of version={}: {}",
                         Request::kApi.name, frame.version, decoded.error().message);
     }
-    handle_request(call, request);
+    if (needs_current_metadata(call->context.backend, request)) {
+      wait_for_current_metadata(call, kMetadataSyncTimeout, [call, request = std::move(request)] {
+        handle_request(call, request);
+      });
+    } else {
+      handle_request(call, request);
+    }
   }
   return {};
 }

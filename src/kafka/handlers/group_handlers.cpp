@@ -2,8 +2,11 @@
 
 #include "base/checksum.h"
 #include "kafka/handlers/authorized_operations.h"
+#include "kafka/handlers/change_log.h"
 #include "kafka/handlers/coordinator_client.h"
+#include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
+#include "kafka/protocol/utf8.h"
 
 // Every node serves every consumer group, by forwarding. Several clients rejoin their group after
 // NOT_COORDINATOR, so that error is sent only when no primary is reachable.
@@ -16,6 +19,8 @@ constexpr std::size_t kMaxOffsetMetadataSize = 4096;
 constexpr std::size_t kMaxGroupIdSize = 1024;
 constexpr Duration kCreationPollInterval = 20ms;
 constexpr int kMaxCreationPollCount = 250;
+constexpr std::int8_t kGroupKeyType = 0;
+constexpr std::int8_t kTransactionKeyType = 1;
 
 tl::expected<GroupId, KafkaError> locate_group(const Call& call, Right right,
                                                std::string_view group_id) {
@@ -43,11 +48,26 @@ void query_group(const CallPointer& call, Right right, Query query, auto on_resp
   }
 }
 
+// A static leader that has restarted gets the members, but another leader ID. From version 9 it is
+// told that it leads, so that it watches the partitions of all subscribed topics (KIP-814).
+void adapt_static_leader_response(JoinGroupResponse& response, ApiVersion version) {
+  if (response.members.empty() || response.leader_id == response.member_id) return;
+  if (version < 9) return response.members.clear();
+  response.leader_id = response.member_id;
+  response.skips_assignment = true;
+}
+
 template <typename Request>
 void relay_member_request(const CallPointer& call, const auto& query) {
+  if (query.group_id.empty()) return call->send_response<Request>({.error = kInvalidGroupId});
   call->is_repeatable = !std::same_as<Request, LeaveGroupRequest>;
-  query_group(call, Right::kRead, query,
-              [call](const auto& response) { call->send_response<Request>(response); });
+  query_group(call, Right::kRead, query, [call](typename Request::Response response) {
+    if constexpr (std::same_as<Request, JoinGroupRequest>) {
+      adapt_static_leader_response(response, call->frame.version);
+      replace_invalid_utf8(response);
+    }
+    call->send_response<Request>(response);
+  });
 }
 
 template <typename Query, typename Request>
@@ -56,18 +76,23 @@ void query_named_groups(const CallPointer& call, Right right, const Request& req
   const auto response = std::make_shared<PartialResponse<Request>>(call);
   // Repeating a name must not multiply the size of the response.
   std::set<std::string_view> queried_ids;
+  const ChangeLog log(*call, Request::kApi.name);
   for (const std::string& group_id : request.group_ids) {
     if (!queried_ids.insert(group_id).second) continue;
     response->message.groups.emplace_back();
     response->start_part();
     query_group(call, right, Query{group_id}, [=, index = queried_ids.size() - 1](auto result) {
       if constexpr (std::same_as<Query, DescribeQuery>) {
-        if (includes_operations) {
+        if (includes_operations && result.error == kNoError) {
           result.authorized_operations =
               get_authorized_operations(*call, ResourceKind::kGroup, group_id);
         }
+      } else if (result.error != kGroupAuthorizationFailed && result.error != kInvalidGroupId &&
+                 result.error != kGroupIdNotFound) {
+        log.log_change(fmt::format("group={:?}", group_id), result.error);
       }
       result.group_id = group_id;
+      replace_invalid_utf8(result);
       response->message.groups[index] = std::move(result);
       response->finish_part();
     });
@@ -107,32 +132,57 @@ TopicList<std::int32_t> list_visible_partitions(const Call& call, const OffsetMa
 }
 
 OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t>& topics,
-                                  OffsetsResponse& committed) {
+                                  const OffsetsResponse& committed) {
   OffsetFetchResponse response{.error = committed.error};
-  // An unknown topic has no committed offset, unless this node's metadata may merely be behind:
-  // that answer would then make the consumer skip or replay records.
-  const bool knows_all_topics = std::ranges::all_of(committed.offsets, [&](const auto& entry) {
-    return call.context.backend.find_topic_by_id(entry.first.topic) != nullptr;
-  });
+  // Denying the offset of a topic that may exist would make the consumer skip or replay records.
+  if (call.has_stale_metadata && std::ranges::any_of(topics, [&](const auto& topic) {
+        return is_missing_topic(call.context.backend, topic.name);
+      })) {
+    response.error = kCoordinatorLoadInProgress;
+  }
+  // Repeating a partition must not multiply the size of the response.
+  std::set<GroupId> answered_partitions;
   for (const auto& topic : topics) {
-    TopicAccess access = call.access_topic(Right::kDescribe, topic.name);
-    if (access.error == kUnknownTopicOrPartition && knows_all_topics) access.error = kNoError;
+    const TopicAccess access = call.access_topic(Right::kDescribe, topic.name);
+    const bool is_denied = response.error == kNoError && access.error == kTopicAuthorizationFailed;
     response.topics.push_back({topic.name});
     for (const std::int32_t index : topic.partitions) {
-      // Moving the metadata keeps a repeated index from multiplying the size of the response.
-      CommittedOffset& offset = committed.offsets[access.get_group(index)];
-      response.topics.back().partitions.push_back(
-          {index, offset.offset, offset.leader_epoch, std::exchange(offset.metadata, {}),
-           committed.error != kNoError ? committed.error : access.error});
+      CommittedOffset offset;
+      if (const auto found = committed.offsets.find(access.get_group(index));
+          found != committed.offsets.end()) {
+        if (!answered_partitions.insert(found->first).second) continue;
+        offset = found->second;
+      }
+      response.topics.back().partitions.push_back({index, offset.offset, offset.leader_epoch,
+                                                   std::move(offset.metadata),
+                                                   is_denied ? access.error : response.error});
     }
   }
+  replace_invalid_utf8(response);
   return response;
+}
+
+void send_offsets(const CallPointer& call, const std::optional<TopicList<std::int32_t>>& topics,
+                  OffsetsResponse committed) {
+  const bool knows_all_topics = std::ranges::all_of(committed.offsets, [&](const auto& entry) {
+    return call->context.backend.find_topic_by_id(entry.first.topic) != nullptr;
+  });
+  auto send = [call, topics, committed = std::move(committed)] {
+    call->send_response<OffsetFetchRequest>(build_offsets(
+        *call, topics ? *topics : list_visible_partitions(*call, committed.offsets), committed));
+  };
+  if (knows_all_topics) return send();
+  // The unknown topic was deleted, or this node's metadata is behind.
+  wait_for_current_metadata(call, kMetadataSyncTimeout, std::move(send));
 }
 
 }  // namespace
 
 void handle_request(const CallPointer& call, const FindCoordinatorRequest& request) {
-  if (request.key_type != 0) {
+  if (request.key_type != kGroupKeyType && request.key_type != kTransactionKeyType) {
+    return call->send_response<FindCoordinatorRequest>({.error = kInvalidRequest});
+  }
+  if (request.key_type == kTransactionKeyType) {
     // Clients retry every other error until their timeout.
     return call->send_response<FindCoordinatorRequest>(
         {.error = kTransactionalIdAuthorizationFailed,
@@ -146,12 +196,15 @@ void handle_request(const CallPointer& call, const JoinGroupRequest& request) {
   Connection& connection = call->get_connection();
   const RequestFrame& frame = call->frame;
   const Checksum suffix = compute_checksum(frame.bytes, Checksum(connection.get_session().nonce));
-  relay_member_request<JoinGroupRequest>(
-      call, JoinQuery{request, std::string(frame.client_id),
-                      fmt::format("/{}", connection.get_remote_address().host),
-                      fmt::format("{}-{:016x}",
-                                  frame.client_id.size() <= 128 ? frame.client_id : "", suffix),
-                      frame.version >= 4});
+  JoinQuery query{
+      request, std::string(frame.client_id),
+      fmt::format("/{}", connection.get_remote_address().host),
+      fmt::format("{}-{:016x}", frame.client_id.size() <= 128 ? frame.client_id : "", suffix),
+      frame.version >= 4};
+  query.reason.reset();
+  // The group's leader returns this ID with the member's assignment.
+  replace_invalid_utf8(query.new_member_id);
+  relay_member_request<JoinGroupRequest>(call, query);
 }
 
 void handle_request(const CallPointer& call, const SyncGroupRequest& request) {
@@ -173,9 +226,10 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
     const TopicAccess access = call->access_topic(Right::kRead, topic.name);
     response.topics.push_back({topic.name});
     for (const OffsetCommitPartition& commit : topic.partitions) {
-      const KafkaError error = commit.metadata.size() > kMaxOffsetMetadataSize
-                                   ? kOffsetMetadataTooLarge
-                                   : access.check_partition(commit.index);
+      KafkaError error = access.check_partition(commit.index);
+      if (error == kNoError && commit.metadata.size() > kMaxOffsetMetadataSize) {
+        error = kOffsetMetadataTooLarge;
+      }
       response.topics.back().partitions.push_back({commit.index, error});
       if (error != kNoError) continue;
       query.offsets[access.get_group(commit.index)] = {commit.offset, commit.leader_epoch,
@@ -186,7 +240,9 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
               [call, response = std::move(response)](VersionResponse result) mutable {
                 for (auto& topic : response.topics) {
                   for (PartitionError& partition : topic.partitions) {
-                    if (partition.error == kNoError) partition.error = result.error;
+                    if (partition.error == kNoError || result.error == kGroupAuthorizationFailed) {
+                      partition.error = result.error;
+                    }
                   }
                 }
                 call->send_response<OffsetCommitRequest>(response);
@@ -196,10 +252,7 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
 void handle_request(const CallPointer& call, const OffsetFetchRequest& request) {
   call->is_repeatable = true;
   query_group(call, Right::kDescribe, OffsetsQuery{request.group_id},
-              [call, topics = request.topics](OffsetsResponse committed) mutable {
-                if (!topics) topics = list_visible_partitions(*call, committed.offsets);
-                call->send_response<OffsetFetchRequest>(build_offsets(*call, *topics, committed));
-              });
+              std::bind_front(send_offsets, call, request.topics));
 }
 
 void handle_request(const CallPointer& call, const DescribeGroupsRequest& request) {
@@ -216,12 +269,15 @@ void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
   const auto response = std::make_shared<PartialResponse<ListGroupsRequest>>(call);
   for (std::uint32_t index = 0; index < backend.get_coordinator_partition_count(); ++index) {
     const GroupId partition{kConsumerGroupTopic, index};
-    if (backend.describe_partition(partition).leader != call->context.options.node_id) continue;
+    const NodeId leader = backend.describe_partition(partition).leader;
+    if (leader == NodeId{}) response->message.error = kCoordinatorNotAvailable;
+    if (leader != call->context.options.node_id) continue;
     response->start_part();
     query_partition(*call, partition, {}, request, [call, response](ListGroupsResponse part) {
       if (part.error != kNoError) response->message.error = kCoordinatorNotAvailable;
       for (ListedGroup& group : part.groups) {
         if (!call->has_right(Right::kDescribe, ResourceKind::kGroup, group.group_id)) continue;
+        replace_invalid_utf8(group);
         response->message.groups.push_back(std::move(group));
       }
       response->finish_part();

@@ -1,5 +1,6 @@
-#include <set>
+#include <map>
 
+#include "kafka/handlers/change_log.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
 
@@ -65,6 +66,16 @@ void run_query(const CallPointer& call, GroupId group, const auto& query, auto& 
   submit_query(call, group, query, result, std::move(on_done));
 }
 
+void run_query(const CallPointer& call, GroupId group, const ListOffsetsPartition& query,
+               ListOffsetsPartitionResponse& result, Task on_done) {
+  // The other negative timestamps belong to later versions of ListOffsets.
+  if (query.timestamp < kEarliestTimestamp) {
+    result.error = kUnsupportedVersion;
+    return on_done();
+  }
+  submit_query(call, group, query, result, std::move(on_done));
+}
+
 // The topic and the high watermark are resolved while the client is connected, so a deletion that
 // reaches the primary after its client has abandoned it includes no later append.
 void run_query(const CallPointer& call, GroupId group, const DeleteRecordsPartition& query,
@@ -96,8 +107,11 @@ void query_partitions(const CallPointer& call, const Request& request,
   const auto response = std::make_shared<PartialResponse<Request>>(call);
   // Callbacks refer to the elements, so the vectors must not grow.
   response->message.topics.reserve(request.topics.size());
-  // Repeating a partition must not multiply the work.
-  std::set<GroupId> queried_groups;
+  // A repeated partition is ambiguous, and must not multiply the work.
+  std::map<std::pair<std::string_view, std::int32_t>, int> query_counts;
+  for (const auto& topic : request.topics) {
+    for (const auto& query : topic.partitions) ++query_counts[{topic.name, query.index}];
+  }
   for (const auto& topic : request.topics) {
     const TopicAccess access = call->access_topic(right, topic.name);
     auto& topic_result = response->message.topics.emplace_back();
@@ -107,14 +121,21 @@ void query_partitions(const CallPointer& call, const Request& request,
       auto& result = topic_result.partitions.emplace_back();
       result.index = query.index;
       result.error = call->context.check_serving(access, query.index);
-      if (result.error == kNoError &&
-          !queried_groups.insert(access.get_group(query.index)).second) {
+      if (result.error == kNoError && query_counts[{topic.name, query.index}] > 1) {
         result.error = kInvalidRequest;
       }
       if (result.error != kNoError) continue;
       response->start_part();
-      run_query(call, access.get_group(query.index), query, result,
-                [response] { response->finish_part(); });
+      Task on_done = [response] { response->finish_part(); };
+      if constexpr (std::same_as<Request, DeleteRecordsRequest>) {
+        on_done = [log = ChangeLog(*call, Request::kApi.name), response, &result,
+                   subject = fmt::format("topic={:?} partition={} offset={}", topic.name,
+                                         query.index, query.offset)] {
+          log.log_change(subject, result.error);
+          response->finish_part();
+        };
+      }
+      run_query(call, access.get_group(query.index), query, result, std::move(on_done));
     }
   }
   response->finish_part();

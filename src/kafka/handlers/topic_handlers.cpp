@@ -1,12 +1,16 @@
 #include <set>
 
 #include "base/topic_name.h"
+#include "kafka/handlers/change_log.h"
 #include "kafka/handlers/handlers.h"
+#include "kafka/handlers/topic_settings.h"
 
 namespace vrlog::kafka {
 namespace {
 
 using namespace protocol;
+
+constexpr std::size_t kMaxLoggedSettingsSize = 1024;
 
 struct Refusal {
   KafkaError error;
@@ -20,9 +24,7 @@ tl::unexpected<Refusal> refuse_change(KafkaError error, std::string message) {
 }
 
 tl::unexpected<Refusal> refuse_access(const TopicAccess& access, const std::string& name) {
-  return refuse_change(access.error, access.error == kTopicAuthorizationFailed
-                                         ? fmt::format("the user lacks a right on topic={:?}", name)
-                                         : fmt::format("topic={:?} does not exist", name));
+  return refuse_change(access.error, describe_access_error(access.error, name));
 }
 
 tl::unexpected<Refusal> refuse_assignments() {
@@ -30,14 +32,20 @@ tl::unexpected<Refusal> refuse_assignments() {
                        "vrlog places replicas itself; use `vrlog partition move` afterwards");
 }
 
-KafkaError to_kafka_error(ErrorCode code) {
-  switch (code) {
+tl::unexpected<Refusal> refuse_null_value(KafkaError error, const std::string& key) {
+  return refuse_change(error, fmt::format("key={:?} has a null value", key));
+}
+
+KafkaError to_kafka_error(const Error& error) {
+  switch (error.code) {
     case ErrorCode::kAlreadyExists:
       return kTopicAlreadyExists;
     case ErrorCode::kNotFound:
       return kUnknownTopicOrPartition;
     case ErrorCode::kInvalidArgument:
-      return kInvalidConfig;
+      // The message starts with the argument that the control group has refused.
+      if (error.message.starts_with("partitions=")) return kInvalidPartitions;
+      return error.message.starts_with("topic name") ? kInvalidTopic : kInvalidConfig;
     case ErrorCode::kFailedPrecondition:
       return kInvalidReplicationFactor;
     case ErrorCode::kUnavailable:
@@ -48,12 +56,8 @@ KafkaError to_kafka_error(ErrorCode code) {
   }
 }
 
-ChangePlan plan_change(const Call& call, const NewTopic& topic) {
-  const TopicAccess access = call.access_topic(Right::kAdminister, topic.name);
-  if (access.error == kTopicAuthorizationFailed) return refuse_access(access, topic.name);
-  if (!is_valid_topic_name(topic.name)) {
-    return refuse_change(kInvalidTopic, "a topic name has 1 to 249 characters of [a-zA-Z0-9._-]");
-  }
+ChangePlan plan_creation(const NewTopic& topic) {
+  if (!is_valid_topic_name(topic.name)) return refuse_access({.error = kInvalidTopic}, topic.name);
   if (!topic.assignments.empty()) return refuse_assignments();
   if (topic.partition_count < 1 && topic.partition_count != -1) {
     return refuse_change(kInvalidPartitions,
@@ -66,8 +70,20 @@ ChangePlan plan_change(const Call& call, const NewTopic& topic) {
   TopicChange change{.kind = TopicChange::Kind::kCreate, .name = topic.name};
   if (topic.partition_count > 0) change.partition_count = topic.partition_count;
   if (topic.replica_count > 0) change.replica_count = topic.replica_count;
-  for (const ConfigValue& config : topic.configs) change.settings[config.name] = config.value;
+  for (const ConfigValue& config : topic.configs) {
+    if (!config.value) return refuse_null_value(kInvalidConfig, config.name);
+    change.settings[config.name] = config.value;
+  }
   return change;
+}
+
+ChangePlan plan_change(const Call& call, const NewTopic& topic) {
+  const TopicAccess access = call.access_topic(Right::kAdminister, topic.name);
+  if (access.error == kTopicAuthorizationFailed) return refuse_access(access, topic.name);
+  ChangePlan change = plan_creation(topic);
+  if (change || access.topic == nullptr) return change;
+  // Applications that create their topics at each start accept only this error.
+  return refuse_change(kTopicAlreadyExists, fmt::format("topic={:?} already exists", topic.name));
 }
 
 // The elements of a DeleteTopics request are names.
@@ -91,6 +107,32 @@ ChangePlan plan_change(const Call& call, const NewPartitions& topic) {
                      .partition_count = topic.partition_count};
 }
 
+tl::expected<void, Refusal> add_setting(const ConfigValue& config, SettingChanges& settings) {
+  if (!config.value) return refuse_null_value(kInvalidRequest, config.name);
+  settings[config.name] = config.value;
+  return {};
+}
+
+tl::expected<void, Refusal> add_setting(const ConfigOperation& config, SettingChanges& settings) {
+  if (config.operation == kDeleteConfigOperation) {
+    settings[config.name] = std::nullopt;
+    return {};
+  }
+  if (config.operation < kSetConfigOperation || config.operation > kSubtractConfigOperation) {
+    return refuse_change(kInvalidRequest, fmt::format("operation={} is unknown", config.operation));
+  }
+  if (config.operation != kSetConfigOperation && config.name != kListSettingName) {
+    return refuse_change(kInvalidConfig, fmt::format("key={:?} is not a list", config.name));
+  }
+  // Appending to the list is valid exactly if setting it is.
+  if (config.operation != kSubtractConfigOperation || !config.value) {
+    return add_setting(ConfigValue{config.name, config.value}, settings);
+  }
+  if (config.value->find(kListSettingElement) == std::string::npos) return {};
+  return refuse_change(kInvalidConfig,
+                       fmt::format("{} must contain {}", kListSettingName, kListSettingElement));
+}
+
 template <typename Config>
 ChangePlan plan_change(const Call& call, const ResourceChange<Config>& resource) {
   if (resource.resource_type != kTopicResource) {
@@ -105,40 +147,92 @@ ChangePlan plan_change(const Call& call, const ResourceChange<Config>& resource)
       change.settings[setting.name] = std::nullopt;
     }
   }
+  std::set<std::string_view> keys;
   for (const Config& config : resource.configs) {
-    change.settings[config.name] = config.value;
-    if constexpr (std::same_as<Config, ConfigOperation>) {
-      if (config.operation == kDeleteConfigOperation) {
-        change.settings[config.name] = std::nullopt;
-      } else if (config.operation != kSetConfigOperation) {
-        return refuse_change(kInvalidConfig, fmt::format("key={:?} is not a list", config.name));
-      }
+    if (!keys.insert(config.name).second) {
+      return refuse_change(kInvalidRequest, fmt::format("key={:?} is repeated", config.name));
+    }
+    if (auto added = add_setting(config, change.settings); !added) {
+      return tl::unexpected(added.error());
     }
   }
   return change;
 }
 
+// Returns the resource type and the name that an element of a request refers to.
+template <typename Element>
+std::pair<std::int8_t, std::string_view> get_resource(const Element& element) {
+  if constexpr (std::same_as<Element, std::string>) {
+    return {kTopicResource, element};
+  } else if constexpr (requires { element.resource_type; }) {
+    return {element.resource_type, element.name};
+  } else {
+    return {kTopicResource, element.name};
+  }
+}
+
+std::string describe_change(const TopicChange& change) {
+  std::string text = fmt::format("topic={:?}", change.name);
+  if (change.partition_count) text += fmt::format(" partitions={}", *change.partition_count);
+  if (change.replica_count) text += fmt::format(" replicas={}", *change.replica_count);
+  std::string settings;
+  for (const auto& [name, value] : change.settings) {
+    settings += fmt::format(",{}={}", name, value.value_or("default"));
+  }
+  if (settings.empty()) return text;
+  return fmt::format("{} config={:?}", text, settings.substr(1, kMaxLoggedSettingsSize));
+}
+
+void store_created_topic(const ChangedTopic& topic, CreatedTopic& result) {
+  result.partition_count = static_cast<std::int32_t>(topic.partition_count);
+  result.replica_count = static_cast<std::int16_t>(topic.replica_count);
+  for (const TopicSetting& setting : topic.settings) {
+    result.configs.push_back(
+        {.name = setting.name, .value = setting.value, .source = get_config_source(setting)});
+  }
+}
+
+// Stores the outcome in result, which on_done keeps alive.
+template <typename Request>
+void submit_change(const CallPointer& call, const TopicChange& change, auto& result, Task on_done) {
+  call->context.backend.change_topic(
+      change, [call] { return call->is_client_connected(); },
+      [call, change, &result, log = ChangeLog(*call, Request::kApi.name),
+       on_done = std::move(on_done)](const Result<ChangedTopic>& topic) mutable {
+        if (!topic) {
+          result.error = to_kafka_error(topic.error());
+          result.error_message = topic.error().message;
+        } else if constexpr (std::same_as<Request, CreateTopicsRequest>) {
+          store_created_topic(*topic, result);
+          if (!change.is_dry_run && call->is_active()) {
+            result.topic_id = call->context.make_topic_uuid(topic->id);
+          }
+        }
+        if (!change.is_dry_run) log.log_change(describe_change(change), result.error);
+        on_done();
+      });
+}
+
 // Makes the change that each element of a request asks for, and answers when all have finished.
+// A resource that the request repeats gets one error and no change.
 template <typename Request>
 void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_run) {
+  std::map<std::pair<std::int8_t, std::string_view>, int> element_counts;
+  for (const auto& element : elements) ++element_counts[get_resource(element)];
   const auto response = std::make_shared<PartialResponse<Request>>(call);
-  const auto is_connected = [call] { return call->is_client_connected(); };
   // Callbacks refer to the elements, so the vector must not grow.
   response->message.results.reserve(elements.size());
   for (const auto& element : elements) {
+    const int element_count = std::exchange(element_counts[get_resource(element)], 0);
+    if (element_count == 0) continue;
     auto& result = response->message.results.emplace_back();
-    if constexpr (std::same_as<Request, DeleteTopicsRequest>) {
-      result.name = element;
-    } else {
-      result.name = element.name;
-    }
-    if constexpr (std::same_as<Request, CreateTopicsRequest>) {
-      result.partition_count = element.partition_count;
-      result.replica_count = element.replica_count;
-    } else if constexpr (std::same_as<typename Request::Response, AlterConfigsResponse>) {
+    result.name = get_resource(element).second;
+    if constexpr (std::same_as<typename Request::Response, AlterConfigsResponse>) {
       result.resource_type = element.resource_type;
     }
-    ChangePlan change = plan_change(*call, element);
+    ChangePlan change = element_count == 1
+                            ? plan_change(*call, element)
+                            : refuse_change(kInvalidRequest, "the request repeats this name");
     if (!change) {
       result.error = change.error().error;
       result.error_message = change.error().message;
@@ -146,44 +240,9 @@ void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_ru
     }
     change->is_dry_run = is_dry_run;
     response->start_part();
-    call->context.backend.change_topic(*change, is_connected,
-                                       [response, &result](const Result<>& outcome) {
-                                         if (!outcome) {
-                                           result.error = to_kafka_error(outcome.error().code);
-                                           result.error_message = outcome.error().message;
-                                         }
-                                         response->finish_part();
-                                       });
+    submit_change<Request>(call, *change, result, [response] { response->finish_part(); });
   }
   response->finish_part();
-}
-
-DescribedResource describe_resource(const Call& call, const ResourceQuery& query) {
-  DescribedResource result{{.resource_type = query.resource_type, .name = query.name}};
-  // A node has none of Kafka's broker settings. Tools ask for them, and accept an empty list.
-  if (query.resource_type == kBrokerResource) return result;
-  if (query.resource_type != kTopicResource) {
-    result.error = kInvalidRequest;
-    result.error_message = fmt::format("resource type={} is not supported", query.resource_type);
-    return result;
-  }
-  const TopicAccess access = call.access_topic(Right::kDescribe, query.name);
-  if (access.topic == nullptr) {
-    result.error = access.error;
-    result.error_message = refuse_access(access, query.name).value().message;
-    return result;
-  }
-  for (const TopicSetting& setting : call.context.backend.list_topic_settings(access.topic->id)) {
-    if (query.keys && !query.keys->empty() && std::ranges::count(*query.keys, setting.name) == 0) {
-      continue;
-    }
-    result.configs.push_back(
-        {.name = setting.name,
-         .value = setting.value,
-         .is_default = setting.is_default,
-         .source = setting.is_default ? kDefaultConfigSource : kTopicConfigSource});
-  }
-  return result;
 }
 
 }  // namespace
@@ -206,17 +265,6 @@ void handle_request(const CallPointer& call, const AlterConfigsRequest& request)
 
 void handle_request(const CallPointer& call, const IncrementalAlterConfigsRequest& request) {
   apply_changes<IncrementalAlterConfigsRequest>(call, request.resources, request.is_dry_run);
-}
-
-void handle_request(const CallPointer& call, const DescribeConfigsRequest& request) {
-  DescribeConfigsResponse response;
-  // Repeating a name must not multiply the size of the response.
-  std::set<std::pair<std::int8_t, std::string_view>> described_resources;
-  for (const ResourceQuery& query : request.resources) {
-    if (!described_resources.emplace(query.resource_type, query.name).second) continue;
-    response.results.push_back(describe_resource(*call, query));
-  }
-  call->send_response<DescribeConfigsRequest>(response);
 }
 
 }  // namespace vrlog::kafka

@@ -10,6 +10,12 @@ inline constexpr std::int8_t kTopicConfigSource = 1;
 inline constexpr std::int8_t kDefaultConfigSource = 5;
 inline constexpr std::int8_t kSetConfigOperation = 0;
 inline constexpr std::int8_t kDeleteConfigOperation = 1;
+inline constexpr std::int8_t kAppendConfigOperation = 2;
+inline constexpr std::int8_t kSubtractConfigOperation = 3;
+inline constexpr std::int8_t kStringConfigType = 2;
+inline constexpr std::int8_t kIntConfigType = 3;
+inline constexpr std::int8_t kLongConfigType = 5;
+inline constexpr std::int8_t kListConfigType = 7;
 
 struct ConfigSynonym {
   std::string name;

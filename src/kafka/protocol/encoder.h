@@ -58,6 +58,8 @@ class Encoder {
  private:
   static constexpr std::size_t kMinChunkSize = 8192;
 
+  static bool is_utf8_continuation(std::uint8_t byte) { return (byte & 0xc0U) == 0x80; }
+
   void write_varint(std::uint32_t value) {
     for (; value >= 0x80; value >>= 7U) write_value(static_cast<std::uint8_t>(value | 0x80U));
     write_value(static_cast<std::uint8_t>(value));
@@ -69,8 +71,12 @@ class Encoder {
   }
 
   void write_string(std::string_view text) {
-    // Only an error message that quotes a client's string can exceed the limit.
-    text = text.substr(0, INT16_MAX);
+    // Only text that is derived from a client's string can exceed the limit.
+    if (text.size() > INT16_MAX) [[unlikely]] {
+      std::size_t size = INT16_MAX;
+      while (size > 0 && is_utf8_continuation(text[size])) --size;
+      text = text.substr(0, size);
+    }
     write_length<std::int16_t>(text.size());
     output_.append(to_bytes(text));
   }

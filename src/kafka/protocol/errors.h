@@ -68,7 +68,9 @@ using KafkaError = StrongInteger<struct KafkaErrorTag, std::int16_t>;
   ERROR(GroupMaxSizeReached, 81, false)                \
   ERROR(FencedInstanceId, 82, false)                   \
   ERROR(InvalidRecord, 87, false)                      \
-  ERROR(UnknownTopicId, 100, true)
+  ERROR(UnknownTopicId, 100, true)                     \
+  ERROR(MismatchedEndpointType, 114, false)            \
+  ERROR(UnsupportedEndpointType, 115, false)
 
 #define VRLOG_DECLARE_ERROR(name, code, is_retriable) inline constexpr KafkaError k##name{code};
 VRLOG_KAFKA_ERRORS(VRLOG_DECLARE_ERROR)

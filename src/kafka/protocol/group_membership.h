@@ -4,6 +4,11 @@
 
 namespace vrlog::kafka::protocol {
 
+// For a field that only a client and its node exchange. It is empty between nodes.
+constexpr FieldVersions client_only_since(ApiVersion min) {
+  return {.min = min, .format_versions = {.min = FormatVersion{4}}};
+}
+
 struct GroupProtocol {
   std::string name;
   Buffer metadata;
@@ -35,6 +40,7 @@ struct JoinGroupResponse {
   std::string leader_id;
   std::string member_id;
   std::vector<JoinedMember> members;
+  bool skips_assignment = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("throttle_time_ms", self.throttle_time_ms, since(2));
@@ -43,6 +49,7 @@ struct JoinGroupResponse {
     field("protocol_type", self.protocol_type, since(7));
     field("protocol_name", self.protocol_name);
     field("leader_id", self.leader_id);
+    field("skips_assignment", self.skips_assignment, client_only_since(9));
     field("member_id", self.member_id);
     field("members", self.members);
   }
@@ -52,7 +59,7 @@ struct JoinGroupRequest {
   static constexpr Api kApi{.name = "JoinGroup",
                             .key = 11,
                             .min_version = 0,
-                            .max_version = 7,
+                            .max_version = 9,
                             .first_flexible_version = 6};
   using Response = JoinGroupResponse;
 
@@ -63,6 +70,7 @@ struct JoinGroupRequest {
   std::optional<std::string> instance_id;
   std::string protocol_type;
   std::vector<GroupProtocol> protocols;
+  std::optional<std::string> reason;
 
   static void visit_fields(auto& self, auto& field) {
     field("group_id", self.group_id);
@@ -72,6 +80,7 @@ struct JoinGroupRequest {
     field("instance_id", self.instance_id, since(5));
     field("protocol_type", self.protocol_type);
     field("protocols", self.protocols);
+    field("reason", self.reason, client_only_since(8));
   }
 };
 

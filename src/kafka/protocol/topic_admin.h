@@ -85,9 +85,13 @@ struct CreatedTopic : TopicResult<1> {
   std::int32_t partition_count = -1;
   std::int16_t replica_count = -1;
   std::vector<CreatedTopicConfig> configs;
+  Uuid topic_id;
 
   static void visit_fields(auto& self, auto& field) {
-    TopicResult::visit_fields(self, field);
+    field("name", self.name);
+    field("topic_id", self.topic_id, since(7));
+    field("error", self.error);
+    field("error_message", self.error_message, since(1));
     field("partition_count", self.partition_count, since(5));
     field("replica_count", self.replica_count, since(5));
     field("configs", self.configs, since(5));
@@ -100,7 +104,7 @@ struct CreateTopicsRequest {
   static constexpr Api kApi{.name = "CreateTopics",
                             .key = 19,
                             .min_version = 0,
-                            .max_version = 5,
+                            .max_version = 7,
                             .first_flexible_version = 5};
   using Response = CreateTopicsResponse;
 

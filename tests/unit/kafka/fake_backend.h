@@ -18,6 +18,16 @@ class FakeBackend : public Backend {
   FormatVersion get_format_floor() const override { return format_floor; }
   std::uint64_t get_metadata_generation() const override { return generation; }
 
+  void sync_metadata(Function<void(bool)> on_done) override {
+    if (has_control_quorum) {
+      for (TopicInfo& topic : std::exchange(unsynced_topics, {})) {
+        topics.push_back(std::move(topic));
+        ++generation;
+      }
+    }
+    on_done(has_control_quorum);
+  }
+
   std::vector<BrokerInfo> list_brokers() const override {
     return {*find_broker(NodeId(1)), *find_broker(NodeId(2))};
   }
@@ -60,7 +70,7 @@ class FakeBackend : public Backend {
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override { on_done(42); }
 
   void change_topic(const TopicChange& change, Function<bool()> /*is_client_connected*/,
-                    Function<void(Result<>)> on_done) override {
+                    Function<void(Result<ChangedTopic>)> on_done) override {
     changes.push_back(change);
     on_done(change_result);
   }
@@ -76,7 +86,10 @@ class FakeBackend : public Backend {
   std::vector<TopicInfo> topics{{kFirstUserTopic, kTopic, kPartitionCount}};
   std::set<GroupId> redirected_groups;
   std::vector<TopicChange> changes;
-  Result<> change_result;
+  Result<ChangedTopic> change_result;
+  // Topics that another node has acknowledged, and that this one learns in sync_metadata.
+  std::vector<TopicInfo> unsynced_topics;
+  bool has_control_quorum = true;
   std::map<std::string, Account> accounts;
   std::string decoy_key = "secret";
   FormatVersion format_floor = format::kSupportedVersions.max;

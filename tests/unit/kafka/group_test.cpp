@@ -206,8 +206,103 @@ TEST_F(Group, NeverReportsMissingOffsetWhenItCannotKnow) {
   router.held_groups = {{kConsumerGroupTopic, 0}};
   world.schedule_event(1s, [this] { router.fail_requests(vsr::Outcome::kNotExecuted); });
   EXPECT_EQ(outsider.fetch_offset().error, kNotCoordinator);
+  backend.unsynced_topics = std::exchange(backend.topics, {});
+  backend.has_control_quorum = false;
+  EXPECT_EQ(outsider.fetch_offset().error, kCoordinatorLoadInProgress);
+  backend.has_control_quorum = true;
+  EXPECT_EQ(outsider.fetch_offset().offset, 7);
+}
+
+TEST_F(Group, ReportsNoOffsetForDeletedTopic) {
+  outsider.commit_offset(7);
   backend.topics.clear();
-  EXPECT_EQ(outsider.fetch_offset().error, kUnknownTopicOrPartition);
+  EXPECT_EQ(outsider.fetch_offset().error, kNoError);
+  EXPECT_EQ(outsider.fetch_offset().offset, -1);
+}
+
+TEST_F(Group, TellsRestartedStaticLeaderToSkipAssignmentFromVersion9) {
+  first.request.instance_id = second.request.instance_id = outsider.request.instance_id = "static";
+  first.join_group();
+  EXPECT_FALSE(first.joined.skips_assignment);
+  second.join_group();
+  EXPECT_TRUE(second.joined.skips_assignment);
+  EXPECT_EQ(second.joined.leader_id, second.joined.member_id);
+  EXPECT_EQ(second.joined.members.at(0).member_id, second.joined.member_id);
+  const JoinGroupResponse response = outsider.call_broker(outsider.request, 8);
+  EXPECT_EQ(response.leader_id, second.joined.member_id);
+  EXPECT_TRUE(response.members.empty());
+}
+
+TEST_F(Group, RebalancesWhenRestartedStaticMemberPrefersAnotherProtocol) {
+  first.request.instance_id = second.request.instance_id = "static";
+  second.request.protocols = {{"sticky"}, {"range"}};
+  first.join_group();
+  second.join_group();
+  EXPECT_EQ(second.joined.generation, 2);
+  EXPECT_EQ(second.joined.protocol_name, "sticky");
+}
+
+TEST_F(Group, KeepsAbsentStaticMemberUntilItsSessionTimeout) {
+  first.request.instance_id = "static";
+  first.request.session_timeout_ms = 100'000;
+  second.request.session_timeout_ms = 200'000;
+  start_second_join();
+  second.finish_join();
+  EXPECT_EQ(second.joined.leader_id, second.joined.member_id);
+  EXPECT_EQ(second.joined.members.size(), 2);
+  world.run_for(65s);
+  EXPECT_EQ(describe_group().members.size(), 2);
+  world.run_for(10s);
+  EXPECT_EQ(describe_group().members.size(), 1);
+}
+
+TEST_F(Group, GivesReturningStaticMemberItsAssignmentWithoutRebalance) {
+  first.request.instance_id = "static";
+  first.request.session_timeout_ms = 100'000;
+  start_second_join();
+  second.finish_join();
+  const std::string assignment = first.join_group();
+  EXPECT_EQ(assignment, first.request.member_id);
+  EXPECT_EQ(second.send_heartbeat(), kNoError);
+}
+
+TEST_F(Group, WaitsWhileOnlyAbsentStaticMembersRemain) {
+  first.request.instance_id = "static";
+  first.request.session_timeout_ms = 100'000;
+  start_second_join();
+  finish_second_join();
+  world.run_for(95s);
+  EXPECT_EQ(describe_group().state, "PreparingRebalance");
+  EXPECT_EQ(describe_group().members.size(), 1);
+  world.run_for(10s);
+  EXPECT_EQ(describe_group().state, "Empty");
+}
+
+TEST_F(Group, ReturnsOnlyValidUtf8ToOtherClients) {
+  first.request.protocol_type = "a\xff";
+  first.request.instance_id = std::string(INT16_MAX, '\xff');
+  first.join_group();
+  OffsetCommitRequest commit = first.make_commit(1);
+  commit.topics[0].partitions[0].metadata = "\u00e9\xff";
+  first.call_broker(commit);
+  EXPECT_EQ(outsider.call_broker(ListGroupsRequest{}).groups.at(0).protocol_type, "a\ufffd");
+  EXPECT_TRUE(describe_group().members.at(0).instance_id.value().ends_with("\ufffd"));
+  EXPECT_EQ(outsider.fetch_offset().metadata, "\u00e9\ufffd");
+}
+
+TEST_F(Group, ListsStatesInAnyLetterCase) {
+  first.join_group();
+  EXPECT_EQ(outsider.call_broker(ListGroupsRequest{{"STABLE"}}).groups.size(), 1);
+  EXPECT_EQ(outsider.call_broker(ListGroupsRequest{{"empty"}}).groups.size(), 0);
+}
+
+TEST_F(Group, RefusesMemberRequestsForEmptyOrUnknownGroupId) {
+  EXPECT_EQ(first.call_broker(JoinGroupRequest{}).error, kInvalidGroupId);
+  EXPECT_EQ(first.call_broker(SyncGroupRequest{}).error, kInvalidGroupId);
+  EXPECT_EQ(first.call_broker(HeartbeatRequest{}).error, kInvalidGroupId);
+  EXPECT_EQ(first.call_broker(LeaveGroupRequest{}).error, kInvalidGroupId);
+  first.joined.generation = 1;
+  EXPECT_EQ(first.commit_offset(5), kIllegalGeneration);
 }
 
 TEST_F(Group, HoldsFindCoordinatorUntilPartitionsExist) {

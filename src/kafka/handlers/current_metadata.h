@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/topic_name.h"
+#include "kafka/connection/call.h"
+
+// A topic change is acknowledged before every node has it. A request whose answer would deny such
+// a change first waits until its node has caught up (journal/kafka-metadata-barrier.md).
+namespace vrlog::kafka {
+
+inline constexpr Duration kMetadataSyncTimeout = 1s;
+
+// Runs on_done, unless call becomes inactive, once the node has every change that was acknowledged
+// before this call. Sets call->has_stale_metadata if that cannot be confirmed within timeout.
+void wait_for_current_metadata(const CallPointer& call, Duration timeout, Task on_done);
+
+// Returns whether a later version of the metadata could add the topic.
+inline bool is_missing_topic(const Backend& backend, std::string_view name) {
+  return backend.find_topic(name) == nullptr && is_valid_topic_name(name);
+}
+
+template <typename Partition>
+bool names_missing_partition(const Backend& backend, const protocol::TopicList<Partition>& topics) {
+  return std::ranges::any_of(topics, [&](const auto& query) {
+    const TopicInfo* topic = backend.find_topic(query.name);
+    if (topic == nullptr) return is_valid_topic_name(query.name);
+    return std::ranges::any_of(query.partitions, [&](const Partition& partition) {
+      return std::cmp_greater_equal(partition.index, topic->partition_count);
+    });
+  });
+}
+
+}  // namespace vrlog::kafka

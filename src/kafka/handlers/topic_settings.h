@@ -1,0 +1,27 @@
+#pragma once
+
+#include "kafka/backend.h"
+#include "kafka/protocol/configs.h"
+
+// What the requests that describe and change topics share.
+namespace vrlog::kafka {
+
+// The only supported setting that has Kafka's type LIST, and the only element that it can have.
+inline constexpr std::string_view kListSettingName = "cleanup.policy";
+inline constexpr std::string_view kListSettingElement = "delete";
+
+inline std::int8_t get_config_source(const TopicSetting& setting) {
+  return setting.is_default ? protocol::kDefaultConfigSource : protocol::kTopicConfigSource;
+}
+
+// error is that of a TopicAccess or of its check_name.
+inline std::string describe_access_error(protocol::KafkaError error, const std::string& name) {
+  if (error == protocol::kInvalidTopic) {
+    return "a topic name has 1 to 249 characters of [a-zA-Z0-9._-]";
+  }
+  return error == protocol::kTopicAuthorizationFailed
+             ? fmt::format("the user lacks a right on topic={:?}", name)
+             : fmt::format("topic={:?} does not exist", name);
+}
+
+}  // namespace vrlog::kafka
