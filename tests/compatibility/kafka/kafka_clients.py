@@ -25,9 +25,9 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import IO, Any, cast
 
-from current_librdkafka import LIBRDKAFKA_VERSION, build_current_librdkafka
 from harness.cluster import Cluster
 from harness.commands import run_command, wait_until
+from harness.current_librdkafka import LIBRDKAFKA_VERSION, build_current_librdkafka
 
 DRIVER_DIRECTORY = Path(__file__).parent / "drivers"
 # An interpreter with other releases of confluent-kafka and kafka-python may be named here.
