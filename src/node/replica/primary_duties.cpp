@@ -62,6 +62,7 @@ void PrimaryDuties::reconcile_group(const control::ClusterMetadata& metadata, Mo
   if (assignment->membership.epoch == replica_.get_protocol().get_membership().epoch) {
     reconcile_members(*assignment, progress);
   }
+  rewrite_sole_state();
   reconcile_format(metadata.find_topic(group.topic)->format_version);
   // Every node registers again after a change of the control primary.
   const Duration extra_delay = group == kControlGroup ? 20ms * std::ssize(metadata.nodes) : 0ms;
@@ -72,6 +73,7 @@ void PrimaryDuties::reconcile_group(const control::ClusterMetadata& metadata, Mo
 void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
                                       const Progress& progress) {
   const format::Membership& membership = replica_.get_protocol().get_membership();
+  if (!assignment.is_moving()) removal_check_.reset();
   const bool has_learner = progress.size() > membership.members.size();
   // A new epoch with the same member proves to the control group that the move did not commit.
   const bool needs_new_epoch = assignment.has_abandoned_move && !assignment.is_moving();
@@ -79,7 +81,7 @@ void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
     return;
   std::vector<format::Member> members =
       choose_members(assignment.target_nodes, membership, progress);
-  if (members.empty()) {
+  if (members.empty() || !may_adopt_members(members, progress)) {
     members = choose_members(assignment.list_member_nodes(), membership, progress);
   }
   if (members.empty() ||
@@ -89,6 +91,28 @@ void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
     // It fails while too few of members are caught up, and the next call tries again.
     (void)protocol.propose_reconfiguration(members, now);
   });
+}
+
+bool PrimaryDuties::may_adopt_members(const std::vector<format::Member>& members,
+                                      const Progress& progress) {
+  const auto keeps_node = [&](const format::Member& member) {
+    return std::ranges::count(members, member.node, &format::Member::node) > 0;
+  };
+  if (std::ranges::all_of(replica_.get_protocol().get_membership().members, keeps_node))
+    return true;
+  if (!removal_check_) removal_check_.emplace(context_, replica_);
+  return removal_check_->verify_members(members, progress);
+}
+
+// A new sole member replaces its checkpoint and durable record, which may have latent damage,
+// while the former members still keep their copies.
+void PrimaryDuties::rewrite_sole_state() {
+  const vsr::Replica& protocol = replica_.get_protocol();
+  const std::optional<format::EpochView> view = protocol.get_leading_view();
+  if (protocol.get_membership().members.size() == 1 && view && view->epoch > MembershipEpoch{} &&
+      view->view == View{} && !std::exchange(has_rewritten_state_, true)) {
+    replica_.get_checkpointer().request_checkpoint();
+  }
 }
 
 void PrimaryDuties::reconcile_format(FormatVersion version) {
@@ -162,7 +186,7 @@ void PrimaryDuties::reconcile_primary(const control::NodeInfo* preferred, const 
                (peer.is_willing_to_lead || !peer.is_voting);
       })) {
     prepared_node_ = preferred->id;
-    owner_.prepare_handover(prepared_node_);
+    context_.owner.prepare_handover(prepared_node_);
   }
   const bool is_ready = preferred != nullptr && preferred->id != options_.node_id &&
                         preferred->can_lead() &&

@@ -3,6 +3,7 @@
 #include "control/metadata.h"
 #include "control/reports.h"
 #include "node/replica/hosted_replica.h"
+#include "node/replica/removal_check.h"
 
 namespace vrlog::node {
 
@@ -10,15 +11,17 @@ namespace vrlog::node {
 // and preferred primary. It exists while the replica is the primary of one view.
 class PrimaryDuties {
  public:
-  PrimaryDuties(const NodeOptions& options, ReplicaOwner& owner, HostedReplica& replica)
-      : options_(options), owner_(owner), replica_(replica) {}
+  PrimaryDuties(const ReplicaContext& context, HostedReplica& replica)
+      : context_(context), replica_(replica) {}
 
   void reconcile_group(const control::ClusterMetadata& metadata, MonotonicTime now);
 
   // Returns the report for the control group, unless it equals the last one.
   std::optional<control::GroupReport> take_report(MonotonicTime now);
   // Whether reconcile_group waits for a short time to pass.
-  bool has_running_timer() const { return preferred_ready_since_ || isolated_since_; }
+  bool has_running_timer() const {
+    return preferred_ready_since_ || isolated_since_ || removal_check_;
+  }
   // The control group has forgotten the last report.
   void reset_report() { report_ = {}; }
 
@@ -26,14 +29,16 @@ class PrimaryDuties {
   using Progress = std::vector<vsr::ReplicaProgress>;
 
   void reconcile_members(const control::Assignment& assignment, const Progress& progress);
+  bool may_adopt_members(const std::vector<format::Member>& members, const Progress& progress);
+  void rewrite_sole_state();
   void reconcile_format(FormatVersion version);
   void reconcile_digests(const control::ClusterMetadata& metadata, const Progress& progress,
                          MonotonicTime now);
   void reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
                          Duration delay, MonotonicTime now);
 
-  const NodeOptions& options_;
-  ReplicaOwner& owner_;
+  const ReplicaContext& context_;
+  const NodeOptions& options_ = context_.options;
   HostedReplica& replica_;
   control::GroupReport report_;
   MonotonicTime next_size_report_time_ = MonotonicTime::min();
@@ -41,6 +46,9 @@ class PrimaryDuties {
   std::optional<MonotonicTime> preferred_ready_since_;
   // The last node that was passed to prepare_handover.
   NodeId prepared_node_;
+  // Present from when a move could first drop a node's copy until the move ends.
+  std::optional<RemovalCheck> removal_check_;
+  bool has_rewritten_state_ = false;
 
   control::MetadataVersion builds_version_;
   Checksum member_builds_;

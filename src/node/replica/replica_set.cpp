@@ -225,7 +225,7 @@ void ReplicaSet::update_duties(Slot& slot) const {
   const std::optional<format::EpochView> view = slot.replica->get_protocol().get_leading_view();
   if (std::exchange(slot.duties_view, view) == view) return;
   slot.duties.reset();
-  if (view) slot.duties.emplace(context_.options, context_.owner, *slot.replica);
+  if (view) slot.duties.emplace(context_, *slot.replica);
 }
 
 void ReplicaSet::report_group(Slot& slot) {

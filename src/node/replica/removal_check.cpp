@@ -1,0 +1,77 @@
+#include "node/replica/removal_check.h"
+
+#include "base/log.h"
+#include "partition/partition.h"
+
+namespace vrlog::node {
+namespace {
+
+// With one call in each reconciliation, a member reads at most 160 MiB/s for a group.
+constexpr std::uint64_t kMaxBytesPerCall = 16 << 20;
+
+}  // namespace
+
+RemovalCheck::RemovalCheck(const ReplicaContext& context, const HostedReplica& replica)
+    : context_(context),
+      replica_(replica),
+      end_offset_(replica.get_protocol().get_applied_end_offset()) {}
+
+bool RemovalCheck::verify_members(const std::vector<format::Member>& new_members,
+                                  const std::vector<vsr::ReplicaProgress>& progress) {
+  std::size_t caught_up_count = 0;
+  std::size_t verified_count = 0;
+  for (const vsr::ReplicaProgress& peer : progress) {
+    if (!peer.is_caught_up || std::ranges::count(new_members, peer.identity) == 0) continue;
+    ++caught_up_count;
+    if (verify_records(peer.identity)) ++verified_count;
+  }
+  return verified_count == caught_up_count && 2 * verified_count > new_members.size() &&
+         have_agreed_state(new_members);
+}
+
+// While state digests differ, only the copies of a minority may be dropped.
+bool RemovalCheck::have_agreed_state(const std::vector<format::Member>& new_members) const {
+  const vsr::Replica& protocol = replica_.get_protocol();
+  const std::optional<vsr::DigestComparison> digests = protocol.compare_digests();
+  if (!digests || digests->mismatching_nodes.empty()) return true;
+  return 1 + digests->matching_nodes.size() >= protocol.get_membership().get_majority_size() &&
+         std::ranges::none_of(new_members, [&](const format::Member& member) {
+           return std::ranges::count(digests->mismatching_nodes, member.node) > 0;
+         });
+}
+
+bool RemovalCheck::verify_records(const format::Member& member) {
+  const auto* partition = dynamic_cast<const partition::Partition*>(&replica_.get_machine());
+  if (partition == nullptr) return true;
+  MemberState& state = members_[{member.node, member.incarnation}];
+  state.verified_offset = std::max(state.verified_offset, partition->get_offset_range().start);
+  if (state.verified_offset >= end_offset_) return true;
+  if (!std::exchange(state.is_reading, true)) {
+    context_.limiter.acquire_permit(
+        lifetime_.guard_callback([this, member](TransferLimiter::Permit permit) {
+          read_records(member, std::move(permit));
+        }));
+  }
+  return false;
+}
+
+void RemovalCheck::read_records(const format::Member& member, TransferLimiter::Permit permit) {
+  MemberState& state = members_.at({member.node, member.incarnation});
+  auto on_reply = [this, &state, node = member.node,
+                   permit = std::move(permit)](const Result<ChecksumRecords::Reply>& reply) {
+    state.is_reading = false;
+    if (reply) {
+      state.verified_offset = std::max(state.verified_offset, reply->end);
+    } else if (!state.has_failed) {
+      log_warning("event=replica_removal_waiting group={} node={} reason={:?}",
+                  replica_.get_group(), node, reply.error().message);
+    }
+    state.has_failed = !reply;
+  };
+  context_.caller.call_replica(
+      member.node, replica_.get_group(),
+      ChecksumRecords{.range = {state.verified_offset, end_offset_}, .max_size = kMaxBytesPerCall},
+      lifetime_.guard_callback(std::move(on_reply)));
+}
+
+}  // namespace vrlog::node
