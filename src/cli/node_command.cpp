@@ -106,6 +106,34 @@ void print_node_status(Json status) {
                       replicas.size());
 }
 
+void print_attestation(const Json& result) {
+  if (!result.at("attested_nodes").empty())
+    fmt::print("Attested the disks of nodes {}.\n", format_ranges(result.at("attested_nodes")));
+  print_first_objects(result.at("failures"), {"node_id", "reason"}, result.at("failures").size());
+}
+
+Result<> check_attestation(const Json& result) {
+  const Json& failures = result.at("failures");
+  if (failures.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} of the nodes were not attested; node {}: {}", failures.size(),
+                    format_value(failures[0].at("node_id")),
+                    format_value(failures[0].at("reason")));
+}
+
+AdminCommand make_attest_command() {
+  Option node_ids = make_positional("ID", "The nodes.", ValueType::kPositive);
+  node_ids.is_list = true;
+  return {.operation = "node.attest_disk",
+          .description =
+              "State that the disks of running nodes were not restored or rolled back, so "
+              "that their groups serve without an absent member. If one was, acknowledged "
+              "records can be lost.",
+          .parameters = {{"node_ids", node_ids}},
+          .print_text = print_attestation,
+          .check_response = check_attestation};
+}
+
 }  // namespace
 
 Command make_node_command() {
@@ -128,6 +156,7 @@ Command make_node_command() {
         "has grown or moved since the copy was made.",
         {},
         make_line_printer("Confirmed {replica_count} waiting replicas.")},
+       make_attest_command(),
        {"node.decommission",
         "Move all replicas off a node, alive or not, and remove it.",
         {id, make_rack_force_parameter()},

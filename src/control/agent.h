@@ -46,6 +46,8 @@ class AgentHost {
   // The control group has heard a WAL position above boot_wal_positions from this DiskId. The node
   // must mark its directory as restored and boot again. The Agent does nothing more.
   virtual void handle_disk_rollback(const std::string& reason) = 0;
+  // An operator states that this node's disk was not rolled back.
+  virtual void attest_disk(Function<void(Result<>)> on_done) = 0;
 };
 
 struct AgentOptions {
@@ -130,6 +132,8 @@ class Agent {
   // attempt.
   virtual void call_admin_at_version(const std::string& operation, const nlohmann::json& arguments,
                                      MetadataVersion base_version, AdminCallback on_done) = 0;
+  // Calls AgentHost::attest_disk on node, which may be this one. It needs no control quorum.
+  virtual void request_attestation(NodeId node, Function<void(Result<>)> on_done) = 0;
 
   // The node leaves its data directory to a successor process. The Agent writes no more files and
   // sends no more heartbeats or reports. call_admin keeps working.

@@ -8,6 +8,7 @@
 #include "node/condition_waiter.h"
 #include "node/directory_check.h"
 #include "node/format_levels.h"
+#include "node/freshness/attestation.h"
 #include "node/load_meter.h"
 #include "node/node_status.h"
 #include "node/preflight_peers.h"
@@ -121,6 +122,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       collect_node_status(shards_, options_, *agent_, std::move(on_done));
     } else if (operation == "node.confirm_restore") {
       confirm_restore(shards_, *agent_, std::move(on_done));
+    } else if (operation == "node.attest_disk") {
+      attest_disks(*agent_, arguments, std::move(on_done));
     } else if (operation == "partition.seal") {
       seal_partition(get_shard(0).get_caller(), *agent_, arguments, std::move(on_done));
     } else if (operation == "partition.seal_replicas") {
@@ -348,6 +351,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       if (!erased) log_warning("event=directory_not_erased reason={:?}", erased.error().message);
     }
     stop_node(error);
+  }
+
+  void attest_disk(Function<void(Result<>)> on_done) override {
+    attest_local_disk(shards_, std::move(on_done));
   }
 
   void handle_disk_rollback(const std::string& reason) override {

@@ -75,6 +75,7 @@ void Shard::handle_tick() {
   storage_->tick_timer->start_timer(options_.tick_interval);
   ReplicaSet::HeartbeatsByNode heartbeats = storage_->replicas.handle_tick(now);
   storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
+  storage_->wait_logger.handle_tick(options_.node_id, storage_->replicas, now);
   if (storage_->replicas.is_isolated()) {
     post_to_all_loops([](Shard& shard) { shard.router_.record_isolation(); });
   }

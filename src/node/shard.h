@@ -2,6 +2,7 @@
 
 #include "kafka/server.h"
 #include "node/cluster_view.h"
+#include "node/freshness/wait_logger.h"
 #include "node/kafka_backend.h"
 #include "node/replica/heartbeat_exchange.h"
 #include "node/replica/replica_set.h"
@@ -57,6 +58,7 @@ class Shard final : net::PeerHost, RequestHandler {
     ReplicaSet replicas;
     HeartbeatExchange heartbeats;
     Scrubber scrubber;
+    FreshnessWaitLogger wait_logger;
     std::unique_ptr<io::Timer> tick_timer;
   };
 

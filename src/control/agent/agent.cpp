@@ -14,6 +14,9 @@
 namespace vrlog::control {
 namespace {
 
+// The only operation of an AdminRequest that any node executes, and not just the control primary.
+constexpr std::string_view kAttestationOperation = "node.attest_local_disk";
+
 // Connects the parts of an Agent, and passes each message to the part that handles it.
 class NodeAgent final : public Agent, private ControlStateMachine::Listener {
  public:
@@ -122,6 +125,15 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
                              MetadataVersion base_version, AdminCallback on_done) override {
     admin_.call_operation(operation, arguments, base_version,
                           make_posting_callback(std::move(on_done)));
+  }
+
+  void request_attestation(NodeId node, Function<void(Result<>)> on_done) override {
+    transport_.call_node<Acknowledgement>(
+        node, AdminRequest{.operation = std::string(kAttestationOperation)},
+        context_.options.control.admin_timeout,
+        [on_done = std::move(on_done)](const Result<Acknowledgement>& reply) mutable {
+          on_done(reply ? Result<>() : tl::make_unexpected(reply.error()));
+        });
   }
 
   void stop_reporting() override {
@@ -264,7 +276,11 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   }
 
   void handle_call(NodeId /*caller*/, const AdminRequest& request, ReplyCallback on_reply) {
-    if (is_primary()) {
+    if (request.operation == kAttestationOperation) {
+      context_.host.attest_disk([on_reply = std::move(on_reply)](const Result<>& result) mutable {
+        on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
+      });
+    } else if (is_primary()) {
       primary_->handle_admin(request, std::move(on_reply));
     } else {
       on_reply(Failure{FailureCode::kUnavailable, "the node is not the control primary"});

@@ -53,6 +53,11 @@ void add_replica_metrics(MetricSet& set, const ReplicaTotals& replicas,
                   replicas.counts_by_role.contains(role) ? replicas.counts_by_role.at(role) : 0,
                   fmt::format("role={:?}", get_role_name(role)));
   }
+  for (const auto& [node, count] : replicas.unproven_counts_by_awaited_node) {
+    set.add_gauge("unproven_replicas",
+                  "Replicas that wait for a member to prove their disk current.", count,
+                  fmt::format("awaited_node=\"{}\"", node));
+  }
   const vsr::ReplicaStatistics& counters = replicas.counters;
   set.add_gauge("stored_bytes", "Retained record bytes.", replicas.stored_bytes);
   set.add_gauge("lag_entries", "Log entries that are known and not applied yet.",

@@ -17,7 +17,8 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
     }
     TRY(open_replica({.durable = *replica.state,
                       .entries = std::move(replica.entries),
-                      .is_fresh = replica.is_fresh},
+                      .is_fresh = replica.is_fresh,
+                      .known_commit = replica.known_commit},
                      replica.checkpoint));
   }
   return {};

@@ -35,6 +35,7 @@ class FakeHost final : public AgentHost, public net::PeerHost {
   void publish_leaders(std::vector<LeaderInfo> /*changes*/) override {}
   void publish_down_nodes(std::set<NodeId> /*down_nodes*/) override {}
   void handle_join_refusal(const Error& error) override { FAIL() << error.message; }
+  void attest_disk(Function<void(Result<>)> on_done) override { on_done({}); }
   void handle_disk_rollback(const std::string& reason) override { FAIL() << reason; }
 
   std::optional<io::Address> find_peer_address(NodeId /*node*/) override { return std::nullopt; }

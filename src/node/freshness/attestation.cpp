@@ -1,0 +1,76 @@
+#include "node/freshness/attestation.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "control/admin/arguments.h"
+
+namespace vrlog::node {
+namespace {
+
+Result<std::vector<NodeId>> parse_node_ids(const nlohmann::json& json) {
+  const auto arguments = TRY(control::Arguments::parse_object(json, "node_ids"));
+  return arguments.get_value<std::vector<NodeId>>("node_ids");
+}
+
+Result<> check_attestable(Shard& shard) {
+  if (shard.get_replicas() == nullptr)
+    return make_error(ErrorCode::kUnavailable, "the process has released its data directory");
+  bool is_restored = false;
+  shard.get_replicas()->for_each_replica(
+      [&](const HostedReplica& replica) { is_restored |= replica.get_protocol().is_restored(); });
+  if (!is_restored) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "its disk was restored from an older state; start the other members of its "
+                    "groups, from which it recovers");
+}
+
+void attest_shard(Shard& shard, Task on_done) {
+  if (ReplicaSet* replicas = shard.get_replicas()) {
+    replicas->get_founding_proof().establish_proof(shard.get_view().metadata->version);
+    replicas->broadcast_event(std::mem_fn(&vsr::Replica::confirm_freshness));
+  }
+  on_done();
+}
+
+}  // namespace
+
+void attest_disks(control::Agent& agent, const nlohmann::json& arguments,
+                  control::Agent::AdminCallback on_done) {
+  const Result<std::vector<NodeId>> nodes = parse_node_ids(arguments);
+  if (!nodes) return on_done(tl::make_unexpected(nodes.error()));
+  auto results = std::make_shared<std::map<NodeId, Result<>>>();
+  const Completion completion([results, on_done = std::move(on_done)]() mutable {
+    auto attested_nodes = nlohmann::json::array();
+    auto failures = nlohmann::json::array();
+    for (const auto& [node, result] : *results) {
+      if (result) {
+        attested_nodes.push_back(node.value);
+      } else {
+        failures.push_back({{"node_id", node.value}, {"reason", result.error().message}});
+      }
+    }
+    on_done(nlohmann::json{{"attested_nodes", attested_nodes}, {"failures", failures}});
+  });
+  for (const NodeId node : *nodes) {
+    agent.request_attestation(
+        node, [results, node, on_part_done = completion.add_part()](Result<> result) mutable {
+          results->emplace(node, std::move(result));
+          on_part_done();
+        });
+  }
+  completion.seal_parts();
+}
+
+void attest_local_disk(const ShardSet& shards, Function<void(Result<>)> on_done) {
+  shards.query_all(&check_attestable, [&shards, on_done = std::move(on_done)](
+                                          const std::vector<Result<>>& results) mutable {
+    for (const Result<>& result : results) {
+      if (!result) return on_done(result);
+    }
+    log_warning("event=disk_attested");
+    shards.run_on_all(&attest_shard, [on_done = std::move(on_done)]() mutable { on_done({}); });
+  });
+}
+
+}  // namespace vrlog::node
