@@ -188,7 +188,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     hit_probe<"partition.records_expired">();
     segments_.advance_start(log_.start_offset);
     // On a full disk the checkpoint may need the space that the deletion frees.
-    if (context_.is_disk_full()) segments_.delete_segments_below(log_.start_offset);
+    if (context_.is_disk_full()) segments_.delete_expired_segments();
     context_.host.request_checkpoint();
     return {};
   }

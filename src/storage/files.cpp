@@ -3,21 +3,9 @@
 #include <absl/strings/numbers.h>
 
 #include "base/probe.h"
+#include "storage/aligned_buffer.h"
 
 namespace vrlog::storage {
-namespace {
-
-Result<Buffer> read_file(io::Disk& disk, const std::string& path) {
-  const std::unique_ptr<io::File> file = TRY(disk.open_file(path, {}));
-  const std::uint64_t size = TRY(file->get_size());
-  if (size > UINT32_MAX) return make_error(ErrorCode::kCorruption, "size={} exceeds 4 GiB", size);
-  BufferBuilder content(size);
-  content.extend(size);
-  content.truncate(TRY(file->read_at(0, content)));
-  return content.finish();
-}
-
-}  // namespace
 
 std::string get_shard_path(const std::string& data_path, std::uint32_t shard_index) {
   return fmt::format("{}/shard-{}", data_path, shard_index);
@@ -63,6 +51,35 @@ void read_blocks(io::File* file, std::uint64_t position, MutableBytes output) {
     return;
   }
   std::ranges::fill(output.subspan(size.value_or(0)), 0);
+}
+
+Result<Buffer> read_file(io::Disk& disk, const std::string& path) {
+  const std::unique_ptr<io::File> file = TRY(disk.open_file(path, {}));
+  const std::uint64_t size = TRY(file->get_size());
+  if (size > UINT32_MAX) return make_error(ErrorCode::kCorruption, "size={} exceeds 4 GiB", size);
+  BufferBuilder content(size);
+  content.extend(size);
+  content.truncate(TRY(file->read_at(0, content)));
+  return content.finish();
+}
+
+Result<Buffer> read_file_from_device(io::Disk& disk, const std::string& path) {
+  // A WAL write waits in the device for the reads before it.
+  constexpr std::size_t kStepSize = 128 << 10;
+  const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, path));
+  const std::size_t size = file ? std::min<std::uint64_t>(TRY(file->get_size()), UINT32_MAX) : 0;
+  const AlignedBuffer content((size + io::kBlockSize - 1) / io::kBlockSize * io::kBlockSize);
+  for (std::size_t position = 0; position < size; position += kStepSize) {
+    const MutableBytes rest = content.get_bytes().subspan(position);
+    read_blocks(file.get(), position, rest.first(std::min(rest.size(), kStepSize)));
+  }
+  return content.share_prefix(size);
+}
+
+Result<std::vector<std::string>> list_names(io::Disk& disk, const std::string& directory) {
+  Result<std::vector<std::string>> names = disk.list_directory(directory);
+  if (!names && names.error().code == ErrorCode::kNotFound) return {};
+  return names;
 }
 
 Result<format::Frame> read_frame_file(io::Disk& disk, const std::string& path,

@@ -34,7 +34,12 @@ inline bool is_damage(const Error& error) {
          error.code == ErrorCode::kIo;
 }
 
-// Reads a file that holds exactly one frame. The error names path.
+Result<Buffer> read_file(io::Disk& disk, const std::string& path);
+// Bypasses the page cache. A missing file is empty, and an unreadable block is all zeros.
+Result<Buffer> read_file_from_device(io::Disk& disk, const std::string& path);
+// A missing directory is empty.
+Result<std::vector<std::string>> list_names(io::Disk& disk, const std::string& directory);
+// Reads the first frame of a file. The error names path.
 Result<format::Frame> read_frame_file(io::Disk& disk, const std::string& path,
                                       format::VersionRange readable_versions);
 // After a crash, the file has either its previous content or all of bytes.

@@ -1,8 +1,18 @@
 #include "storage/node_store.h"
 
+#include "base/log.h"
 #include "storage/space_reserve.h"
 
 namespace vrlog::storage {
+namespace {
+
+// Returns the file's name and content.
+std::pair<std::string, Buffer> encode_node_file(const std::string& name, VersionedContent content) {
+  return {name + std::string(kNodeFileSuffix),
+          format::encode_frame(NodeFile{name, std::move(content.content)}, content.version)};
+}
+
+}  // namespace
 
 DiskId generate_disk_id(io::EventLoop& loop) { return DiskId{loop.generate_random() | 1U}; }
 
@@ -21,7 +31,10 @@ NodeStore::NodeStore(io::EventLoop& loop, const DataDirectory& directory,
       on_fatal_error_(std::move(on_fatal_error)),
       records_(loop, directory.node_table, statistics_,
                [this](const Error& error) { handle_error(error); }),
-      files_(loop, [this](const Error& error) { handle_error(error); }) {}
+      files_(loop, [this](const Error& error) { handle_error(error); }) {
+  for (const auto& [name, content] : directory.files)
+    frames_.insert(encode_node_file(name, content));
+}
 
 void NodeStore::set_cluster_id(ClusterId cluster_id, Task on_durable) {
   record_.cluster_id = cluster_id;
@@ -45,11 +58,36 @@ void NodeStore::mark_restored(Task on_durable) {
 }
 
 void NodeStore::write_file(const std::string& name, VersionedContent content, Task on_durable) {
+  const auto file = encode_node_file(name, std::move(content));
+  frames_[file.first] = file.second;
   files_.submit_work(
-      [path = options_.path, file_name = name + std::string(kNodeFileSuffix),
-       frame = format::encode_frame(NodeFile{name, content.content}, content.version)](
-          io::Disk& disk) { return replace_node_file(disk, path, file_name, frame); },
+      [path = options_.path, file](io::Disk& disk) {
+        return replace_node_file(disk, path, file.first, file.second);
+      },
       std::move(on_durable));
+}
+
+void NodeStore::start_scrubbing(Duration interval) {
+  scrub_timer_ = loop_.create_timer([this, interval] {
+    scrub_timer_->start_timer(interval);
+    records_.scrub_slots(1);
+    if (on_fatal_error_) scrub_files();
+  });
+  scrub_timer_->start_timer(interval);
+}
+
+void NodeStore::scrub_files() {
+  files_.submit_work(
+      [directory = options_.path, frames = frames_](io::Disk& disk) -> Result<> {
+        for (const auto& [name, frame] : frames) {
+          const std::string path = fmt::format("{}/{}", directory, name);
+          if (read_file_from_device(disk, path).value_or(frame) == frame) continue;
+          log_warning("event=file_damaged path={:?}", path);
+          TRY(replace_node_file(disk, directory, name, frame));
+        }
+        return {};
+      },
+      nullptr);
 }
 
 void NodeStore::write_record(Task on_durable) {

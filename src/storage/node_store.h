@@ -35,7 +35,11 @@ class NodeStore {
   // disk has no space the write waits.
   void write_file(const std::string& name, VersionedContent content, Task on_durable);
 
+  // Verifies the node record and the files once in each interval, and rewrites what is damaged.
+  void start_scrubbing(Duration interval);
+
  private:
+  void scrub_files();
   void write_record(Task on_durable);
   void handle_error(const Error& error);
 
@@ -48,6 +52,9 @@ class NodeStore {
   StorageStatistics statistics_;
   RecordWriter records_;
   FileQueue files_;
+  // The content of each file as of the last write that was submitted, by file name.
+  std::map<std::string, Buffer> frames_;
+  std::unique_ptr<io::Timer> scrub_timer_;
 };
 
 }  // namespace vrlog::storage

@@ -21,7 +21,35 @@ Result<Buffer> read_copy(io::Disk& disk, const std::string& path) {
   return content.share_prefix(size);
 }
 
+// Returns the content of the file at copy.path, which copy.file is afterwards.
+Result<Buffer> reopen_and_read_copy(io::Disk& disk, TableScrub::Copy& copy) {
+  const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, copy.path));
+  if (!file || TRY(file->get_identity()) != TRY(copy.file->get_identity())) {
+    copy.is_damaged = true;
+    copy.file = TRY(disk.open_file(copy.path, kDirectWriteOptions));
+    TRY(disk.sync_directory(copy.path.substr(0, copy.path.rfind('/'))));
+  }
+  return read_file_from_device(disk, copy.path);
+}
+
 }  // namespace
+
+Result<> TableScrub::scrub_copies(io::Disk& disk) {
+  for (Copy& copy : copies) {
+    const Result<Buffer> content = reopen_and_read_copy(disk, copy);
+    for (std::size_t position = 0; content && position < image.size(); position += io::kBlockSize) {
+      const Buffer block = image.slice(position, io::kBlockSize);
+      if (position + io::kBlockSize <= content->size() &&
+          content->slice(position, io::kBlockSize) == block) {
+        continue;
+      }
+      copy.is_damaged = true;
+      Result<> written = copy.file->write_at(position, block);
+      if (!written && written.error().code != ErrorCode::kNoSpace) return written;
+    }
+  }
+  return {};
+}
 
 struct RecordTable::SlotCopy {
   RecordSlot slot;
@@ -167,6 +195,20 @@ Result<> RecordTable::repair_copies(io::Disk& disk) {
     }
   }
   return {};
+}
+
+TableScrub RecordTable::start_scrub(std::uint32_t slot_count) const {
+  std::set<std::uint32_t> blocks;
+  for (std::uint32_t block = 0; block * kSlotsPerBlock < slot_count; ++block) blocks.insert(block);
+  TableScrub scrub{.image = copy_ranges(blocks).front().bytes};
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    scrub.copies.push_back({.path = get_copy_path(copy), .file = files_[copy]});
+  }
+  return scrub;
+}
+
+void RecordTable::finish_scrub(const TableScrub& scrub) {
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) files_[copy] = scrub.copies[copy].file;
 }
 
 void RecordTable::put_slot(std::uint32_t index, SlotContent content, FormatVersion version) {

@@ -30,6 +30,22 @@ struct RecordBatch {
   Result<ChangeTimes> read_change_times() const;
 };
 
+// Compares each copy of a table with its image, and rewrites the blocks that differ.
+struct TableScrub {
+  struct Copy {
+    std::string path;
+    // It is replaced if path no longer names it.
+    std::shared_ptr<io::File> file;
+    bool is_damaged = false;
+  };
+
+  std::vector<Copy> copies;
+  Buffer image;
+
+  // Blocks. It fails only if a write fails for another reason than lack of space.
+  Result<> scrub_copies(io::Disk& disk);
+};
+
 struct OpenedSlot {
   // The content with the highest sequence that two copies agree on.
   std::optional<SlotContent> content;
@@ -75,6 +91,10 @@ class RecordTable {
   const std::vector<SlotStamp>& get_stamps() const { return stamps_; }
   // Blocks. A missing copy has the time -1.
   Result<ChangeTimes> read_change_times(io::Disk& disk) const;
+
+  // No batch may be written from start_scrub until finish_scrub.
+  TableScrub start_scrub(std::uint32_t slot_count) const;
+  void finish_scrub(const TableScrub& scrub);
 
   // The sequence of the last batch.
   std::uint64_t get_sequence() const { return sequence_; }

@@ -1,5 +1,7 @@
 #include "storage/record_writer.h"
 
+#include "base/log.h"
+
 namespace vrlog::storage {
 namespace {
 
@@ -34,7 +36,31 @@ void RecordWriter::end_delay() {
   if (is_start_pending_) start_batch();
 }
 
+void RecordWriter::scrub_slots(std::uint32_t slot_count) {
+  scrub_slot_count_ = slot_count;
+  schedule_batch();
+}
+
+void RecordWriter::start_scrub() {
+  is_busy_ = true;
+  const auto scrub =
+      std::make_shared<TableScrub>(table_->start_scrub(std::exchange(scrub_slot_count_, 0)));
+  queue_->submit_job([scrub](io::Disk& disk) { return scrub->scrub_copies(disk); },
+                     [this, scrub](const Result<>& result) {
+                       for (const TableScrub::Copy& copy : scrub->copies) {
+                         if (!copy.is_damaged) continue;
+                         ++statistics_.damaged_file_count;
+                         log_warning("event=file_damaged path={:?}", copy.path);
+                       }
+                       if (!result) return on_error_(result.error());
+                       table_->finish_scrub(*scrub);
+                       is_busy_ = false;
+                       schedule_batch();
+                     });
+}
+
 void RecordWriter::schedule_batch() {
+  if (!is_busy_ && !is_stopped_ && scrub_slot_count_ > 0) start_scrub();
   if (is_busy_ || !table_->has_staged_slots()) return;
   is_busy_ = true;
   loop_.defer_task(lifetime_.guard_callback([this] { start_batch(); }));

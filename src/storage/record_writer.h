@@ -20,6 +20,8 @@ class RecordWriter {
   // Announces a write_slot that follows soon. No batch starts until end_delay or a short timeout.
   void delay_next_batch();
   void end_delay();
+  // Verifies and repairs the first slot_count slots of each copy, before the next batch.
+  void scrub_slots(std::uint32_t slot_count);
   // Starts no further batch and runs no further completion.
   void stop_writing() { is_stopped_ = true; }
 
@@ -33,6 +35,7 @@ class RecordWriter {
  private:
   void schedule_batch();
   void start_batch();
+  void start_scrub();
   void write_batch(std::shared_ptr<RecordBatch> batch, Task on_durable);
 
   io::EventLoop& loop_;
@@ -41,6 +44,8 @@ class RecordWriter {
   Function<void(const Error&)> on_error_;
   std::vector<Task> completions_;
   std::uint64_t durable_sequence_;
+  // Nonzero while a scrub waits for the batch in flight.
+  std::uint32_t scrub_slot_count_ = 0;
   bool is_busy_ = false;
   bool is_stopped_ = false;
   bool is_delayed_ = false;

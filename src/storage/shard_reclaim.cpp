@@ -179,8 +179,8 @@ void ShardStore::finish_purges() {
   while (!purges_.empty() && purges_.front().position <= wal_.get_tail()) {
     Purge purge = std::move(purges_.front());
     purges_.pop_front();
-    const Result<> result = check_format_versions(purge.level);
-    if (result) newest_version_ = purge.level;
+    const Result<> result = purge.level ? check_format_versions(*purge.level) : Result<>();
+    if (result) newest_version_ = purge.level.value_or(newest_version_);
     purge.on_done(result);
   }
 }

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "storage/replica_files.h"
 #include "storage/shard_recovery.h"
 
 namespace vrlog::storage {
@@ -96,6 +97,15 @@ void ShardStore::witness_replica(GroupId group, const WitnessedReplica& replica)
   }
 }
 
+void ShardStore::submit_replica_work(GroupId group,
+                                     Function<Result<>(io::Disk&, const std::string&)> work,
+                                     Task on_done) {
+  if (is_closing_) return;
+  slots_.at(group).files.submit_work([work = std::move(work), path = get_replica_directory(group)](
+                                         io::Disk& disk) mutable { return work(disk, path); },
+                                     std::move(on_done));
+}
+
 WalSequence ShardStore::append_entry(const format::Entry& entry) {
   CHECK(entry.frame.size() <= max_entry_size_, "entry size={} max_entry_size={}",
         entry.frame.size(), max_entry_size_);
@@ -173,7 +183,7 @@ void ShardStore::delete_old_checkpoints(ReplicaSlot& slot) {
 
 void ShardStore::write_checkpoint(GroupId group, format::EntryId entry, Offset end_offset,
                                   VersionedContent content,
-                                  Function<void(format::CheckpointId)> on_durable) {
+                                  Function<void(format::CheckpointId)> on_durable, Buffer annex) {
   ReplicaSlot& slot = get_live_slot(group);
   LiveReplica& replica = *slot.live;
   if (is_closing_) return;
@@ -184,13 +194,13 @@ void ShardStore::write_checkpoint(GroupId group, format::EntryId entry, Offset e
   newest_version_ = std::max(newest_version_, content.version);
   space_.report_write(content.content.size());
   slot.files.submit_work(
-      [path = path_, group, id, content = std::move(content),
+      [path = path_, group, id, content = std::move(content), annex = std::move(annex),
        should_sync_parent =
            !std::exchange(replica.is_directory_synced, true)](io::Disk& disk) -> Result<> {
         if (should_sync_parent) TRY(disk.sync_directory(path));
         return replace_file(
             disk, get_replica_path(path, group), get_checkpoint_name(id),
-            format::encode_frame(CheckpointFile{group, id, content.content}, content.version));
+            encode_checkpoint_file({group, id, content.content}, content.version, annex));
       },
       [this, &replica, id, on_durable = std::move(on_durable)]() mutable {
         if (has_failed_) return;
@@ -217,7 +227,9 @@ void ShardStore::report_batched_checkpoints() {
 }
 
 void ShardStore::mark_applied(const format::Entry& entry) {
-  get_live_slot(entry.group).live->index.mark_applied(entry.op, entry.prepared_in);
+  ReplicaSlot& slot = get_live_slot(entry.group);
+  slot.live->index.mark_applied(entry.op, entry.prepared_in);
+  commit_hints_.set_hint(slot.index, entry.get_id());
   if (wal_.is_full() || !purges_.empty()) schedule_reclaim();
   notify_backlog_cleared();
 }
@@ -299,7 +311,9 @@ void ShardStore::continue_closing() {
   record_.wal.phase = WalPhase::kClosed;
   write_shard_record([this, on_closed = std::exchange(on_closed_, nullptr)]() mutable {
     records_.stop_writing();
-    wait_for_file_work(std::move(on_closed));
+    commit_hints_.stop_writing([this, on_closed = std::move(on_closed)]() mutable {
+      wait_for_file_work(std::move(on_closed));
+    });
   });
 }
 

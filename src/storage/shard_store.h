@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "storage/commit_hints.h"
 #include "storage/data_directory.h"
 #include "storage/file_queue.h"
 #include "storage/space_monitor.h"
@@ -40,7 +41,12 @@ class ShardStore {
   void create_replica(const format::DurableState& state, Task on_created);
   // Deletes the record and all files, and drops the pending state and checkpoint completions.
   void remove_replica(GroupId group, Task on_removed);
+  std::string get_replica_directory(GroupId group) const { return get_replica_path(path_, group); }
   std::string get_segment_directory(GroupId group) const;
+  // Runs work(disk, the replica's directory) in order with the group's checkpoint writes, under the
+  // rules of FileQueue. It is dropped if the replica is replaced or the store is closed first.
+  void submit_replica_work(GroupId group, Function<Result<>(io::Disk&, const std::string&)> work,
+                           Task on_done);
   // Tells the next process about the replica, which may also be one that is being created.
   void witness_replica(GroupId group, const WitnessedReplica& replica);
   ShardWitness& get_witness() { return records_.get_table().get_witness(); }
@@ -57,10 +63,23 @@ class ShardStore {
   // checkpoint of applied entries into the last durable state by itself, so boot can find a
   // checkpoint that is ahead of the other fields.
   void write_checkpoint(GroupId group, format::EntryId entry, Offset end_offset,
-                        VersionedContent content, Function<void(format::CheckpointId)> on_durable);
+                        VersionedContent content, Function<void(format::CheckpointId)> on_durable,
+                        Buffer annex = {});
   // The host has applied entry, so a checkpoint would cover it. Until then the store holds each
   // entry in memory and rewrites it at the head when the ring needs its space.
   void mark_applied(const format::Entry& entry);
+  // Returns an entry that is committed if the group's log contains it. See CommitHints.
+  format::EntryId get_commit_hint(GroupId group) const {
+    return commit_hints_.get_hint(slots_.at(group).index);
+  }
+
+  // These read from the device. Damaged copies of the durable records are rewritten.
+  void scrub_records() { records_.scrub_slots(is_closing_ ? 0 : record_.slot_count); }
+  // Verifies up to max_size more bytes of the used WAL, and reports the count, or 0 at the end of a
+  // pass. After damage, every entry is checkpointed or written again.
+  void scrub_wal(std::size_t max_size, Function<void(std::size_t)> on_done);
+  // Reports whether the group's durable checkpoint is intact. If not, the host must write one.
+  void scrub_checkpoint(GroupId group, Function<void(bool)> on_done);
 
   // While true, the host admits no client request for the group. append_entry still works.
   bool is_backlogged(GroupId group);
@@ -144,7 +163,8 @@ class ShardStore {
   };
 
   struct Purge {
-    FormatVersion level;
+    // Absent if the purge removes damage.
+    std::optional<FormatVersion> level;
     // The purge ends when the tail reaches this position.
     WalPosition position = 0;
     Function<void(Result<>)> on_done;
@@ -197,6 +217,9 @@ class ShardStore {
   void finish_purges();
   Result<> check_format_versions(FormatVersion level) const;
 
+  // shard_scrub.cpp
+  void repair_wal(WalPosition damaged_position);
+
   io::EventLoop& loop_;
   ShardListener& listener_;
   std::string path_;
@@ -209,7 +232,11 @@ class ShardStore {
   WalWriter wal_;
   SpaceMonitor space_;
   FileQueue table_growth_;
+  CommitHints commit_hints_{loop_, path_};
   std::size_t max_entry_size_ = 0;
+  // What the current pass of scrub_wal has not read yet.
+  WalRange scrub_range_;
+  std::unique_ptr<io::DiskQueue> scrub_queue_ = loop_.create_disk_queue(io::DiskPriority::kRead);
 
   std::uint64_t unapplied_size_ = 0;
   std::map<GroupId, ReplicaSlot> slots_;

@@ -19,6 +19,8 @@ struct StorageStatistics {
   // Each batch writes the four copies of any number of records.
   std::uint64_t record_batch_count = 0;
   std::uint64_t checkpoint_count = 0;
+  // The checkpoints, record files and WAL ranges in which the scrubber has found damage.
+  std::uint64_t damaged_file_count = 0;
   LatencyHistogram wal_write_latency;
   LatencyHistogram record_batch_latency;
 };

@@ -19,13 +19,6 @@ std::string format_path(const SegmentName& name, const char* suffix) {
   return fmt::format("{}/{:020}.{}.{}", name.directory, name.base_offset, name.layout, suffix);
 }
 
-// A missing directory is empty.
-Result<std::vector<std::string>> list_file_names(io::Disk& disk, const std::string& directory) {
-  Result<std::vector<std::string>> names = disk.list_directory(directory);
-  if (!names && names.error().code == ErrorCode::kNotFound) return {};
-  return names;
-}
-
 void evict_cached_pages(io::Disk& disk, const std::string& path) {
   const Result<std::unique_ptr<io::File>> file = disk.open_file(path, {});
   if (file) (*file)->release_cache(INT64_MAX);
@@ -96,7 +89,7 @@ std::string SegmentName::get_index_path() const { return format_path(*this, kInd
 
 Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory) {
   std::vector<ListedSegment> segments;
-  const std::vector<std::string> file_names = TRY(list_file_names(disk, directory));
+  const std::vector<std::string> file_names = TRY(list_names(disk, directory));
   for (const std::string& file_name : file_names) {
     const std::vector<absl::string_view> parts = absl::StrSplit(file_name, '.');
     Offset base_offset;
@@ -129,7 +122,7 @@ std::string get_expiry_marker_path(const std::string& directory, Offset start) {
 
 Result<std::vector<Offset>> list_expiry_markers(io::Disk& disk, const std::string& directory) {
   std::vector<Offset> offsets;
-  const std::vector<std::string> file_names = TRY(list_file_names(disk, directory));
+  const std::vector<std::string> file_names = TRY(list_names(disk, directory));
   for (const std::string& file_name : file_names) {
     const std::vector<absl::string_view> parts = absl::StrSplit(file_name, '.');
     if (Offset offset; parts.size() == 2 && parts[1] == kExpiryMarkerSuffix &&
