@@ -81,6 +81,9 @@ struct StateDigest {
   }
 };
 
+// No entry has op 0. A replica that has stopped at a fork sends this, which every format can hold.
+inline constexpr StateDigest kForkDigest{};
+
 // A replica's protocol state. It is sent as a frame whenever that state changes, and repeated in
 // the host's periodic bundle, so the view change needs no retransmission timers.
 struct Heartbeat {

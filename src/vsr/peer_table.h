@@ -55,6 +55,7 @@ struct Peer {
     return !has_failed && !has_forked && is_fresh() && heartbeat.hears_receiver;
   }
   bool is_connected_member() const { return is_member() && is_connected(); }
+  bool is_stopped() const { return heartbeat.digest == kForkDigest; }
   // A connected peer's vote belongs to its present boot, and its log can be fetched.
   const DoViewChange* find_vote(format::EpochView view) const {
     return heartbeat.view == view && is_connected_member() ? heartbeat.find_message<DoViewChange>()

@@ -193,8 +193,6 @@ class Replica {
     NodeId target_source;
     // The members of the next epoch whose reports the installation of target waits for.
     std::vector<NodeId> awaited_next_members;
-    // See verify_shorter_view.
-    std::optional<Op> commit_at_new_nonces;
     // On a backup, the highest ops that the primary has announced.
     Op primary_head;
     Op primary_commit;
@@ -298,6 +296,7 @@ class Replica {
 
   // replica_election.cpp
   Candidacy get_candidacy() const;
+  std::size_t count_voters(VoteScope min_scope) const;
   bool reaches_voting_quorum() const;
   bool is_disk_stalled() const;
   bool can_acknowledge() const;
@@ -348,8 +347,9 @@ class Replica {
   bool contradicts_commit(format::EntryId id) const;
   bool may_extend_commit(format::EntryId head) const;
   void exclude_forked_peer(NodeId node, Op op);
-  void verify_shorter_view(format::EntryId primary_head);
+  void verify_shorter_log(NodeId source, Op head);
   void stop_at_fork(Fork fork);
+  std::size_t count_stopped_members() const;
 
   // replica_catch_up.cpp
   void fetch_entries();
@@ -411,6 +411,8 @@ class Replica {
   std::optional<ChainTarget> lost_head_;
   const Op recorded_commit_;
   RecoveryState recovery_;
+  // See verify_shorter_log.
+  Op commit_at_new_nonces_;
   bool is_sealed_;
 
   WriteTracker writes_;

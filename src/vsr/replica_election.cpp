@@ -17,14 +17,15 @@ bool Replica::reaches_majority() const {
   return 1 + peers_.count_peers(&Peer::is_connected_member) >= membership_.get_majority_size();
 }
 
+std::size_t Replica::count_voters(VoteScope min_scope) const {
+  return (get_vote_scope() >= min_scope ? 1 : 0) + peers_.count_peers([=](const Peer& peer) {
+    return peer.is_connected_member() && peer.heartbeat.vote_scope >= min_scope;
+  });
+}
+
 // Any member's choice of a candidate can prevail, so each candidate must be able to start a view.
 bool Replica::reaches_voting_quorum() const {
-  const auto count_voters = [this](VoteScope min_scope) {
-    return (get_vote_scope() >= min_scope ? 1 : 0) + peers_.count_peers([=](const Peer& peer) {
-      return peer.is_connected_member() && peer.heartbeat.vote_scope >= min_scope;
-    });
-  };
-  const std::size_t voter_count = count_voters(VoteScope::kAllMembers);
+  const std::size_t voter_count = count_voters(VoteScope::kAllMembers) + count_stopped_members();
   const bool has_strict_quorum = voter_count >= get_strict_quorum_size(membership_);
   return voter_count == membership_.members.size() ||
          count_voters(has_strict_quorum ? VoteScope::kStrictQuorum : VoteScope::kMajority) >=

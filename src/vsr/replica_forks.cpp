@@ -29,11 +29,12 @@ void Replica::exclude_forked_peer(NodeId node, Op op) {
   }
 }
 
-// The primary's log ends at or below commit_ and cannot be matched. Its heartbeat or its whole view
-// may just be old, unless a majority still works in that view after new nonces were drawn.
-void Replica::verify_shorter_view(format::EntryId primary_head) {
-  if (!current_.commit_at_new_nonces) {
-    current_.commit_at_new_nonces = commit_;
+// The log of the current view, which source holds, ends below commit_. The messages that say so or
+// the whole view may just be old, unless a quorum repeats them after new nonces were drawn.
+void Replica::verify_shorter_log(NodeId source, Op head) {
+  if (head >= commit_) return;
+  if (head >= commit_at_new_nonces_) {
+    commit_at_new_nonces_ = commit_;
     peers_.renew_nonces();
     return;
   }
@@ -41,10 +42,10 @@ void Replica::verify_shorter_view(format::EntryId primary_head) {
     return peer.is_member() && peer.is_fresh() && peer.heartbeat.view == view_ &&
            peer.heartbeat.view_message && peer.heartbeat.find_message<DoViewChange>() == nullptr;
   });
-  if (primary_head.op < *current_.commit_at_new_nonces &&
-      operating_count >= membership_.get_majority_size()) {
+  // A primary has selected that log from the votes of a quorum.
+  if (is_view_primary() || operating_count >= membership_.get_majority_size()) {
     hit_probe<"vsr.fork_below_checkpoint">();
-    stop_at_fork({.peer = get_view_primary().node, .op = primary_head.op + 1});
+    stop_at_fork({.peer = source, .op = head + 1});
   }
 }
 
@@ -54,6 +55,14 @@ void Replica::stop_at_fork(Fork fork) {
   ++statistics_.checksum_mismatch_count;
   recovery_.set_fork(fork);
   leave_normal_status("its committed log differs from a peer's");
+}
+
+// A member that has stopped at a fork has acknowledged and promised nothing in this history since
+// the fork, so nobody waits for its report or its vote.
+std::size_t Replica::count_stopped_members() const {
+  const std::size_t count = peers_.count_peers(
+      [](const Peer& peer) { return peer.is_member() && peer.is_fresh() && peer.is_stopped(); });
+  return std::min(count, membership_.members.size() - membership_.get_majority_size());
 }
 
 void Replica::report_fork(Fork fork, MonotonicTime now) {

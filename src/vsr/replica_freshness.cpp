@@ -10,8 +10,9 @@ namespace vrlog::vsr {
 
 // Counts the other members that have told this replica their view since it booted.
 std::size_t Replica::count_reported_members() const {
-  return peers_.count_peers(
-      [](const Peer& peer) { return peer.is_member() && peer.has_reported_view; });
+  return count_stopped_members() + peers_.count_peers([](const Peer& peer) {
+    return peer.is_member() && peer.has_reported_view && !peer.is_stopped();
+  });
 }
 
 bool Replica::has_all_reports() const {

@@ -18,7 +18,7 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
   // After a wrong attestation, another boot can lead the same view with another log.
   if (has_rebooted && peer == find_primary_peer()) leave_normal_status("the primary has restarted");
   if (contradicts_commit(heartbeat.commit)) exclude_forked_peer(sender, heartbeat.commit.op);
-  if (!peer->has_forked) follow_peer(*peer);
+  if (!peer->has_forked && !peer->is_stopped()) follow_peer(*peer);
   if (!needs_reply && heartbeat.hears_receiver) return;
   // A primary that waits for its first majority gives the exchange of nonces time to finish.
   if (needs_reply && is_primary()) restart_view_deadline();
@@ -120,11 +120,10 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .digest = digest_,
                       .target_format = format_policy_.target};
   if (get_fork()) {
-    // No peer, of any release, then counts this replica, follows it or fetches from it.
-    heartbeat.echoed_nonce = 0;
+    // No peer, of any release, then follows this replica or fetches from it.
     heartbeat.hears_receiver = false;
     heartbeat.commit = {};
-    heartbeat.digest.reset();
+    heartbeat.digest = kForkDigest;
   } else if (announced_.vote) {
     heartbeat.view_message = *announced_.vote;
   } else if (announced_.is_operating && is_view_primary()) {

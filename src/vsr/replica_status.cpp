@@ -47,7 +47,13 @@ std::vector<NodeId> Replica::list_unproven_nodes() const {
   if (is_unproven && (needs_epoch_confirmation() || !current_.awaited_next_members.empty())) {
     return {identity_.node};
   }
-  if (!reaches_majority() || reaches_voting_quorum()) return {};
+  // The extra member may be restored, or have the highest log and a hole in it.
+  const bool is_overdue = !current_.is_normal && find_start_view() == nullptr &&
+                          (failed_view_count_ > 1 || now_ > current_.deadline);
+  if (count_voters(VoteScope::kStrictQuorum) < membership_.get_majority_size() ||
+      (reaches_voting_quorum() && !is_overdue)) {
+    return {};
+  }
   std::vector<NodeId> nodes;
   if (is_unproven) nodes.push_back(identity_.node);
   for (const Peer& peer : peers_) {

@@ -100,16 +100,19 @@ void Replica::select_target() {
         votes.push_back({.node = peer.node, .scope = peer.heartbeat.vote_scope, .message = *vote});
       }
     }
+    votes.insert(votes.end(), count_stopped_members(), {.message = {.is_recovering = true}});
   }
-  std::vector<Vote> logs = select_logs(std::move(votes), membership_);
-  std::erase_if(logs, [this](const Vote& vote) { return !may_extend_commit(vote.message.head); });
+  const std::vector<Vote> logs = select_logs(std::move(votes), membership_);
   if (logs.empty()) {
     current_.target.reset();
     return;
   }
   // Each log is tried until every peer has failed to supply its missing entry.
   const Vote& selected = logs[fetch_.failure_count / (peers_.size() + 1) % logs.size()];
-  if (!current_.target || current_.target->head != selected.message.head) {
+  if (!may_extend_commit(selected.message.head)) {
+    current_.target.reset();
+    verify_shorter_log(selected.node, selected.message.head.op);
+  } else if (!current_.target || current_.target->head != selected.message.head) {
     current_.target.emplace(selected.message.head);
   }
   current_.target_source = selected.node;
@@ -132,7 +135,7 @@ void Replica::follow_start_view() {
   // The target stays fixed while the primary's head moves, so catch-up finishes under load.
   if (start_view == nullptr || current_.target) return;
   if (!may_extend_commit(start_view->head)) {
-    verify_shorter_view(start_view->head);
+    verify_shorter_log(get_view_primary().node, start_view->head.op);
   } else if (may_join) {
     current_.target.emplace(start_view->head);
     current_.target_source = get_view_primary().node;
