@@ -9,6 +9,7 @@ struct DiskImage {
   format::DurableState state;
   AppliedState checkpoint_content;
   std::vector<format::Entry> wal;
+  std::optional<Fork> fork;
 
   format::EpochView get_view() const {
     return {.epoch = state.membership.epoch, .view = state.view};

@@ -4,12 +4,12 @@
 
 namespace vrlog::vsr {
 
-GroupOptions draw_group_options(std::uint64_t seed) {
+GroupOptions draw_group_options(std::uint64_t seed, ColdStartQuorum quorum) {
   Scheduler random(~seed);
   GroupOptions options{.seed = seed,
                        .member_count = random.draw_element({1U, 3U, 3U, 3U, 3U, 5U, 5U})};
   options.spare_count = random.draw_percent(50) ? 6 - options.member_count : 0;
-  if (random.draw_percent(20)) options.replica.cold_start_quorum = ColdStartQuorum::kStrict;
+  options.replica.cold_start_quorum = quorum;
   options.replica.boot_wait = random.draw_element<Duration>({0s, 0s, 300ms, 2s});
   options.replica.offset_block_size = random.draw_element({64, 1 << 20});
   options.replica.max_pipeline_size = random.draw_element({500, 4000, 1 << 20});
@@ -23,11 +23,7 @@ GroupOptions draw_group_options(std::uint64_t seed) {
 
 DiskFaultProfile FaultInjector::draw_recoverable_profile() {
   using enum DiskFaultProfile;
-  // A strict group that has lost a member cannot restart, by design.
-  if (group_.options.replica.cold_start_quorum == ColdStartQuorum::kStrict) {
-    return group_.draw_element(
-        {kNone, kUndecidableTails, kUndetectedRollback, kUndetectedRollback});
-  }
+  if (is_strict() && group_.draw_percent(50)) return kUndetectedRollback;
   return group_.draw_element({kNone, kMinority, kMinority, kUndecidableTails, kScatteredHoles});
 }
 
@@ -51,9 +47,9 @@ void FaultInjector::plan_round() {
   using enum DiskFaultProfile;
   // A group without an intact majority needs every member, so none may give up its identity.
   group_.allows_new_incarnations = profile_ != kUndecidableTails;
+  has_reboots_ = profile_ == kUndetectedRollback || group_.draw_percent(50);
   std::size_t min_member_count = group_.target_nodes.size();
-  if (group_.options.spare_count > 0 && profile_ != kScatteredHoles &&
-      profile_ != kUndetectedRollback) {
+  if (group_.options.spare_count > 0 && profile_ != kScatteredHoles) {
     const std::vector<NodeId> targets = draw_nodes(group_.draw_element({1, 3, 3, 3, 3, 5, 5}));
     min_member_count = std::min(min_member_count, targets.size());
     group_.schedule_event(group_.get_time() + group_.draw_duration(1ms, 1s),
@@ -181,7 +177,7 @@ void FaultInjector::crash_node(NodeId id) {
   if (group_.draw_percent(70)) {
     group_.kill_process(id);
   } else {
-    node.crash_process();
+    node.crash_process(/*keeps_witness=*/!has_reboots_);
   }
   if (node.get_disk() && group_.draw_percent(70)) damage_disk(id, node.get_disk());
   group_.schedule_event(group_.get_time() + group_.draw_duration(200us, 1500ms),
@@ -206,6 +202,8 @@ void FaultInjector::damage_disk(NodeId id, std::optional<DiskImage>& disk) {
     });
   } else if (profile_ == kUndetectedRollback && is_faulty) {
     restore_disk(id, disk);
+  } else if (profile_ == kUndetectedRollback && group_.draw_percent(20)) {
+    disk->damage_tail(0);
   } else if (profile_ == kUndecidableTails || (profile_ == kMinority && is_faulty)) {
     std::size_t max_count = is_faulty ? 20 : 0;
     if (profile_ == kUndecidableTails) {
@@ -238,6 +236,7 @@ void FaultInjector::restore_disk(NodeId id, std::optional<DiskImage>& disk) {
   // Only the durable record and the checkpoint are old.
   if (profile_ == DiskFaultProfile::kMinority && group_.draw_percent(30))
     disk->wal = std::move(wal);
+  group_.get_node(id).discard_witness();
   group_.checker.forget_acted_view(disk->state.identity);
   if (profile_ != DiskFaultProfile::kUndetectedRollback) disk->state.damage.is_restored = true;
 }
@@ -258,11 +257,21 @@ void FaultInjector::stop_faults() {
       if (group_.draw_percent(percent)) group_.blocked_links.insert({node.get_id(), id});
     }
   }
+  attest_waiting_disks(load_generation_);
 }
 
 bool FaultInjector::has_intact_majority() const {
-  return group_.options.replica.cold_start_quorum == ColdStartQuorum::kMajority &&
-         (profile_ == DiskFaultProfile::kNone || profile_ == DiskFaultProfile::kMinority);
+  return profile_ == DiskFaultProfile::kNone || profile_ == DiskFaultProfile::kMinority;
+}
+
+// The operator acts only where a machine has rebooted, no disk is old, and the status asks for it.
+void FaultInjector::attest_waiting_disks(std::uint64_t generation) {
+  if (generation != load_generation_ || !has_reboots_ || !has_intact_majority()) return;
+  for (SimulatedNode& node : group_.nodes) {
+    const Replica* replica = node.get_replica();
+    if (replica != nullptr && replica->get_status().awaits_freshness) node.attest_disk();
+  }
+  group_.schedule_event(group_.get_time() + 1s, [=, this] { attest_waiting_disks(generation); });
 }
 
 }  // namespace vrlog::vsr

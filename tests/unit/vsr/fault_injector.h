@@ -13,13 +13,14 @@ enum class DiskFaultProfile : std::uint8_t {
   kUndecidableTails,
   // Every member gets holes, each in different committed entries.
   kScatteredHoles,
-  // One disk is rolled back with no evidence. It needs ColdStartQuorum::kStrict.
+  // One disk is rolled back with no evidence, and others get undecidable tails. It needs
+  // ColdStartQuorum::kStrict.
   kUndetectedRollback,
   // Any node gets holes or is wiped. The group may stop, but it must stay safe.
   kUnlimited,
 };
 
-GroupOptions draw_group_options(std::uint64_t seed);
+GroupOptions draw_group_options(std::uint64_t seed, ColdStartQuorum quorum);
 
 // Applies load and random faults to a group in rounds.
 class FaultInjector {
@@ -46,6 +47,10 @@ class FaultInjector {
   void damage_disk(NodeId id, std::optional<DiskImage>& disk);
   void restore_disk(NodeId id, std::optional<DiskImage>& disk);
   void stop_faults();
+  void attest_waiting_disks(std::uint64_t generation);
+  bool is_strict() const {
+    return group_.options.replica.cold_start_quorum == ColdStartQuorum::kStrict;
+  }
 
   SimulatedGroup& group_;
   DiskFaultProfile profile_ = DiskFaultProfile::kNone;
@@ -53,6 +58,8 @@ class FaultInjector {
   std::vector<NodeId> faulty_nodes_;
   std::map<NodeId, DiskImage> backups_;
   std::uint64_t load_generation_ = 0;
+  // Otherwise every crash of this round keeps the witness.
+  bool has_reboots_ = false;
   bool is_injecting_ = false;
 };
 

@@ -72,27 +72,34 @@ TEST_F(MissedEpoch, PrimaryWithARequestStopsLeadingAtTheFirstHeartbeat) {
 }
 
 TEST_F(Reconfiguration, LateFounderCompletesAMajority) {
-  SimulatedGroup group({.spare_count = 1});
-  const format::Member founder = group.get_node(kNode3).get_disk()->state.identity;
-  group.kill_process(kNode3);
-  group.target_nodes = {kNode1, kNode3, kNode4};
-  group.run_for(1s);
-  group.get_node(kNode1).call_replica([&](Replica& replica, MonotonicTime now) {
-    EXPECT_TRUE(replica.propose_reconfiguration({replica.get_durable_state().identity, founder,
-                                                 group.get_node(kNode4).get_disk()->state.identity},
-                                                now));
-  });
-  group.run_for(1s);
-  ASSERT_EQ(group.reported_membership.epoch, MembershipEpoch{1});
-  ASSERT_TRUE(group.commit_command(1s));
-  group.kill_process(kNode1);
-  group.get_node(kNode3).get_disk() =
-      DiskImage{.state = make_founder_state(kTestGroup, founder, group.reported_membership,
-                                            format::kFormat1)};
-  group.get_node(kNode3).start_process(true);
-  // Its disk could have been rolled back to before the founding.
-  EXPECT_FALSE(group.commit_command(group.options.replica.boot_wait - 1ms));
-  EXPECT_TRUE(group.commit_command(100ms)) << group.describe_replicas();
+  for (const auto quorum : {ColdStartQuorum::kMajority, ColdStartQuorum::kStrict}) {
+    SimulatedGroup group({.spare_count = 1, .replica = {.cold_start_quorum = quorum}});
+    const format::Member founder = group.get_node(kNode3).get_disk()->state.identity;
+    group.kill_process(kNode3);
+    group.target_nodes = {kNode1, kNode3, kNode4};
+    group.run_for(1s);
+    group.get_node(kNode1).call_replica([&](Replica& replica, MonotonicTime now) {
+      EXPECT_TRUE(
+          replica.propose_reconfiguration({replica.get_durable_state().identity, founder,
+                                           group.get_node(kNode4).get_disk()->state.identity},
+                                          now));
+    });
+    group.run_for(1s);
+    ASSERT_EQ(group.reported_membership.epoch, MembershipEpoch{1});
+    ASSERT_TRUE(group.commit_command(1s));
+    group.kill_process(kNode1);
+    group.get_node(kNode3).get_disk() =
+        DiskImage{.state = make_founder_state(kTestGroup, founder, group.reported_membership,
+                                              format::kFormat1)};
+    group.get_node(kNode3).start_process(true);
+    // Its disk could have been rolled back to before the founding.
+    EXPECT_FALSE(group.commit_command(group.options.replica.boot_wait - 1ms));
+    if (quorum == ColdStartQuorum::kStrict) {
+      EXPECT_FALSE(group.commit_command(20s));
+      group.get_node(kNode3).attest_disk();
+    }
+    EXPECT_TRUE(group.commit_command(100ms)) << group.describe_replicas();
+  }
 }
 
 TEST_F(Reconfiguration, NextPrimaryCommitsAnInheritedEntry) {

@@ -8,6 +8,10 @@ using testing::HasSubstr;
 
 class Recovery : public GroupFixture {
  protected:
+  SimulatedGroup& start_majority_group() {
+    return start_group({.replica = {.cold_start_quorum = ColdStartQuorum::kMajority}});
+  }
+
   // Commits entries that only nodes 1 and 2 hold, and crashes every node. Returns the disk of node
   // 2 from before those entries.
   DiskImage commit_without_node3(SimulatedGroup& group) {
@@ -16,6 +20,17 @@ class Recovery : public GroupFixture {
     commit_commands(5);
     crash_all_nodes();
     return backup;
+  }
+
+  // Damages an uncommitted entry that only node 1 has.
+  void reboot_with_unique_entry_damaged(SimulatedGroup& group) {
+    group.isolate_node(kNode1);
+    const format::EntryId id = group.propose_command(kNode1).value();
+    group.run_for(1ms);
+    crash_all_nodes();
+    group.blocked_links.clear();
+    get_disk(kNode1).damage_entries([&](const format::Entry& entry) { return entry.op == id.op; });
+    start_nodes({kNode1, kNode2, kNode3});
   }
 
   void expect_wait_for_node1(SimulatedGroup& group) {
@@ -29,7 +44,7 @@ class Recovery : public GroupFixture {
 };
 
 TEST_F(Recovery, BareMajorityStartsAfterTheBootWait) {
-  SimulatedGroup& group = start_group();
+  SimulatedGroup& group = start_majority_group();
   commit_without_node3(group);
   start_nodes({kNode2, kNode3});
   EXPECT_FALSE(group.commit_command(group.options.replica.boot_wait - 1ms));
@@ -37,21 +52,21 @@ TEST_F(Recovery, BareMajorityStartsAfterTheBootWait) {
 }
 
 TEST_F(Recovery, UnknownHeadCountsTowardNoMajority) {
-  SimulatedGroup& group = start_group();
+  SimulatedGroup& group = start_majority_group();
   commit_without_node3(group);
   get_disk(kNode2).damage_tail(5);
   expect_wait_for_node1(group);
 }
 
 TEST_F(Recovery, HoleNeverCountsAsAnAbsentEntry) {
-  SimulatedGroup& group = start_group();
+  SimulatedGroup& group = start_majority_group();
   commit_without_node3(group);
   get_disk(kNode2).damage_entries([](const format::Entry& entry) { return entry.op > Op{4}; });
   expect_wait_for_node1(group);
 }
 
 TEST_F(Recovery, RestoredDiskCountsTowardNoMajority) {
-  SimulatedGroup& group = start_group();
+  SimulatedGroup& group = start_majority_group();
   get_disk(kNode2) = commit_without_node3(group);
   get_disk(kNode2).state.damage.is_restored = true;
   expect_wait_for_node1(group);
@@ -65,7 +80,7 @@ TEST_F(Recovery, StrictQuorumSurvivesAnUndetectedRollback) {
 
 // This is the documented limit of ColdStartQuorum::kMajority. It also shows that the checker works.
 TEST_F(Recovery, BareMajorityLosesEntriesToAnUndetectedRollback) {
-  SimulatedGroup& group = start_group();
+  SimulatedGroup& group = start_majority_group();
   get_disk(kNode2) = commit_without_node3(group);
   start_nodes({kNode2, kNode3});
   EXPECT_THAT([&] { group.commit_command(5s); },
@@ -83,7 +98,7 @@ TEST_F(Recovery, UndecidableTailsOnEveryMemberDoNotDeadlock) {
 }
 
 TEST_F(Recovery, CombinesLogsWithHolesInDifferentRanges) {
-  SimulatedGroup& group = start_group();
+  SimulatedGroup& group = start_majority_group();
   commit_without_node3(group);
   for (const NodeId id : {kNode1, kNode2}) {
     get_disk(id).damage_entries(
@@ -94,16 +109,21 @@ TEST_F(Recovery, CombinesLogsWithHolesInDifferentRanges) {
 }
 
 TEST_F(Recovery, IntactMajorityIgnoresAHoleThatNoPeerCanFill) {
-  SimulatedGroup& group = start_group();
-  group.isolate_node(kNode1);
-  const format::EntryId id = group.propose_command(kNode1).value();
-  group.run_for(1ms);
-  crash_all_nodes();
-  group.blocked_links.clear();
-  get_disk(kNode1).damage_entries([&](const format::Entry& entry) { return entry.op == id.op; });
-  start_nodes({kNode1, kNode2, kNode3});
+  SimulatedGroup& group = start_majority_group();
+  reboot_with_unique_entry_damaged(group);
   EXPECT_TRUE(group.commit_command(10ms));
   expect_convergence();
+}
+
+TEST_F(Recovery, RebootedMajorityIgnoresAHoleOnlyAfterAttestation) {
+  SimulatedGroup& group = start_group({.replica = {.cold_start_quorum = ColdStartQuorum::kStrict}});
+  reboot_with_unique_entry_damaged(group);
+  EXPECT_FALSE(group.commit_command(20s));
+  for (const NodeId id : {kNode2, kNode3}) {
+    EXPECT_TRUE(group.get_replica(id).get_status().awaits_freshness);
+    group.get_node(id).attest_disk();
+  }
+  EXPECT_TRUE(group.commit_command(10ms));
 }
 
 TEST_F(Recovery, WipedOrRestoredMemberReturnsAsANewIncarnation) {
@@ -150,6 +170,7 @@ TEST_F(Recovery, ReplicaWithAnotherCommittedLogStops) {
   commit_commands(3);
   format::DurableState& state = get_disk(kNode3).state;
   state.log_head.checksum = ++state.checkpoint.entry.checksum;
+  group.checker.expect_fork(kNode3, group.checker.get_commit());
   start_nodes({kNode3});
   group.run_for(1s);
   EXPECT_THAT(group.get_replica(kNode3).get_status().wait_reason, HasSubstr("differs"));

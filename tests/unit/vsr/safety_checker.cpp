@@ -82,7 +82,13 @@ void SafetyChecker::check_state_write(const DiskImage& disk, const format::Durab
                     state.commit, state.log_head.op);
 }
 
-void SafetyChecker::check_applied_entry(const format::Entry& entry) {
+void SafetyChecker::check_fork(NodeId node, Fork fork) const {
+  require_condition(forked_node_ != NodeId{}, "node={} reports a fork from peer={} at op={}", node,
+                    fork.peer, fork.op);
+}
+
+void SafetyChecker::check_applied_entry(NodeId node, const format::Entry& entry) {
+  if (node == forked_node_) return;
   if (entry.op <= get_commit()) {
     require_condition(is_committed(entry.get_id()), "two entries are committed at op={}", entry.op);
     return;

@@ -17,7 +17,18 @@ class SafetyChecker {
   void check_frame(const DiskImage& disk, std::uint64_t boot_id, const format::Frame& frame);
   static void check_entry_write(const DiskImage& disk, const format::Entry& entry);
   static void check_state_write(const DiskImage& disk, const format::DurableState& state);
-  void check_applied_entry(const format::Entry& entry);
+  void check_applied_entry(NodeId node, const format::Entry& entry);
+  void check_fork(NodeId node, Fork fork) const;
+
+  // Only node keeps the committed entries after shared_op. The others may commit different ones.
+  void expect_fork(NodeId node, Op shared_op) {
+    forked_node_ = node;
+    committed_.resize(shared_op.value);
+  }
+
+  bool share_history(NodeId node, NodeId peer) const {
+    return node != forked_node_ && peer != forked_node_;
+  }
 
   void record_durable_entry(format::Member member, format::EntryId id) {
     holders_[id].insert(member);
@@ -40,6 +51,7 @@ class SafetyChecker {
   format::Membership membership_;
   FormatVersion format_version_ = format::kFormat1;
 
+  NodeId forked_node_;
   std::map<format::EntryId, std::set<format::Member>> holders_;
   std::map<format::Member, format::EpochView> acted_views_;
   std::map<format::EpochView, std::uint64_t> leader_boot_ids_;

@@ -126,7 +126,7 @@ void SimulatedGroup::kill_process(NodeId id) {
           [&](Replica& replica, MonotonicTime now) { replica.handle_peer_reset(id, now); });
     });
   }
-  get_node(id).crash_process();
+  get_node(id).crash_process(/*keeps_witness=*/true);
 }
 
 void SimulatedGroup::isolate_node(NodeId id) {

@@ -48,7 +48,7 @@ class SimulatedGroup : public Scheduler {
   // Proposes entries on the leader until one is committed.
   bool commit_command(Duration timeout);
 
-  // Crashes the process and resets its connections.
+  // Crashes the process and resets its connections. The machine stays up.
   void kill_process(NodeId id);
   void isolate_node(NodeId id);
   void send_frame(NodeId sender, NodeId receiver, const format::Frame& frame,

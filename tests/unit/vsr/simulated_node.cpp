@@ -26,6 +26,9 @@ void SimulatedNode::start_process(bool is_new) {
                  .entries = {disk_->wal.rbegin(), disk_->wal.rend()},
                  .applied = disk_->checkpoint_content,
                  .is_new = is_new,
+                 .is_fresh = is_new ? disk_->get_view() == format::EpochView{} : witness_.is_fresh,
+                 .known_commit = witness_.commit,
+                 .fork = disk_->fork,
                  .boot_id = boot_id_};
   group_.set_current_node(id_);
   replica_ = std::make_unique<Replica>(group_.options.replica, static_cast<Effects&>(*this),
@@ -40,7 +43,9 @@ void SimulatedNode::confirm_current_epoch() {
     call_replica([](Replica& replica, MonotonicTime now) { replica.confirm_epoch(now); });
 }
 
-void SimulatedNode::crash_process() {
+void SimulatedNode::crash_process(bool keeps_witness) {
+  if (replica_) witness_ = {.is_fresh = replica_->is_fresh(), .commit = replica_->get_commit_id()};
+  if (!keeps_witness) discard_witness();
   persist_entries(durable_entry_count_ + group_.draw_integer(pending_entries_.size() + 1));
   if (pending_state_ && pending_state_->entry_count <= durable_entry_count_ &&
       group_.draw_percent(50)) {
@@ -79,10 +84,12 @@ void SimulatedNode::call_replica(absl::FunctionRef<void(Replica&, MonotonicTime)
   group_.set_current_node(id_);
   is_active_ = true;
   action(*replica_, group_.get_time());
+  disk_->fork = replica_->get_fork();
+  if (disk_->fork) group_.checker.check_fork(id_, *disk_->fork);
   while (!is_transferring_ && !group_.draw_percent(group_.options.apply_pause_percent)) {
     const format::Entry* entry = replica_->take_committed_entry();
     if (entry == nullptr) break;
-    group_.checker.check_applied_entry(*entry);
+    group_.checker.check_applied_entry(id_, *entry);
   }
   replica_->trim_cache(group_.is_transferring() ? SIZE_MAX : group_.options.cache_size);
 }
@@ -167,7 +174,7 @@ void SimulatedNode::write_checkpoint() {
 
 void SimulatedNode::request_state_transfer(NodeId donor) {
   const Replica* source = group_.get_node(donor).get_replica();
-  if (is_transferring_ || source == nullptr ||
+  if (is_transferring_ || source == nullptr || !group_.checker.share_history(id_, donor) ||
       source->get_applied_id().op <= replica_->get_applied_id().op) {
     return;
   }

@@ -25,8 +25,11 @@ class SimulatedNode final : private Effects {
   std::optional<DiskImage>& get_disk() { return disk_; }
 
   void start_process(bool is_new = false);
-  // A random prefix of the incomplete writes becomes durable.
-  void crash_process();
+  // A random prefix of the incomplete writes becomes durable. Unless keeps_witness, the machine
+  // reboots.
+  void crash_process(bool keeps_witness = false);
+  void discard_witness() { witness_ = {}; }
+  void attest_disk() { call_replica(std::mem_fn(&Replica::confirm_freshness)); }
   void pause_process(Duration duration);
   void stall_disk(Duration duration);
   void write_checkpoint();
@@ -44,6 +47,12 @@ class SimulatedNode final : private Effects {
     format::DurableState state;
     // The number of entries that must be durable first.
     std::uint64_t entry_count = 0;
+  };
+
+  // What outlives the process, but not the machine.
+  struct Witness {
+    bool is_fresh = false;
+    format::EntryId commit;
   };
 
   void send_frame(NodeId node, const Buffer& frame) override;
@@ -64,6 +73,7 @@ class SimulatedNode final : private Effects {
   SimulatedGroup& group_;
   const NodeId id_;
   std::optional<DiskImage> disk_;
+  Witness witness_;
   std::unique_ptr<Replica> replica_;
   std::optional<NodeMonitor> monitor_;
   bool is_active_ = false;

@@ -42,8 +42,8 @@ void check_recovery(SimulatedGroup& group, FaultInjector& injector) {
                    "the replicas do not converge");
 }
 
-testing::AssertionResult run_seed(std::uint64_t seed) {
-  SimulatedGroup group(draw_group_options(seed));
+testing::AssertionResult run_seed(std::uint64_t seed, ColdStartQuorum quorum) {
+  SimulatedGroup group(draw_group_options(seed, quorum));
   FaultInjector injector(group);
   try {
     for (int round = 0; round < kRoundCount; ++round) {
@@ -56,9 +56,15 @@ testing::AssertionResult run_seed(std::uint64_t seed) {
     }
   } catch (const std::logic_error& error) {
     return testing::AssertionFailure()
-           << "seed=" << seed << ": " << error.what() << group.describe_replicas();
+           << "seed=" << seed << " is_strict=" << (quorum == ColdStartQuorum::kStrict) << ": "
+           << error.what() << group.describe_replicas();
   }
   return testing::AssertionSuccess();
+}
+
+testing::AssertionResult run_seed(std::uint64_t seed) {
+  const testing::AssertionResult result = run_seed(seed, ColdStartQuorum::kStrict);
+  return result ? run_seed(seed, ColdStartQuorum::kMajority) : result;
 }
 
 TEST(Simulation, StaysSafeAndRecoversUnderRandomFaults) {

@@ -42,7 +42,7 @@ class StaleMessages : public testing::Test, private Effects {
     for (const NodeId id : {kNode1, kNode3}) deliver_message(id, make_heartbeat(id, view));
   }
 
-  ReplicaOptions options{.boot_wait = 0s};
+  ReplicaOptions options{.boot_wait = 0s, .cold_start_quorum = ColdStartQuorum::kMajority};
   BootState boot{.durable = make_founder_state({}, {kNode2}, make_membership(0), format::kFormat1),
                  .boot_id = 100};
   std::optional<Replica> replica;
@@ -303,6 +303,64 @@ TEST_F(StaleMessages, StrictReplicaJoinsNoViewOfAnEpochThatAMemberHasLeft) {
   deliver_message(kNode3, heartbeat);
   deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
   EXPECT_EQ(replica->get_role(), Role::kViewChange);
+}
+
+TEST_F(StaleMessages, LearnerThatFollowsADeposedPrimaryProvesNothing) {
+  options.cold_start_quorum = ColdStartQuorum::kStrict;
+  boot.durable.identity.node = kNode4;
+  start_replica();
+  deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
+  EXPECT_NE(sent_heartbeats.at(kNode1).find_message<StartViewOk>(), nullptr);
+  EXPECT_FALSE(replica->is_fresh());
+  deliver_message(kNode3, make_heartbeat(kNode3, 0));
+  EXPECT_TRUE(replica->is_fresh());
+}
+
+TEST_F(StaleMessages, ViewThatEndsTheEpochProvesNothing) {
+  options.cold_start_quorum = ColdStartQuorum::kStrict;
+  const format::EntryId id = store_first_entry(
+      format::EntryKind::kReconfigure, format::encode_value(make_membership(1), format::kFormat1));
+  start_replica();
+  report_views(0);
+  deliver_message(kNode3, make_heartbeat(kNode3, 2, StartView{.head = id}));
+  EXPECT_EQ(replica->get_role(), Role::kBackup);
+  EXPECT_FALSE(replica->is_fresh());
+}
+
+TEST_F(StaleMessages, VoteAmongFiveMembersNeedsAnObserverBesideThePrimary) {
+  options.cold_start_quorum = ColdStartQuorum::kStrict;
+  boot.is_fresh = true;
+  std::vector<format::Member>& members = boot.durable.membership.members;
+  members.insert(members.end(), {{kNode4}, {kNode5}});
+  start_replica();
+  deliver_message(kNode3, make_heartbeat(kNode3, 2));
+  EXPECT_EQ(sent_heartbeats.at(kNode3).vote_scope, VoteScope::kStrictQuorum);
+  deliver_message(kNode4, make_heartbeat(kNode4, 2));
+  EXPECT_EQ(sent_heartbeats.at(kNode3).vote_scope, VoteScope::kMajority);
+}
+
+TEST_F(StaleMessages, StartViewThatBranchesBelowTheCommitPointIsNotInstalled) {
+  boot.known_commit = store_first_entry(format::EntryKind::kViewStart);
+  start_replica();
+  report_views(0);
+  const format::Entry entry =
+      format::make_entry({.prepared_in = {.view = View{2}}, .op = Op{2}}, format::kFormat1);
+  deliver_message(kNode3, Prepare{.entry = entry.frame});
+  deliver_message(kNode3, make_heartbeat(kNode3, 2, StartView{.head = entry.get_id()}));
+  EXPECT_EQ(replica->get_role(), Role::kViewChange);
+  EXPECT_EQ(replica->get_durable_state().log_view, format::EpochView{});
+}
+
+TEST_F(StaleMessages, ShorterLogOfADeposedPrimaryIsNoFork) {
+  boot.durable.checkpoint.entry = boot.durable.log_head = {.op = Op{5}};
+  start_replica();
+  report_views(0);
+  for (int count = 0; count < 2; ++count) {
+    deliver_message(kNode1, make_heartbeat(kNode1, 0, StartView{}));
+  }
+  EXPECT_EQ(replica->get_role(), Role::kViewChange);
+  deliver_message(kNode3, make_heartbeat(kNode3, 0, StartViewOk{}));
+  EXPECT_TRUE(replica->get_fork());
 }
 
 }  // namespace
