@@ -24,8 +24,11 @@ constexpr std::size_t kMaxGroupCount = 20'000;
 class Coordinator final : public vsr::StateMachine {
  public:
   Coordinator(const io::Clock& clock, vsr::StateMachineHost& host,
-              Function<bool(TopicId)> is_topic_deleted)
-      : clock_(clock, 1s), host_(host), is_topic_deleted_(std::move(is_topic_deleted)) {}
+              Function<bool(TopicId)> is_topic_deleted, std::size_t max_size)
+      : clock_(clock, 1s),
+        host_(host),
+        is_topic_deleted_(std::move(is_topic_deleted)),
+        max_size_(max_size) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
     if (entry.kind != format::EntryKind::kCommand) return {};
@@ -44,6 +47,7 @@ class Coordinator final : public vsr::StateMachine {
 
   Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) override {
     state_ = TRY(format::decode_value<CoordinatorState>(snapshot, version));
+    state_.measure_content();
     return {};
   }
 
@@ -123,7 +127,12 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const JoinQuery& query, Requester& requester) {
-    const KafkaError error = check_creation(query.group_id);
+    KafkaError error = check_creation(query.group_id);
+    if (state_.content_size >= max_size_ && !state_.groups.contains(query.group_id)) {
+      error = kPolicyViolation;
+    }
+    // The groups that exist can replace their members, within a further allowance.
+    if (state_.content_size >= 2 * max_size_) error = kPolicyViolation;
     if (error != kNoError)
       return replies_.add_response(requester, JoinGroupResponse{.error = error});
     ConsumerGroup& group = get_group(query.group_id);
@@ -162,6 +171,7 @@ class Coordinator final : public vsr::StateMachine {
     if (format::get_encoded_size(query, version) > get_max_part_size()) {
       return kInvalidCommitOffsetSize;
     }
+    if (state_.content_size >= max_size_ && state_.adds_content(query)) return kPolicyViolation;
     if (query.generation >= 0 && !state_.groups.contains(query.group_id)) return kIllegalGeneration;
     KafkaError error = check_creation(query.group_id);
     if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
@@ -295,6 +305,7 @@ class Coordinator final : public vsr::StateMachine {
   io::RunningClock clock_;
   vsr::StateMachineHost& host_;
   Function<bool(TopicId)> is_topic_deleted_;
+  const std::size_t max_size_;
   CoordinatorState state_;
 
   // The remaining members are used only while leading.
@@ -316,8 +327,9 @@ class Coordinator final : public vsr::StateMachine {
 
 std::unique_ptr<vsr::StateMachine> create_coordinator(const io::Clock& clock,
                                                       vsr::StateMachineHost& host,
-                                                      Function<bool(TopicId)> is_topic_deleted) {
-  return std::make_unique<Coordinator>(clock, host, std::move(is_topic_deleted));
+                                                      Function<bool(TopicId)> is_topic_deleted,
+                                                      std::size_t max_size) {
+  return std::make_unique<Coordinator>(clock, host, std::move(is_topic_deleted), max_size);
 }
 
 }  // namespace vrlog::kafka

@@ -7,10 +7,15 @@
 
 namespace vrlog::kafka {
 
+// Well below the size of the largest snapshot.
+inline constexpr std::size_t kMaxCoordinatorSize = std::size_t{1} << 30U;
+
 // Returns the state machine of one partition of kConsumerGroupTopic: the members, generations and
-// committed offsets of the consumer groups that hash to it. clock and host must outlive it.
+// committed offsets of the consumer groups that hash to it. clock and host must outlive it. Once
+// the state has max_size bytes, it admits no further groups or partitions.
 std::unique_ptr<vsr::StateMachine> create_coordinator(const io::Clock& clock,
                                                       vsr::StateMachineHost& host,
-                                                      Function<bool(TopicId)> is_topic_deleted);
+                                                      Function<bool(TopicId)> is_topic_deleted,
+                                                      std::size_t max_size = kMaxCoordinatorSize);
 
 }  // namespace vrlog::kafka

@@ -142,12 +142,18 @@ using CoordinatorCommand = std::vector<CoordinatorChange>;
 
 struct CoordinatorState {
   std::map<std::string, StoredGroup> groups;
+  // The encoded size of the groups' records, offsets and origins. It is not stored.
+  std::size_t content_size = 0;
 
+  // Call it after decoding.
+  void measure_content();
   void apply_change(GroupChanged change);
   void apply_change(OffsetsCommitted change);
   void apply_change(const GroupDeleted& change);
   void apply_change(HourElapsed change);
 
+  // Returns whether commit adds a partition to its group, or longer metadata.
+  bool adds_content(const OffsetsCommitted& commit) const;
   protocol::DescribedGroup describe_group(const std::string& group_id) const;
   std::vector<protocol::ListedGroup> list_groups() const;
 

@@ -184,6 +184,21 @@ TEST_F(Group, RefusesMembersThatExceedOneEntry) {
   EXPECT_EQ(outsider.call_broker(first.request).error, kGroupMaxSizeReached);
 }
 
+TEST_F(Group, FullCoordinatorAcceptsOnlyCommitsThatAddNothing) {
+  router.max_coordinator_size = 4000;
+  OffsetCommitRequest commit = outsider.make_commit(1);
+  commit.topics[0].partitions = {{.index = 1, .metadata = std::string(4000, 'x')}};
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(get_first_partition(outsider.call_broker(commit)).error, kNoError);
+    EXPECT_EQ(outsider.commit_offset(7), kPolicyViolation);
+    router.fail_over_coordinator();
+  }
+  first.request.group_id = "new";
+  EXPECT_EQ(first.call_broker(first.request).error, kPolicyViolation);
+  EXPECT_EQ(delete_group(), kNoError);
+  EXPECT_EQ(outsider.commit_offset(7), kNoError);
+}
+
 TEST_F(Group, GivesRecreatedTopicNoOffsets) {
   outsider.commit_offset(7);
   ++backend.topics[0].id;

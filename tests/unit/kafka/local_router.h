@@ -55,6 +55,7 @@ class LocalRouter : public vsr::RequestRouter {
     replica.start_view();
   }
 
+  std::size_t max_coordinator_size = kMaxCoordinatorSize;
   std::set<TopicId> deleted_topics;
   std::set<GroupId> held_groups;
   std::vector<Submission> held_requests;
@@ -94,8 +95,9 @@ class LocalRouter : public vsr::RequestRouter {
   }
 
   std::unique_ptr<vsr::StateMachine> make_coordinator(Replica& replica) {
-    return create_coordinator(loop_, replica.host,
-                              [this](TopicId topic) { return deleted_topics.contains(topic); });
+    return create_coordinator(
+        loop_, replica.host, [this](TopicId topic) { return deleted_topics.contains(topic); },
+        max_coordinator_size);
   }
 
   Replica& get_replica(GroupId group) {
