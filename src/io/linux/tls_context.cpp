@@ -43,7 +43,7 @@ Result<CertificateExpiry> verify_for_purpose(SSL_CTX* context, int purpose) {
   if (X509_verify_cert(verifier) != 1) {
     const X509* invalid = X509_STORE_CTX_get_current_cert(verifier);
     return make_error(ErrorCode::kInvalidArgument, "{:?}: {}",
-                      get_common_name(invalid != nullptr ? *invalid : *certificate),
+                      get_common_name(*(invalid != nullptr ? invalid : certificate)),
                       X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier)));
   }
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier);

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
+
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/time.h"
