@@ -41,7 +41,8 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       recovery_(boot.durable.damage, is_fresh_at_boot(boot, options), boot.fork, view_),
       is_sealed_(boot.durable.is_sealed),
       writes_(std::move(boot.durable)),
-      peers_(identity_.node, boot_id_) {
+      peers_(identity_.node, boot_id_),
+      fetcher_(peers_, options.failure_timeout) {
   peers_.set_membership(membership_, now_);
   recover_log(std::move(boot.entries));
   if (log_.contains(boot.known_commit)) commit_through(boot.known_commit.op);

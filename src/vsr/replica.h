@@ -4,6 +4,7 @@
 
 #include "vsr/boot_state.h"
 #include "vsr/effects.h"
+#include "vsr/entry_fetcher.h"
 #include "vsr/log.h"
 #include "vsr/messages.h"
 #include "vsr/options.h"
@@ -31,6 +32,8 @@ class Replica {
  public:
   // Produces no effect. effects must outlive the Replica.
   Replica(const ReplicaOptions& options, Effects& effects, BootState boot);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
   // Precedes every other call that takes `now`.
   void start_protocol(MonotonicTime now);
 
@@ -201,18 +204,6 @@ class Replica {
     Op blocking_op;
   };
 
-  struct FetchState {
-    std::uint64_t request_id = 0;
-    // The peer that has not answered request_id yet, or NodeId{}.
-    NodeId source;
-    // No request is sent before this time.
-    MonotonicTime retry_time;
-    MonotonicTime full_disk_retry_time;
-    // Requests that made no progress. It rotates the sources and the candidate logs.
-    std::size_t failure_count = 0;
-    bool needs_state_transfer = false;
-  };
-
   // The part of a Heartbeat whose change is sent to every peer at once.
   struct Announcement {
     format::EpochView view;
@@ -356,7 +347,6 @@ class Replica {
   Op choose_last_reply_op(const Peer& peer, Op first_op) const;
   void request_state_transfer(NodeId donor);
   std::optional<format::EntryId> find_missing_entry() const;
-  NodeId choose_source(absl::FunctionRef<bool(const Peer&)> is_suitable) const;
   void request_entries(NodeId source, Op first_op, std::optional<format::EntryId> missing);
   void receive_message(NodeId sender, const GetEntries& request);
   Result<> receive_message(NodeId sender, const Entries& reply);
@@ -417,7 +407,7 @@ class Replica {
 
   WriteTracker writes_;
   PeerTable peers_;
-  FetchState fetch_;
+  EntryFetcher fetcher_;
   Announcement announced_;
   std::uint64_t heartbeat_sequence_ = 0;
   std::optional<StateDigest> digest_;

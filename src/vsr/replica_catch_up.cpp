@@ -28,13 +28,8 @@ std::optional<format::EntryId> Replica::find_missing_entry() const {
 
 // Keeps one request in flight while entries are missing. The disk and the host set the pace.
 void Replica::fetch_entries() {
-  if (fetch_.source != NodeId{}) {
-    const Peer* source = peers_.find_peer(fetch_.source);
-    if (source != nullptr && source->is_connected() && now_ < fetch_.retry_time) return;
-    fetch_.source = {};
-    fetch_.retry_time = now_;
-    ++fetch_.failure_count;
-  }
+  fetcher_.expire_request(now_);
+  if (fetcher_.get_pending_source() != NodeId{}) return;
   if (const Peer* primary = is_backup() ? find_primary_peer() : nullptr;
       primary != nullptr && primary->is_connected_member() && primary->heartbeat.view <= view_) {
     const Op next_op = log_.get_head().op + 1;
@@ -43,45 +38,32 @@ void Replica::fetch_entries() {
       return;
     }
     if (primary->first_cached_op <= next_op) {
-      fetch_.needs_state_transfer = false;
+      fetcher_.set_needs_state_transfer(false);
       if (current_.primary_head >= next_op) request_entries(primary->node, next_op, std::nullopt);
       return;
     }
   }
   const Op first_op = commit_ + 1;
   const std::optional<format::EntryId> missing = find_missing_entry();
-  const NodeId donor = choose_source([&](const Peer& peer) { return peer.commit >= first_op; });
-  const NodeId source = choose_source([&](const Peer& peer) {
+  const NodeId donor = fetcher_.choose_source(
+      current_.target_source, [&](const Peer& peer) { return peer.commit >= first_op; });
+  const NodeId source = fetcher_.choose_source(current_.target_source, [&](const Peer& peer) {
     if (donor == NodeId{}) return missing.has_value();
     return peer.commit >= first_op && peer.first_cached_op <= first_op;
   });
-  fetch_.needs_state_transfer = source == NodeId{} && donor != NodeId{};
+  fetcher_.set_needs_state_transfer(source == NodeId{} && donor != NodeId{});
   if (source != NodeId{}) {
     request_entries(source, first_op, missing);
-  } else if (fetch_.needs_state_transfer && now_ >= fetch_.retry_time) {
+  } else if (fetcher_.needs_state_transfer() && fetcher_.is_request_due(now_)) {
     hit_probe<"vsr.state_transfer_requested">();
-    ++fetch_.failure_count;
-    fetch_.retry_time = now_ + kHeartbeatInterval;
+    fetcher_.rotate_donor(now_);
     request_state_transfer(donor);
   }
 }
 
 // On a full disk the transfer imports nothing, but it deletes the records that have expired.
 void Replica::request_state_transfer(NodeId donor) {
-  if (is_disk_full_ && now_ < fetch_.full_disk_retry_time) return;
-  fetch_.full_disk_retry_time = now_ + (4 * options_.failure_timeout);
-  effects_.request_state_transfer(donor);
-}
-
-// Returns a connected peer that is suitable, or NodeId{}. Failures rotate the choice, which starts
-// at the peer that named the target.
-NodeId Replica::choose_source(absl::FunctionRef<bool(const Peer&)> is_suitable) const {
-  std::vector<NodeId> nodes;
-  for (const Peer& peer : peers_) {
-    if (!peer.is_connected() || !is_suitable(peer)) continue;
-    nodes.insert(peer.node == current_.target_source ? nodes.begin() : nodes.end(), peer.node);
-  }
-  return nodes.empty() ? NodeId{} : nodes[fetch_.failure_count % nodes.size()];
+  if (fetcher_.admit_state_transfer(is_disk_full_, now_)) effects_.request_state_transfer(donor);
 }
 
 void Replica::request_entries(NodeId source, Op first_op, std::optional<format::EntryId> missing) {
@@ -89,11 +71,9 @@ void Replica::request_entries(NodeId source, Op first_op, std::optional<format::
   // The reply could not be stored before the pending write of the durable record completes.
   const bool awaits_write =
       durable.offset_limit < offset_limit_ || durable.checkpoint.entry.op < installed_op_;
-  if (now_ < fetch_.retry_time || awaits_write || is_backlogged()) return;
-  fetch_.source = source;
-  fetch_.retry_time = now_ + options_.failure_timeout;
+  if (!fetcher_.is_request_due(now_) || awaits_write || is_backlogged()) return;
   send_message(source, GetEntries{.group = group_,
-                                  .request_id = ++fetch_.request_id,
+                                  .request_id = fetcher_.start_request(source, now_),
                                   .first_op = first_op,
                                   .missing = missing});
 }
@@ -150,8 +130,8 @@ void Replica::receive_message(NodeId sender, const GetEntries& request) {
 }
 
 Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
-  const Peer* source = peers_.find_peer(sender);
-  if (get_fork() || (source != nullptr && source->has_forked)) return {};
+  Peer* peer = peers_.find_peer(sender);
+  if (get_fork() || (peer != nullptr && peer->has_forked)) return {};
   std::vector<format::Entry> entries;
   entries.reserve(reply.entries.size());
   Op first_cached_op = reply.first_cached_op;
@@ -167,7 +147,7 @@ Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
     entries.push_back(TRY(std::move(entry)));
   }
   bool has_progress = false;
-  if (Peer* peer = peers_.find_peer(sender); peer != nullptr && sender == fetch_.source) {
+  if (peer != nullptr && sender == fetcher_.get_pending_source()) {
     has_progress = first_cached_op > std::max(peer->first_cached_op, commit_ + 1);
     peer->first_cached_op = first_cached_op;
     peer->commit = reply.commit;
@@ -181,12 +161,7 @@ Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
       has_progress |= staged_.add_entry(std::move(entry));
     }
   }
-  if (sender == fetch_.source && reply.request_id == fetch_.request_id) {
-    fetch_.source = {};
-    // Each peer is asked at once. A round without progress is repeated at the next tick.
-    const bool ends_round = !has_progress && ++fetch_.failure_count % (peers_.size() + 1) == 0;
-    fetch_.retry_time = ends_round ? now_ + (kTickInterval / 2) : now_;
-  }
+  fetcher_.complete_request(sender, reply.request_id, has_progress, now_);
   needs_advance_ = true;
   return {};
 }

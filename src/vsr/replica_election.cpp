@@ -55,7 +55,7 @@ Candidacy Replica::get_candidacy() const {
     return peer.is_connected_member() && peer.heartbeat.can_acknowledge;
   });
   const bool is_fallback = !is_willing_to_lead_ || recovery_.is_recovering() || has_holes() ||
-                           fetch_.needs_state_transfer ||
+                           fetcher_.needs_state_transfer() ||
                            1 + backup_count < membership_.get_majority_size();
   return is_fallback ? Candidacy::kFallback : Candidacy::kEligible;
 }
@@ -70,7 +70,7 @@ bool Replica::suspects_primary() const {
     // A state transfer or a stalled write takes longer than another view change.
     return !may_lead_view() || !reaches_majority() ||
            (now_ > current_.deadline && !reaches_voting_quorum()) ||
-           ((fetch_.needs_state_transfer || is_disk_stalled()) &&
+           ((fetcher_.needs_state_transfer() || is_disk_stalled()) &&
             peers_.count_peers(is_eligible) > 0);
   }
   const Peer* primary = find_primary_peer();

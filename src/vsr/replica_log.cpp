@@ -163,7 +163,7 @@ void Replica::install_checkpoint(const format::CheckpointId& checkpoint,
   checkpoint_ = checkpoint;
   reserve_offsets_through(checkpoint.end_offset);
   writes_.mark_state_changed();
-  fetch_ = {.request_id = fetch_.request_id};
+  fetcher_.reset_requests();
   advance_protocol();
 }
 

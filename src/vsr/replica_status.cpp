@@ -70,7 +70,7 @@ std::string Replica::describe_wait() const {
   if (is_disk_stalled()) return "a disk write has not completed";
   // The log of a failed primary is no longer needed: the replica then waits for the next view.
   if (has_holes() || !suspects_primary()) {
-    if (fetch_.needs_state_transfer) return "it needs a state transfer";
+    if (fetcher_.needs_state_transfer()) return "it needs a state transfer";
     if (const std::optional<format::EntryId> missing = find_missing_entry()) {
       return fmt::format("it needs the entry at op={} from a peer", missing->op);
     }

@@ -108,7 +108,7 @@ void Replica::select_target() {
     return;
   }
   // Each log is tried until every peer has failed to supply its missing entry.
-  const Vote& selected = logs[fetch_.failure_count / (peers_.size() + 1) % logs.size()];
+  const Vote& selected = logs[fetcher_.get_failed_round_count() % logs.size()];
   if (!may_extend_commit(selected.message.head)) {
     current_.target.reset();
     verify_shorter_log(selected.node, selected.message.head.op);
@@ -178,7 +178,7 @@ void Replica::enter_normal_status() {
   current_.is_normal = true;
   current_.target.reset();
   failed_view_count_ = 0;
-  fetch_ = {.request_id = fetch_.request_id};
+  fetcher_.reset_requests();
   log_info("event=view_started group={} view={} primary={} head={} commit={}", group_, view_,
            get_view_primary().node, head, commit_);
   if (!is_view_primary()) return;
