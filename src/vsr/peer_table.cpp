@@ -13,6 +13,12 @@ Peer& PeerTable::add_peer(NodeId node, MonotonicTime now) {
   return peers_.emplace_back(Peer{.node = node, .nonce = allocate_nonce(), .receive_time = now});
 }
 
+std::size_t PeerTable::count_stopped_members(const format::Membership& membership) const {
+  const std::size_t count = count_peers(
+      [](const Peer& peer) { return peer.is_member() && peer.is_fresh() && peer.is_stopped(); });
+  return std::min(count, membership.members.size() - membership.get_majority_size());
+}
+
 void PeerTable::add_peers(const format::Membership& membership, MonotonicTime now) {
   for (const format::Member& member : membership.members) {
     if (member.node != local_node_) add_peer(member.node, now);

@@ -83,6 +83,9 @@ class PeerTable {
   Peer* find_peer(NodeId node) { return const_cast<Peer*>(std::as_const(*this).find_peer(node)); }
 
   std::size_t count_peers(auto predicate) const { return std::ranges::count_if(peers_, predicate); }
+  // A member that has stopped at a fork has acknowledged and promised nothing in this history since
+  // the fork, so nobody waits for its report or its vote. At most a minority is counted.
+  std::size_t count_stopped_members(const format::Membership& membership) const;
 
   void add_peers(const format::Membership& membership, MonotonicTime now);
   void set_membership(const format::Membership& membership, MonotonicTime now);

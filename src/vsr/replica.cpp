@@ -170,7 +170,7 @@ void Replica::advance_protocol() {
   needs_advance_ = true;
   while (std::exchange(needs_advance_, false) && !get_fork()) {
     prove_freshness();
-    if (is_primary()) review_leadership();
+    if (is_primary()) step_down_unless_eligible();
     count_view_change_requests();
     if (!current_.is_normal) advance_view_change();
     if (is_primary()) advance_primary();

@@ -5,6 +5,7 @@
 #include "vsr/boot_state.h"
 #include "vsr/effects.h"
 #include "vsr/entry_fetcher.h"
+#include "vsr/leadership_policy.h"
 #include "vsr/log.h"
 #include "vsr/messages.h"
 #include "vsr/options.h"
@@ -169,7 +170,7 @@ class Replica {
   // Returns the primary of the current view, which may not have started yet, or NodeId{} if it is
   // believed to have failed.
   NodeId get_primary() const;
-  bool reaches_majority() const;
+  bool reaches_majority() const { return leadership_.reaches_majority(); }
   format::EpochView get_view() const { return view_; }
   Role get_role() const;
   // The membership and format version as of the last committed entry.
@@ -287,8 +288,6 @@ class Replica {
 
   // replica_election.cpp
   Candidacy get_candidacy() const;
-  std::size_t count_voters(VoteScope min_scope) const;
-  bool reaches_voting_quorum() const;
   bool is_disk_stalled() const;
   bool can_acknowledge() const;
   bool is_saving_space() const;
@@ -296,9 +295,8 @@ class Replica {
   bool suspects_primary() const;
   bool requests_view_change() const;
   bool is_handover_target(const Peer& peer) const;
-  View find_next_view(NodeId node) const;
   void hand_over_to(NodeId target);
-  void review_leadership();
+  void step_down_unless_eligible();
   void count_view_change_requests();
 
   // replica_view_change.cpp
@@ -340,7 +338,6 @@ class Replica {
   void exclude_forked_peer(NodeId node, Op op);
   void verify_shorter_log(NodeId source, Op head);
   void stop_at_fork(Fork fork);
-  std::size_t count_stopped_members() const;
 
   // replica_catch_up.cpp
   void fetch_entries();
@@ -380,7 +377,6 @@ class Replica {
   ViewState current_;
   // Consecutive views that did not start. Each doubles the next one's timeout.
   std::uint32_t failed_view_count_ = 0;
-  bool is_willing_to_lead_ = true;
   bool is_disk_full_ = false;
 
   // log_.get_base_op() <= applied_ <= commit_ <= log_.get_head().op.
@@ -408,6 +404,7 @@ class Replica {
   WriteTracker writes_;
   PeerTable peers_;
   EntryFetcher fetcher_;
+  LeadershipPolicy leadership_{membership_, peers_};
   Announcement announced_;
   std::uint64_t heartbeat_sequence_ = 0;
   std::optional<StateDigest> digest_;

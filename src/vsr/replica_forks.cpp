@@ -57,14 +57,6 @@ void Replica::stop_at_fork(Fork fork) {
   leave_normal_status("its committed log differs from a peer's");
 }
 
-// A member that has stopped at a fork has acknowledged and promised nothing in this history since
-// the fork, so nobody waits for its report or its vote.
-std::size_t Replica::count_stopped_members() const {
-  const std::size_t count = peers_.count_peers(
-      [](const Peer& peer) { return peer.is_member() && peer.is_fresh() && peer.is_stopped(); });
-  return std::min(count, membership_.members.size() - membership_.get_majority_size());
-}
-
 void Replica::report_fork(Fork fork, MonotonicTime now) {
   advance_clock(now);
   stop_at_fork(fork);

@@ -10,7 +10,7 @@ namespace vrlog::vsr {
 
 // Counts the other members that have told this replica their view since it booted.
 std::size_t Replica::count_reported_members() const {
-  return count_stopped_members() + peers_.count_peers([](const Peer& peer) {
+  return peers_.count_stopped_members(membership_) + peers_.count_peers([](const Peer& peer) {
     return peer.is_member() && peer.has_reported_view && !peer.is_stopped();
   });
 }

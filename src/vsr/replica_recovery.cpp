@@ -86,7 +86,7 @@ void Replica::confirm_epoch(MonotonicTime now) {
 // The others' votes must cover every committed entry. Restored members wait for each other here.
 bool Replica::may_vote_after_restore() const {
   const std::size_t vote_count =
-      count_stopped_members() +
+      peers_.count_stopped_members(membership_) +
       peers_.count_peers([this](const Peer& peer) { return peer.find_vote(view_) != nullptr; });
   return is_above_view_floor() &&
          (recovery_.is_loss_confirmed() ||

@@ -50,8 +50,9 @@ std::vector<NodeId> Replica::list_unproven_nodes() const {
   // The extra member may be restored, or have the highest log and a hole in it.
   const bool is_overdue = !current_.is_normal && find_start_view() == nullptr &&
                           (failed_view_count_ > 1 || now_ > current_.deadline);
-  if (count_voters(VoteScope::kStrictQuorum) < membership_.get_majority_size() ||
-      (reaches_voting_quorum() && !is_overdue)) {
+  if (leadership_.count_voters(VoteScope::kStrictQuorum, get_vote_scope()) <
+          membership_.get_majority_size() ||
+      (leadership_.reaches_voting_quorum(get_vote_scope()) && !is_overdue)) {
     return {};
   }
   std::vector<NodeId> nodes;
@@ -106,7 +107,7 @@ std::vector<ReplicaProgress> Replica::get_progress() const {
                                          .is_voting = true,
                                          .is_reachable = true,
                                          .is_caught_up = !is_disk_stalled(),
-                                         .is_willing_to_lead = is_willing_to_lead_,
+                                         .is_willing_to_lead = leadership_.is_leader_eligible(),
                                          .acknowledged = get_durable_op()}};
   for (const Peer& peer : peers_) {
     if (peer.member_incarnation && !peer.is_member()) {

@@ -100,7 +100,8 @@ void Replica::select_target() {
         votes.push_back({.node = peer.node, .scope = peer.heartbeat.vote_scope, .message = *vote});
       }
     }
-    votes.insert(votes.end(), count_stopped_members(), {.message = {.is_recovering = true}});
+    votes.insert(votes.end(), peers_.count_stopped_members(membership_),
+                 {.message = {.is_recovering = true}});
   }
   const std::vector<Vote> logs = select_logs(std::move(votes), membership_);
   if (logs.empty()) {
