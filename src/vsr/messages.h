@@ -94,8 +94,8 @@ struct Heartbeat {
   // Random for each boot of the sender. sequence orders the heartbeats of one boot.
   std::uint64_t boot_id = 0;
   std::uint64_t sequence = 0;
-  // A heartbeat is fresh if echoed_nonce is the receiver's current nonce for the sender. That nonce
-  // changes when either of them boots.
+  // A view message counts only if echoed_nonce is the receiver's current nonce for the sender. That
+  // nonce changes when either of them boots.
   std::uint64_t nonce = 0;
   std::uint64_t echoed_nonce = 0;
   bool hears_receiver = false;

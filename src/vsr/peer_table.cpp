@@ -14,8 +14,9 @@ Peer& PeerTable::add_peer(NodeId node, MonotonicTime now) {
 }
 
 std::size_t PeerTable::count_stopped_members(const format::Membership& membership) const {
-  const std::size_t count = count_peers(
-      [](const Peer& peer) { return peer.is_member() && peer.is_fresh() && peer.is_stopped(); });
+  const std::size_t count = count_peers([](const Peer& peer) {
+    return peer.is_member() && peer.echoes_nonce() && peer.is_stopped();
+  });
   return std::min(count, membership.members.size() - membership.get_majority_size());
 }
 

@@ -33,7 +33,7 @@ struct Peer {
   std::optional<MonotonicTime> stall_time;
   // The connection was reset, or the peer or its node has timed out.
   bool has_failed = false;
-  // This incarnation has sent a fresh heartbeat since this replica booted.
+  // This incarnation has echoed a nonce since this replica booted.
   bool has_reported_view = false;
   // This boot of the peer has committed an entry that contradicts one committed here.
   bool has_forked = false;
@@ -48,11 +48,11 @@ struct Peer {
 
   bool has_heartbeat() const { return heartbeat.sequence != 0; }
   bool is_member() const { return has_heartbeat() && member_incarnation == heartbeat.incarnation; }
-  bool is_fresh() const { return has_heartbeat() && heartbeat.echoed_nonce == nonce; }
+  bool echoes_nonce() const { return has_heartbeat() && heartbeat.echoed_nonce == nonce; }
   bool is_heard() const { return has_heartbeat() && !has_failed; }
   // Messages pass in both directions, and may be used.
   bool is_connected() const {
-    return !has_failed && !has_forked && is_fresh() && heartbeat.hears_receiver;
+    return !has_failed && !has_forked && echoes_nonce() && heartbeat.hears_receiver;
   }
   bool is_connected_member() const { return is_member() && is_connected(); }
   bool is_stopped() const { return heartbeat.digest == kForkDigest; }
@@ -99,7 +99,7 @@ class PeerTable {
   // Stores heartbeat. The result has no peer if a later heartbeat has already arrived.
   Update record_heartbeat(NodeId sender, const Heartbeat& heartbeat, MonotonicTime now);
 
-  // Afterwards only heartbeats that were sent later are fresh.
+  // Afterwards only heartbeats that were sent later echo the nonce.
   void renew_nonces();
   std::uint64_t get_renewal_count() const { return renewal_count_; }
 

@@ -45,7 +45,7 @@ bool Replica::suspects_primary() const {
   // A candidate with a stalled disk cannot enter the view, so it cannot ask to leave it.
   const bool is_stalled = !primary->heartbeat.can_acknowledge && primary->heartbeat.view < view_;
   if (now_ > current_.deadline && (is_stalled || !primary->is_connected())) return true;
-  return primary->is_fresh() &&
+  return primary->echoes_nonce() &&
          (!primary->is_member() ||
           (primary->heartbeat.view == view_ && primary->heartbeat.requests_view_change));
 }

@@ -39,7 +39,7 @@ void Replica::verify_shorter_log(NodeId source, Op head) {
     return;
   }
   const std::size_t operating_count = peers_.count_peers([this](const Peer& peer) {
-    return peer.is_member() && peer.is_fresh() && peer.heartbeat.view == view_ &&
+    return peer.is_member() && peer.echoes_nonce() && peer.heartbeat.view == view_ &&
            peer.heartbeat.view_message && peer.heartbeat.find_message<DoViewChange>() == nullptr;
   });
   // A primary has selected that log from the votes of a quorum.

@@ -52,7 +52,7 @@ void Replica::prove_freshness() {
 // vote. Enough other members must have the view for that boot to learn of it.
 bool Replica::is_vote_observed() const {
   const std::size_t observer_count = peers_.count_peers([this](const Peer& peer) {
-    return peer.is_member() && peer.is_fresh() && peer.heartbeat.view >= view_ &&
+    return peer.is_member() && peer.echoes_nonce() && peer.heartbeat.view >= view_ &&
            peer.node != get_view_primary().node;
   });
   return observer_count >= membership_.members.size() - get_strict_quorum_size(membership_);

@@ -30,7 +30,7 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
 
 void Replica::follow_peer(Peer& peer) {
   const Heartbeat& heartbeat = peer.heartbeat;
-  if (peer.is_fresh() && !std::exchange(peer.has_reported_view, true)) {
+  if (peer.echoes_nonce() && !std::exchange(peer.has_reported_view, true)) {
     recovery_.raise_view_floor(heartbeat.view);
   }
   if (heartbeat.view.epoch == view_.epoch) {

@@ -122,8 +122,8 @@ void Replica::select_target() {
 // Returns the StartView of the current view if its primary sent it after this replica booted.
 const StartView* Replica::find_start_view() const {
   const Peer* primary = find_primary_peer();
-  if (primary == nullptr || !primary->is_member() || !primary->is_fresh() || primary->has_forked ||
-      primary->heartbeat.view != view_) {
+  if (primary == nullptr || !primary->is_member() || !primary->echoes_nonce() ||
+      primary->has_forked || primary->heartbeat.view != view_) {
     return nullptr;
   }
   return primary->heartbeat.find_message<StartView>();
