@@ -34,6 +34,20 @@ void AppendHandler::start_leading() {
   next_offset_ = log.end_offset;
   segment_size_ = last_span.size;
   segment_first_time_ = last_span.first_time;
+  leader_epoch_ = log.get_leader_epoch();
+  raise_leader_epoch();
+}
+
+void AppendHandler::raise_leader_epoch() {
+  vsr::StateMachineHost& host = context_.host;
+  if (leader_epoch_ >= context_.config.min_leader_epoch || !entry_.empty() ||
+      host.get_format_version() < RaiseEpochCommand::kFirstVersion || !host.can_propose()) {
+    return;
+  }
+  leader_epoch_ = context_.config.min_leader_epoch;
+  host.propose_command(
+      format::encode_value(Command(RaiseEpochCommand{leader_epoch_}), host.get_format_version()), 0,
+      [](vsr::Outcome) {});
 }
 
 void AppendHandler::stop_leading() {
@@ -118,6 +132,7 @@ void AppendHandler::flush_appends() {
 }
 
 void AppendHandler::handle_tick() {
+  raise_leader_epoch();
   if (!has_unsequenced_refusal_ || context_.is_disk_full()) return;
   has_unsequenced_refusal_ = false;
   context_.host.refuse_requests_in_flight();
@@ -143,7 +158,7 @@ void AppendHandler::accept_batch(BatchView batch, Responder responder) {
   const MutableBytes stored = MutableBytes(entry_).last(batch.get_size());
   const LogState& log = context_.state.log;
   batch_field::BaseOffset::store(stored.data(), next_offset_.value);
-  batch_field::PartitionLeaderEpoch::store(stored.data(), log.get_leader_epoch().value);
+  batch_field::PartitionLeaderEpoch::store(stored.data(), leader_epoch_.value);
   if (entry_append_time_ >= 0) stamp_append_time(stored, entry_append_time_);
 
   const AppendReply reply{.base_offset = next_offset_,

@@ -17,7 +17,7 @@ class AppendHandler {
   void handle_append(const vsr::Request& request, Responder responder);
   // Proposes the batches accepted since the last call.
   void flush_appends();
-  // Resumes appends once the disk has space.
+  // Resumes appends once the disk has space, and follows TopicConfig::min_leader_epoch.
   void handle_tick();
 
  private:
@@ -43,6 +43,8 @@ class AppendHandler {
   ProducerTable::Verdict admit_batch(BatchView batch);
   // Returns how long a batch of an unknown producer waits for its predecessors.
   std::int64_t get_predecessor_timeout_ms(std::int64_t producer_id) const;
+  // Proposes TopicConfig::min_leader_epoch if the partition is below it.
+  void raise_leader_epoch();
   void log_full_table();
   Status get_refusal_status() const;
   void refuse_batch(BatchView batch, Responder& responder);
@@ -55,6 +57,7 @@ class AppendHandler {
   Context& context_;
   // The state that follows all accepted batches.
   Offset next_offset_;
+  LeaderEpoch leader_epoch_;
   std::uint64_t segment_size_ = 0;
   LogTime segment_first_time_;
 

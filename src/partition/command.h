@@ -78,7 +78,16 @@ struct UndeleteRecordsCommand {
   static void visit_fields(auto& /*self*/, auto& /*field*/) {}
 };
 
+// Starts leader_epoch without a change of primary, unless the partition has reached it.
+struct RaiseEpochCommand {
+  static constexpr FormatVersion kFirstVersion{4};
+
+  LeaderEpoch leader_epoch;
+
+  static void visit_fields(auto& self, auto& field) { field("leader_epoch", self.leader_epoch); }
+};
+
 using Command = std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand, HideRecordsCommand,
-                             UndeleteRecordsCommand>;
+                             UndeleteRecordsCommand, RaiseEpochCommand>;
 
 }  // namespace vrlog::partition

@@ -27,6 +27,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   vsr::OffsetRange get_offset_range() const override {
     return {log_.get_low_watermark(), log_.end_offset};
   }
+  std::optional<LeaderEpoch> find_client_epoch() const override { return log_.get_leader_epoch(); }
   bool is_backlogged() const override { return segments_.is_backlogged(); }
   vsr::RecordStore* get_record_store() override { return &record_store_; }
 
@@ -177,6 +178,13 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     TRY(segments_.append_batches(command.batches, log_.layouts.back().layout));
     context_.statistics.appended_bytes += command.batches.size();
     fetch_handler_.wake_fetches();
+    return {};
+  }
+
+  Result<> apply_command(const RaiseEpochCommand& command) {
+    if (command.leader_epoch > log_.get_leader_epoch()) {
+      context_.state.start_epoch(command.leader_epoch);
+    }
     return {};
   }
 

@@ -107,8 +107,8 @@ Result<Snapshot> parse_snapshot(const Buffer& bytes, FormatVersion version) {
   return snapshot;
 }
 
-void PartitionState::start_epoch() {
-  const EpochStart next{.epoch = log.get_leader_epoch() + 1, .start_offset = log.end_offset};
+void PartitionState::start_epoch(LeaderEpoch epoch) {
+  const EpochStart next{.epoch = epoch, .start_offset = log.end_offset};
   if (log.epochs.back().start_offset == log.end_offset) log.epochs.pop_back();
   log.epochs.push_back(next);
 }

@@ -124,7 +124,8 @@ struct PartitionState {
   LogState log;
   ProducerTable producers;
 
-  void start_epoch();
+  void start_epoch() { start_epoch(log.get_leader_epoch() + 1); }
+  void start_epoch(LeaderEpoch epoch);
   // Stores later records in the segment layout of version.
   void select_layout(FormatVersion version);
   Result<> apply_command(const AppendCommand& command);

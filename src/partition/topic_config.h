@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/ids.h"
+
 namespace vrlog::partition {
 
 inline constexpr std::int64_t kMillisecondsPerDay = std::int64_t{24} * 60 * 60 * 1000;
@@ -22,6 +24,8 @@ struct TopicConfig {
   bool is_deleted = false;
   // A deleted topic may have had this name. Its producers then continue their sequences here.
   bool may_have_predecessor = false;
+  // Exceeds the leader epochs that clients remember from a deleted topic of this name.
+  LeaderEpoch min_leader_epoch;
 
   bool operator==(const TopicConfig&) const = default;
 };

@@ -147,6 +147,9 @@ class StateMachine {
   // and how to stop using it. Returns an empty string if there is none.
   virtual std::string find_revert_blocker(FormatVersion /*version*/) const { return {}; }
 
+  // Returns the leader epoch that clients see, if it can exceed the host's count of primaries.
+  virtual std::optional<LeaderEpoch> find_client_epoch() const { return std::nullopt; }
+
   // Returns null if the snapshot is the whole state.
   virtual RecordStore* get_record_store() { return nullptr; }
 
