@@ -96,6 +96,14 @@ std::vector<Command> make_local_commands() {
            join_options(upgrade_options, make_upgrade_options("1d")), run_upgrade}};
 }
 
+void print_confirmed_replicas(const Json& result) {
+  make_line_printer("Confirmed {replica_count} waiting replicas.")(result);
+  const Json replicas = result.value("replicas", Json::array());
+  if (replicas.empty()) return;
+  fmt::print("Records from end_offset on are lost, unless another member has them.\n");
+  print_first_objects(replicas, {"topic", "partition", "end_offset"}, replicas.size());
+}
+
 void print_node_status(Json status) {
   const Json replicas = status["replicas"];
   status.erase("replicas");
@@ -152,10 +160,12 @@ Command make_node_command() {
         {id},
         make_line_printer("Node {node_id} is active.")},
        {"node.confirm_restore",
-        "Resume the one-member groups of the restored node at --admin. This forks any group that "
-        "has grown or moved since the copy was made.",
+        "Accept the loss of all records that were written after the backup of the restored node at "
+        "--admin, "
+        "in each group with no intact majority. Their offsets are reused. This forks a one-member "
+        "group that has grown or moved since.",
         {},
-        make_line_printer("Confirmed {replica_count} waiting replicas.")},
+        print_confirmed_replicas},
        make_attest_command(),
        {"node.decommission",
         "Move all replicas off a node, alive or not, and remove it.",

@@ -2,11 +2,42 @@
 
 #include <nlohmann/json.hpp>
 
-#include <numeric>
-
+#include "base/log.h"
 #include "control/text.h"
 
 namespace vrlog::node {
+namespace {
+
+using Json = nlohmann::json;
+
+// Includes the entries that are not applied yet, which the next view keeps.
+Offset get_log_end_offset(const vsr::Replica& protocol) {
+  const format::Entry* head = protocol.find_entry(protocol.get_status().head);
+  return head != nullptr ? head->end_offset : protocol.get_applied_end_offset();
+}
+
+// Returns the replicas that were waiting.
+Json confirm_shard(Shard& shard) {
+  Json confirmed = Json::array();
+  if (shard.get_replicas() == nullptr) return confirmed;
+  shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
+    const vsr::Replica& protocol = replica.get_protocol();
+    const control::Topic* topic = shard.get_view().metadata->find_topic(replica.get_group().topic);
+    if (!protocol.needs_loss_confirmation() && !protocol.needs_epoch_confirmation()) return;
+    const Offset end_offset = get_log_end_offset(protocol);
+    log_warning("event=restore_confirmed group={} is_restored={} end_offset={}",
+                replica.get_group(), protocol.is_restored(), end_offset);
+    confirmed.push_back({{"topic", topic != nullptr ? topic->name : ""},
+                         {"partition", replica.get_group().partition},
+                         {"end_offset", end_offset.value}});
+    if (protocol.needs_loss_confirmation())
+      replica.send_event(std::mem_fn(&vsr::Replica::confirm_loss));
+  });
+  shard.get_replicas()->confirm_restore();
+  return confirmed;
+}
+
+}  // namespace
 
 void confirm_restore(const ShardSet& shards, const control::Agent& agent,
                      control::Agent::AdminCallback on_done) {
@@ -16,13 +47,13 @@ void confirm_restore(const ShardSet& shards, const control::Agent& agent,
                               "nodes [{}]; this node rejoins once it reaches them",
                               control::join_values(nodes, ", ")));
   }
-  shards.query_all(
-      [](Shard& shard) {
-        return shard.get_replicas() != nullptr ? shard.get_replicas()->confirm_restore() : 0;
-      },
-      [on_done = std::move(on_done)](const std::vector<std::size_t>& counts) mutable {
-        on_done(nlohmann::json{{"replica_count", std::reduce(counts.begin(), counts.end())}});
-      });
+  shards.query_all(confirm_shard,
+                   [on_done = std::move(on_done)](const std::vector<Json>& shard_replicas) mutable {
+                     Json replicas = Json::array();
+                     for (const Json& part : shard_replicas)
+                       replicas.insert(replicas.end(), part.begin(), part.end());
+                     on_done(Json{{"replica_count", replicas.size()}, {"replicas", replicas}});
+                   });
 }
 
 }  // namespace vrlog::node
