@@ -3,8 +3,18 @@
 groups:
   - name: vrlog
     rules:
+      # The second term covers any job name, and targets that service discovery has removed.
+      - alert: VrlogClusterDown
+        expr: >
+          max by (job) (up{job=~".*vrlog.*"}) == 0
+          or (count by (job) (last_over_time(vrlog_build_info[1d])) unless count by (job) (vrlog_build_info))
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: No node answers.}
+      # The second term applies while no control primary exports the first.
       - alert: VrlogPartitionUnavailable
-        expr: max by (job) (vrlog_cluster_unavailable_groups) > 0
+        expr: >
+          (max by (job) (vrlog_cluster_unavailable_groups) or max by (job) (vrlog_leaderless_replicas)) > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: Partitions have no primary.}
@@ -23,8 +33,20 @@ groups:
         expr: vrlog_disk_full == 1
         labels: {severity: critical}
         annotations: {summary: The node refuses appends for lack of disk space.}
+      - alert: VrlogNodeImpaired
+        expr: max_over_time(vrlog_node_problem{fails_appends="true",problem!="disk_space"}[1m]) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: The node has a problem that can fail appends.}
+      - alert: VrlogNodeWarning
+        expr: vrlog_node_problem{fails_appends="false"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: The node serves despite a problem of its environment.}
       - alert: VrlogNodeDown
-        expr: max by (job) (vrlog_cluster_nodes - vrlog_cluster_live_nodes) > 0
+        expr: >
+          max by (job) (vrlog_cluster_nodes - vrlog_cluster_live_nodes) > 0
+          or (count by (job) (up == 0) and count by (job) (vrlog_build_info))
         for: 5m
         labels: {severity: warning}
         annotations: {summary: Nodes are down.}
@@ -34,7 +56,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: Partitions have a replica that is not in sync.}
       - alert: VrlogDiskSpaceLow
-        expr: vrlog_disk_available_bytes / vrlog_disk_size_bytes < 0.15
+        expr: >
+          vrlog_disk_available_bytes / vrlog_disk_size_bytes < 0.15
+          or vrlog_disk_available_inodes / vrlog_disk_inodes < 0.15
         for: 10m
         labels: {severity: warning}
         annotations: {summary: Less than 15% of the data file system is available.}

@@ -18,7 +18,36 @@ tests:
             exp_annotations: {summary: Every node has supported a newer format version for a week.}
       - {eval_time: 10d, alertname: VrlogUpgradeNotFinalized, exp_alerts: []}
 
-  - name: No alert fires in the first, healthy hour. Every alert fires on the faults that follow.
+  - name: A cluster is down if its targets fail or vanish, or have never answered.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="failed"}', values: 1x10 0x20}
+      - {series: 'vrlog_build_info{job="failed"}', values: 1x10 stale}
+      - {series: 'vrlog_build_info{job="vanished"}', values: 1x10 stale}
+      - {series: 'up{job="vrlog"}', values: _x11 0x20}
+      - {series: 'up{job="another-service"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: VrlogClusterDown, exp_alerts: []}
+      - eval_time: 20m
+        alertname: VrlogClusterDown
+        exp_alerts:
+          - {exp_labels: {job: failed, severity: critical}, exp_annotations: &down {summary: No node answers.}}
+          - {exp_labels: {job: vanished, severity: critical}, exp_annotations: *down}
+          - {exp_labels: {job: vrlog, severity: critical}, exp_annotations: *down}
+
+  - name: Few inodes are low space, unless the file system has no limit.
+    interval: 1m
+    input_series:
+      - {series: 'vrlog_disk_inodes{instance="ext4"}', values: 100x30}
+      - {series: 'vrlog_disk_available_inodes{instance="ext4"}', values: 14x30}
+      - {series: 'vrlog_disk_inodes{instance="btrfs"}', values: 0x30}
+      - {series: 'vrlog_disk_available_inodes{instance="btrfs"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="VrlogDiskSpaceLow",instance="ext4"}', value: 1}]
+
+  - name: No alert fires in the first, healthy hour. The faults that follow fire every other alert.
     interval: 1m
     input_series:
       - {series: vrlog_cluster_unavailable_groups, values: 0x60 1x11000}
@@ -30,6 +59,8 @@ tests:
       - {series: vrlog_cluster_permit_waiters, values: 0x60 2x11000}
       - {series: vrlog_control_connected, values: 1x60 0x11000}
       - {series: vrlog_disk_full, values: 0x60 1x11000}
+      - {series: 'vrlog_node_problem{fails_appends="true"}', values: 0x60 1x11000}
+      - {series: 'vrlog_node_problem{fails_appends="false"}', values: 0x60 1x11000}
       - {series: vrlog_disk_size_bytes, values: 100x11061}
       - {series: vrlog_disk_available_bytes, values: 16x60 14x11000}
       - {series: vrlog_damaged_replicas, values: 0x60 1x11000}
@@ -49,4 +80,4 @@ tests:
       - {series: vrlog_certificate_expiry_timestamp_seconds, values: 2600000x11061}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 7d6h, exp_samples: [{value: 16}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 7d6h, exp_samples: [{value: 18}]}
