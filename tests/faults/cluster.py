@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from faults import namespaces, network, security
-from faults.loop_disk import LoopDisk
+from faults.loop_disk import EXT4, LoopDisk
 from harness.admin_http import send_request
 from harness.cluster import Cluster, destroy_cluster
 from harness.commands import VRLOG, wait_until
@@ -109,7 +109,8 @@ class FaultCluster(Cluster):
 @contextlib.contextmanager
 def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = None,
                 has_private_network: bool = False, disk_size: int = 0, binary: Path = VRLOG,
-                is_secure: bool = False, **settings: object) -> Iterator[FaultCluster]:
+                is_secure: bool = False, mkfs_command: tuple[str, ...] = EXT4,
+                **settings: object) -> Iterator[FaultCluster]:
     """A disk_size above 0 mounts a LoopDisk on each data directory.
 
     is_secure requires TLS on every listener, and SASL of Kafka clients.
@@ -119,7 +120,8 @@ def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = N
             cleanup.enter_context(namespaces.enter_network_namespace())
         cluster = FaultCluster(directory, cleanup.enter_context(reserve_ports(100)))
         for node_id in range(1, node_count + 1) if disk_size else ():
-            disk = cluster.disks[node_id] = LoopDisk(cluster.get_data_directory(node_id), disk_size)
+            disk = LoopDisk(cluster.get_data_directory(node_id), disk_size, mkfs_command)
+            cluster.disks[node_id] = disk
             cleanup.callback(disk.image_path.unlink)
             cleanup.callback(disk.unmount)
             disk.mount()

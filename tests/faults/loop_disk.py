@@ -1,4 +1,4 @@
-"""An ext4 file system on a loop device, which can stall, fail and lose its unsynced writes."""
+"""A file system on a loop device, which can stall, fail and lose its unsynced writes."""
 
 import contextlib
 import fcntl
@@ -11,6 +11,7 @@ from faults.namespaces import enter_mount_namespace
 from harness.commands import run_command
 
 DISK_SIZE = 256 << 20
+EXT4 = ("mkfs.ext4", "-q", "-m0", "-b4096")
 FIFREEZE = 0xC0045877
 FITHAW = 0xC0045878
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -18,14 +19,14 @@ EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
 class LoopDisk:
-    def __init__(self, mount_point: Path, size: int) -> None:
+    def __init__(self, mount_point: Path, size: int, mkfs_command: tuple[str, ...] = EXT4) -> None:
         enter_mount_namespace()
         self.mount_point = mount_point
         self.image_path = mount_point.resolve().with_suffix(".img")
         mount_point.mkdir(parents=True)
         with self.image_path.open("xb") as image:
             image.truncate(size)
-        run_command("mkfs.ext4", "-q", "-m0", "-b4096", self.image_path)
+        run_command(*mkfs_command, self.image_path)
 
     def mount(self) -> None:
         run_command("mount", "-o", "loop", self.image_path, self.mount_point)

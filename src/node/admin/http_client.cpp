@@ -1,5 +1,8 @@
 #include <boost/asio/use_future.hpp>
 
+#include <cstring>
+
+#include "io/linux/host_resolver.h"
 #include "node/admin/http_transport.h"
 
 namespace vrlog::node {
@@ -20,6 +23,13 @@ class HttpExchange {
   }
 
   Result<HttpResponse> run_exchange(asio::ssl::context* tls_context) {
+    // The requests of one command share a lookup.
+    const auto candidates = io::get_host_resolver().resolve_now(address_);
+    if (!candidates)
+      return make_error(ErrorCode::kUnavailable, "{}: {}", address_, candidates.error().message);
+    for (const io::SocketAddress& candidate : *candidates) {
+      std::memcpy(endpoints_.emplace_back().data(), &candidate.storage, candidate.size);
+    }
     auto response = asio::co_spawn(context_, connect_and_send(tls_context), asio::use_future);
     context_.run();
     try {
@@ -34,10 +44,8 @@ class HttpExchange {
 
  private:
   asio::awaitable<HttpResponse> connect_and_send(asio::ssl::context* tls_context) {
-    const auto endpoints =
-        asio::ip::tcp::resolver(context_).resolve(address_.host, std::to_string(address_.port));
     stream_.expires_after(std::min(timeout_, kConnectTimeout));
-    co_await stream_.async_connect(endpoints, asio::use_awaitable);
+    co_await stream_.async_connect(endpoints_, asio::use_awaitable);
     // Otherwise, the request waits 40 ms for the delayed ACK of the last handshake message.
     stream_.socket().set_option(asio::ip::tcp::no_delay(true));
     if (tls_context == nullptr) co_return co_await send_request(stream_);
@@ -63,6 +71,7 @@ class HttpExchange {
 
   const io::Address& address_;
   Duration timeout_;
+  std::vector<asio::ip::tcp::endpoint> endpoints_;
   http::request<http::string_body> message_;
   asio::io_context context_;
   beast::tcp_stream stream_{context_};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -79,7 +80,7 @@ FieldBinding bind_choice(Value& field, std::vector<std::pair<std::string, Value>
   const std::string names = fmt::format("{}", fmt::join(std::views::keys(choices), "|"));
   const auto parse = [=](std::string_view text) -> Result<Value> {
     for (const auto& [name, value] : choices) {
-      if (name == text) return value;
+      if (absl::EqualsIgnoreCase(name, {text.data(), text.size()})) return value;
     }
     return make_error(ErrorCode::kInvalidArgument, "expected {}, found {:?}", names, text);
   };

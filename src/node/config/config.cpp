@@ -71,6 +71,10 @@ class ConfigResolver {
     if (options.replica.failure_timeout < 3 * options.heartbeat_interval) {
       return refuse_setting("failure_timeout", "must be at least 3 times heartbeat_interval");
     }
+    // Heartbeats are sent at ticks.
+    options.heartbeat_interval = std::max<Duration>(
+        options.heartbeat_interval / options.tick_interval * options.tick_interval,
+        options.tick_interval);
     TRY(resolve_tls());
     options.kafka.requires_authentication = config_.has_kafka_sasl();
     TRY(resolve_listener("kafka", options.kafka_listen_address, options.kafka_advertised_address,

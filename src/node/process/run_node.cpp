@@ -104,6 +104,8 @@ Result<> run_node(const ConfigSource& source) {
 void publish_process_id(const NodeConfig& config) {
   if (const Result<> result = write_pid_file(config.pid_file); !result) {
     log_error("event=pid_file_not_written reason={:?}", result.error().message);
+    record_process_problem(NodeProblem::kSetting,
+                           "pid_file was not written: " + result.error().message, Duration::max());
   }
 }
 
@@ -115,6 +117,9 @@ void publish_binary(const NodeConfig& config) {
   if (!binary) return;
   if (const Result<> result = update_binary_link(config.binary_link, *binary); !result) {
     log_error("event=binary_link_not_written reason={:?}", result.error().message);
+    record_process_problem(NodeProblem::kSetting,
+                           "binary_link was not written: " + result.error().message,
+                           Duration::max());
   }
 }
 

@@ -42,6 +42,13 @@ class ConfigTest : public testing::Test {
   TemporaryDirectory directory_{testing::TempDir()};
 };
 
+TEST_F(ConfigTest, PrintsTheValuesThatTakeEffect) {
+  const Flags values = format_config(
+      load_text(kMinimalFile + "log_level = 'WARNING'\nheartbeat_interval = '120ms'\n").value());
+  EXPECT_EQ(values.at("log_level"), "warning");
+  EXPECT_EQ(values.at("heartbeat_interval"), "100ms");
+}
+
 TEST_F(ConfigTest, DefaultsToLoopbackAndResolvesPathsFromTheFile) {
   const NodeConfig config = load_text(kMinimalFile).value();
   EXPECT_EQ(config.options.data_directory, directory_.get_path("data"));
