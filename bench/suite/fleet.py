@@ -202,7 +202,7 @@ async def measure_leader_change(fleet: Fleet) -> None:
     await wait_on_all_nodes(replicas[1:])
     print_figure("SIGKILL of a primary until every node names its successor, ms",
                  1000 * (time.monotonic() - start_time))
-    fleet.query_admin("topic", "delete", "probe")
+    fleet.query_admin("topic", "delete", "probe", "--purge")
 
 
 def measure_cold_start(fleet: Fleet) -> None:

@@ -121,7 +121,7 @@ def has_unlinked_segment(pid: int) -> bool:
 def measure_deletion(experiment: Experiment) -> None:
     """Append latency while retention deletes all segments of another topic."""
     def delete_segments() -> None:
-        cluster.run_admin("topic", "alter", expiring_topic, "--config", "retention.ms=1000")
+        cluster.run_admin("topic", "alter", expiring_topic, "--config=retention.ms=1000", "--force")
         poll_until(lambda: not any(path.exists() for path in paths), "the deletion of segments")
         poll_until(lambda: not any(map(has_unlinked_segment, cluster.list_pids())),
                    "the nodes to free the blocks", timeout_s=300)

@@ -119,7 +119,7 @@ def measure_stability(experiment: Experiment) -> None:
                     for _, fields in cluster.read_log_events(node_id, "view_change_started")})
 
     with experiment.start_vrlog_cluster() as cluster:
-        cluster.run_admin("topic", "alter", TOPIC, "--config", "retention.bytes=100MB")
+        cluster.run_admin("topic", "alter", TOPIC, "--config", "retention.bytes=100MB", "--force")
         for name, flags in (("single", MANY_CONNECTIONS), ("batched", LARGE_BATCHES)):
             initial_count = count_view_changes()
             load = experiment.run_load(cluster, allow_retention="true",

@@ -42,7 +42,9 @@ Result<> run_admin_command(const AdminCommand& command, const Arguments& argumen
 }  // namespace
 
 Parameter make_rack_force_parameter() {
-  return {"force", {"--force", "Allow two replicas in one rack.", ValueType::kFlag}};
+  return {"force",
+          {"--force", "Allow a layout that survives fewer failures of nodes or racks.",
+           ValueType::kFlag}};
 }
 
 Result<Json> call_once(AdminCall& call) {

@@ -48,7 +48,7 @@ Command make_cluster_command() {
       "cluster", "Create and inspect the cluster.",
       {{"cluster.init",
         "Create the cluster, once, after its first nodes have started.",
-        {control_nodes, format_version},
+        {control_nodes, format_version, make_rack_force_parameter()},
         make_line_printer("Created cluster {cluster_id} with control nodes {control_nodes}.")},
        {"cluster.status",
         "Show whether a restart is safe, nodes, builds and unhealthy groups.",

@@ -33,7 +33,11 @@ Command make_partition_command() {
        {"partition.seal", "Make a partition that has lost its majority permanently read-only.",
         seal_parameters,
         make_line_printer("Sealed partition {partition} of {topic}. Replicas that did not answer: "
-                          "{unsealed_nodes}.")}});
+                          "{unsealed_nodes}.")},
+       {"partition.undelete_records",
+        "Undo the `delete-records` calls of the last 5 minutes (record_deletion_delay).",
+        make_partition_parameters({}),
+        make_line_printer("Partition {partition} of {topic} starts at offset {start_offset}.")}});
   group.subcommands.push_back(make_salvage_command());
   group.subcommands.push_back(make_delete_records_command());
   return group;

@@ -21,7 +21,9 @@ void normalize_config(Json& config) {
 Result<Json> change_topic(AdminCall& call) {
   if (call.request.contains("config")) normalize_config(call.request["config"]);
   Json topic = TRY(call_once(call));
-  if (call.operation != "topic.create" && !call.request.contains("partitions")) return topic;
+  if (call.request.value("dry_run", false) ||
+      (call.operation == "topic.alter" && !call.request.contains("partitions")))
+    return topic;
   TRY(wait_until_done(call.arguments.get_duration("--timeout"), [&]() -> Result<std::string> {
     const auto state = call.client.call_operation("topic.describe", {{"name", topic.at("name")}});
     if (!state) return describe_transient_error(state.error());
@@ -34,7 +36,29 @@ Result<Json> change_topic(AdminCall& call) {
   return topic;
 }
 
+// Rounds milliseconds to the nearest second, minute or hour.
+std::string format_delay(const Json& milliseconds) {
+  const Duration delay = milliseconds.get<std::int64_t>() * 1ms;
+  if (delay < 2min) return node::format_duration(std::chrono::round<std::chrono::seconds>(delay));
+  if (delay < 3h) return node::format_duration(std::chrono::round<std::chrono::minutes>(delay));
+  return node::format_duration(std::chrono::round<std::chrono::hours>(delay));
+}
+
+void print_deleted_topics(Json topics) {
+  for (Json& topic : topics) topic["purge_in"] = format_delay(topic.at("purge_delay_ms"));
+  print_objects(topics, {"name", "partition_count", "stored_bytes", "purge_in", "deleted_name"});
+}
+
+void print_deletion(const Json& topic) {
+  if (topic.value("purge_delay_ms", Json(0)) == 0)
+    return make_line_printer("Deleted topic {name}.")(topic);
+  make_line_printer(
+      "Deleted topic {name}. For " + format_delay(topic.at("purge_delay_ms")) +
+      ", `vrlog topic undelete {name}` restores it with its {stored_bytes} of records.")(topic);
+}
+
 void print_topics(const Json& result) {
+  if (result.value("deleted", false)) return print_deleted_topics(result.at("topics"));
   print_objects(result.at("topics"),
                 {"name", "partition_count", "replica_count", "format_version", "config"});
 }
@@ -43,8 +67,35 @@ constexpr const char* kTopicPattern =
     "Topic {name}: {partition_count} partitions of {replica_count} replicas, format version "
     "{format_version}.";
 
-void print_description(const Json& topic) {
+void print_expiring_records(const Json& expiring, bool is_dry_run) {
+  fmt::print("The shorter retention {} {} records ({}).\n", is_dry_run ? "would delete" : "deletes",
+             format_value(expiring.at("record_count")), format_bytes(expiring.at("bytes")));
+  if (expiring.at("unknown_partition_count") != 0) {
+    make_line_printer(
+        "That omits {unknown_partition_count} partitions that could not be asked, "
+        "which may lose all their records.")(expiring);
+  }
+  if (!expiring.at("undelayed_nodes").empty()) {
+    make_line_printer("Nodes {undelayed_nodes} run an older release, which applies it at once.")(
+        expiring);
+  }
+}
+
+void print_topic(const Json& topic) {
+  const bool is_dry_run = topic.value("dry_run", false);
   make_line_printer(kTopicPattern)(topic);
+  if (topic.contains("expiring")) print_expiring_records(topic.at("expiring"), is_dry_run);
+  if (is_dry_run) return fmt::print("Nothing was changed.\n");
+  if (!topic.contains("retention_delay_ms")) return;
+  fmt::print("The shorter retention takes effect in {}. To cancel it: vrlog topic alter {}",
+             format_delay(topic.at("retention_delay_ms")), format_value(topic.at("name")));
+  for (const auto& [key, value] : topic.at("enforced_retention").items())
+    fmt::print(" --config {}={}", key, format_value(value));
+  fmt::print("\n");
+}
+
+void print_description(const Json& topic) {
+  print_topic(topic);
   fmt::print("\n");
   print_fields(topic.at("effective_config"));
   fmt::print("\n");
@@ -68,18 +119,45 @@ Command make_topic_command() {
                            ValueType::kKeyValue)}};
   const Parameter internal{"include_internal",
                            {"--internal", "Include internal topics.", ValueType::kFlag}};
+  const Parameter deleted{"deleted",
+                          {"--deleted", "List the deleted topics instead.", ValueType::kFlag}};
+  std::vector<Parameter> alteration = definition;
+  alteration.push_back({"force",
+                        {"--force", "Allow fewer replicas, and apply a shorter retention at once.",
+                         ValueType::kFlag}});
+  alteration.push_back(
+      {"dry_run", {"--dry-run", "Show the effect, and change nothing.", ValueType::kFlag}});
+  const std::vector<Parameter> deletion{
+      name,
+      {"purge",
+       {"--purge",
+        "Free the space now, also of a topic that is already deleted. This cannot be undone.",
+        ValueType::kFlag}},
+      {"force",
+       {"--force",
+        "With --purge: free the name although the topic's nodes do not answer. They must be "
+        "stopped.",
+        ValueType::kFlag}}};
+  const std::vector<Parameter> restoration{
+      {"name", make_positional("NAME",
+                               "The topic that was last deleted with this name, or a DELETED_NAME "
+                               "of `topic list --deleted`.")},
+      {"new_name",
+       {.name = "--as", .description = "Restore it under this name.", .placeholder = "NAME"}},
+      {"force",
+       {"--force", "With --as: do not wait for nodes that are stopped.", ValueType::kFlag}}};
   return make_admin_group(
       "topic", "Manage topics.",
       {{"topic.create", "Create a topic, by default with 1 partition of 3 replicas.", definition,
         make_line_printer(kTopicPattern), change_topic},
-       {"topic.list", "List topics.", {internal}, print_topics},
+       {"topic.list", "List topics.", {internal, deleted}, print_topics},
        {"topic.describe", "Show a topic's settings and partitions.", {name}, print_description},
-       {"topic.alter", "Change a topic's partitions, replicas or settings.", definition,
-        make_line_printer(kTopicPattern), change_topic},
-       {"topic.delete",
-        "Delete a topic and all its records.",
-        {name},
-        make_line_printer("Deleted topic {name}.")}});
+       {"topic.alter", "Change a topic's partitions, replicas or settings.", alteration,
+        print_topic, change_topic},
+       {"topic.delete", "Delete a topic. It can be restored for a day (topic_purge_delay).",
+        deletion, print_deletion},
+       {"topic.undelete", "Restore a deleted topic with its records and offsets.", restoration,
+        print_topic, change_topic}});
 }
 
 }  // namespace vrlog::cli

@@ -16,6 +16,10 @@ struct ControlOptions {
   Duration admin_timeout = 8s;
   // The replicas of a node that has been down for this long are rebuilt on other nodes.
   Duration rereplication_delay = 30min;
+  // How long a deleted topic can be restored.
+  Duration topic_purge_delay = 24h;
+  // How long a shorter retention or a DeleteRecords request can be undone.
+  Duration record_deletion_delay = 5min;
   // A permit for `node upgrade` ends if the process that holds it still runs after this long.
   Duration permit_timeout = 5min;
   // A rebalance copies at most this many replicas to one node at a time.

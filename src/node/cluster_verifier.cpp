@@ -171,7 +171,7 @@ void ClusterVerifier::verify_cluster(Function<void(Result<nlohmann::json>)> on_d
   }
   const auto run = std::make_shared<Run>();
   view_.metadata->for_each_group([&](GroupId group, const control::Assignment& /*assignment*/) {
-    run->groups.push_back(group);
+    if (!view_.metadata->find_topic(group.topic)->config.deletion) run->groups.push_back(group);
   });
   const Completion completion([run, on_done = std::move(on_done)]() mutable {
     on_done(nlohmann::json{{"is_consistent", run->differences.empty()},

@@ -70,7 +70,7 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
   topics_by_name_.clear();
   topics_.clear();
   for (const auto& [id, topic] : view_.metadata->topics) {
-    if (topic->is_internal()) continue;
+    if (topic->is_internal() || topic->config.deletion) continue;
     const std::size_t max_batch_size =
         std::min<std::size_t>(topic->config.max_message_bytes, max_command_size - kCommandOverhead);
     const kafka::TopicInfo& info =

@@ -6,6 +6,7 @@
 #include "node/client_balancer.h"
 #include "node/cluster_verifier.h"
 #include "node/condition_waiter.h"
+#include "node/deletion_confirmer.h"
 #include "node/directory_check.h"
 #include "node/format_levels.h"
 #include "node/freshness/attestation.h"
@@ -13,6 +14,7 @@
 #include "node/node_status.h"
 #include "node/preflight_peers.h"
 #include "node/problem_monitor.h"
+#include "node/record_operations.h"
 #include "node/restore_confirmation.h"
 #include "node/salvage_operations.h"
 #include "node/schemas.h"
@@ -119,7 +121,15 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void call_admin(const std::string& operation, const nlohmann::json& arguments,
                   AdminCallback on_done) override {
     if (operation == "node.status") {
-      collect_node_status(shards_, options_, *agent_, std::move(on_done));
+      readiness_.check_readiness(*agent_, [this, on_done = std::move(on_done)](
+                                              Readiness readiness) mutable {
+        collect_node_status(shards_, options_, *agent_, std::move(readiness), std::move(on_done));
+      });
+    } else if (operation == "topic.alter") {
+      alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
+                  std::move(on_done));
+    } else if (operation == "partition.undelete_records") {
+      undelete_records(shards_, arguments, std::move(on_done));
     } else if (operation == "node.confirm_restore") {
       confirm_restore(shards_, *agent_, std::move(on_done));
     } else if (operation == "node.attest_disk") {
@@ -149,6 +159,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                    .control_primary = agent_->get_control_primary(),
                    .problems = problem_monitor_->get_problems()});
         });
+  }
+
+  void check_readiness(Function<void(bool)> on_done) override {
+    readiness_.check_readiness(*agent_,
+                               [on_done = std::move(on_done)](const Readiness& readiness) mutable {
+                                 on_done(readiness.restart_blocker.empty());
+                               });
   }
 
   std::vector<io::Address> list_preflight_peers() override {
@@ -311,6 +328,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   control::NodeReport get_node_report() override {
     if (!levels_) return {};
     levels_->poll_shards(agent_->get_metadata());
+    deletion_confirmer_.confirm_deletions(*agent_);
+    readiness_.poll_groups(*agent_);
     if (load_.is_sample_due(loop_.get_monotonic_time())) {
       all_shards_.query_all([](Shard& shard) { return shard.get_server().get_statistics(); },
                             [this](const std::vector<kafka::ServerStatistics>& shards) {
@@ -322,7 +341,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void publish_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) override {
     all_shards_.post_to_all([metadata](Shard& shard) { shard.apply_metadata(metadata); });
-    if (levels_) levels_->poll_shards(std::move(metadata));
+    if (!levels_) return;
+    levels_->poll_shards(std::move(metadata));
+    deletion_confirmer_.confirm_deletions(*agent_);
   }
 
   void confirm_topic_settings() override {
@@ -376,6 +397,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   ShardSet shards_;
   ShardSet all_shards_;
   ConditionWaiter waiter_{shards_};
+  ReadinessChecker readiness_{shards_};
+  DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
   LoadMeter load_;
   // Both are absent once the storage is released.
   std::optional<storage::NodeStore> store_;

@@ -57,6 +57,8 @@ class Node {
                           AdminCallback on_done) = 0;
 
   virtual void collect_statistics(Function<void(NodeStatistics)> on_done) = 0;
+  // Reports whether this node's restart is over, so that the next node may restart.
+  virtual void check_readiness(Function<void(bool)> on_done) = 0;
 
   // Returns the peer addresses of this node and of one live node of each other build.
   virtual std::vector<io::Address> list_preflight_peers() = 0;

@@ -2,13 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "node/shard_conditions.h"
-
 namespace vrlog::node {
 namespace {
 
 struct ShardStatus {
-  std::string waiting_for;
   bool is_voting = false;
   std::vector<nlohmann::json> replicas;
 };
@@ -40,7 +37,7 @@ nlohmann::json describe_replica(const HostedReplica& replica,
 }
 
 ShardStatus make_shard_status(Shard& shard) {
-  ShardStatus status{.waiting_for = check_caught_up(shard)};
+  ShardStatus status;
   if (shard.get_replicas() == nullptr) return status;
   shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
     status.is_voting = status.is_voting || replica.is_voting();
@@ -57,13 +54,13 @@ std::string_view get_role_name(vsr::Role role) {
 }
 
 void collect_node_status(const ShardSet& shards, const NodeOptions& options,
-                         const control::Agent& agent,
+                         const control::Agent& agent, Readiness readiness,
                          Function<void(Result<nlohmann::json>)> on_done) {
-  shards.query_all(make_shard_status, [&options, &agent, on_done = std::move(on_done)](
+  shards.query_all(make_shard_status, [&options, &agent, readiness = std::move(readiness),
+                                       on_done = std::move(on_done)](
                                           std::vector<ShardStatus> statuses) mutable {
     ShardStatus total;
     for (ShardStatus& status : statuses) {
-      if (total.waiting_for.empty()) total.waiting_for = status.waiting_for;
       total.is_voting = total.is_voting || status.is_voting;
       std::ranges::move(status.replicas, std::back_inserter(total.replicas));
     }
@@ -74,8 +71,9 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                            {"shard_count", statuses.size()},
                            {"metadata_version", agent.get_metadata()->version.value},
                            {"is_registered", agent.get_control_primary() != NodeId{}},
-                           {"is_ready", total.waiting_for.empty()},
-                           {"waiting_for", total.waiting_for},
+                           {"is_ready", readiness.waiting_for.empty()},
+                           {"waiting_for", readiness.waiting_for},
+                           {"restart_blocker", readiness.restart_blocker},
                            {"is_voting", total.is_voting},
                            {"replicas", total.replicas}});
   });

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "node/shard_set.h"
+#include "node/readiness.h"
 
 namespace vrlog::node {
 
@@ -10,7 +10,7 @@ std::string_view get_role_name(vsr::Role role);
 
 // Reports the response of `node.status`, which needs no other node.
 void collect_node_status(const ShardSet& shards, const NodeOptions& options,
-                         const control::Agent& agent,
+                         const control::Agent& agent, Readiness readiness,
                          Function<void(Result<nlohmann::json>)> on_done);
 
 }  // namespace vrlog::node

@@ -23,19 +23,6 @@ Result<std::int64_t> get_integer(const Json& arguments, const char* key, std::in
   return make_error(ErrorCode::kInvalidArgument, "{} must be an integer from 0 to {}", key, max);
 }
 
-Result<GroupId> parse_group(const control::ClusterMetadata& metadata, const Json& arguments) {
-  if (!arguments.value("topic", Json()).is_string())
-    return make_error(ErrorCode::kInvalidArgument, "topic must be a string");
-  const std::string name = arguments.at("topic");
-  const control::Topic* topic = metadata.find_topic(name);
-  if (topic == nullptr || topic->is_internal()) {
-    return make_error(ErrorCode::kNotFound, "topic={:?} is not a topic with records", name);
-  }
-  const std::int64_t partition =
-      TRY(get_integer(arguments, "partition", std::ssize(topic->partitions) - 1));
-  return GroupId{topic->id, static_cast<std::uint32_t>(partition)};
-}
-
 Result<ReadArguments> parse_arguments(const control::ClusterMetadata& metadata,
                                       const Json& arguments) {
   if (arguments.size() != 4) {
@@ -79,6 +66,19 @@ void seal_group(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
 }
 
 }  // namespace
+
+Result<GroupId> parse_group(const control::ClusterMetadata& metadata, const Json& arguments) {
+  if (!arguments.value("topic", Json()).is_string())
+    return make_error(ErrorCode::kInvalidArgument, "topic must be a string");
+  const std::string name = arguments.at("topic");
+  const control::Topic* topic = metadata.find_topic(name);
+  if (topic == nullptr || topic->is_internal()) {
+    return make_error(ErrorCode::kNotFound, "topic={:?} is not a topic with records", name);
+  }
+  const std::int64_t partition =
+      TRY(get_integer(arguments, "partition", std::ssize(topic->partitions) - 1));
+  return GroupId{topic->id, static_cast<std::uint32_t>(partition)};
+}
 
 void read_replica(ReplicaCaller& caller, const control::ClusterMetadata& metadata,
                   const Json& arguments, Function<void(Result<Json>)> on_done) {

@@ -19,4 +19,8 @@ void seal_replicas(ReplicaCaller& caller, const control::ClusterMetadata& metada
 void seal_partition(ReplicaCaller& caller, control::Agent& agent, const nlohmann::json& arguments,
                     Function<void(Result<nlohmann::json>)> on_done);
 
+// Returns the data partition that the members topic and partition of arguments name.
+Result<GroupId> parse_group(const control::ClusterMetadata& metadata,
+                            const nlohmann::json& arguments);
+
 }  // namespace vrlog::node

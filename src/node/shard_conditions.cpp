@@ -5,12 +5,6 @@
 namespace vrlog::node {
 namespace {
 
-std::string describe_problem(const Shard& shard, GroupId group, std::string_view problem) {
-  const control::Topic* topic = shard.get_view().metadata->find_topic(group.topic);
-  return fmt::format("topic={:?} partition={}: {}", topic != nullptr ? topic->name : "",
-                     group.partition, problem);
-}
-
 std::string check_no_replica(Shard& shard, auto has_problem, std::string_view problem) {
   std::string text;
   if (shard.get_replicas() == nullptr) return text;
@@ -23,6 +17,12 @@ std::string check_no_replica(Shard& shard, auto has_problem, std::string_view pr
 }
 
 }  // namespace
+
+std::string describe_problem(const Shard& shard, GroupId group, std::string_view problem) {
+  const control::Topic* topic = shard.get_view().metadata->find_topic(group.topic);
+  return fmt::format("topic={:?} partition={}: {}", topic != nullptr ? topic->name : "",
+                     group.partition, problem);
+}
 
 std::string check_drained(Shard& shard) {
   const auto still_leads = [&](const HostedReplica& replica) {
@@ -46,6 +46,8 @@ std::string check_caught_up(Shard& shard) {
   if (shard.get_replicas() == nullptr) return "the node has released its data directory";
   if (shard.get_view().metadata->cluster_id == ClusterId{}) return "the node has joined no cluster";
   for (const auto& [group, problem] : shard.get_replicas()->list_problems()) {
+    const control::Topic* topic = shard.get_view().metadata->find_topic(group.topic);
+    if (topic != nullptr && topic->config.deletion) continue;
     // A learner can copy for hours, and no majority depends on it.
     const HostedReplica* replica = shard.get_replicas()->find_replica(group);
     if (replica == nullptr || replica->get_protocol().get_role() != vsr::Role::kLearner) {

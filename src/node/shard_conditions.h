@@ -2,6 +2,8 @@
 
 #include <string>
 
+#include "base/ids.h"
+
 // The conditions that a restart waits for. Each returns what the shard still lacks, or an empty
 // string.
 namespace vrlog::node {
@@ -16,5 +18,7 @@ std::string check_checkpointed(Shard& shard);
 
 // The node has joined a cluster, and each of its members holds the log of a started view.
 std::string check_caught_up(Shard& shard);
+
+std::string describe_problem(const Shard& shard, GroupId group, std::string_view problem);
 
 }  // namespace vrlog::node

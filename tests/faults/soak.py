@@ -126,8 +126,8 @@ class FaultInjector:
         changes: dict[str, dict[str, object]] = {
             "partition.move": {"topic": "expiring", "partition": self.generator.randrange(6),
                                "nodes": node_ids[:3]},
-            "topic.alter": {"name": "permanent", "replicas": len(node_ids)},
-            "cluster.set_control_nodes": {"control_nodes": node_ids}}
+            "topic.alter": {"name": "permanent", "replicas": len(node_ids), "force": True},
+            "cluster.set_control_nodes": {"control_nodes": node_ids, "force": True}}
         operation = self.generator.choice(list(changes))
         response = self.cluster.call_node(1, operation, **changes[operation])
         self.log_fault(operation, changes[operation], response.get("error", ""))

@@ -91,7 +91,7 @@ def test_damaged_minority_that_is_made_to_lead_loses_nothing(start_fault_cluster
                 assert damage.damage_directory(directory, kind, random.Random(1)) > 0
         node_list = ",".join(map(str, node_ids))
         cluster.run_admin("partition", "move", "events", 0, "--nodes", node_list)
-        cluster.run_admin("cluster", "set-control-nodes", "--control-nodes", node_list)
+        cluster.run_admin("cluster", "set-control-nodes", "--control-nodes", node_list, "--force")
         wait_until(lambda: cluster.has_primary(node_ids[:1], "events")
                    and cluster.has_primary(node_ids[:1], "__control"), "leadership of the node")
         assert cluster.consume_lines("events") == lines

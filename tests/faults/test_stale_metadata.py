@@ -18,7 +18,7 @@ LINKS = add_reverse_links(make_links([CONTROL_NODE_ID], REPLICA_IDS))
 def cluster(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, config={"retention.ms": 1000}, has_private_network=True)
     for operation, arguments in {
-            "cluster.set_control_nodes": {"control_nodes": [CONTROL_NODE_ID]},
+            "cluster.set_control_nodes": {"control_nodes": [CONTROL_NODE_ID], "force": True},
             "partition.move": {"topic": "events", "partition": 0, "nodes": REPLICA_IDS}}.items():
         wait_until(lambda: cluster.call_node(1, operation, **arguments).get("is_complete"),
                    operation)
@@ -41,7 +41,7 @@ def test_outdated_retention_deletes_nothing(cluster):
     cluster.wait_until_recovered()
     assert cluster.consume_lines("events")[:1] == ["retained"]
 
-    cluster.run_admin("topic", "alter", "events", "--config=retention.ms=1000")
+    cluster.run_admin("topic", "alter", "events", "--config=retention.ms=1000", "--force")
     wait_until(lambda: cluster.list_replicas(2, "events")[0]["start_offset"] > 0, "retention")
 
 

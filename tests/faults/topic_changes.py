@@ -28,7 +28,7 @@ class TopicChanger:
             name, operation, arguments = next(self.names), "topic.create", {"partitions": 2}
         else:
             name = self.generator.choice(sorted(self.existing_names))
-            operation, arguments = "topic.delete", {}
+            operation, arguments = "topic.delete", {"purge": True}
         try:
             error = self.cluster.call_node(self.generator.choice(self.cluster.node_ids), operation,
                                            name=name, **arguments).get("error")
@@ -52,7 +52,7 @@ class TopicChanger:
         assert names - self.undecided_names == self.existing_names, (
             f"{names=} differ from {self.existing_names=}")
         for name in names & self.undecided_names:
-            self.cluster.call_node(1, "topic.delete", name=name)
+            self.cluster.call_node(1, "topic.delete", name=name, purge=True)
 
     def list_leaked_replicas(self) -> list[str]:
         """Returns the directories of deleted topics."""

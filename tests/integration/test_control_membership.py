@@ -46,7 +46,7 @@ def test_replica_count_partition_and_control_group_change(start_cluster):
     with Load(cluster, "events") as load:
         for replica_count in (5, 3):
             load.wait_for_progress()
-            cluster.run_admin("topic", "alter", "events", "--replicas", replica_count)
+            cluster.run_admin("topic", "alter", "events", "--replicas", replica_count, "--force")
             cluster.wait_for_moves()
             assert {len(replicas) for replicas in cluster.list_members("events")} == {replica_count}
         other_nodes = sorted(set(cluster.node_ids) - set(cluster.list_members("events")[0]))

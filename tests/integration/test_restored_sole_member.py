@@ -73,7 +73,7 @@ def test_resumes_an_epoch_that_is_current(start_cluster, node_count):
 def test_sole_control_member_resumes_once_an_operator_confirms(cluster):
     cluster.create_topic("events")
     cluster.produce_lines("events", ["before backup"])
-    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1")
+    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1", "--force")
     cluster.run_dev("stop", 1)
     node_directory = cluster.get_node_directory(1)
     shutil.copytree(node_directory / "data", node_directory / "backup")

@@ -29,7 +29,7 @@ def test_retention_frees_disk_and_keeps_offsets(cluster):
     assert 17_000 < len(retained_lines) < 28_000
     assert retained_lines == LINES[-len(retained_lines):]
 
-    cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000")
+    cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000", "--force")
     wait_until(lambda: not any(list_segments(cluster, node_id) for node_id in (1, 2, 3)),
                "deletion by time")
     cluster.run_dev("kill", 1, 2, 3)
@@ -53,7 +53,7 @@ def test_replicas_agree_on_start_offset_and_ignore_client_timestamps(cluster):
     producer.close()
     time.sleep(2)
     assert list_start_offsets() == [0] * 3
-    cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000")
+    cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000", "--force")
     wait_until(lambda: list_start_offsets() == [result.offset + 1] * 3, "deletion by time")
 
 
@@ -66,7 +66,7 @@ def test_retention_precedes_the_first_fetch_of_a_partition(cluster, position, ex
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as consumer:
         # The records of the first leader fill the pipe, which delays the Fetch to the second.
         assert select.select([consumer.stdout], [], [], 60)[0]
-        cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000")
+        cluster.run_admin("topic", "alter", "events", "--config", "retention.ms=1000", "--force")
         wait_until(lambda: not cluster.consume_lines("events"), "deletion by time")
         assert consumer.stdout.read().splitlines() == LINES[:2000]
     assert consumer.returncode == expected_status

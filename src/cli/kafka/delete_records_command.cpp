@@ -52,7 +52,8 @@ Command make_delete_records_command() {
        .type = ValueType::kInteger,
        .is_required = true},
       make_json_option()};
-  return {"delete-records", "Delete the oldest records of a partition.",
+  return {"delete-records",
+          "Delete the oldest records of a partition. `undelete-records` undoes it for a while.",
           join_options(options, make_kafka_options()), run_delete_records};
 }
 

@@ -133,6 +133,7 @@ void add_group_status(const ClusterView& view, std::size_t max_groups, Json& sta
   std::size_t group_count = 0;
   std::size_t moving_count = 0;
   view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
+    if (view.get_metadata().find_topic(group.topic)->config.deletion) return;
     ++group_count;
     if (assignment.is_sealed) return;
     if (assignment.is_moving()) ++moving_count;
@@ -206,6 +207,9 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
   const std::uint32_t max_groups = TRY(arguments.get_value<std::uint32_t>("max_groups", 100));
   const ClusterMetadata& metadata = view.get_metadata();
   const bool has_quorum = view.has_control_quorum();
+  const auto topic_count = std::ranges::count_if(metadata.topics, [](const auto& entry) {
+    return !entry.second->is_internal() && !entry.second->config.deletion;
+  });
   Json status{{"cluster_id", fmt::format("{:016x}", metadata.cluster_id)},
               {"metadata_version", metadata.version},
               {"has_control_quorum", has_quorum},
@@ -213,8 +217,7 @@ Result<Json> get_cluster_status(ClusterView& view, const Arguments& arguments) {
               {"control_nodes", metadata.find_assignment(kControlGroup)->list_member_nodes()},
               {"format_level", metadata.formats.level},
               {"format_floor", metadata.formats.floor},
-              {"topic_count",
-               std::distance(metadata.topics.lower_bound(kFirstUserTopic), metadata.topics.end())},
+              {"topic_count", topic_count},
               {"builds", make_builds_json(view)},
               {"warnings", list_warnings(view)}};
   std::vector<std::string> blockers;

@@ -10,8 +10,9 @@ using Handler = Result<Json>(ClusterView& view, const Arguments& arguments);
 // cluster.cpp
 Handler get_cluster_status;
 // topics.cpp
-Handler create_topic, alter_topic, delete_topic, list_topics, describe_topic,
-    create_consumer_offsets;
+Handler create_topic, alter_topic, list_topics, describe_topic, create_consumer_offsets;
+// topic_deletion.cpp
+Handler delete_topic, undelete_topic, confirm_deletions;
 // moves.cpp
 Handler set_control_nodes, move_partition, seal_partition;
 // rebalance.cpp
@@ -30,6 +31,8 @@ Result<std::shared_ptr<const NodeInfo>> get_node(const ClusterView& view, NodeId
 
 // Returns the response of a polled operation, which is complete if waiting_for is empty.
 Json make_progress_json(const std::string& waiting_for);
+Json make_topic_json(const ClusterView& view, const TopicDefinition& topic,
+                     std::size_t partition_count);
 Json make_partition_json(const ClusterView& view, GroupId group);
 Json make_builds_json(const ClusterView& view);
 

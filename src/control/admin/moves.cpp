@@ -2,6 +2,7 @@
 #include "control/policy/health.h"
 #include "control/policy/layout.h"
 #include "control/policy/placement.h"
+#include "control/policy/redundancy.h"
 #include "control/policy/repair.h"
 #include "control/text.h"
 
@@ -19,6 +20,27 @@ Result<GroupId> get_group(const ClusterView& view, const Arguments& arguments) {
   return GroupId{topic->id, partition};
 }
 
+Result<> check_redundancy(const ClusterView& view, GroupId group,
+                          const std::vector<NodeId>& targets) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const std::vector<NodeId>& old_targets = metadata.find_assignment(group)->target_nodes;
+  const auto refuse_targets = [&](std::string_view effect) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "nodes {} would put {} {}; use force (--force) to allow it",
+                      join_values(targets, ", "), view.format_group(group), effect);
+  };
+  if (targets.size() < old_targets.size() && check_node_count(metadata, old_targets.size()))
+    return refuse_targets("on fewer nodes");
+  if (count_racks(metadata, targets) < std::min(targets.size(), count_racks(metadata, old_targets)))
+    return refuse_targets("in fewer racks");
+  const Racks racks = list_racks(metadata, targets);
+  if (targets.size() > 1 && has_majority_in_one_rack(racks) &&
+      !has_majority_in_one_rack(list_racks(metadata, old_targets)))
+    return refuse_targets("in one rack with a majority of its replicas");
+  if (group != kControlGroup || targets.size() <= old_targets.size()) return {};
+  return check_control_layout(racks, list_racks(metadata, list_active_nodes(metadata)));
+}
+
 Result<> check_targets(const ClusterView& view, GroupId group, const std::vector<NodeId>& targets,
                        bool is_forced) {
   const ClusterMetadata& metadata = view.get_metadata();
@@ -33,12 +55,7 @@ Result<> check_targets(const ClusterView& view, GroupId group, const std::vector
                         target);
     }
   }
-  if (!is_forced && count_racks(metadata, targets) <
-                        std::min(targets.size(), count_racks(metadata, assignment.target_nodes))) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "nodes {} would put {} in fewer racks; use force to allow it",
-                      join_values(targets, ", "), view.format_group(group));
-  }
+  if (!is_forced) TRY(check_redundancy(view, group, targets));
   if (!can_change_targets(view, assignment, targets)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is moving to nodes {}; wait until that move has finished",

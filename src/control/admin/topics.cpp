@@ -1,40 +1,15 @@
 #include "control/admin/handlers.h"
+#include "control/admin/setting_changes.h"
 #include "control/policy/layout.h"
 #include "control/policy/placement.h"
 #include "control/policy/repair.h"
+#include "control/policy/topic_lifecycle.h"
 
 namespace vrlog::control {
 namespace {
 
 constexpr std::uint32_t kMaxTopicPartitionCount = 10'000;
 constexpr std::size_t kMaxClusterPartitionCount = 50'000;
-
-Json make_topic_json(const TopicDefinition& topic, std::size_t partition_count) {
-  TopicSettings settings = topic.settings;
-  settings.erase(kLineageSetting);
-  return {{"name", topic.name},
-          {"topic_id", topic.id},
-          {"partition_count", partition_count},
-          {"replica_count", topic.replica_count},
-          {"format_version", topic.format_version},
-          {"config", settings}};
-}
-
-Result<> apply_settings(TopicDefinition& topic, const Json* changes) {
-  if (changes == nullptr) return {};
-  if (!changes->is_object())
-    return make_error(ErrorCode::kInvalidArgument, "argument config must be an object");
-  for (const auto& change : changes->items()) {
-    const Json& value = change.value();
-    if (value.is_null()) {
-      topic.settings.erase(change.key());
-    } else {
-      const std::string text = value.is_string() ? value.get<std::string>() : serialize_json(value);
-      topic.settings[change.key()] = TRY(normalize_setting(change.key(), text));
-    }
-  }
-  return {};
-}
 
 // Applies the arguments replicas and config.
 Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
@@ -44,7 +19,7 @@ Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
   if (replica_count > topic.replica_count)
     TRY(check_node_count(view.get_metadata(), replica_count));
   topic.replica_count = replica_count;
-  TRY(apply_settings(topic, arguments.find_json("config")));
+  TRY(apply_settings(topic.settings, arguments.find_json("config")));
   const auto min_in_sync = topic.settings.find("min.insync.replicas");
   const std::uint32_t majority_size = (replica_count / 2) + 1;
   if (min_in_sync != topic.settings.end() && std::stoul(min_in_sync->second) > majority_size) {
@@ -54,6 +29,29 @@ Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
         min_in_sync->second, majority_size, replica_count);
   }
   return {};
+}
+
+// Returns the deleted topics, the oldest first, that must be purged before partitions are added.
+Result<std::vector<TopicId>> plan_partition_capacity(const ClusterMetadata& metadata,
+                                                     std::size_t added_count,
+                                                     std::uint32_t partition_count) {
+  std::size_t total_count = added_count;
+  std::map<std::uint64_t, const Topic*> stopped_topics;
+  for (const auto& [id, topic] : metadata.topics) {
+    total_count += topic->is_internal() ? 0 : topic->partitions.size();
+    if (const auto& deletion = topic->config.deletion; deletion && deletion->has_stopped)
+      stopped_topics[deletion->version] = topic.get();
+  }
+  std::vector<TopicId> purged_topics;
+  for (const auto& [version, topic] : stopped_topics) {
+    if (total_count <= kMaxClusterPartitionCount) break;
+    total_count -= topic->partitions.size();
+    purged_topics.push_back(topic->id);
+  }
+  if (total_count <= kMaxClusterPartitionCount) return purged_topics;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "partitions={} would bring the cluster to {} partitions; the limit is {}",
+                    partition_count, total_count, kMaxClusterPartitionCount);
 }
 
 // Stores topic, and adds the partitions that it lacks below partition_count.
@@ -69,19 +67,19 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
   }
   MetadataDelta delta{.next_topic_id = std::max(metadata.next_topic_id, topic.id + 1),
                       .topics = {topic}};
+  std::vector<TopicId> purged_topics;
   if (partition_count > old_count) {
-    std::size_t total_count = partition_count - old_count;
-    for (const auto& [id, other] : metadata.topics)
-      total_count += other->is_internal() ? 0 : other->partitions.size();
-    if (!topic.is_internal() && total_count > kMaxClusterPartitionCount) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "partitions={} would bring the cluster to {} partitions; the limit is {}",
-                        partition_count, total_count, kMaxClusterPartitionCount);
+    if (!topic.is_internal()) {
+      purged_topics =
+          TRY(plan_partition_capacity(metadata, partition_count - old_count, partition_count));
     }
     delta.assignments = TRY(place_partitions(view, topic, partition_count));
   }
-  if (!is_dry_run) view.change_metadata(std::move(delta));
-  return make_topic_json(topic, partition_count);
+  if (!is_dry_run) {
+    for (const TopicId id : purged_topics) remove_topic(view, id);
+    view.change_metadata(std::move(delta));
+  }
+  return make_topic_json(view, topic, partition_count);
 }
 
 TopicDefinition make_default_topic(const ClusterMetadata& metadata, TopicId id,
@@ -92,14 +90,63 @@ TopicDefinition make_default_topic(const ClusterMetadata& metadata, TopicId id,
           .format_version = metadata.formats.level};
 }
 
+Result<> check_alteration(const ClusterView& view, const Topic& existing,
+                          const TopicDefinition& topic, bool is_forced) {
+  if (existing.config.deletion) {
+    return make_error(ErrorCode::kNotFound,
+                      "topic {:?} is deleted; run `vrlog topic undelete` first", existing.name);
+  }
+  if (is_forced || topic.replica_count >= existing.replica_count ||
+      !check_node_count(view.get_metadata(), existing.replica_count)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "replicas={} deletes {} of the {} copies of topic {:?}, which then survives the "
+      "loss of {} nodes; use force (--force) to allow it",
+      topic.replica_count, existing.replica_count - topic.replica_count, existing.replica_count,
+      existing.name, topic.replica_count / 2);
+}
+
+bool has_equal_retention(const TopicSettings& first, const TopicSettings& second) {
+  return std::ranges::all_of(kRetentionKeys, [&](const char* name) {
+    return get_setting(first, name) == get_setting(second, name);
+  });
+}
+
 }  // namespace
+
+Json make_topic_json(const ClusterView& view, const TopicDefinition& topic,
+                     std::size_t partition_count) {
+  std::uint64_t stored_size = 0;
+  for (std::uint32_t index = 0; index < partition_count; ++index)
+    stored_size += view.get_stored_size({topic.id, index});
+  TopicSettings settings = remove_state_keys(topic.settings);
+  settings.erase(kLineageSetting);
+  Json json{{"name", get_original_name(topic.name)},
+            {"topic_id", topic.id},
+            {"partition_count", partition_count},
+            {"replica_count", topic.replica_count},
+            {"format_version", topic.format_version},
+            {"stored_bytes", stored_size},
+            {"config", settings}};
+  if (load_deletion(topic.settings)) {
+    json["deleted_name"] = topic.name;
+    json["purge_delay_ms"] = get_purge_delay(view, *view.get_metadata().find_topic(topic.id)) / 1ms;
+  }
+  if (has_delayed_retention(topic.settings)) {
+    json["retention_delay_ms"] = get_retention_delay(view, topic.id) / 1ms;
+    for (const char* name : kRetentionKeys)
+      json["enforced_retention"][name] = std::to_string(get_enforced_limit(topic.settings, name));
+  }
+  return json;
+}
 
 Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
   const ClusterMetadata& metadata = view.get_metadata();
   const std::string name = TRY(arguments.get_value<std::string>("name"));
   TRY(validate_topic_name(name));
-  if (metadata.topic_ids.contains(name))
-    return make_error(ErrorCode::kAlreadyExists, "topic {:?} already exists", name);
+  TRY(check_name_is_free(view, name));
   TopicDefinition topic = make_default_topic(metadata, metadata.get_new_topic_id(), name);
   TRY(apply_arguments(view, arguments, topic));
   const std::uint32_t partition_count = TRY(arguments.get_value<std::uint32_t>("partitions", 1));
@@ -119,36 +166,37 @@ Result<Json> alter_topic(ClusterView& view, const Arguments& arguments) {
   TRY(apply_arguments(view, arguments, topic));
   const std::uint32_t partition_count =
       TRY(arguments.get_value<std::uint32_t>("partitions", existing->partitions.size()));
-  Json result =
-      TRY(store_topic(view, topic, partition_count, TRY(arguments.get_value("dry_run", false))));
+  const bool is_forced = TRY(arguments.get_value("force", false));
+  const bool is_dry_run = TRY(arguments.get_value("dry_run", false));
+  TRY(check_alteration(view, *existing, topic, is_forced));
+  delay_retention(existing->settings, topic.settings);
+  // The force of a call that sets no retention limit does not apply to an earlier change.
+  if ((is_forced && has_retention_key(arguments.find_json("config"))) ||
+      has_full_disk(view, *existing))
+    end_retention_delay(topic.settings);
+  TRY(store_topic(view, topic, partition_count, is_dry_run));
+  if (!is_dry_run && !has_equal_retention(existing->settings, topic.settings))
+    view.topic_timers.retention_start_times[topic.id] = view.topic_timers.run_time;
   if (topic.replica_count != existing->replica_count) repair_assignments(view);
-  return result;
-}
-
-Result<Json> delete_topic(ClusterView& view, const Arguments& arguments) {
-  const auto topic = TRY(get_topic(view, TRY(arguments.get_value<std::string>("name"))));
-  if (topic->is_internal())
-    return make_error(ErrorCode::kInvalidArgument, "the internal topic {:?} cannot be deleted",
-                      topic->name);
-  if (!TRY(arguments.get_value("dry_run", false)))
-    view.change_metadata({.deleted_topics = {topic->id}});
-  return make_topic_json(*topic, topic->partitions.size());
+  return make_topic_json(view, topic, partition_count);
 }
 
 Result<Json> list_topics(ClusterView& view, const Arguments& arguments) {
   const bool includes_internal = TRY(arguments.get_value("include_internal", false));
+  const bool lists_deleted = TRY(arguments.get_value("deleted", false));
   Json topics = Json::array();
   for (const auto& [name, id] : view.get_metadata().topic_ids) {
     const Topic& topic = *view.get_metadata().find_topic(id);
+    if (topic.config.deletion.has_value() != lists_deleted) continue;
     if (includes_internal || !topic.is_internal())
-      topics.push_back(make_topic_json(topic, topic.partitions.size()));
+      topics.push_back(make_topic_json(view, topic, topic.partitions.size()));
   }
   return Json{{"has_control_quorum", view.has_control_quorum()}, {"topics", std::move(topics)}};
 }
 
 Result<Json> describe_topic(ClusterView& view, const Arguments& arguments) {
   const auto topic = TRY(get_topic(view, TRY(arguments.get_value<std::string>("name"))));
-  Json json = make_topic_json(*topic, topic->partitions.size());
+  Json json = make_topic_json(view, *topic, topic->partitions.size());
   json["has_control_quorum"] = view.has_control_quorum();
   for (const EffectiveSetting& setting : list_effective_settings(topic->settings)) {
     json["effective_config"][setting.name] = setting.value;
@@ -162,7 +210,7 @@ Result<Json> describe_topic(ClusterView& view, const Arguments& arguments) {
 Result<Json> create_consumer_offsets(ClusterView& view, const Arguments& /*arguments*/) {
   const ClusterMetadata& metadata = view.get_metadata();
   if (const Topic* topic = metadata.find_topic(kConsumerGroupTopic))
-    return make_topic_json(*topic, topic->partitions.size());
+    return make_topic_json(view, *topic, topic->partitions.size());
   TopicDefinition topic =
       make_default_topic(metadata, kConsumerGroupTopic, kConsumerGroupTopicName);
   // Committed offsets survive as many failures as the metadata does.

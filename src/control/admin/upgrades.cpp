@@ -103,7 +103,8 @@ Result<Json> request_permit(ClusterView& view, const Arguments& arguments) {
                 {"reason", "`vrlog upgrade abort` was run"},
                 {"abort_count", abort_count}};
   }
-  const std::string blocker = acquire_permit(view, node->id, build_id);
+  const std::string blocker = acquire_permit(
+      view, node->id, build_id, TRY(arguments.get_value<std::string>("build_version", "")));
   return Json{{"state", blocker.empty() ? "granted" : "waiting"},
               {"reason", blocker},
               // All waiting nodes together then send at most 1,000 requests a second.
@@ -133,6 +134,7 @@ Result<Json> pause_upgrade(ClusterView& view, const Arguments& arguments) {
   RollState roll = view.get_metadata().roll;
   roll.pause_reason = "`vrlog upgrade pause` was run";
   roll.failed_nodes.clear();
+  for (auto& [node, request] : view.permit_requests) request.precedes_pause = true;
   view.change_metadata({.roll = std::move(roll)});
   return get_upgrade_status(view, arguments);
 }
@@ -145,9 +147,11 @@ Result<Json> resume_upgrade(ClusterView& view, const Arguments& arguments) {
 }
 
 Result<Json> abort_upgrade(ClusterView& view, const Arguments& arguments) {
-  const RollState& roll = view.get_metadata().roll;
-  view.change_metadata({.roll = RollState{.blocked_builds = roll.blocked_builds,
-                                          .abort_count = roll.abort_count + 1}});
+  RollState roll = view.get_metadata().roll;
+  ++roll.abort_count;
+  // The pause after a failure belongs to the aborted roll. An operator's lasts until `resume`.
+  if (!std::exchange(roll.failed_nodes, {}).empty()) roll.pause_reason.clear();
+  view.change_metadata({.roll = std::move(roll)});
   release_abandoned_permits(view);
   view.permit_requests.clear();
   view.roll_start_time.reset();

@@ -59,6 +59,8 @@ void AdminClient::continue_call(std::uint64_t call_id) {
     answer_locally(call_id);
   } else if (is_expired && !session_.get_retry_reason().empty()) {
     finish_call(call_id, make_error(ErrorCode::kUnavailable, "{}", session_.get_retry_reason()));
+  } else if (is_expired && call.refusal && session_.get_outage_duration() == Duration{}) {
+    finish_call(call_id, tl::make_unexpected(*call.refusal));
   } else if (is_expired) {
     std::vector<NodeId> nodes;
     for (const auto& [node, address] : discovery_.make_contacts({}).control_nodes)
@@ -109,6 +111,7 @@ void AdminClient::handle_reply(std::uint64_t call_id, NodeId primary,
                    call.request.operation, reply.error().message));
   } else if (reply.error().code == ErrorCode::kTimeout ||
              reply.error().code == ErrorCode::kUnavailable) {
+    if (reply.error().code == ErrorCode::kUnavailable) call.refusal = reply.error();
     call.timer->start_timer(kRetryDelay);
   } else {
     finish_call(call_id, tl::make_unexpected(reply.error()));

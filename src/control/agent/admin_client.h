@@ -27,6 +27,8 @@ class AdminClient {
     std::unique_ptr<io::Timer> timer;
     // Set while the call waits for its changes to be published.
     std::optional<std::string> result_json;
+    // The last kUnavailable answer.
+    std::optional<Error> refusal;
   };
 
   void continue_call(std::uint64_t call_id);

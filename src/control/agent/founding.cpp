@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/admin/arguments.h"
 #include "control/policy/placement.h"
+#include "control/policy/redundancy.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -39,6 +40,7 @@ std::vector<NodeId> choose_control_nodes(const std::map<NodeId, NodeRegistration
 struct Founding::Attempt {
   std::optional<std::vector<NodeId>> control_nodes;
   std::optional<FormatVersion> format_version;
+  bool is_forced = false;
   MonotonicTime start_time;
   Agent::AdminCallback on_done;
   // The calls in progress, and the most significant error among the finished ones.
@@ -49,12 +51,35 @@ struct Founding::Attempt {
   MetadataDelta snapshot;
 
   Result<> parse_arguments(const nlohmann::json& json) {
-    const Arguments arguments = TRY(Arguments::parse_object(json, "control_nodes format_version"));
+    const Arguments arguments =
+        TRY(Arguments::parse_object(json, "control_nodes format_version force"));
     control_nodes = TRY(arguments.find_value<std::vector<NodeId>>("control_nodes"));
     format_version = TRY(arguments.find_value<FormatVersion>("format_version"));
+    is_forced = TRY(arguments.get_value("force", false));
     if (control_nodes && control_nodes->empty()) control_nodes.reset();
     if (!control_nodes) return {};
     return validate_replica_count("the number of control_nodes", control_nodes->size());
+  }
+
+  // Returns the racks of the named control nodes that are candidates.
+  Racks list_control_racks() const {
+    Racks racks;
+    for (const auto& [id, node] : candidates) {
+      if (std::ranges::count(*control_nodes, id) > 0) racks.emplace_back(node.rack);
+    }
+    return racks;
+  }
+
+  // Whether a node that has not contacted a seed yet could change the outcome.
+  bool needs_all_candidates() const {
+    return !control_nodes || (!is_forced && has_majority_in_one_rack(list_control_racks()));
+  }
+
+  Result<> check_layout() const {
+    if (!control_nodes || is_forced) return {};
+    Racks available_racks;
+    for (const auto& [id, node] : candidates) available_racks.emplace_back(node.rack);
+    return check_control_layout(list_control_racks(), available_racks);
   }
 };
 
@@ -108,7 +133,7 @@ void Founding::gather_candidates() {
 
 void Founding::handle_gathered() {
   const Duration elapsed = context_.get_time() - attempt_->start_time;
-  if (attempt_->result && !attempt_->control_nodes && elapsed < kDefaultChoiceDelay) {
+  if (attempt_->result && attempt_->needs_all_candidates() && elapsed < kDefaultChoiceDelay) {
     retry_timer_->start_timer(kDefaultChoiceDelay - elapsed);
     return;
   }
@@ -140,6 +165,7 @@ Result<> Founding::prepare_snapshot() {
     const format::VersionRange versions = candidate->second.format_versions;
     common = {std::max(common.min, versions.min), std::min(common.max, versions.max)};
   }
+  TRY(attempt_->check_layout());
   // A node that runs an older build must be able to join.
   FormatVersion default_version = common.max;
   for (const auto& [id, node] : attempt_->candidates)

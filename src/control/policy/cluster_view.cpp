@@ -156,7 +156,10 @@ const std::vector<GroupId>& ClusterView::list_groups(NodeId node) const {
 }
 
 std::string ClusterView::format_group(GroupId group) const {
-  return fmt::format("{}/{}", metadata_.find_topic(group.topic)->name, group.partition);
+  const Topic& topic = *metadata_.find_topic(group.topic);
+  if (!topic.config.deletion) return fmt::format("{}/{}", topic.name, group.partition);
+  return fmt::format("{0}/{1} (which `vrlog topic delete {0} --purge{2}` removes)", topic.name,
+                     group.partition, topic.config.deletion->has_stopped ? "" : " --force");
 }
 
 }  // namespace vrlog::control

@@ -6,6 +6,7 @@
 
 #include "control/metadata.h"
 #include "control/options.h"
+#include "control/policy/topic_timers.h"
 #include "control/reports.h"
 
 namespace vrlog::control {
@@ -18,6 +19,8 @@ struct NodeObservation {
   MonotonicTime liveness_change_time;
   bool was_ever_up = false;
   NodeReport report;
+  // The node refuses clients and fences peers as the deleted topics of this version require.
+  MetadataVersion confirmed_version;
   std::map<GroupId, std::string> replica_problems;
   // The groups that the node serves as primary now.
   std::set<GroupId> led_groups;
@@ -31,6 +34,9 @@ struct GroupObservation : GroupReport {
 struct PermitRequest {
   MonotonicTime last_poll_time;
   std::string waiting_reason;
+  std::string build_id;
+  // `upgrade pause` stops such a request even if it is a rollback.
+  bool precedes_pause = false;
 };
 
 struct Move {
@@ -63,6 +69,9 @@ class ClusterView {
   // Discards the node's earlier reports, except those of groups, which become stale.
   void set_liveness(NodeId node, Liveness liveness);
   void merge_reports(NodeId node, const ReportSet& reports);
+  void confirm_version(NodeId node, MetadataVersion version) {
+    nodes_[node].confirmed_version = std::max(nodes_[node].confirmed_version, version);
+  }
   // Makes every node's liveness unknown.
   void clear_observations();
 
@@ -93,6 +102,9 @@ class ClusterView {
   std::map<NodeId, PermitRequest> permit_requests;
   // Set while nodes are being upgraded. Only a later failure pauses the roll.
   std::optional<MonotonicTime> roll_start_time;
+  // The builds that nodes have left by a rollback during the present pause.
+  std::set<std::string> rolled_back_builds;
+  TopicTimers topic_timers;
   // The moves of the running rebalance that have not started. A new primary plans them again.
   std::optional<std::vector<Move>> pending_moves;
   // The nodes of racks whose loss an operator has confirmed.

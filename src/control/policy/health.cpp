@@ -54,6 +54,12 @@ NodeProblems list_node_problems(const ClusterView& view, NodeId node) {
   return problems;
 }
 
+bool is_in_service(const ClusterMetadata& metadata, GroupId group) {
+  const Assignment* assignment = metadata.find_assignment(group);
+  return assignment != nullptr && !assignment->is_sealed &&
+         !metadata.find_topic(group.topic)->config.deletion;
+}
+
 bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node) {
   const NodeObservation& observation = view.get_observation(node);
   return std::ranges::count(report.in_sync_nodes, node) > 0 &&
@@ -90,7 +96,9 @@ GroupHealth get_group_health(const ClusterView& view, GroupId group) {
 std::size_t count_lagging_replicas(const ClusterView& view, NodeId node) {
   return std::ranges::count_if(view.list_groups(node), [&](GroupId group) {
     const Assignment& assignment = *view.get_metadata().find_assignment(group);
-    if (assignment.is_sealed || assignment.membership.find_member(node) == nullptr) return false;
+    if (!is_in_service(view.get_metadata(), group) ||
+        assignment.membership.find_member(node) == nullptr)
+      return false;
     const GroupObservation* report = view.find_serving_report(group);
     return report == nullptr || !is_in_sync(view, *report, node);
   });

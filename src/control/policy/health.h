@@ -22,12 +22,15 @@ constexpr GroupId get_problem_key(NodeProblem problem) {
 // Returns what node has reported, unless it is down.
 NodeProblems list_node_problems(const ClusterView& view, NodeId node);
 
+// Returns whether group exists and accepts appends: it is not sealed, nor is its topic deleted.
+bool is_in_service(const ClusterMetadata& metadata, GroupId group);
+
 // Returns whether the primary lists node as in sync and node itself is up and agrees.
 bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node);
 
 GroupHealth get_group_health(const ClusterView& view, GroupId group);
 
-// Counts the groups in which node is a member that is not in sync. Sealed groups are left out.
+// Counts the groups in service in which node is a member that is not in sync.
 std::size_t count_lagging_replicas(const ClusterView& view, NodeId node);
 
 }  // namespace vrlog::control

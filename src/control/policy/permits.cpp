@@ -1,5 +1,7 @@
 #include "control/policy/permits.h"
 
+#include <cstring>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/policy/health.h"
@@ -27,7 +29,7 @@ bool is_voting_nowhere(const ClusterView& view, NodeId node) {
 std::string find_group_blocker(const ClusterView& view, GroupId group, NodeId node) {
   const ClusterMetadata& metadata = view.get_metadata();
   const Assignment& assignment = *metadata.find_assignment(group);
-  if (assignment.is_sealed || assignment.membership.members.size() == 1) return {};
+  if (!is_in_service(metadata, group) || assignment.membership.members.size() == 1) return {};
   const GroupObservation* report = view.find_serving_report(group);
   // A diverged group gets its majority back only through the rollback that needs this permit.
   const bool is_diverged = view.get_mismatched_groups().contains(group);
@@ -69,8 +71,15 @@ std::string find_canary_blocker(const ClusterMetadata& metadata, NodeId node,
   return fmt::format("node {} is the first to try build {:?}", canary, build_id);
 }
 
+// After a rollback, the node's previous build is the newer one.
+bool is_rollback(const ClusterView& view, const NodeInfo& node, const std::string& build_id,
+                 const std::string& build_version) {
+  return build_id == node.previous_build_id && !view.rolled_back_builds.contains(build_id) &&
+         strverscmp(build_version.c_str(), node.build_version.c_str()) <= 0;
+}
+
 std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
-                                const std::string& build_id) {
+                                const std::string& build_id, bool is_exempt_from_pause) {
   const ClusterMetadata& metadata = view.get_metadata();
   if (const auto blocked = metadata.roll.blocked_builds.find(build_id);
       blocked != metadata.roll.blocked_builds.end()) {
@@ -79,7 +88,7 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
   }
   if (metadata.formats.pending_finalize) return "`vrlog upgrade finalize` is in progress";
   if (is_voting_nowhere(view, node.id)) return {};
-  if (!build_id.empty() && !metadata.roll.pause_reason.empty()) {
+  if (!is_exempt_from_pause && !metadata.roll.pause_reason.empty()) {
     return fmt::format("the roll is paused: {}", metadata.roll.pause_reason);
   }
   if (!build_id.empty() && build_id != node.previous_build_id &&
@@ -149,15 +158,24 @@ void update_automatic_pause(ClusterView& view) {
 
 }  // namespace
 
-std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id) {
+std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
+                           const std::string& target_build_version) {
   const NodeInfo& info = *view.get_metadata().find_node(node);
   if (info.state == NodeState::kDecommissioned) return {};
   if (!target_build_id.empty() && !view.roll_start_time) view.roll_start_time = view.now;
   const bool is_held = info.permit && info.permit->process_id == info.process_id &&
                        info.permit->target_build_id == target_build_id;
-  std::string blocker = is_held ? "" : find_permit_blocker(view, info, target_build_id);
-  view.permit_requests[node] = {.last_poll_time = view.now, .waiting_reason = blocker};
+  PermitRequest& request = view.permit_requests[node];
+  if (request.build_id != target_build_id) request = {.build_id = target_build_id};
+  const bool is_new_rollback = !target_build_id.empty() && !request.precedes_pause &&
+                               is_rollback(view, info, target_build_id, target_build_version);
+  const bool is_exempt_from_pause = target_build_id.empty() || is_new_rollback;
+  std::string blocker =
+      is_held ? "" : find_permit_blocker(view, info, target_build_id, is_exempt_from_pause);
+  request.last_poll_time = view.now;
+  request.waiting_reason = blocker;
   if (!is_held && blocker.empty()) {
+    if (is_new_rollback) view.rolled_back_builds.insert(info.build_id);
     log_info("event=permit_granted node={} target_build_id={:?}", node, target_build_id);
     view.change_node(node, [&](NodeInfo& changed) {
       changed.permit = {.process_id = changed.process_id, .target_build_id = target_build_id};
@@ -201,6 +219,7 @@ void advance_roll(ClusterView& view) {
     return view.now - entry.second.last_poll_time > kRequestLifetime &&
            !has_permit(metadata, entry.first);
   });
+  if (metadata.roll.pause_reason.empty()) view.rolled_back_builds.clear();
   if (view.permit_requests.empty()) view.roll_start_time.reset();
   update_automatic_pause(view);
 }

@@ -7,7 +7,9 @@ namespace vrlog::control {
 // Grants node a restart permit and returns an empty string, or returns why it must wait. Every
 // group of node keeps an in-sync majority without it and the other permit holders; a group with one
 // member is exempt. target_build_id is empty for a drain, which a paused roll does not delay.
-std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id);
+// Nor does it delay a rollback that starts during the pause.
+std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
+                           const std::string& target_build_version = {});
 
 // Whether node has restarted onto build_id, and its groups have yet to compare state digests.
 bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::string& build_id);

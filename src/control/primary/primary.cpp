@@ -8,6 +8,7 @@
 #include "control/policy/permits.h"
 #include "control/policy/rebalance.h"
 #include "control/policy/repair.h"
+#include "control/policy/topic_lifecycle.h"
 
 namespace vrlog::control {
 namespace {
@@ -165,6 +166,7 @@ void Primary::confirm_quorum() {
 
 void Primary::supervise_cluster() {
   advance_roll(view_);
+  advance_topic_lifecycles(view_);
   // Plans need the reports of all nodes that are up.
   if (observation_start_time_) return;
   advance_format_change(view_);

@@ -19,13 +19,12 @@ using Responder = HttpServer::Responder;
 
 // The response omits the reason, which names a topic, because the client is not authenticated.
 void report_readiness(Node& node, Responder respond) {
-  node.wait_until_caught_up(
-      Duration::zero(), [respond = std::move(respond)](const Result<>& result) mutable {
-        respond(result ? encode_admin_result(Json{{"is_ready", true}})
-                       : encode_admin_result(
-                             make_error(ErrorCode::kUnavailable,
-                                        "the node is not ready; `vrlog node status` says why")));
-      });
+  node.check_readiness([respond = std::move(respond)](bool is_ready) mutable {
+    respond(is_ready ? encode_admin_result(Json{{"is_ready", true}})
+                     : encode_admin_result(
+                           make_error(ErrorCode::kUnavailable,
+                                      "the node is not ready; `vrlog node status` says why")));
+  });
 }
 
 // Logs who asked for what and from where. The returned Responder also logs the outcome.

@@ -57,18 +57,21 @@ void HostedReplica::report_fatal_error(const Error& error) {
 
 void HostedReplica::send_frame(NodeId node, const Buffer& frame) {
   if (is_closed_ || is_suspended_) return;
+  if (fenced_nodes_.contains(node)) return;
   context_.network.send_frame(node, net::Lane::kReplication, frame);
 }
 
 void HostedReplica::collect_heartbeats(
     MonotonicTime now, absl::FunctionRef<void(NodeId, const vsr::Heartbeat&)> add_heartbeat) {
-  if (!is_suspended_) {
+  if (!is_suspended_ && fenced_nodes_.empty()) {
     replica_.collect_heartbeats(now, add_heartbeat);
     return;
   }
   replica_.collect_heartbeats(now, [&](NodeId node, vsr::Heartbeat heartbeat) {
-    heartbeat.hears_receiver = false;
-    heartbeat.view_message.reset();
+    if (is_suspended() || fenced_nodes_.contains(node)) {
+      heartbeat.hears_receiver = false;
+      heartbeat.view_message.reset();
+    }
     add_heartbeat(node, heartbeat);
   });
 }

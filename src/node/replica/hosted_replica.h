@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "base/lifetime.h"
 #include "node/replica/admission_queue.h"
@@ -51,6 +52,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // it hears no peer, so that its peers keep sending theirs but count it for nothing.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   bool is_suspended() const { return is_suspended_; }
+  // The replica acts toward these nodes as if it were suspended.
+  void set_fenced_nodes(std::set<NodeId> nodes) { fenced_nodes_ = std::move(nodes); }
   // on_durable may run inside the call, and is dropped if the replica is closed first.
   void seal_group(Task on_durable);
   // Answers every request. The replica then does no more I/O, and can only be destroyed.
@@ -155,6 +158,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   StateRepair state_repair_{context_, replica_, [this](NodeId donor) { repair_state(donor); }};
   std::optional<MonotonicTime> cache_pin_deadline_;
   std::vector<Task> seal_waiters_;
+  std::set<NodeId> fenced_nodes_;
   std::uint32_t period_count_ = 0;
   bool is_active_ = false;
   bool is_isolated_ = false;

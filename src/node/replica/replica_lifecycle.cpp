@@ -7,6 +7,19 @@
 
 // The part of ReplicaSet that opens, creates, replaces and removes replicas.
 namespace vrlog::node {
+namespace {
+
+// A purged topic stays in the metadata until its groups have stopped. Its files need not wait for
+// that, unless a rollback can reach a release that would found its replicas again.
+bool is_topic_purged(const control::ClusterMetadata& metadata, TopicId id) {
+  constexpr FormatVersion kFirstPurgingVersion{4};
+  const control::Topic* topic = metadata.find_topic(id);
+  if (topic == nullptr) return metadata.is_topic_deleted(id);
+  return topic->config.deletion && topic->config.deletion->is_purged() &&
+         topic->format_version >= kFirstPurgingVersion;
+}
+
+}  // namespace
 
 Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recovered) {
   for (storage::RecoveredReplica& replica : recovered) {
@@ -116,13 +129,14 @@ void ReplicaSet::reconcile_replica(GroupId group) {
   const control::Assignment* assignment = metadata_->find_assignment(group);
   const auto found = slots_.find(group);
   if (found == slots_.end()) {
-    if (assignment != nullptr) create_assigned_replica(group, *assignment);
+    if (assignment != nullptr && !is_topic_purged(*metadata_, group.topic))
+      create_assigned_replica(group, *assignment);
     return;
   }
 
   Slot& slot = found->second;
   if (slot.state == SlotState::kChanging) return;
-  if (metadata_->is_topic_deleted(group.topic)) {
+  if (is_topic_purged(*metadata_, group.topic)) {
     remove_replica(group);
     return;
   }
@@ -194,7 +208,11 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
        .segment_ms = config.segment_ms,
        .timestamp_type = config.uses_log_append_time ? partition::TimestampType::kLogAppendTime
                                                      : partition::TimestampType::kCreateTime,
+       .deletion_delay_ms = context_.options.control.record_deletion_delay / 1ms,
+       .is_deleted = config.deletion.has_value(),
        .may_have_predecessor = topic_names_.has_predecessor(*metadata_->find_topic(group.topic))});
+  slot.replica->set_fenced_nodes(config.deletion ? config.deletion->fenced_nodes
+                                                 : std::set<NodeId>());
 }
 
 // Returns whether the group of the slot's replica, a sole member, cannot have entered a later

@@ -56,7 +56,7 @@ TEST(Topics, AreAlteredAndNeverReuseAnId) {
   EXPECT_TRUE(has_error(cluster.try_operation("topic.alter", {{"name", "t"}, {"partitions", 3}}),
                         ErrorCode::kInvalidArgument));
 
-  cluster.call_operation("topic.delete", {{"name", "t"}});
+  cluster.call_operation("topic.delete", {{"name", "t"}, {"purge", true}, {"force", true}});
   EXPECT_EQ(cluster.call_operation("topic.create", {{"name", "t"}})["topic_id"],
             kFirstUserTopic.value + 1);
   EXPECT_TRUE(metadata.is_topic_deleted(kFirstUserTopic));
@@ -117,7 +117,7 @@ TEST(ControlState, BringsACopyUpToDateWithDeltasOrASnapshot) {
   cluster.create_topic("large", 9000, 3);
   ClusterMetadata recent_copy = cluster.get_metadata();
   cluster.create_topic("small", 3, 5);
-  cluster.call_operation("topic.delete", {{"name", "large"}});
+  cluster.call_operation("topic.delete", {{"name", "large"}, {"purge", true}, {"force", true}});
 
   ControlState state;
   while (cluster.view.has_changes()) {
@@ -142,7 +142,8 @@ TEST(ControlState, KeepsDeltasInProportionToTheMetadata) {
     const MetadataVersion old_version = cluster.get_metadata().version;
     for (int round = 0; round < 30; ++round) {
       cluster.create_topic("temporary", 10, 3);
-      cluster.call_operation("topic.delete", {{"name", "temporary"}});
+      cluster.call_operation("topic.delete",
+                             {{"name", "temporary"}, {"purge", true}, {"force", true}});
     }
     ControlState state;
     ASSERT_TRUE(state.apply_command({.deltas = cluster.view.take_changes(SIZE_MAX)}));

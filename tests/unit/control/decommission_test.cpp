@@ -13,7 +13,7 @@ class UnreportedMember : public testing::Test {
 
   // Returns when the primary on node 2 and the learner on node 5 both know of the move.
   void start_move(const Json& old_nodes, const Json& new_nodes) {
-    cluster.call_admin(1, "cluster.init", {{"control_nodes", {1}}});
+    cluster.call_admin(1, "cluster.init", {{"control_nodes", {1}}, {"force", true}});
     cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 5}});
     cluster.call_admin(1, "topic.create",
                        {{"name", "events"}, {"partitions", 1}, {"replicas", old_nodes.size()}});

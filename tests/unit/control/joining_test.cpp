@@ -34,7 +34,7 @@ TEST(Init, OnlyOneOfConcurrentAttemptsSucceeds) {
   std::vector<bool> outcomes;
   for (const int node : {4, 5, 6}) {
     cluster.get_node(node).node->call_admin(
-        "cluster.init", {{"control_nodes", {node}}},
+        "cluster.init", {{"control_nodes", {node}}, {"force", true}},
         [&](const Result<Json>& result) { outcomes.push_back(result.has_value()); });
   }
   ASSERT_TRUE(cluster.world.run_until([&] { return outcomes.size() == 3; }));

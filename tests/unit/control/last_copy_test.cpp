@@ -43,7 +43,7 @@ class LastCopy : public DataFixture {
 
 TEST_P(LastCopy, IsRepairedBeforeTheReplicaCountFalls) {
   damage_record(4);
-  cluster.call_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}});
+  cluster.call_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}});
   cluster.wait_until_healthy();
   world.run_for(10s);
   EXPECT_TRUE(cluster.find_replica(5).is_null());
@@ -55,7 +55,7 @@ TEST_P(LastCopy, StaysWhileItsNodeIsDownAndTheRemainingCopyIsDamaged) {
   damage_record(5);
   kill_nodes({6});
   world.run_for(5s);
-  cluster.call_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}});
+  cluster.call_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}});
   world.run_for(1min);
   EXPECT_EQ(cluster.call_admin(1, "cluster.status")["moving_group_count"], 1);
   start_nodes({6});

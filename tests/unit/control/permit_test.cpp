@@ -95,6 +95,7 @@ TEST(Permits, FollowPauseResumeAndAbort) {
       cluster.call_operation("permit.request",
                              {{"node_id", 1}, {"build_id", "new"}, {"abort_count", 0}})["state"],
       "aborted");
+  cluster.call_operation("upgrade.resume");
   ASSERT_EQ(request_permit(cluster, 1)["state"], "granted");
   cluster.call_operation("permit.release",
                          {{"node_id", 1}, {"failed_build_id", "new"}, {"reason", "exit status 1"}});

@@ -207,7 +207,8 @@ TEST(Repair, ChangesTheReplicaCountInBothDirections) {
   ModelCluster cluster(10, 5);
   cluster.create_topic("events", 20, 3);
   for (const int replica_count : {5, 3}) {
-    cluster.call_operation("topic.alter", {{"name", "events"}, {"replicas", replica_count}});
+    cluster.call_operation("topic.alter",
+                           {{"name", "events"}, {"replicas", replica_count}, {"force", true}});
     cluster.finish_moves();
     const Distribution distribution(cluster);
     EXPECT_NEAR(get_max(distribution.replicas), 2 * replica_count, 1);

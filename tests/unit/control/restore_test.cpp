@@ -10,7 +10,7 @@ class SoleMember : public testing::Test {
  protected:
   SoleMember() {
     add_node(1);
-    cluster.call_admin(1, "cluster.init", {{"control_nodes", {1}}});
+    cluster.call_admin(1, "cluster.init", {{"control_nodes", {1}}, {"force", true}});
     cluster.wait_until_healthy();
     cluster.call_admin(1, "topic.create", {{"name", "events"}, {"partitions", 1}, {"replicas", 1}});
     cluster.wait_until_healthy();
@@ -103,7 +103,7 @@ TEST_F(SoleMember, OfTheControlGroupRefusesAConfirmationThatAnotherNodeContradic
   grow_cluster();
   cluster.world.run_for(1s);
   copy_disk(1);
-  cluster.poll_admin(3, "cluster.set_control_nodes", {{"control_nodes", {2}}});
+  cluster.poll_admin(3, "cluster.set_control_nodes", {{"control_nodes", {2}}, {"force", true}});
   cluster.get_node(2).kill_process();
   restore_disk(1);
   cluster.world.run_for(2min);

@@ -1,0 +1,82 @@
+#include "control/policy/topic_fencing.h"
+
+namespace vrlog::control {
+namespace {
+
+bool has_applied_deletion(const ClusterView& view, NodeId node, const TopicDeletion& deletion) {
+  const NodeObservation& observation = view.get_observation(node);
+  return std::max(observation.confirmed_version, observation.report.converted_version) >=
+         MetadataVersion{deletion.version};
+}
+
+std::set<NodeId> choose_fenced_nodes(const ClusterView& view, const Topic& topic,
+                                     const DeletionTimer& timer) {
+  const TopicDeletion& deletion = *topic.config.deletion;
+  std::set<NodeId> nodes = deletion.fenced_nodes;
+  if (!deletion.has_stopped) {
+    const bool is_overdue =
+        view.topic_timers.run_time - timer.start_time > view.options.session_timeout;
+    const auto add_if_silent = [&](NodeId node) {
+      if (is_overdue || view.is_down(node)) nodes.insert(node);
+    };
+    for (const auto& assignment : topic.partitions) {
+      std::ranges::for_each(assignment->target_nodes, add_if_silent);
+      std::ranges::for_each(assignment->membership.members, add_if_silent, &format::Member::node);
+    }
+  }
+  std::erase_if(nodes, [&](NodeId node) { return has_applied_deletion(view, node, deletion); });
+  return nodes;
+}
+
+bool are_groups_fenced(const ClusterView& view, const Topic& topic, MetadataVersion fence_version) {
+  const auto is_fenced = [&](NodeId node) {
+    return topic.config.deletion->fenced_nodes.contains(node);
+  };
+  const auto is_fenced_or_confirmed = [&](NodeId node) {
+    return is_fenced(node) || view.get_observation(node).confirmed_version >= fence_version;
+  };
+  const auto cannot_serve = [&](const std::vector<NodeId>& nodes) {
+    return std::ranges::all_of(nodes, is_fenced_or_confirmed) &&
+           2 * std::ranges::count_if(nodes, is_fenced) <= std::ssize(nodes);
+  };
+  // The targets can have become the members without a report.
+  return std::ranges::all_of(topic.partitions, [&](const auto& assignment) {
+    return assignment->is_sealed || (cannot_serve(assignment->list_member_nodes()) &&
+                                     cannot_serve(assignment->target_nodes));
+  });
+}
+
+}  // namespace
+
+std::vector<NodeId> list_unconfirmed_nodes(const ClusterView& view, const TopicDeletion& deletion) {
+  std::vector<NodeId> nodes;
+  for (const auto& node : view.list_nodes()) {
+    if (!has_applied_deletion(view, node->id, deletion)) nodes.push_back(node->id);
+  }
+  return nodes;
+}
+
+TopicDeletion advance_fencing(const ClusterView& view, const Topic& topic, DeletionTimer& timer) {
+  TopicDeletion deletion = *topic.config.deletion;
+  deletion.fenced_nodes = choose_fenced_nodes(view, topic, timer);
+  if (deletion != topic.config.deletion) {
+    timer.fence_version = view.get_metadata().version + 1;
+    timer.fence_time.reset();
+    return deletion;
+  }
+  if (deletion.has_stopped) return deletion;
+  if (are_groups_fenced(view, topic, timer.fence_version)) {
+    // A fenced primary serves reads until it notices that it has no majority.
+    const Duration now = view.topic_timers.run_time;
+    timer.fence_time = timer.fence_time.value_or(now);
+    deletion.has_stopped =
+        deletion.fenced_nodes.empty() || now - *timer.fence_time >= view.options.session_timeout;
+    return deletion;
+  }
+  // A release before 1.3.0 neither refuses nor fences. It gets no request once no node has the
+  // name.
+  deletion.has_stopped = list_unconfirmed_nodes(view, deletion).empty();
+  return deletion;
+}
+
+}  // namespace vrlog::control

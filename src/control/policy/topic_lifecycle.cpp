@@ -1,0 +1,190 @@
+#include "control/policy/topic_lifecycle.h"
+
+#include "base/log.h"
+#include "control/policy/topic_fencing.h"
+#include "control/text.h"
+
+namespace vrlog::control {
+namespace {
+
+// A control failover postpones a purge by at most this long.
+constexpr Duration kCountdownCommitInterval = 10min;
+
+// ClusterMetadata::apply_delta frees a name only when it removes a topic, in every release. The
+// delta therefore gives the old name to a placeholder with an unused ID, and removes that.
+void rename_topic(ClusterView& view, TopicDefinition topic, std::string name) {
+  const TopicDefinition placeholder{.id = view.get_metadata().next_topic_id,
+                                    .name = std::exchange(topic.name, std::move(name))};
+  view.change_metadata({.topics = {topic, placeholder}, .deleted_topics = {placeholder.id}});
+}
+
+void change_deletion(ClusterView& view, TopicDefinition topic, const TopicDeletion& deletion) {
+  store_deletion(deletion, topic.settings);
+  view.change_metadata({.topics = {std::move(topic)}});
+}
+
+void advance_run_time(ClusterView& view) {
+  TopicTimers& timers = view.topic_timers;
+  if (const std::optional<MonotonicTime> last = std::exchange(timers.last_tick_time, view.now)) {
+    timers.run_time += std::min(view.now - *last, view.options.session_timeout);
+    return;
+  }
+  for (const auto& [id, topic] : view.get_metadata().topics) {
+    if (topic->config.deletion)
+      timers.deletions.try_emplace(id, DeletionTimer{.fence_version = view.get_metadata().version});
+    if (has_delayed_retention(topic->settings)) timers.retention_start_times.try_emplace(id);
+  }
+}
+
+bool is_any_disk_full(const ClusterView& view) {
+  return std::ranges::any_of(view.get_metadata().nodes, [&](const auto& node) {
+    return view.get_observation(node.first).report.is_disk_full;
+  });
+}
+
+void count_down_purges(ClusterView& view) {
+  TopicTimers& timers = view.topic_timers;
+  if (timers.deletions.empty()) return;
+  const bool may_have_full_disk = is_any_disk_full(view);
+  // Every node rewrites its metadata file after a commit, so all topics share one.
+  const bool should_commit = std::ranges::any_of(timers.deletions, [&](const auto& entry) {
+    return timers.run_time - entry.second.start_time >= kCountdownCommitInterval;
+  });
+  for (auto& [id, timer] : timers.deletions) {
+    const std::shared_ptr<const Topic> topic = view.get_metadata().topics.at(id);
+    if (topic->config.deletion->is_purged()) {
+      if (should_commit) timer.start_time = timers.run_time;
+      continue;
+    }
+    const bool is_disk_full = may_have_full_disk && has_full_disk(view, *topic);
+    const Duration delay = is_disk_full ? Duration{} : get_purge_delay(view, *topic);
+    if (delay == Duration{})
+      log_info("event=topic_purged topic={:?} is_disk_full={}", topic->name, is_disk_full);
+    if (delay == Duration{} || should_commit) schedule_purge(view, *topic, delay);
+  }
+}
+
+void end_retention_delays(ClusterView& view) {
+  if (view.topic_timers.retention_start_times.empty()) return;
+  const bool may_have_full_disk = is_any_disk_full(view);
+  std::erase_if(view.topic_timers.retention_start_times, [&](const auto& entry) {
+    const Topic* topic = view.get_metadata().find_topic(entry.first);
+    if (topic == nullptr || !has_delayed_retention(topic->settings)) return true;
+    const bool is_disk_full = may_have_full_disk && has_full_disk(view, *topic);
+    if (!is_disk_full && get_retention_delay(view, topic->id) > Duration{}) return false;
+    log_info("event=retention_shortened topic={:?} is_disk_full={}", topic->name, is_disk_full);
+    TopicDefinition changed = *topic;
+    end_retention_delay(changed.settings);
+    view.change_metadata({.topics = {std::move(changed)}});
+    return true;
+  });
+}
+
+}  // namespace
+
+std::vector<std::shared_ptr<const Topic>> list_deleted_topics(const ClusterMetadata& metadata,
+                                                              std::string_view name) {
+  std::vector<std::shared_ptr<const Topic>> topics;
+  const std::string_view original_name = get_original_name(name);
+  const std::string prefix = make_deleted_name_prefix(original_name);
+  for (auto entry = metadata.topic_ids.lower_bound(prefix);
+       entry != metadata.topic_ids.end() && entry->first.starts_with(prefix); ++entry) {
+    const std::shared_ptr<const Topic>& topic = metadata.topics.at(entry->second);
+    if (topic->config.deletion && (name == original_name || name == topic->name))
+      topics.push_back(topic);
+  }
+  std::ranges::sort(topics, std::greater{},
+                    [](const auto& topic) { return topic->config.deletion->version; });
+  return topics;
+}
+
+Result<> check_name_is_free(const ClusterView& view, const std::string& name,
+                            TopicId exempt_topic) {
+  if (view.get_metadata().topic_ids.contains(name))
+    return make_error(ErrorCode::kAlreadyExists, "topic {:?} already exists", name);
+  for (const auto& topic : list_deleted_topics(view.get_metadata(), name)) {
+    const TopicDeletion& deletion = *topic->config.deletion;
+    if (deletion.has_stopped || topic->id == exempt_topic) continue;
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the deleted topic {:?} may still acknowledge appends: nodes [{}] have not confirmed its "
+        "deletion. Reconnect them or, if they are stopped for good, run `vrlog topic delete {} "
+        "--purge --force`",
+        name, join_values(list_unconfirmed_nodes(view, deletion), ", "), topic->name);
+  }
+  return {};
+}
+
+bool has_full_disk(const ClusterView& view, const Topic& topic) {
+  return std::ranges::any_of(topic.partitions, [&](const auto& assignment) {
+    return std::ranges::any_of(assignment->membership.members, [&](const format::Member& member) {
+      return view.get_observation(member.node).report.is_disk_full;
+    });
+  });
+}
+
+void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay) {
+  const MetadataVersion version = view.get_metadata().version + 1;
+  TopicTimers& timers = view.topic_timers;
+  timers.deletions.try_emplace(topic.id, DeletionTimer{.fence_version = version})
+      .first->second.start_time = timers.run_time;
+  TopicDeletion deletion = topic.config.deletion.value_or(TopicDeletion{.version = version.value});
+  deletion.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(purge_delay);
+  if (topic.config.deletion) return change_deletion(view, topic, deletion);
+  TopicDefinition deleted = topic;
+  store_deletion(deletion, deleted.settings);
+  rename_topic(view, std::move(deleted),
+               fmt::format("{}{}", make_deleted_name_prefix(topic.name), topic.id));
+}
+
+void restore_topic(ClusterView& view, const Topic& topic, const std::string& name) {
+  view.topic_timers.deletions.erase(topic.id);
+  TopicDefinition restored = topic;
+  store_deletion(std::nullopt, restored.settings);
+  rename_topic(view, std::move(restored), name);
+}
+
+void remove_topic(ClusterView& view, TopicId topic) {
+  log_info("event=topic_removed topic={:?}", view.get_metadata().find_topic(topic)->name);
+  view.topic_timers.deletions.erase(topic);
+  view.change_metadata({.deleted_topics = {topic}});
+}
+
+Duration get_purge_delay(const ClusterView& view, const Topic& topic) {
+  const TopicTimers& timers = view.topic_timers;
+  Duration delay = topic.config.deletion->remaining_time;
+  if (const auto timer = timers.deletions.find(topic.id); timer != timers.deletions.end())
+    delay -= timers.run_time - timer->second.start_time;
+  return std::max(delay, Duration{});
+}
+
+Duration get_retention_delay(const ClusterView& view, TopicId topic) {
+  const auto& start_times = view.topic_timers.retention_start_times;
+  Duration delay = view.options.record_deletion_delay;
+  if (const auto start_time = start_times.find(topic); start_time != start_times.end())
+    delay -= view.topic_timers.run_time - start_time->second;
+  return std::max(delay, Duration{});
+}
+
+void advance_deletions(ClusterView& view) {
+  std::vector<TopicId> removable_topics;
+  for (auto& [id, timer] : view.topic_timers.deletions) {
+    const std::shared_ptr<const Topic> topic = view.get_metadata().topics.at(id);
+    const TopicDeletion deletion = advance_fencing(view, *topic, timer);
+    if (deletion.has_stopped && deletion.is_purged()) {
+      removable_topics.push_back(id);
+    } else if (deletion != topic->config.deletion) {
+      change_deletion(view, *topic, deletion);
+    }
+  }
+  for (const TopicId id : removable_topics) remove_topic(view, id);
+}
+
+void advance_topic_lifecycles(ClusterView& view) {
+  advance_run_time(view);
+  count_down_purges(view);
+  end_retention_delays(view);
+  advance_deletions(view);
+}
+
+}  // namespace vrlog::control

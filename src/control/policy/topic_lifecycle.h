@@ -1,0 +1,35 @@
+#pragma once
+
+#include "control/policy/cluster_view.h"
+
+// Deletion, restoration and purge of topics, and the delay of a shorter retention.
+namespace vrlog::control {
+
+// Returns the deleted topics whose present or original name is name, the last deleted one first.
+std::vector<std::shared_ptr<const Topic>> list_deleted_topics(const ClusterMetadata& metadata,
+                                                              std::string_view name);
+
+// Returns kUnavailable while a deleted topic of that name, other than exempt_topic, may still
+// serve.
+Result<> check_name_is_free(const ClusterView& view, const std::string& name,
+                            TopicId exempt_topic = kControlTopic);
+
+// Whether a node that holds a replica of topic refuses appends for lack of space.
+bool has_full_disk(const ClusterView& view, const Topic& topic);
+
+// Hides topic from clients, if it is not deleted yet, and purges it after purge_delay.
+void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay);
+void restore_topic(ClusterView& view, const Topic& topic, const std::string& name);
+// Removes topic from the metadata, which frees its name even if its groups have not stopped.
+void remove_topic(ClusterView& view, TopicId topic);
+
+// Each returns the time that is left, for a deleted topic or one whose retention is delayed.
+Duration get_purge_delay(const ClusterView& view, const Topic& topic);
+Duration get_retention_delay(const ClusterView& view, TopicId topic);
+
+// Fences and stops the groups of deleted topics, and removes purged topics from the metadata.
+void advance_deletions(ClusterView& view);
+// Also counts down the delays, and ends those that have passed or that keep a disk full.
+void advance_topic_lifecycles(ClusterView& view);
+
+}  // namespace vrlog::control

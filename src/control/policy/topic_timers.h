@@ -1,0 +1,27 @@
+#pragma once
+
+#include "control/records.h"
+
+namespace vrlog::control {
+
+// The control primary's soft state for a deleted topic.
+struct DeletionTimer {
+  // The values of TopicTimers::run_time at which the committed remaining_time was current, and
+  // since which every partition has been fenced.
+  Duration start_time{};
+  std::optional<Duration> fence_time;
+  // A version that includes the last change of TopicDeletion::fenced_nodes.
+  MetadataVersion fence_version;
+};
+
+struct TopicTimers {
+  // The time for which this primary has supervised the cluster. It omits every jump of the clock,
+  // so nothing is deleted early.
+  Duration run_time{};
+  std::optional<MonotonicTime> last_tick_time;
+  std::map<TopicId, DeletionTimer> deletions;
+  // The run_time at which each delay of a shorter retention started.
+  std::map<TopicId, Duration> retention_start_times;
+};
+
+}  // namespace vrlog::control

@@ -1,0 +1,99 @@
+#include "control/topic_state.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "control/text.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr std::string_view kDeletedPrefix = "@deleted:";
+constexpr const char* kVersionKey = "@deleted.version";
+constexpr const char* kRemainingTimeKey = "@deleted.remaining.ms";
+constexpr const char* kFencedNodesKey = "@deleted.fenced.nodes";
+constexpr const char* kStoppedKey = "@deleted.stopped";
+
+std::string make_previous_key(std::string_view name) { return fmt::format("@previous.{}", name); }
+
+// A negative limit means no limit.
+bool is_shorter(std::int64_t limit, std::int64_t other_limit) {
+  return limit >= 0 && (other_limit < 0 || limit < other_limit);
+}
+
+std::optional<std::int64_t> find_integer(const TopicSettings& settings, const std::string& key) {
+  const auto found = settings.find(key);
+  std::int64_t value = 0;
+  if (found == settings.end() || !absl::SimpleAtoi(found->second, &value)) return std::nullopt;
+  return value;
+}
+
+}  // namespace
+
+std::string make_deleted_name_prefix(std::string_view name) {
+  return fmt::format("{}{}:", kDeletedPrefix, name);
+}
+
+std::string_view get_original_name(std::string_view name) {
+  if (!name.starts_with(kDeletedPrefix)) return name;
+  name.remove_prefix(kDeletedPrefix.size());
+  return name.substr(0, name.find(':'));
+}
+
+std::optional<TopicDeletion> load_deletion(const TopicSettings& settings) {
+  const std::optional<std::int64_t> version = find_integer(settings, kVersionKey);
+  const std::optional<std::int64_t> remaining_ms = find_integer(settings, kRemainingTimeKey);
+  if (!version || !remaining_ms) return std::nullopt;
+  TopicDeletion deletion{.version = static_cast<std::uint64_t>(*version),
+                         .remaining_time = std::chrono::milliseconds(*remaining_ms),
+                         .has_stopped = settings.contains(kStoppedKey)};
+  if (const auto nodes = settings.find(kFencedNodesKey); nodes != settings.end()) {
+    for (const auto text : absl::StrSplit(nodes->second, ',')) {
+      if (NodeId node; absl::SimpleAtoi(text, &node.value)) deletion.fenced_nodes.insert(node);
+    }
+  }
+  return deletion;
+}
+
+void store_deletion(const std::optional<TopicDeletion>& deletion, TopicSettings& settings) {
+  for (const char* key : {kVersionKey, kRemainingTimeKey, kFencedNodesKey, kStoppedKey})
+    settings.erase(key);
+  if (!deletion) return;
+  settings[kVersionKey] = std::to_string(deletion->version);
+  settings[kRemainingTimeKey] = std::to_string(deletion->remaining_time.count());
+  if (!deletion->fenced_nodes.empty())
+    settings[kFencedNodesKey] = join_values(deletion->fenced_nodes, ",");
+  if (deletion->has_stopped) settings[kStoppedKey] = "true";
+}
+
+std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name) {
+  const std::int64_t limit = get_integer_setting(settings, name);
+  const std::int64_t previous = find_integer(settings, make_previous_key(name)).value_or(limit);
+  return is_shorter(limit, previous) ? previous : limit;
+}
+
+bool has_delayed_retention(const TopicSettings& settings) {
+  return std::ranges::any_of(
+      kRetentionKeys, [&](const char* name) { return settings.contains(make_previous_key(name)); });
+}
+
+void delay_retention(const TopicSettings& old_settings, TopicSettings& settings) {
+  end_retention_delay(settings);
+  for (const char* name : kRetentionKeys) {
+    const std::int64_t previous = get_enforced_limit(old_settings, name);
+    if (is_shorter(get_integer_setting(settings, name), previous))
+      settings[make_previous_key(name)] = std::to_string(previous);
+  }
+}
+
+void end_retention_delay(TopicSettings& settings) {
+  for (const char* name : kRetentionKeys) settings.erase(make_previous_key(name));
+}
+
+TopicSettings remove_state_keys(TopicSettings settings) {
+  std::erase_if(settings,
+                [](const auto& setting) { return setting.first.starts_with(kStatePrefix); });
+  return settings;
+}
+
+}  // namespace vrlog::control

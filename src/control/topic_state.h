@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <set>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "control/topic_settings.h"
+
+// The state that makes a deletion or a shorter retention reversible. It is stored in a topic's name
+// and settings, with a prefix that users cannot write. Every format version can hold it, and a
+// release that does not know it sees an ordinary topic (journal/reversible-deletion.md).
+namespace vrlog::control {
+
+inline constexpr std::string_view kStatePrefix = "@";
+inline constexpr std::array kRetentionKeys{"retention.bytes", "retention.ms"};
+
+struct TopicDeletion {
+  // The metadata version that deleted the topic.
+  std::uint64_t version = 0;
+  // The time until the purge, as last committed. At zero the topic cannot be restored.
+  std::chrono::milliseconds remaining_time{};
+  // The nodes that may not know of the deletion. The other replicas send them no vote.
+  std::set<NodeId> fenced_nodes;
+  // No group of the topic can serve a client, so its name may be reused.
+  bool has_stopped = false;
+
+  bool is_purged() const { return remaining_time <= 0ms; }
+  bool operator==(const TopicDeletion&) const = default;
+};
+
+// Returns "@deleted:<name>:". With its ID appended, that is the name of a deleted topic.
+std::string make_deleted_name_prefix(std::string_view name);
+// Returns the name that a deleted topic had, or any other name unchanged.
+std::string_view get_original_name(std::string_view name);
+
+std::optional<TopicDeletion> load_deletion(const TopicSettings& settings);
+void store_deletion(const std::optional<TopicDeletion>& deletion, TopicSettings& settings);
+
+// Returns the limit that partitions apply now for "retention.ms" or "retention.bytes".
+std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name);
+bool has_delayed_retention(const TopicSettings& settings);
+// Keeps each retention limit of old_settings in force that settings would shorten.
+void delay_retention(const TopicSettings& old_settings, TopicSettings& settings);
+void end_retention_delay(TopicSettings& settings);
+
+TopicSettings remove_state_keys(TopicSettings settings);
+
+}  // namespace vrlog::control

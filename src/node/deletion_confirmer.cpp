@@ -1,0 +1,44 @@
+#include "node/deletion_confirmer.h"
+
+#include <nlohmann/json.hpp>
+
+namespace vrlog::node {
+namespace {
+
+bool awaits_confirmation(const control::Topic& topic, NodeId node) {
+  const std::optional<control::TopicDeletion>& deletion = topic.config.deletion;
+  if (!deletion) return false;
+  if (deletion->fenced_nodes.contains(node)) return true;
+  return !deletion->has_stopped &&
+         std::ranges::any_of(topic.partitions, [&](const auto& assignment) {
+           return assignment->includes_node(node);
+         });
+}
+
+}  // namespace
+
+void DeletionConfirmer::confirm_deletions(control::Agent& agent) {
+  if (is_call_pending_) return;
+  const std::shared_ptr<const control::ClusterMetadata> metadata = agent.get_metadata();
+  if (std::exchange(checked_version_, metadata->version) != metadata->version) {
+    is_awaited_ = std::ranges::any_of(metadata->topics, [this](const auto& entry) {
+      return awaits_confirmation(*entry.second, node_id_);
+    });
+  }
+  if (!is_awaited_) return;
+  is_call_pending_ = true;
+  auto on_reply = lifetime_.guard_callback([this, &agent](const Result<nlohmann::json>&) {
+    is_call_pending_ = false;
+    if (agent.get_metadata()->version != checked_version_) confirm_deletions(agent);
+  });
+  // A shard runs its tasks in order, so it has applied the metadata when it runs this one.
+  shards_.run_on_all(
+      [](Shard&, Task on_shard_done) { on_shard_done(); },
+      lifetime_.guard_callback([this, &agent, on_reply] {
+        agent.call_admin(
+            "topic.confirm_deletions",
+            {{"node_id", node_id_.value}, {"metadata_version", checked_version_.value}}, on_reply);
+      }));
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,74 @@
+#include "node/readiness.h"
+
+#include "control/policy/health.h"
+#include "node/shard_conditions.h"
+
+namespace vrlog::node {
+namespace {
+
+struct ShardReadiness {
+  std::string waiting_for;
+  std::vector<GroupId> groups_without_spare;
+};
+
+bool has_spare_member(const ClusterView& view, GroupId group, NodeId local_node) {
+  const format::Membership& membership = view.metadata->find_assignment(group)->membership;
+  if (membership.members.size() == 1) return true;
+  const control::LeaderInfo* leader = view.find_leader(group);
+  if (leader == nullptr) return false;
+  std::vector<NodeId> nodes = leader->in_sync_nodes;
+  std::erase_if(nodes, [&](NodeId node) { return view.down_nodes.contains(node); });
+  return nodes.size() > membership.get_majority_size() &&
+         (membership.find_member(local_node) == nullptr ||
+          std::ranges::count(nodes, local_node) > 0);
+}
+
+ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
+  ShardReadiness readiness{.waiting_for = check_caught_up(shard)};
+  if (!readiness.waiting_for.empty()) return readiness;
+  if (shard.get_replicas()->get_context().store.is_disk_full())
+    return {.waiting_for = "the disk is full"};
+  const ClusterView& view = shard.get_view();
+  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
+    const GroupId group = replica.get_group();
+    if (!readiness.waiting_for.empty() || !control::is_in_service(*view.metadata, group)) return;
+    const NodeId node = replica.get_protocol().get_durable_state().identity.node;
+    if (!replica.is_voting() &&
+        view.metadata->find_assignment(group)->membership.find_member(node) != nullptr) {
+      readiness.waiting_for = describe_problem(shard, group, "peers are refilling it");
+    } else if (should_check_peers && !has_spare_member(view, group, node)) {
+      readiness.groups_without_spare.push_back(group);
+    }
+  });
+  return readiness;
+}
+
+}  // namespace
+
+void ReadinessChecker::check_readiness(control::Agent& agent, Function<void(Readiness)> on_done) {
+  auto merge_results = [this, &agent, on_done = std::move(on_done)](
+                           const std::vector<ShardReadiness>& results) mutable {
+    Readiness readiness;
+    for (const ShardReadiness& result : results) {
+      if (readiness.waiting_for.empty()) readiness.waiting_for = result.waiting_for;
+      // Without a control session, the leader table changes only on request.
+      for (const GroupId group : result.groups_without_spare) agent.refresh_leader(group);
+      if (result.groups_without_spare.empty()) continue;
+      readiness.restart_blocker =
+          describe_problem(*shards_.shards.front(), result.groups_without_spare.front(),
+                           "too few members are caught up for another one to restart");
+    }
+    if (!readiness.waiting_for.empty()) readiness.restart_blocker = readiness.waiting_for;
+    has_had_spare_members_ |= readiness.restart_blocker.empty();
+    on_done(std::move(readiness));
+  };
+  shards_.query_all([should_check_peers = !has_had_spare_members_](
+                        Shard& shard) { return check_shard(shard, should_check_peers); },
+                    std::move(merge_results));
+}
+
+void ReadinessChecker::poll_groups(control::Agent& agent) {
+  if (!has_had_spare_members_) check_readiness(agent, [](const Readiness&) {});
+}
+
+}  // namespace vrlog::node

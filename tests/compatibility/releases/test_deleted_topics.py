@@ -1,0 +1,28 @@
+"""A deleted topic stays restorable across a rollback to a release without `topic undelete`."""
+
+from harness.commands import VRLOG
+from release_binaries import get_binary
+
+
+def test_deleted_topic_survives_a_rollback(start_release):
+    previous_release = get_binary("1.2.4")
+    cluster = start_release(previous_release)
+    for name in ("kept", "purged"):
+        cluster.create_topic(name)
+        cluster.produce_lines(name, ["old"])
+    cluster.roll_nodes(VRLOG)
+    for name in ("kept", "purged"):
+        cluster.run_admin("topic", "delete", name)
+    deleted_names = {topic["name"]: topic["deleted_name"]
+                     for topic in cluster.query_admin("topic", "list", "--deleted")["topics"]}
+
+    cluster.roll_nodes(previous_release)
+    cluster.run_admin("topic", "delete", deleted_names["purged"])
+    assert "purged" not in cluster.run_admin("topic", "list").stdout
+    cluster.create_topic("kept")
+    assert cluster.consume_lines("kept") == []
+
+    cluster.roll_nodes(VRLOG)
+    cluster.run_admin("topic", "undelete", "kept", "--as=restored")
+    assert cluster.consume_lines("restored") == ["old"]
+    cluster.finish_and_verify()
