@@ -5,7 +5,7 @@ from release_binaries import get_binary
 
 
 def test_deleted_topic_survives_a_rollback(start_release):
-    previous_release = get_binary("1.2.4")
+    previous_release = get_binary("1.2.4").resolve()
     cluster = start_release(previous_release)
     for name in ("kept", "purged"):
         cluster.create_topic(name)
