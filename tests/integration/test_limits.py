@@ -121,10 +121,10 @@ def test_decompression_blocks_no_other_client(start_capped_node):
             write_request(connection, request)
             [(_, [(_, error_code, offset, *_)])] = read_response(connection, request).topics
             assert (error_code, offset) == (0, expected_offset)
-        request = OffsetRequest[1](-1, [("events", [(0, 1000)] * 2)])
-        write_request(connection, request)
-        [(_, [first, repeated])] = read_response(connection, request).topics
-        assert first == (0, 0, 1000, 0) and repeated[1] == INVALID_REQUEST
+        for expected_results in ([(0, 0, 1000, 0)], [(0, INVALID_REQUEST, -1, -1)] * 2):
+            request = OffsetRequest[1](-1, [("events", [(0, 1000)] * len(expected_results))])
+            write_request(connection, request)
+            assert read_response(connection, request).topics == [("events", expected_results)]
 
 
 def test_connections_beyond_the_limit_are_closed(start_capped_node):
