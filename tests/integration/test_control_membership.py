@@ -53,7 +53,7 @@ def test_replica_count_partition_and_control_group_change(start_cluster):
         cluster.run_admin("partition", "move", "events", 0, "--nodes",
                           ",".join(map(str, other_nodes)))
         assert cluster.list_members("events")[0] == other_nodes
-        cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=4,5,6")
+        cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=4,5,6", "--force")
         assert cluster.wait_for_moves()["control_nodes"] == [4, 5, 6]
         check_records(cluster, load)
 
