@@ -12,9 +12,7 @@ has a test in `tests/unit/partition/append_test.cpp`.
    sequence.
 2. **The second batch of a new producer overtakes the first**, and is accepted because the producer is
    unknown. Always requiring sequence 0 would stall producers that expired, or whose topic was
-   recreated. Holding the batch for a while is unsafe for any fixed delay. The partition refuses it
-   once and accepts it when it returns, because clients retry their oldest batch first. An expired
-   producer pays one back-off.
+   recreated. See [Unknown producers](#unknown-producers).
 3. **A full disk** refuses a batch, and has space again for its successor. The primary remembers the
    refusal and gives the successors a retriable error too.
 4. **A batch overtakes the retry of its predecessor** after a failover. We had assumed that a client
@@ -27,5 +25,35 @@ has a test in `tests/unit/partition/append_test.cpp`.
    that is descheduled for longer, and refusing for ever would hide a real gap from the clients that
    recover by starting an epoch.
 
-At the limit of 100,000 producers the primary refuses new ones. Evicting the least recent one would
-silently store its retry twice.
+## Unknown producers
+
+Until 1.2.4 the partition refused such a batch once and accepted it when it returned, because clients retry
+their oldest batch first. Case 4 had already shown that they do not always, and the first batch then got a fatal
+error (defect B6).
+
+| Option | Result |
+|---|---|
+| `UNKNOWN_PRODUCER_ID` | Fatal for kafkajs, and for librdkafka after any retry. |
+| Never accept | A producer that expired, or whose topic was recreated, stalls for good. |
+| Wait 30 s, as for any gap | Right, but a daily job would wait 30 s every day. |
+| 30 s, or 250 ms where there is evidence of earlier batches | Chosen. sarama gives up after three retries of 100 ms. |
+
+The evidence for expiry is the highest expired ID of each node's block, replicated from format 4. A new producer's ID
+is above it. Before format 4 it is only that the partition is a day old. The evidence for a recreated topic is that
+this process saw the name with another ID, and counts for the topic's first hour. Missing evidence costs 30 s once,
+never order.
+
+## Many short-lived producers
+
+At 100,000 producers the primary used to refuse new ones, silently (defect F5).
+
+| Option | Result |
+|---|---|
+| Evict the least recent | Its retry is stored twice. |
+| Evict into ranges of IDs, and refuse those | An idle long-lived producer inside a range stalls, and no retry gets its offset. |
+| Search the segments for an evicted producer | Exact, but a scan for each miss, and retention removes the evidence. |
+| Store idle producers compactly | Chosen. It changes no replicated byte, so it applies before a finalize. |
+
+An active producer takes a hash slot of 192 bytes. After every 50,000 activations the idle ones move to a B-tree, with
+64 bytes for a producer of one batch. Exact deduplication in bounded memory needs some limit on the rate of new
+producers. It is now about a million in 15 minutes on one partition, and `cluster status` and the log report it.

@@ -31,3 +31,25 @@ The first three were rejected by reasoning, before any code; they have no measur
 A grace period after which the node answers `NOT_LEADER_OR_FOLLOWER` would only postpone the client's
 back-off. Stock clients refresh their metadata every 5 to 10 minutes, so the node forwards for as long as
 they send to it. In a roll the primaries return within seconds, and most clients never move.
+
+## Stale requests
+
+Forwarding for ever had a flaw (defect B7). `max.in.flight=1` limits a connection, not a partition: a client whose
+metadata changes sends its next record to the new leader, while the previous one waits in a paused node. That node
+then forwarded it, and both were acknowledged in the wrong order. Kafka's former leader refuses it.
+
+| Option | Result |
+|---|---|
+| Never forward without idempotence | Every handover fails the sends of kafka-python, which does not retry. |
+| Refuse a request that is older than a limit | A request from the socket buffer of a paused process looks new. A view change that is merely slow would fail requests, although no client had another leader to use. |
+| Fail the whole route | Idempotent producers would back off for nothing. |
+| Refuse only after a loss of contact | Chosen. |
+
+`InterruptionMonitor` notices a pause of the event loop, silence of all peers, and silence of the node that a request
+waits for. The first two affect the connections that existed then, for as long again as the interruption lasted, because
+TCP can retransmit that late. A delay between two nodes is invisible to the sender, so from format 4 a forwarded request
+has a deadline on the receiver's clock, which each reply carries. A late request changes the admission token, and its
+sender decides again. A wrong clock offset therefore costs one round trip, not an error.
+
+A delay below `failure_timeout` can still reorder two connections. Closing that gap needs either errors in rolls or a
+barrier with every possible forwarder before a connection's first append.
