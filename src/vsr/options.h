@@ -29,7 +29,7 @@ struct ReplicaOptions {
   Duration failure_timeout = 500ms;
   // How long after a boot a view change needs every member.
   Duration boot_wait = 2s;
-  ColdStartQuorum cold_start_quorum = ColdStartQuorum::kMajority;
+  ColdStartQuorum cold_start_quorum = ColdStartQuorum::kStrict;
   // The number of offsets that one write of the durable record reserves.
   std::int64_t offset_block_size = 1 << 20;
   // can_propose is false while the unapplied or unwritten entries reach this many bytes.

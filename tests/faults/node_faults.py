@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from faults.background import repeat_in_background
 from faults.cluster import FaultCluster
 from harness.commands import run_command
+from harness.reboot import clear_machine_memory
 
 
 def send_signal(cluster: FaultCluster, node_ids: list[int], signal_number: int) -> None:
@@ -46,11 +47,12 @@ def kill_and_remount(cluster: FaultCluster, node_ids: list[int]) -> None:
 
 
 def power_off_nodes(cluster: FaultCluster, node_ids: list[int]) -> None:
-    """Unlike SIGKILL, it also discards the page cache and the uncommitted file system journal."""
+    """Unlike SIGKILL, it also discards tmpfs, the page cache and the uncommitted journal."""
     send_signal(cluster, node_ids, signal.SIGSTOP)
     for node_id in node_ids:
         cluster.disks[node_id].shut_down()
     kill_and_remount(cluster, node_ids)
+    clear_machine_memory(cluster, node_ids)
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ from faults.backups import Backup
 from faults.produce_connection import append_record
 from faults.workload import Workload
 from harness.commands import wait_until
+from harness.reboot import clear_machine_memory
 
 KINDS = list(damage.DAMAGE_KINDS)
 
@@ -63,6 +64,7 @@ def test_running_peer_detects_block_level_rollback(start_fault_cluster):
         workload.wait_for_progress()
         with node_faults.kill_nodes(cluster, [2]):
             backup.restore_data()
+            clear_machine_memory(cluster, [2])
         wait_until(lambda: all(replica["membership_epoch"] > 0
                                for replica in cluster.list_replicas(1, "events")),
                    "new incarnations on node 2")
@@ -70,7 +72,7 @@ def test_running_peer_detects_block_level_rollback(start_fault_cluster):
 
 @pytest.mark.parametrize("witness", ["running", "paused"])
 def test_process_restarts_itself_after_a_witnessed_rollback(start_fault_cluster, witness):
-    """Overwriting the files in place keeps their inodes, so only a peer can detect the rollback."""
+    """The files keep their inodes and the machine reboots, so only a peer detects the rollback."""
     cluster = start_fault_cluster()
     directory = cluster.get_data_directory(2)
     backup_directory = cluster.directory / "backup"
@@ -84,6 +86,7 @@ def test_process_restarts_itself_after_a_witnessed_rollback(start_fault_cluster,
             if not (backup_directory / path.relative_to(directory)).exists():
                 damage.delete_path(path)
         shutil.copytree(backup_directory, directory, dirs_exist_ok=True)
+        clear_machine_memory(cluster, [2])
         with node_faults.pause_nodes(cluster, [1, 3] if witness == "paused" else []):
             cluster.start_node(2)
         wait_until(lambda: re.search(r"pid=(\d+) event=process_restarting.*"

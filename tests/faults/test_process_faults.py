@@ -40,7 +40,7 @@ def test_all_nodes_return_from_repeated_power_loss(start_fault_cluster):
 
 
 def test_any_majority_has_all_records_after_power_loss(start_fault_cluster):
-    cluster = start_fault_cluster(disk_size=DISK_SIZE)
+    cluster = start_fault_cluster(disk_size=DISK_SIZE, cold_start_quorum="majority")
     with Workload(cluster) as workload:
         for absent_id in cluster.node_ids:
             node_faults.power_off_nodes(cluster, cluster.node_ids)

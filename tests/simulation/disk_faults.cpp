@@ -73,8 +73,13 @@ void UnreliableDisk::capture_image() {
   image_ = node_.get_machine().get_file_system().capture_image();
 }
 
+void UnreliableDisk::stop_node() {
+  if (random_.generate_bool(0.6)) node_.get_machine().power_off();
+  node_.get_machine().kill_processes();
+}
+
 void UnreliableDisk::remove_file() {
-  node_.get_machine().power_off();
+  stop_node();
   std::string path = choose_file();
   if (path.empty()) return;
   if (random_.generate_bool()) {
@@ -87,7 +92,7 @@ void UnreliableDisk::remove_file() {
 }
 
 void UnreliableDisk::wipe_directory() {
-  node_.get_machine().power_off();
+  stop_node();
   const std::string& path = node_.get_options().data_directory;
   begin_damage("wipe", path).wipe_directory(path);
 }
@@ -97,14 +102,16 @@ void UnreliableDisk::restore_image(environment::RestoreLevel level) {
     capture_image();
     return;
   }
-  node_.get_machine().power_off();
+  stop_node();
   node_.count_restore();
   begin_damage(level == environment::RestoreLevel::kFile ? "file_restore" : "block_rollback", "/")
-      .restore_image(std::exchange(image_, nullptr), level);
+      .restore_image(image_, level);
+  // An operator may restore the same backup again.
+  if (random_.generate_bool(0.7)) image_ = nullptr;
 }
 
 void UnreliableDisk::restore_records() {
-  node_.get_machine().power_off();
+  stop_node();
   const environment::FileSystem& files = node_.get_machine().get_file_system();
   if (record_files_.empty()) {
     for (const std::string& path : files.list_files()) {

@@ -16,7 +16,9 @@ class UnreliableDisk {
   void damage_record(std::string_view text);
   void misplace_write();
   void capture_image();
-  // These cut the power first.
+  // Cuts the power, or only kills the process, so that the witness remains.
+  void stop_node();
+  // These call stop_node first.
   void remove_file();
   void wipe_directory();
   // Captures an image instead if there is none.

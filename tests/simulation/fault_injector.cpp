@@ -1,7 +1,6 @@
 #include "fault_injector.h"
 
-#include <absl/strings/match.h>
-
+#include "attesting_operator.h"
 #include "base/log.h"
 
 namespace vrlog::simulation {
@@ -108,7 +107,7 @@ void FaultInjector::damage_only_witness(absl::FunctionRef<void()> inject) {
     node->set_downtime(extend_faults(plan_.node.replica.boot_wait + 1500ms));
   }
   inject();
-  witness.get_machine().power_off();
+  unreliable_disk_.stop_node();
   witness.set_downtime({});
   for (SimulatedNode* node : lagging_nodes) {
     // Without this, the connections would deliver what they withheld.
@@ -220,7 +219,8 @@ void FaultInjector::add_damage_faults() {
       }
       inject(unreliable_disk_);
       SimulatedNode& node = unreliable_disk_.get_node();
-      if (!node.is_running() || random_.generate_bool()) crash_node(node, true);
+      if (!node.is_running() || random_.generate_bool())
+        crash_node(node, random_.generate_bool(0.7));
     });
   };
   add_damage(8, [](UnreliableDisk& disk) { disk.damage_file(); });
@@ -329,23 +329,6 @@ void FaultInjector::add_admin_operations() {
   });
 }
 
-// The strict quorum waits forever for a member that is lost. The operator then lowers it.
-void FaultInjector::schedule_quorum_review() {
-  world_.schedule_event(4s, [this] {
-    for (SimulatedNode& node : cluster_.get_nodes()) {
-      const auto review_status = [&node](const Result<json>& status) {
-        if (!absl::StrContains(status.value().dump(), "restored; the members on nodes")) return;
-        node.get_options().replica.cold_start_quorum = vsr::ColdStartQuorum::kMajority;
-        node.get_machine().kill_processes();
-      };
-      node.post_call([review_status](node::Node& running) {
-        running.call_admin("node.status", json::object(), review_status);
-      });
-    }
-    schedule_quorum_review();
-  });
-}
-
 void FaultInjector::end_faults() {
   cluster_.watch_record_writes(0, nullptr);
   world_.run_for(std::max(Duration{}, end_time_ - world_.get_elapsed_time()));
@@ -354,7 +337,9 @@ void FaultInjector::end_faults() {
   for (SimulatedNode& node : cluster_.get_nodes())
     node.get_machine().inject_fault_after(0, DiskFault::kNone);
   log_info("event=simulator_ends_faults");
-  if (plan_.profile == Profile::kRollback) schedule_quorum_review();
+  SimulatedNode& damaged_node = unreliable_disk_.get_node();
+  if (!damaged_node.get_disk_observer().is_intact())
+    schedule_attestations(world_, cluster_, damaged_node);
 }
 
 void FaultInjector::finish_decommission() {

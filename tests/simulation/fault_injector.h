@@ -41,7 +41,6 @@ class FaultInjector {
   std::uint32_t choose_member_count();
   void move_partition(std::uint64_t partition);
   void retarget_move(std::uint64_t partition);
-  void schedule_quorum_review();
   void crash_node(SimulatedNode& node, bool is_power_loss);
   std::vector<std::uint32_t> choose_node_ids(std::size_t count);
 

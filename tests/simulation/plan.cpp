@@ -25,8 +25,8 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.replica.offset_block_size = choose_value(random, {16, 256, 1 << 20});
   options.replica.max_pipeline_size = choose_value(random, {2 << 10, 8 << 20});
   options.replica.fetch_window_size = choose_value(random, {256, 4 << 10});
-  if (profile == Profile::kRollback)
-    options.replica.cold_start_quorum = vsr::ColdStartQuorum::kStrict;
+  if (profile == Profile::kCrash && random.generate_bool(0.25))
+    options.replica.cold_start_quorum = vsr::ColdStartQuorum::kMajority;
 
   options.storage.wal_size = choose_value(random, {256 << 10, 512 << 10});
   options.storage.max_wal_writes_in_flight = choose_value(random, {1, 2, 4});
@@ -49,7 +49,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
 
 Plan generate_plan(Random& random) {
   Plan plan;
-  plan.profile = choose_value(random, {Profile::kCrash, Profile::kCrash, Profile::kCrash,
+  plan.profile = choose_value(random, {Profile::kCrash, Profile::kCrash, Profile::kRollback,
                                        Profile::kDamage, Profile::kDamage, Profile::kRollback});
   plan.node_count = choose_value(random, {3, 3, 3, 4, 4, 5, 6});
   plan.partition_count = choose_value(random, {1, 1, 2, 3});

@@ -14,7 +14,7 @@ enum class Profile : std::uint8_t {
   kCrash,
   // Damaged and missing files, wiped disks, and directories restored from files.
   kDamage,
-  // Block-level rollbacks and lost and misdirected writes, with the strict cold-start quorum.
+  // Rollbacks that leave no evidence on the disk, and lost and misdirected writes.
   kRollback,
 };
 

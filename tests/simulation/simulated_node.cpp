@@ -48,21 +48,43 @@ void SimulatedNode::set_downtime(Duration downtime) {
   scheduler_.schedule_event(downtime, [this] { supervise_process(); });
 }
 
+Result<storage::DataDirectory> SimulatedNode::inspect_directory() {
+  return storage::inspect_directory(process_->get_loop().get_disk(),
+                                    {.path = options_.data_directory,
+                                     .support = node::make_format_support(options_.format_versions),
+                                     .should_lock = false,
+                                     .volatile_memory = &get_volatile_memory()});
+}
+
+std::map<GroupId, format::DurableState> SimulatedNode::read_usable_states() {
+  std::map<GroupId, format::DurableState> states;
+  const storage::DataDirectory directory = inspect_directory().value_or(storage::DataDirectory{});
+  for (const storage::RecoveredShard& shard : directory.shards) {
+    for (const storage::RecoveredReplica& replica : shard.replicas) {
+      if (replica.state && !replica.is_checkpoint_lost) states[replica.group] = *replica.state;
+    }
+  }
+  return states;
+}
+
+void SimulatedNode::check_witnesses(const storage::DataDirectory& directory) const {
+  CHECK(!has_booted_since_power_on_ || !disk_observer_.is_intact() ||
+            std::ranges::all_of(directory.shards, &storage::RecoveredShard::is_current),
+        "node={} has no proof for an intact disk, although its machine stayed up", get_id());
+}
+
 void SimulatedNode::boot_process() {
-  log_info("event=simulator_boots node={}", get_id());
+  has_booted_since_power_on_ &= machine_.is_powered();
+  log_info("event=simulator_boots node={} is_reboot={}", get_id(), !machine_.is_powered());
   process_ = &machine_.start_process(shard_count_ + options_.frontend_count);
   node_ = nullptr;
   is_stopping_ = is_accepting_ = false;
   ++boot_number_;
   booted_versions_ = options_.format_versions;
-  const Result<storage::DataDirectory> directory =
-      storage::inspect_directory(process_->get_loop().get_disk(),
-                                 {.path = options_.data_directory,
-                                  .support = node::make_format_support(options_.format_versions),
-                                  .should_lock = false,
-                                  .volatile_memory = &get_volatile_memory()});
+  const Result<storage::DataDirectory> directory = inspect_directory();
   if (directory) {
     disk_observer_.observe_boot(*directory);
+    check_witnesses(*directory);
   } else if (directory.error().code != ErrorCode::kUnsupportedVersion) {
     // The operator follows the advice of the refusal.
     CHECK(!disk_observer_.is_intact() && directory.error().code == ErrorCode::kRefused,
@@ -74,6 +96,7 @@ void SimulatedNode::boot_process() {
   if (!process_->is_alive()) return;
   if (node) {
     if (directory) disk_observer_.observe_boot_end(*directory);
+    has_booted_since_power_on_ = true;
     node_ = &process_->own_object(*std::move(node));
   } else {
     const ErrorCode code = node.error().code;

@@ -27,6 +27,8 @@ class SimulatedNode final : private node::NodeEnvironment {
   // Changes apply from the next boot.
   node::NodeOptions& get_options() { return options_; }
   bool is_running() const { return node_ != nullptr && process_->is_alive(); }
+  // Returns the replicas that a boot could open now. Requires is_running().
+  std::map<GroupId, format::DurableState> read_usable_states();
 
   // Runs call on the node's first event loop, unless the process ends first.
   void post_call(Function<void(node::Node&)> call);
@@ -49,6 +51,8 @@ class SimulatedNode final : private node::NodeEnvironment {
   void mark_decommissioning() { is_decommissioning_ = true; }
 
  private:
+  Result<storage::DataDirectory> inspect_directory();
+  void check_witnesses(const storage::DataDirectory& directory) const;
   void boot_process();
   void accept_clients();
   void release_storage(bool has_successor, Function<void(node::Node&)> on_released);
@@ -68,6 +72,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   format::VersionRange new_build_versions_ = options_.format_versions;
   Duration restart_time_{};
   std::set<ErrorCode> allowed_errors_;
+  bool has_booted_since_power_on_ = false;
   bool is_accepting_ = false;
   bool is_stopping_ = false;
   bool is_decommissioning_ = false;

@@ -97,6 +97,7 @@ TEST(Registration, DetectsADiskRollbackAfterARestartOfAllNodes) {
   cluster.call_admin(1, "topic.create", {{"name", "later"}, {"partitions", 40}});
   cluster.world.run_for(15s);
   for (const int index : {1, 2, 3, 4}) cluster.get_node(index).kill_process();
+  node.machine.power_off();
   node.machine.get_file_system().restore_image(image, RestoreLevel::kBlock);
   for (const int index : {1, 2, 3, 4}) cluster.get_node(index).start_process();
   EXPECT_TRUE(has_error(wait_for_exit(cluster, node), ErrorCode::kRestartRequired,
