@@ -167,6 +167,12 @@ Command make_node_command() {
         {},
         print_confirmed_replicas},
        make_attest_command(),
+       {"node.resolve_forks",
+        "Let the replicas that have stopped at a fork on the node at --admin rejoin their groups. "
+        "Their files are kept in archive directories.",
+        {},
+        make_line_printer("Node {node_id} has {replica_count} stopped replicas. Each rejoins once "
+                          "a majority of its group agrees on one history.")},
        {"node.decommission",
         "Move all replicas off a node, alive or not, and remove it.",
         {id, make_rack_force_parameter()},

@@ -79,6 +79,7 @@ void print_report(const Json& report) {
         "Offsets [{committed_end_offset}, {end_offset}) were copied, but may never have been "
         "acknowledged.");
   }
+  if (report.at("unsealed_nodes").is_null()) return print_line("The old partition is unchanged.");
   print_line("Acknowledged records from offset {end_offset} on, if there were any, are missing.");
   print_line(
       report.at("unsealed_nodes").empty()
@@ -101,14 +102,20 @@ Result<> run_salvage(const Arguments& arguments) {
   }
   const Json& partition = source.at("partitions").at(index);
   SurvivorReader reader(admin, partition);
-  TRY(reader.find_survivors());
+  const std::optional<std::int64_t> only_node_id =
+      arguments.has_value("--from-node") ? std::optional(arguments.get_integer("--from-node"))
+                                         : std::nullopt;
+  TRY(reader.find_survivors(only_node_id));
   KafkaClient client = TRY(KafkaClient::create_client(arguments));
   TRY(prepare_target(client, arguments, source));
   Producer producer(client, arguments.get_text("--to"));
   TRY(producer.acquire_producer_id());
   // Sealing is permanent, so it follows every check that can fail.
-  const Json unsealed_nodes = TRY(
-      seal_source(admin, arguments, source, partition, reader.make_report().at("surviving_nodes")));
+  Json unsealed_nodes;
+  if (!only_node_id) {
+    unsealed_nodes = TRY(seal_source(admin, arguments, source, partition,
+                                     reader.make_report().at("surviving_nodes")));
+  }
 
   const auto to_partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
   const std::size_t max_message_size =
@@ -116,13 +123,13 @@ Result<> run_salvage(const Arguments& arguments) {
   TRY(copy_records(reader,
                    {producer, to_partition, std::min(kMaxBatchSize, max_message_size / 2)}));
   Json report = reader.make_report();
-  report.update(
-      {{"topic", name},
-       {"partition", index},
-       {"to_topic", arguments.get_text("--to")},
-       {"to_partition", to_partition},
-       {"is_sealed", partition.at("is_sealed") || source.value("has_control_quorum", true)},
-       {"unsealed_nodes", unsealed_nodes}});
+  report.update({{"topic", name},
+                 {"partition", index},
+                 {"to_topic", arguments.get_text("--to")},
+                 {"to_partition", to_partition},
+                 {"is_sealed", partition.at("is_sealed") ||
+                                   (!only_node_id && source.value("has_control_quorum", true))},
+                 {"unsealed_nodes", unsealed_nodes}});
   print_result(arguments, report, print_report);
   return {};
 }
@@ -141,6 +148,10 @@ Command make_salvage_command() {
         .description = "Its partition, which must be unused.",
         .type = ValueType::kInteger,
         .default_value = "0"},
+       {.name = "--from-node",
+        .description = "Copy only this node's replica, such as one that has stopped at a fork, and "
+                       "seal nothing.",
+        .type = ValueType::kPositive},
        {"--force", "Seal the partition although it has a majority.", ValueType::kFlag}},
       make_admin_options("60s"));
   for (const Option& option : make_kafka_options()) {

@@ -1,3 +1,4 @@
+#include "cli/archive_dump.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "io/linux/linux_event_loop.h"
@@ -34,6 +35,10 @@ Result<> run_dump(const Arguments& arguments) {
   return {};
 }
 
+Result<> run_dump_archive(const Arguments& arguments) {
+  return dump_archive(arguments.get_text("DIRECTORY"));
+}
+
 }  // namespace
 
 Command make_storage_command() {
@@ -51,7 +56,13 @@ Command make_storage_command() {
                        .description = "Print durable records, checkpoints and WAL entries as JSON.",
                        .options = options,
                        .run_command = run_dump,
-                       .can_refuse_boot = true}}};
+                       .can_refuse_boot = true},
+                      {.name = "dump-archive",
+                       .description = "Print the state and records of a replica that `node "
+                                      "resolve-forks` archived, as JSON lines.",
+                       .options = {make_positional(
+                           "DIRECTORY", "A directory shard-*/*.fork-* of a data_directory.")},
+                       .run_command = run_dump_archive}}};
 }
 
 }  // namespace vrlog::cli

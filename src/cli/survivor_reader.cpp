@@ -6,9 +6,11 @@
 
 namespace vrlog::cli {
 
-Result<> SurvivorReader::find_survivors() {
+Result<> SurvivorReader::find_survivors(std::optional<std::int64_t> only_node_id) {
   std::set<std::int64_t> node_ids = partition_.at("replicas");
   node_ids.merge(partition_.at("target_nodes").get<std::set<std::int64_t>>());
+  if (only_node_id) node_ids = {*only_node_id};
+  std::set<Offset> committed_ends;
   std::vector<std::string> failures;
   for (const std::int64_t node_id : node_ids) {
     const Result<ReplicaRead> read = read_replica(node_id, Offset{INT64_MAX});
@@ -16,14 +18,35 @@ Result<> SurvivorReader::find_survivors() {
     if (read) {
       start_ = std::max(start_, read->start);
       committed_end_ = std::max(committed_end_, read->committed_end);
+      committed_ends.insert(read->committed_end);
     } else {
       failures.push_back(read.error().message);
     }
   }
   position_ = start_;
+  for (const Offset end : committed_ends) {
+    if (end > start_) TRY(compare_batches(end - 1));
+  }
   if (!survivors_.empty()) return {};
   return make_error(ErrorCode::kUnavailable, "no replica answers: {}",
                     fmt::to_string(fmt::join(failures, "; ")));
+}
+
+Result<> SurvivorReader::compare_batches(Offset offset) {
+  std::optional<std::pair<std::int64_t, Buffer>> first;
+  for (const std::int64_t node_id : survivors_) {
+    const ReplicaRead read = TRY(read_replica(node_id, offset));
+    const std::optional<storage::BatchView> batch = storage::parse_batch(read.batches);
+    if (!batch || offset < read.start || offset >= read.committed_end) continue;
+    const Buffer bytes = read.batches.slice(0, batch->get_size());
+    if (!first) first.emplace(node_id, bytes);
+    if (first->second == bytes) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "nodes {} and {} have committed different records at offset={}; copy each "
+                      "history with --from-node",
+                      first->first, node_id, offset);
+  }
+  return {};
 }
 
 Result<Buffer> SurvivorReader::read_batches() {

@@ -13,8 +13,9 @@ class SurvivorReader {
   SurvivorReader(AdminClient& client, Json partition)
       : client_(client), partition_(std::move(partition)) {}
 
-  // Fails if no replica answers.
-  Result<> find_survivors();
+  // Fails if no replica answers, or if two have different histories. With only_node_id, it asks no
+  // other node.
+  Result<> find_survivors(std::optional<std::int64_t> only_node_id);
   // Returns the next batches, or no bytes at the end. It fails if a survivor stops answering.
   Result<Buffer> read_batches();
   // The first batch can hold deleted records below this offset.
@@ -34,6 +35,8 @@ class SurvivorReader {
   };
 
   Result<ReplicaRead> read_replica(std::int64_t node_id, Offset offset);
+  // Fails if two survivors have different batches at offset.
+  Result<> compare_batches(Offset offset);
   // Returns those of batches that follow position_, and advances it past them.
   Buffer accept_batches(const Buffer& batches);
   void skip_to_offset(Offset offset);

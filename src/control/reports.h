@@ -63,6 +63,9 @@ struct NodeReport {
   }
 };
 
+// Starts the replica problem of a replica that has stopped because of a fork.
+inline constexpr std::string_view kForkProblemPrefix = "it has stopped at a fork";
+
 // Everything that a node reports, or what changed since its previous heartbeat.
 struct ReportSet {
   NodeReport node;

@@ -8,6 +8,7 @@
 #include "node/condition_waiter.h"
 #include "node/deletion_confirmer.h"
 #include "node/directory_check.h"
+#include "node/fork_resolution.h"
 #include "node/format_levels.h"
 #include "node/freshness/attestation.h"
 #include "node/load_meter.h"
@@ -71,6 +72,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                  .build_id = options_.build_id,
                  .format_support = directory.options.support};
     store_.emplace(loop_, directory, [this](const Error& error) { stop_node(error); });
+    store_->start_scrubbing(options_.scrub_interval);
 
     std::vector<RequestExchange*> exchanges;
     control::NodeReport report;
@@ -134,6 +136,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       confirm_restore(shards_, *agent_, std::move(on_done));
     } else if (operation == "node.attest_disk") {
       attest_disks(*agent_, arguments, std::move(on_done));
+    } else if (operation == "node.resolve_forks") {
+      resolve_forks(shards_, options_.node_id, std::move(on_done));
     } else if (operation == "partition.seal") {
       seal_partition(get_shard(0).get_caller(), *agent_, arguments, std::move(on_done));
     } else if (operation == "partition.seal_replicas") {

@@ -20,7 +20,8 @@ nlohmann::json describe_replica(const HostedReplica& replica,
       {"topic", topic != nullptr ? topic->name : ""},
       {"partition", replica.get_group().partition},
       {"role", get_role_name(status.role)},
-      {"wait_reason", status.wait_reason},
+      {"wait_reason",
+       protocol.get_fork() ? describe_fork(*protocol.get_fork()) : status.wait_reason},
       {"membership_epoch", status.view.epoch.value},
       {"view", status.view.view.value},
       {"leader_epoch", replica.get_leader_epoch().value},
@@ -33,6 +34,7 @@ nlohmann::json describe_replica(const HostedReplica& replica,
       {"end_offset", protocol.get_applied_end_offset().value},
       {"offset_limit", protocol.get_durable_state().offset_limit.value},
       {"format_version", protocol.get_format_version().value},
+      {"is_forked", protocol.get_fork().has_value()},
       {"is_damaged", status.has_holes || (records != nullptr && records->find_damaged_range())}};
 }
 

@@ -30,7 +30,7 @@ Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
                .loop = loop,
                .exchange = exchange_,
                .list_candidates = std::bind_front(&Shard::list_candidates, this)}),
-      caller_(options.node_id, loop, peers_, std::bind_front(&Shard::call_local_replica, this)),
+      caller_(identity, loop, peers_, std::bind_front(&Shard::call_local_replica, this)),
       backend_(options, loop, view_, node, std::bind_front(&Shard::check_peers, this)),
       server_(kafka::create_server(options.kafka, loop, router_, backend_)) {}
 
@@ -235,6 +235,7 @@ void Shard::pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Sock
 
 void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
   if (position_.index == 0) node_.get_agent().handle_connected(peer);
+  if (lane == net::Lane::kBulk) caller_.handle_connection(peer);
   if (lane != net::Lane::kReplication || !storage_) return;
   post_to_all_loops([node = peer.node_id](Shard& shard) {
     if (shard.view_.reset_times.erase(node) > 0) ++shard.view_.generation;
@@ -314,11 +315,13 @@ void Shard::handle_message(const net::FrameSource& source, const ReplicaCall& me
 
 // Copying and checksumming a chunk of records would delay the shard's appends by about 0.5 ms.
 void Shard::send_call_reply(net::ConnectionId connection, ReplicaCallReply reply) {
-  if (!std::holds_alternative<ReadRecords::Reply>(reply.result)) {
-    return peers_.send_reply(connection, reply);
+  const FormatVersion version = get_call_version(reply.result, peers_.format_level);
+  if (!std::holds_alternative<ReadRecords::Reply>(reply.result) &&
+      !std::holds_alternative<ReadSnapshotPart::Reply>(reply.result)) {
+    return network_->send_reply(connection, format::encode_frame(reply, version));
   }
   encoding_queue_->submit_job(
-      [reply = std::move(reply), version = peers_.format_level](io::Disk& /*disk*/) {
+      [reply = std::move(reply), version](io::Disk& /*disk*/) {
         return format::encode_frame(reply, version);
       },
       [this, connection](Buffer frame) { network_->send_reply(connection, std::move(frame)); });

@@ -35,6 +35,7 @@ struct ReplicaTotals {
   std::uint64_t unapplied_entry_count = 0;
   // Replicas with a hole in their log or a damaged range of records.
   std::uint64_t damaged_replica_count = 0;
+  std::uint64_t forked_replica_count = 0;
   // For each node, the replicas that wait for its member because they are not fresh.
   std::map<NodeId, std::uint64_t> unproven_counts_by_awaited_node;
   std::uint64_t leaderless_replica_count = 0;

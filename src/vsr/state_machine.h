@@ -112,7 +112,7 @@ class RecordStore {
   virtual void discard_records(Offset /*start*/) {}
   // Gives up the stored records from start on that are not applied. They come from an earlier
   // import, or from files that a restore left behind.
-  virtual void discard_unapplied_records(Offset start = {}) = 0;
+  virtual void discard_unapplied_records(Offset start) = 0;
 
   // Returns the first range from start that a read, boot or the scrubber found damaged.
   virtual std::optional<OffsetRange> find_damaged_range(Offset start = {}) const = 0;

@@ -87,6 +87,7 @@ void ClusterView::merge_reports(NodeId node, const ReportSet& reports) {
       observation.replica_problems.erase(group);
     } else {
       observation.replica_problems[group] = reason;
+      if (reason.starts_with(kForkProblemPrefix)) forked_nodes_.insert(node);
     }
   }
 }

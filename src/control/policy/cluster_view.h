@@ -81,6 +81,8 @@ class ClusterView {
   bool has_control_quorum() const { return control_primary != NodeId{}; }
   const std::set<NodeId>& get_down_nodes() const { return down_nodes_; }
   const std::set<GroupId>& get_mismatched_groups() const { return mismatched_groups_; }
+  // Includes every node that reports a replica that has stopped at a fork.
+  const std::set<NodeId>& get_forked_nodes() const { return forked_nodes_; }
   const GroupObservation* find_last_report(GroupId group) const;
   // Returns null unless the group has a primary now.
   const GroupObservation* find_serving_report(GroupId group) const;
@@ -121,6 +123,7 @@ class ClusterView {
   absl::flat_hash_map<GroupId, std::shared_ptr<const GroupObservation>> groups_;
   std::set<NodeId> down_nodes_;
   std::set<GroupId> mismatched_groups_;
+  std::set<NodeId> forked_nodes_;
   // Built on demand; empty after a change of assignments.
   mutable std::map<NodeId, std::vector<GroupId>> groups_by_node_;
 };

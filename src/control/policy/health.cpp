@@ -39,6 +39,17 @@ bool add_disk_problems(const ClusterView& view, GroupId group, std::vector<std::
   return problem_count > 0 && writable_count < membership.get_majority_size();
 }
 
+// A node that left the group while it was down keeps a replica with another history.
+void add_departed_forks(const ClusterView& view, GroupId group, std::vector<std::string>& reasons) {
+  for (const NodeId node : view.get_forked_nodes()) {
+    const std::map<GroupId, std::string>& problems = view.get_observation(node).replica_problems;
+    if (problems.contains(group) && problems.at(group).starts_with(kForkProblemPrefix) &&
+        view.get_metadata().find_assignment(group)->membership.find_member(node) == nullptr) {
+      reasons.push_back(describe_member_problem(view, group, node));
+    }
+  }
+}
+
 }  // namespace
 
 NodeProblems list_node_problems(const ClusterView& view, NodeId node) {
@@ -86,6 +97,7 @@ GroupHealth get_group_health(const ClusterView& view, GroupId group) {
     }
   }
   const bool lacks_disks = add_disk_problems(view, group, reasons);
+  add_departed_forks(view, group, reasons);
   if (reasons.empty()) return {};
   Health health = unknown_count == reasons.size() ? Health::kUnknown : Health::kDegraded;
   if (report == nullptr) health = unknown_count > 0 ? Health::kUnknown : Health::kUnavailable;

@@ -65,6 +65,8 @@ void add_replica_metrics(MetricSet& set, const ReplicaTotals& replicas,
   set.add_gauge("leaderless_replicas", "Members of partitions that reach no serving primary.",
                 replicas.leaderless_replica_count);
   set.add_gauge("damaged_replicas", "Replicas that await repair.", replicas.damaged_replica_count);
+  set.add_gauge("forked_replicas", "Replicas that have stopped at a fork.",
+                replicas.forked_replica_count);
   set.add_counter("committed_entries", "Log entries committed.", counters.committed_entry_count);
   set.add_counter("fetched_entries", "Entries fetched from peers.", counters.fetched_entry_count);
   set.add_counter("view_changes", "View changes, handovers included.", counters.view_change_count);
@@ -91,6 +93,8 @@ void add_storage_metrics(MetricSet& set, const storage::StorageStatistics& stora
   set.add_gauge("wal_used_bytes", "WAL bytes that are in use.", storage.wal_used_bytes);
   set.add_counter("durable_record_writes", "Durable records written.", storage.state_write_count);
   set.add_counter("checkpoints", "Checkpoints written.", storage.checkpoint_count);
+  set.add_counter("damaged_files", "Damaged checkpoints, record files and WAL ranges found.",
+                  storage.damaged_file_count);
   set.add_counter("segment_written_bytes", "Bytes written to segments.", segments.written_bytes);
   set.add_counter("segment_read_bytes", "Bytes read from segment files.", segments.file_read_bytes);
   set.add_counter("deleted_segments", "Segments deleted.", segments.deleted_segment_count);

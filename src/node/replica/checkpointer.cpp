@@ -44,6 +44,13 @@ void Checkpointer::request_checkpoint() {
   context_.loop.defer_task(lifetime_->guard_callback([this] { start_checkpoint(); }));
 }
 
+void Checkpointer::repair_checkpoint() {
+  // A pending checkpoint replaces the file.
+  if (is_durability_pending_) return;
+  started_op_.reset();
+  request_checkpoint();
+}
+
 void Checkpointer::schedule_checkpoint() {
   if (replica_.get_protocol().get_applied_id().op == started_op_) return;
   if (std::exchange(is_scheduled_, true)) return;
@@ -93,9 +100,11 @@ void Checkpointer::write_snapshot(const ReplicaSnapshot& snapshot,
       });
   replica_.get_machine().sync_records(lifetime_->guard_callback(
       [this, entry = snapshot.entry, end_offset = snapshot.end_offset,
-       content = encode_checkpoint(snapshot), finish = std::move(finish)]() mutable {
+       content = encode_checkpoint(snapshot),
+       annex = format::encode_value(snapshot.lineage, snapshot.protocol_state.format_version),
+       finish = std::move(finish)]() mutable {
         context_.store.write_checkpoint(replica_.get_group(), entry, end_offset, std::move(content),
-                                        std::move(finish));
+                                        std::move(finish), std::move(annex));
       }));
 }
 

@@ -19,6 +19,8 @@ class Checkpointer {
   void schedule_checkpoint();
   // Makes a peer's snapshot, which the state machine has loaded, the protocol's applied state.
   void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);
+  // Writes a checkpoint even if no entry is unsaved, to replace a damaged file.
+  void repair_checkpoint();
   void cancel_checkpoints() { lifetime_.reset(); }
 
   void handle_tick(MonotonicTime now);
@@ -38,8 +40,8 @@ class Checkpointer {
 
   ReplicaContext& context_;
   HostedReplica& replica_;
-  // The op of the last checkpoint that was started.
-  Op started_op_;
+  // The op of the last checkpoint that was started, unless its file is damaged.
+  std::optional<Op> started_op_;
   MonotonicTime next_checkpoint_time_;
   std::uint32_t write_count_ = 0;
   bool has_new_command_ = false;

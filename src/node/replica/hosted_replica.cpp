@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "storage/replica_files.h"
 
 namespace vrlog::node {
 namespace {
@@ -10,9 +11,17 @@ namespace {
 // The bytes of request bodies that share one entry. A larger request gets an entry of its own.
 constexpr std::size_t kMaxPackedSize = 512 << 10;
 constexpr Duration kCachePinDuration = 3s;
+// A peer loads and stores a snapshot at no less than this many bytes a second.
+constexpr std::uint64_t kMinSnapshotInstallRate = 16 << 20;
 constexpr Duration kMaxLearnerTransferDelay = 250ms;
 constexpr std::size_t kPinnedCacheFactor = 4;
 constexpr std::uint32_t kPeriodsPerProbeAnswer = 10;
+
+// A release before 1.3.0 stores and sends no lineage.
+Lineage get_snapshot_lineage(const ReplicaSnapshot& snapshot) {
+  if (snapshot.lineage.head == snapshot.entry) return snapshot.lineage;
+  return {.base = snapshot.entry.op, .head = snapshot.entry};
+}
 
 }  // namespace
 
@@ -29,6 +38,11 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
   ReplicaSnapshot snapshot;
   if (checkpoint) {
     snapshot = TRY(format::decode_value<ReplicaSnapshot>(checkpoint->content, checkpoint->version));
+    const Buffer annex = storage::read_checkpoint_annex(
+        context.loop.get_disk(), context.store.get_replica_directory(boot.durable.group),
+        boot.durable.checkpoint);
+    snapshot.lineage =
+        format::decode_value<Lineage>(annex, checkpoint->version).value_or(Lineage{});
   }
   boot.applied = snapshot.protocol_state;
   boot.boot_id = context.loop.generate_random();
@@ -47,6 +61,7 @@ void HostedReplica::close_replica() {
   checkpointer_.cancel_checkpoints();
   transfer_.reset();
   repair_.reset();
+  fork_monitor_.reset();
 }
 
 void HostedReplica::report_fatal_error(const Error& error) {
@@ -133,31 +148,45 @@ ReplicaSnapshot HostedReplica::save_snapshot() const {
           .leader_epoch = leader_epoch_,
           .protocol_state = state,
           .machine_state = machine_->save_snapshot(state.format_version),
-          .origin = state_repair_.get_origin()};
+          .origin = state_repair_.get_origin(),
+          .lineage = lineage_};
 }
 
 Result<> HostedReplica::load_snapshot(const ReplicaSnapshot& snapshot) {
   leader_epoch_ = snapshot.leader_epoch;
+  lineage_ = get_snapshot_lineage(snapshot);
   state_repair_.adopt_origin(snapshot.origin);
   return machine_->load_snapshot(snapshot.machine_state, snapshot.protocol_state.format_version);
 }
 
-void HostedReplica::pin_entry_cache() { cache_pin_deadline_ = get_time() + kCachePinDuration; }
+Lineage HostedReplica::get_lineage() const {
+  Lineage lineage = lineage_;
+  const Op commit = replica_.get_commit_id().op;
+  while (lineage.head.op < commit) lineage.add_entry(*replica_.find_entry(lineage.head.op + 1));
+  return lineage;
+}
+
+void HostedReplica::pin_entry_cache(std::size_t snapshot_size) {
+  cache_pin_deadline_ = get_time() + kCachePinDuration +
+                        compute_transfer_time(snapshot_size, kMinSnapshotInstallRate);
+}
 
 void HostedReplica::request_state_transfer(NodeId donor) {
-  if (is_closed_ || is_suspended_ || transfer_) return;
+  if (is_closed_ || is_suspended_ || transfer_ || replica_.get_fork()) return;
   // No majority waits for a learner, and the syncs of many transfers that end together delay the
   // WAL.
   const bool is_learner = replica_.get_role() == vsr::Role::kLearner;
   const Duration start_delay(
       is_learner ? context_.loop.generate_random() % kMaxLearnerTransferDelay.count() : 0);
   transfer_ = std::make_unique<StateTransfer>(
-      context_, group_, donor, machine_->get_record_store(), start_delay,
+      context_, *this, donor, start_delay,
       [this](Offset end) {
         const std::int64_t offset_count = end - replica_.get_applied_end_offset();
         return offset_count <= 0 || replica_.reserve_offsets(offset_count, get_time());
       },
-      [this](Result<ReplicaSnapshot> snapshot) { install_snapshot(std::move(snapshot)); });
+      [this, donor](Result<ReplicaSnapshot> snapshot) {
+        install_snapshot(std::move(snapshot), donor);
+      });
 }
 
 void HostedReplica::repair_state(NodeId donor) {
@@ -172,7 +201,25 @@ void HostedReplica::repair_state(NodeId donor) {
   }
 }
 
-Result<ReplicaSnapshot> HostedReplica::check_snapshot(ReplicaSnapshot snapshot) const {
+bool HostedReplica::may_descend_from_state(const ReplicaSnapshot& snapshot) const {
+  const Ancestry ancestry = compare_lineages(get_lineage(), get_snapshot_lineage(snapshot));
+  if (ancestry != Ancestry::kUnknown || snapshot.entry.op < lineage_.head.op) {
+    return ancestry != Ancestry::kForked;
+  }
+  // None of these decreases along one log.
+  const format::Membership& own = replica_.get_applied_state().membership;
+  const format::Membership& other = snapshot.protocol_state.membership;
+  return snapshot.leader_epoch >= leader_epoch_ &&
+         snapshot.end_offset >= replica_.get_applied_end_offset() &&
+         (other.epoch > own.epoch || other == own || own.members.empty());
+}
+
+Result<ReplicaSnapshot> HostedReplica::check_snapshot(ReplicaSnapshot snapshot, NodeId donor) {
+  if (!replica_.may_install_checkpoint(snapshot.entry) || !may_descend_from_state(snapshot)) {
+    fork_monitor_->report_different_log(donor);
+    return make_error(ErrorCode::kFailedPrecondition, "the snapshot of node {} has another history",
+                      donor);
+  }
   // A snapshot at the applied op is of use only to repair the state.
   const Op op = replica_.get_applied_id().op;
   if (snapshot.entry.op < (state_repair_.get_origin().has_other_build ? op : op + 1)) {
@@ -185,8 +232,8 @@ Result<ReplicaSnapshot> HostedReplica::check_snapshot(ReplicaSnapshot snapshot) 
   return snapshot;
 }
 
-void HostedReplica::install_snapshot(Result<ReplicaSnapshot> snapshot) {
-  if (snapshot) snapshot = check_snapshot(*std::move(snapshot));
+void HostedReplica::install_snapshot(Result<ReplicaSnapshot> snapshot, NodeId donor) {
+  if (snapshot) snapshot = check_snapshot(*std::move(snapshot), donor);
   if (!snapshot) {
     hit_probe<"node.state_transfer_failed">();
     log_warning("event=state_transfer_failed group={} reason={:?}", group_,
@@ -201,6 +248,11 @@ void HostedReplica::install_snapshot(Result<ReplicaSnapshot> snapshot) {
     return;
   }
   checkpointer_.install_checkpoint(*std::move(snapshot), [this] {
+    if (replica_.get_applied_id() != lineage_.head) {
+      // Only a boot returns the state machine to the log that the replica has kept.
+      return report_fatal_error(
+          {ErrorCode::kRestartRequired, "it stopped at a fork while it installed a snapshot"});
+    }
     hit_probe<"node.state_transfer_completed">();
     log_info("event=state_transfer_completed group={} op={}", group_, replica_.get_applied_id().op);
     ++context_.statistics.state_transfer_count;
@@ -221,9 +273,11 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
   if (cache_pin_deadline_ && *cache_pin_deadline_ <= now) cache_pin_deadline_.reset();
   expire_requests(now);
   checkpointer_.handle_tick(now);
+  fork_monitor_->run_periodic_tasks(
+      !is_voting() && !transfer_ && !is_suspended_ && lineage_.head.op > Op{}, now);
   if (!transfer_) state_repair_.review_digests();
   if (vsr::RecordStore* records = machine_->get_record_store(); records != nullptr && !repair_)
-    repair_.emplace(context_, replica_, *records);
+    repair_.emplace(context_, replica_, *records, *fork_monitor_);
   request_repair();
 }
 
@@ -233,6 +287,7 @@ void HostedReplica::request_repair() {
 
 void HostedReplica::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
   replica_.handle_heartbeat(sender, heartbeat, get_time());
+  fork_monitor_->handle_heartbeat(heartbeat);
   // Otherwise the replicas of an idle group would keep activating each other.
   if (is_active_ || !replica_.is_quiescent()) schedule_advance();
 }
@@ -266,12 +321,18 @@ void HostedReplica::update_witness() {
 }
 
 void HostedReplica::advance_replica() {
+  if (replica_.get_fork() && !is_closed_) {
+    if (!checkpointer_.is_installing()) transfer_.reset();
+    fork_monitor_->store_fork();
+  }
   update_witness();
   apply_entries();
   if (is_closed_) return;
   if (!is_leading() && can_start_leading()) {
     leading_view_ = replica_.get_leading_view();
     led_epoch_ = leader_epoch_;
+    if (vsr::RecordStore* records = machine_->get_record_store())
+      records->discard_unapplied_records({});
     machine_->start_leading();
     publish_location();
   } else if (!is_leading() && replica_.get_primary() != get_primary()) {
@@ -298,6 +359,7 @@ void HostedReplica::apply_entries() {
     const format::Entry* entry = replica_.take_committed_entry();
     if (entry == nullptr) break;
     if (entry->kind == format::EntryKind::kViewStart) ++leader_epoch_;
+    lineage_.add_entry(*entry);
     if (const Result<> applied = machine_->apply_entry(*entry); !applied) {
       report_fatal_error(applied.error());
       return;

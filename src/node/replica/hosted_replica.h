@@ -7,9 +7,11 @@
 #include "base/lifetime.h"
 #include "node/replica/admission_queue.h"
 #include "node/replica/checkpointer.h"
+#include "node/replica/fork_monitor.h"
 #include "node/replica/proposal_tracker.h"
 #include "node/replica/record_repair.h"
 #include "node/replica/replica_context.h"
+#include "node/replica/snapshot_source.h"
 #include "node/replica/state_repair.h"
 #include "node/replica/state_transfer.h"
 #include "vsr/replica.h"
@@ -61,7 +63,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
 
   ReplicaSnapshot save_snapshot() const;
   // Raises this replica's share of the entry cache, for a peer that installs its snapshot.
-  void pin_entry_cache();
+  void pin_entry_cache(std::size_t snapshot_size);
+  // Includes the committed entries that are not applied.
+  Lineage get_lineage() const;
 
   GroupId get_group() const { return group_; }
   bool is_leading() const { return leading_view_.has_value(); }
@@ -85,6 +89,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   const vsr::Replica& get_protocol() const { return replica_; }
   vsr::StateMachine& get_machine() const { return *machine_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }
+  SnapshotSource& get_snapshot_source() { return snapshot_source_; }
+  // Not for use after close_replica.
+  ForkMonitor& get_fork_monitor() { return *fork_monitor_; }
 
   void collect_heartbeats(MonotonicTime now,
                           absl::FunctionRef<void(NodeId, const vsr::Heartbeat&)> add_heartbeat);
@@ -120,8 +127,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
 
   MonotonicTime get_time() const { return context_.loop.get_monotonic_time(); }
   Result<> load_snapshot(const ReplicaSnapshot& snapshot);
-  Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot) const;
-  void install_snapshot(Result<ReplicaSnapshot> snapshot);
+  Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot, NodeId donor);
+  bool may_descend_from_state(const ReplicaSnapshot& snapshot) const;
+  void install_snapshot(Result<ReplicaSnapshot> snapshot, NodeId donor);
   void repair_state(NodeId donor);
   void advance_replica();
   void update_witness();
@@ -139,6 +147,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   vsr::Replica replica_;
   std::unique_ptr<vsr::StateMachine> machine_;
   LeaderEpoch leader_epoch_;
+  // Ends at the last applied entry.
+  Lineage lineage_;
   std::optional<LeaderEpoch> led_epoch_;
   Op format_change_op_;
   // The view in which the state machine leads.
@@ -151,6 +161,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::deque<storage::WalSequence> wal_sequences_;
   storage::WitnessedReplica witnessed_;
   Checkpointer checkpointer_;
+  std::unique_ptr<ForkMonitor> fork_monitor_ = std::make_unique<ForkMonitor>(context_, *this);
+  SnapshotSource snapshot_source_{context_.loop};
   // While it exists, no entry is applied.
   std::unique_ptr<StateTransfer> transfer_;
   // The first periodic tasks create it, so damage that boot finds waits for them.

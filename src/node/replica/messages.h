@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "net/identity.h"
+#include "node/replica/lineage.h"
 #include "vsr/boot_state.h"
 #include "vsr/messages.h"
 #include "vsr/state_machine.h"
@@ -33,6 +34,9 @@ struct ReplicaSnapshot {
   // Encoded at protocol_state.format_version.
   Buffer machine_state;
   StateOrigin origin;
+  // It is no field, so that it exists at every format version: a checkpoint file has it in its
+  // annex, and a ReadSnapshotPart::Reply beside the snapshot.
+  Lineage lineage;
 
   static void visit_fields(auto& self, auto& field) {
     field("entry", self.entry);
@@ -44,7 +48,7 @@ struct ReplicaSnapshot {
   }
 };
 
-// Reads stored records from start, or from the first stored offset if that is higher. The chunk is
+// Reads applied records from start, or from the first stored offset if that is higher. The chunk is
 // empty at the end of the stored range.
 struct ReadRecords {
   struct Reply {
@@ -152,6 +156,52 @@ struct SealReplica {
   static void visit_fields(auto& /*self*/, auto& /*field*/) {}
 };
 
+// Returns the lineage of the replica's committed log.
+struct ReadLineage {
+  static constexpr FormatVersion kFirstVersion{4};
+
+  struct Reply {
+    static constexpr FormatVersion kFirstVersion = ReadLineage::kFirstVersion;
+
+    Lineage lineage;
+
+    static void visit_fields(auto& self, auto& field) { field("lineage", self.lineage); }
+  };
+
+  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+};
+
+// Like ReadSnapshot, but machine_state has only up to max_size bytes from position.
+struct ReadSnapshotPart {
+  static constexpr FormatVersion kFirstVersion{4};
+
+  struct Reply {
+    static constexpr FormatVersion kFirstVersion = ReadSnapshotPart::kFirstVersion;
+
+    std::uint64_t snapshot_id = 0;
+    std::uint64_t total_size = 0;
+    ReplicaSnapshot snapshot;
+
+    static void visit_fields(auto& self, auto& field) {
+      field("snapshot_id", self.snapshot_id);
+      field("total_size", self.total_size);
+      field("snapshot", self.snapshot);
+      field("lineage", self.snapshot.lineage);
+    }
+  };
+
+  // 0 takes a new snapshot.
+  std::uint64_t snapshot_id = 0;
+  std::uint64_t position = 0;
+  std::uint32_t max_size = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("snapshot_id", self.snapshot_id);
+    field("position", self.position);
+    field("max_size", self.max_size);
+  }
+};
+
 struct CallFailure {
   std::string message;
 
@@ -159,11 +209,22 @@ struct CallFailure {
 };
 
 using CallArguments = std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords,
-                                   SalvageRecords, SealReplica>;
+                                   SalvageRecords, SealReplica, ReadLineage, ReadSnapshotPart>;
 using CallResult =
     std::variant<CallFailure, ReadRecords::Reply, ReadSnapshot::Reply, DescribeReplica::Reply,
-                 ChecksumRecords::Reply, SalvageRecords::Reply, SealReplica::Reply>;
+                 ChecksumRecords::Reply, SalvageRecords::Reply, SealReplica::Reply,
+                 ReadLineage::Reply, ReadSnapshotPart::Reply>;
 using CallCallback = Function<void(CallResult)>;
+
+// Returns the lowest version from level on that has the alternative of call_or_result.
+FormatVersion get_call_version(const auto& call_or_result, FormatVersion level) {
+  std::visit(
+      [&]<typename Value>(const Value&) {
+        while (!format::type_exists_in<Value>(level)) ++level;
+      },
+      call_or_result);
+  return level;
+}
 
 struct ReplicaCall {
   static constexpr format::FrameType kFrameType{0x0703};

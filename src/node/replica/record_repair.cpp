@@ -12,10 +12,11 @@ constexpr Duration kRetryDelay = 500ms;
 }  // namespace
 
 RecordRepair::RecordRepair(ReplicaContext& context, const vsr::Replica& protocol,
-                           vsr::RecordStore& records)
+                           vsr::RecordStore& records, ForkMonitor& fork_monitor)
     : context_(context),
       protocol_(protocol),
       records_(records),
+      fork_monitor_(fork_monitor),
       retry_timer_(context.loop.create_timer([this] { request_chunk(); })) {}
 
 void RecordRepair::review_damage() {
@@ -23,6 +24,7 @@ void RecordRepair::review_damage() {
   if (is_running()) return;
   lifetime_.emplace();
   member_index_ = failure_count_ = 0;
+  verified_donor_ = {};
   request_chunk();
 }
 
@@ -51,6 +53,7 @@ void RecordRepair::read_chunk() {
     return;
   }
   const NodeId donor = peers[member_index_ % peers.size()].node;
+  if (donor != verified_donor_) return verify_donor(donor);
   const ReadRecords arguments{
       .start = damage->start,
       .max_size = static_cast<std::uint32_t>(context_.options.transfer_chunk_size)};
@@ -74,6 +77,14 @@ void RecordRepair::read_chunk() {
                                lifetime_->guard_callback(on_reply));
 }
 
+void RecordRepair::verify_donor(NodeId donor) {
+  fork_monitor_.verify_peer(donor, lifetime_->guard_callback([this, donor](const Result<>& result) {
+    if (!result) return finish_chunk(result);
+    verified_donor_ = donor;
+    read_chunk();
+  }));
+}
+
 void RecordRepair::finish_chunk(const Result<>& result) {
   permit_.reset();
   if (result) {
@@ -82,6 +93,7 @@ void RecordRepair::finish_chunk(const Result<>& result) {
     return;
   }
   ++member_index_;
+  verified_donor_ = {};
   const std::size_t member_count = protocol_.get_membership().members.size();
   if (++failure_count_ == member_count) {
     log_warning("event=repair_waiting group={} reason={:?}", protocol_.get_durable_state().group,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/lifetime.h"
-#include "node/replica/replica_context.h"
+#include "node/replica/fork_monitor.h"
 #include "vsr/replica.h"
 
 namespace vrlog::node {
@@ -9,7 +9,8 @@ namespace vrlog::node {
 // Replaces a replica's damaged records with copies from the other members, which it tries in turn.
 class RecordRepair {
  public:
-  RecordRepair(ReplicaContext& context, const vsr::Replica& protocol, vsr::RecordStore& records);
+  RecordRepair(ReplicaContext& context, const vsr::Replica& protocol, vsr::RecordStore& records,
+               ForkMonitor& fork_monitor);
 
   // Starts repairing if the store reports damage, and stops if it reports none.
   void review_damage();
@@ -19,11 +20,15 @@ class RecordRepair {
   void stop_repair();
   void request_chunk();
   void read_chunk();
+  void verify_donor(NodeId donor);
   void finish_chunk(const Result<>& result);
 
   ReplicaContext& context_;
   const vsr::Replica& protocol_;
   vsr::RecordStore& records_;
+  ForkMonitor& fork_monitor_;
+  // The member whose history this repair has verified, until a call to it fails.
+  NodeId verified_donor_;
   std::size_t member_index_ = 0;
   std::size_t failure_count_ = 0;
   TransferLimiter::Permit permit_;

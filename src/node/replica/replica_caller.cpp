@@ -14,7 +14,7 @@ tl::unexpected<Error> ReplicaCaller::make_call_error(NodeId node, const CallResu
 }
 
 void ReplicaCaller::start_call(NodeId node, GroupId group, const CallArguments& arguments,
-                               CallCallback on_done) {
+                               Callback on_done) {
   const std::uint64_t id = next_id_++;
   auto timer = loop_.create_timer([this, id] { handle_reply({id, CallFailure{"timed out"}}); });
   timer->start_timer(kCallTimeout);
@@ -23,15 +23,50 @@ void ReplicaCaller::start_call(NodeId node, GroupId group, const CallArguments& 
     call_local_(group, arguments,
                 [this, id](CallResult result) { handle_reply({id, std::move(result)}); });
   } else {
-    peers_.send_message(node, net::Lane::kBulk, ReplicaCall{id, group, arguments});
+    calls_[id].unsent_call = ReplicaCall{id, group, arguments};
+    send_call(id);
   }
 }
 
+void ReplicaCaller::send_call(std::uint64_t id) {
+  PendingCall& call = calls_.at(id);
+  if (!call.unsent_call) return;
+  const FormatVersion version = get_call_version(call.unsent_call->arguments, peers_.format_level);
+  const auto peer_version = peer_versions_.find(call.node);
+  const bool is_negotiated = version > peers_.format_level;
+  if (is_negotiated && peer_version == peer_versions_.end()) {
+    return peers_.network.prepare_connection(call.node, net::Lane::kBulk);
+  }
+  if (is_negotiated && version > std::min(max_version_, peer_version->second)) {
+    call.timer = loop_.create_timer([this, id, node = call.node, version] {
+      finish_call(id, make_error(ErrorCode::kUnsupportedVersion,
+                                 "the call to node {} needs format version={}", node, version));
+    });
+    call.timer->start_timer(Duration::zero());
+  } else {
+    peers_.network.send_frame(call.node, net::Lane::kBulk,
+                              format::encode_frame(*call.unsent_call, version));
+  }
+  call.unsent_call.reset();
+}
+
+void ReplicaCaller::finish_call(std::uint64_t id, Result<CallResult> result) {
+  if (auto call = calls_.extract(id)) call.mapped().on_done(std::move(result));
+}
+
 void ReplicaCaller::handle_reply(ReplicaCallReply reply) {
-  if (auto call = calls_.extract(reply.id)) call.mapped().on_done(std::move(reply.result));
+  finish_call(reply.id, std::move(reply.result));
+}
+
+void ReplicaCaller::handle_connection(const net::PeerIdentity& peer) {
+  peer_versions_[peer.node_id] = peer.format_support.versions.max;
+  for (const auto& [id, call] : calls_) {
+    if (call.node == peer.node_id) send_call(id);
+  }
 }
 
 void ReplicaCaller::handle_disconnection(NodeId node) {
+  peer_versions_.erase(node);
   std::vector<std::uint64_t> failed_ids;
   for (const auto& [id, call] : calls_) {
     if (call.node == node) failed_ids.push_back(id);

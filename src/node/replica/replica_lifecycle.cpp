@@ -1,9 +1,9 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "kafka/coordinator/coordinator.h"
-#include "node/completion.h"
 #include "node/replica/replica_set.h"
 #include "node/sharding.h"
+#include "storage/replica_files.h"
 
 // The part of ReplicaSet that opens, creates, replaces and removes replicas.
 namespace vrlog::node {
@@ -19,20 +19,44 @@ bool is_topic_purged(const control::ClusterMetadata& metadata, TopicId id) {
          topic->format_version >= kFirstPurgingVersion;
 }
 
+// Returns the later of the commit points in the machine's memory and on the disk.
+format::EntryId choose_known_commit(const storage::RecoveredReplica& replica,
+                                    format::EntryId hint) {
+  const bool is_valid =
+      std::ranges::find(replica.entries, hint, &format::Entry::get_id) != replica.entries.end();
+  return is_valid ? std::max(hint, replica.known_commit) : replica.known_commit;
+}
+
+// Returns true once the durable checkpoint holds every applied entry. Each call advances one step.
+bool checkpoint_applied_entries(HostedReplica& replica) {
+  if (replica.get_checkpointer().is_busy()) return false;
+  const vsr::Replica& protocol = replica.get_protocol();
+  if (protocol.get_durable_state().checkpoint.entry == protocol.get_applied_id()) return true;
+  replica.get_checkpointer().request_checkpoint();
+  return false;
+}
+
 }  // namespace
 
 Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recovered) {
   for (storage::RecoveredReplica& replica : recovered) {
+    io::Disk& disk = context_.loop.get_disk();
+    const std::string path = store_.get_replica_directory(replica.group);
+    const std::optional<storage::ForkMarker> marker = TRY(storage::read_fork_marker(disk, path));
     if (!replica.state || replica.is_checkpoint_lost) {
+      // Its replacement would delete segments of which no peer has a copy.
+      if (marker) TRY(storage::archive_replica(disk, path, {.op = marker->op}, {}));
       hit_probe<"node.replica_unusable">();
       slots_[replica.group].state = SlotState::kUnusable;
       continue;
     }
-    TRY(open_replica({.durable = *replica.state,
-                      .entries = std::move(replica.entries),
-                      .is_fresh = replica.is_fresh,
-                      .known_commit = replica.known_commit},
-                     replica.checkpoint));
+    TRY(open_replica(
+        {.durable = *replica.state,
+         .entries = std::move(replica.entries),
+         .is_fresh = replica.is_fresh,
+         .known_commit = choose_known_commit(replica, store_.get_commit_hint(replica.group)),
+         .fork = marker ? std::optional(vsr::Fork{marker->peer, marker->op}) : std::nullopt},
+        replica.checkpoint));
   }
   return {};
 }
@@ -153,7 +177,7 @@ void ReplicaSet::reconcile_replica(GroupId group) {
 
 constexpr int kRemovalTimeoutCount = 6;
 
-void ReplicaSet::observe_departed_group(const vsr::Heartbeat& heartbeat) {
+void ReplicaSet::observe_departed_group(NodeId sender, const vsr::Heartbeat& heartbeat) {
   Slot& slot = slots_.at(heartbeat.group);
   if (!slot.removal_time) return;
   slot.heard_epoch = std::max(slot.heard_epoch, heartbeat.view.epoch);
@@ -161,6 +185,7 @@ void ReplicaSet::observe_departed_group(const vsr::Heartbeat& heartbeat) {
   if (start_view == nullptr || !start_view->is_serving) return;
   const MonotonicTime now = context_.loop.get_monotonic_time();
   const Duration timeout = context_.options.replica.failure_timeout;
+  slot.serving_node = sender;
   if (now - std::exchange(slot.served_time, now) > timeout)
     slot.removal_time = now + (kRemovalTimeoutCount * timeout);
 }
@@ -179,7 +204,7 @@ void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignm
   const NodeId node_id = context_.options.node_id;
   const format::Membership& membership = slot.replica->get_protocol().get_membership();
   const bool is_needed =
-      assignment.includes_node(node_id) ||
+      assignment.includes_node(node_id) || slot.replica->get_protocol().get_fork() ||
       slot.heard_epoch > std::max(assignment.membership.epoch, membership.epoch) ||
       (membership.epoch > assignment.membership.epoch &&
        membership.find_member(node_id) != nullptr);
@@ -191,7 +216,8 @@ void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignm
     slot.removal_time.reset();
   } else if (!slot.removal_time) {
     slot.removal_time = now + (kRemovalTimeoutCount * context_.options.replica.failure_timeout);
-  } else if (*slot.removal_time <= slot.served_time) {
+  } else if (*slot.removal_time <= slot.served_time &&
+             slot.replica->get_fork_monitor().may_discard_log(slot.serving_node)) {
     remove_replica(slot.replica->get_group());
   }
 }
@@ -264,18 +290,39 @@ void ReplicaSet::create_learner(GroupId group) {
 // The new incarnation keeps the checkpoint and the segments. Each call advances one step.
 void ReplicaSet::reincarnate_replica(HostedReplica& replica) {
   replica.set_suspended(true);
-  if (replica.get_checkpointer().is_busy()) return;
-  const format::DurableState& previous = replica.get_protocol().get_durable_state();
-  if (previous.checkpoint.entry != replica.get_protocol().get_applied_id()) {
-    replica.get_checkpointer().request_checkpoint();
-    return;
-  }
+  const vsr::Replica& protocol = replica.get_protocol();
+  const NodeId primary = protocol.get_membership().get_primary(protocol.get_view().view).node;
+  const bool is_verified = replica.get_fork_monitor().may_discard_log(primary);
+  if (!checkpoint_applied_entries(replica) || !is_verified) return;
+  const format::DurableState& previous = protocol.get_durable_state();
   hit_probe<"node.replica_reincarnated">();
   std::optional<storage::VersionedContent> checkpoint;
   if (previous.checkpoint.entry.op > Op{}) checkpoint = encode_checkpoint(replica.save_snapshot());
   const format::DurableState state =
       vsr::make_reincarnated_state(previous, Incarnation{context_.loop.generate_random()});
   close_replica(state.group, [=, this] { create_replica(state, checkpoint); });
+}
+
+// Renames a stopped replica's directory, and refills the replica. Each call advances one step.
+void ReplicaSet::archive_replica(HostedReplica& replica) {
+  if (!checkpoint_applied_entries(replica)) return;
+  const GroupId group = replica.get_group();
+  format::EntryId head = replica.get_protocol().get_applied_id();
+  BufferBuilder frames;
+  while (const format::Entry* entry = replica.get_protocol().find_entry(head.op + 1)) {
+    frames.append(entry->frame);
+    head = entry->get_id();
+  }
+  auto archive = [head, frames = frames.finish()](io::Disk& disk, const std::string& path) {
+    return storage::archive_replica(disk, path, head, frames);
+  };
+  close_replica(group, [this, group, archive] {
+    store_.submit_replica_work(group, archive, [this, group] {
+      log_info("event=fork_resolved group={} outcome=archived", group);
+      slots_.at(group).state = SlotState::kUnusable;
+      reconcile_replica(group);
+    });
+  });
 }
 
 void ReplicaSet::create_replica(const format::DurableState& state,
@@ -311,6 +358,7 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
     on_closed();
     return;
   }
+  ++closing_replica_count_;
   running_.erase(group);
   cache_sizes_.erase(group);
   slot.replica->close_replica();
@@ -324,6 +372,8 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
           if (is_closing_) closed_logs_.push_back(slot.replica->take_log());
           slot.replica.reset();
           on_closed();
+          if (--closing_replica_count_ == 0 && on_replicas_closed_)
+            std::exchange(on_replicas_closed_, nullptr)();
         }));
   };
   if (slot.partition != nullptr) {
@@ -348,13 +398,13 @@ void ReplicaSet::remove_replica(GroupId group) {
 
 void ReplicaSet::close_replicas(Task on_closed) {
   is_closing_ = true;
-  Completion completion([this, on_closed = std::move(on_closed)]() mutable {
+  on_replicas_closed_ = [this, on_closed = std::move(on_closed)]() mutable {
     store_.close_store(std::move(on_closed));
-  });
+  };
   for (const auto& [group, slot] : slots_) {
-    if (slot.state == SlotState::kRunning) close_replica(group, completion.add_part());
+    if (slot.state == SlotState::kRunning) close_replica(group, [] {});
   }
-  completion.seal_parts();
+  if (closing_replica_count_ == 0) std::exchange(on_replicas_closed_, nullptr)();
 }
 
 }  // namespace vrlog::node

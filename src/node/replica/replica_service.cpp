@@ -1,6 +1,7 @@
 #include "node/replica/replica_service.h"
 
 #include "base/checksum.h"
+#include "node/replica/record_checksum.h"
 #include "partition/partition.h"
 #include "storage/segment/batch_view.h"
 
@@ -9,9 +10,26 @@ namespace {
 
 constexpr std::size_t kMaxChunkSize = 4 << 20;
 
+template <typename Reply>
+CallResult to_call_result(Result<Reply> reply) {
+  if (!reply) return CallFailure{reply.error().message};
+  return *std::move(reply);
+}
+
+// A stopped replica lets peers compare and operators salvage its history, but nobody adopt it.
+bool is_refused_after_fork(const CallArguments& arguments) {
+  const auto* read = std::get_if<ReadRecords>(&arguments);
+  return (read != nullptr && read->max_size > 0) ||
+         std::holds_alternative<ReadSnapshot>(arguments) ||
+         std::holds_alternative<ReadSnapshotPart>(arguments) ||
+         std::holds_alternative<DescribeReplica>(arguments);
+}
+
 void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback on_done) {
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
-  const vsr::OffsetRange stored = records.get_stored_range();
+  vsr::OffsetRange stored = records.get_stored_range();
+  stored.end =
+      std::clamp(replica.get_protocol().get_applied_end_offset(), stored.start, stored.end);
   const Offset start = std::max(call.start, stored.start);
   if (start >= stored.end) {
     on_done(ReadRecords::Reply{.chunk = {.range = {stored.end, stored.end}}, .stored = stored});
@@ -29,8 +47,18 @@ void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback o
 }
 
 void answer_call(HostedReplica& replica, const ReadSnapshot& /*call*/, CallCallback on_done) {
-  replica.pin_entry_cache();
-  on_done(replica.save_snapshot());
+  ReplicaSnapshot snapshot = replica.save_snapshot();
+  replica.pin_entry_cache(snapshot.machine_state.size());
+  on_done(std::move(snapshot));
+}
+
+void answer_call(HostedReplica& replica, ReadSnapshotPart call, CallCallback on_done) {
+  SnapshotSource& source = replica.get_snapshot_source();
+  if (call.snapshot_id == 0) call.snapshot_id = source.add_snapshot(replica.save_snapshot());
+  call.max_size = std::clamp<std::uint32_t>(call.max_size, 1, kMaxChunkSize);
+  Result<ReadSnapshotPart::Reply> reply = source.read_part(call);
+  if (reply) replica.pin_entry_cache(reply->total_size);
+  on_done(to_call_result(std::move(reply)));
 }
 
 void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCallback on_done) {
@@ -48,33 +76,18 @@ void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCa
   on_done(reply);
 }
 
-// Chains the checksum batch by batch, so that it does not depend on where chunks end.
-void checksum_batches(vsr::RecordStore& records, ChecksumRecords remaining, Checksum checksum,
-                      CallCallback on_done) {
-  if (remaining.range.start >= remaining.range.end || remaining.max_size == 0) {
-    on_done(ChecksumRecords::Reply{.end = remaining.range.start, .checksum = checksum});
-    return;
+void answer_call(HostedReplica& replica, const ChecksumRecords& call, CallCallback on_done) {
+  if (const Offset end = replica.get_protocol().get_applied_end_offset(); call.range.end > end) {
+    return on_done(CallFailure{fmt::format("its applied records end at offset={}", end)});
   }
-  auto on_chunk = [&records, remaining, checksum,
-                   on_done = std::move(on_done)](const Result<vsr::RecordChunk>& chunk) mutable {
-    if (!chunk) {
-      on_done(CallFailure{chunk.error().message});
-      return;
-    }
-    Bytes bytes = chunk->bytes;
-    while (const auto batch = storage::take_batch(bytes)) {
-      if (batch->get_base_offset() >= remaining.range.end) break;
-      checksum = compute_checksum(batch->get_bytes(), checksum);
-      remaining.range.start = batch->get_end_offset();
-    }
-    remaining.max_size -= std::min<std::uint64_t>(remaining.max_size, chunk->bytes.size());
-    checksum_batches(records, remaining, checksum, std::move(on_done));
-  };
-  records.read_chunk(remaining.range.start, kMaxChunkSize / 4, std::move(on_chunk));
+  checksum_records(*replica.get_machine().get_record_store(), call,
+                   [on_done = std::move(on_done)](Result<ChecksumRecords::Reply> reply) mutable {
+                     on_done(to_call_result(std::move(reply)));
+                   });
 }
 
-void answer_call(HostedReplica& replica, const ChecksumRecords& call, CallCallback on_done) {
-  checksum_batches(*replica.get_machine().get_record_store(), call, {}, std::move(on_done));
+void answer_call(HostedReplica& replica, const ReadLineage& /*call*/, CallCallback on_done) {
+  on_done(ReadLineage::Reply{replica.get_lineage()});
 }
 
 Buffer read_unapplied_batches(const vsr::Replica& protocol, Offset start, std::size_t max_size) {
@@ -129,6 +142,9 @@ void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCall
                              std::holds_alternative<SealReplica>(arguments);
   if (needs_records && replica.get_machine().get_record_store() == nullptr) {
     on_done(CallFailure{"the group stores no records"});
+  } else if (const auto& fork = replica.get_protocol().get_fork();
+             fork && is_refused_after_fork(arguments)) {
+    on_done(CallFailure{describe_fork(*fork)});
   } else if (!needs_records && replica.get_checkpointer().is_installing()) {
     on_done(CallFailure{"the replica is installing a snapshot"});
   } else {

@@ -67,7 +67,7 @@ void ReplicaSet::handle_fatal_error(const Error& error) { dependencies_.node.sto
 
 void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
   if (HostedReplica* replica = find_replica(heartbeat.group)) {
-    if (replica->is_suspended()) observe_departed_group(heartbeat);
+    if (replica->is_suspended()) observe_departed_group(sender, heartbeat);
     replica->handle_heartbeat(sender, heartbeat);
     return;
   }
@@ -168,6 +168,10 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   if (slot.duties) {
     report_group(slot);
     slot.duties->reconcile_group(*metadata_, now);
+  } else if (slot.replica->get_protocol().get_fork()) {
+    // It must apply its committed entries, so that a checkpoint holds them.
+    slot.replica->set_suspended(false);
+    if (slot.replica->get_fork_monitor().should_archive()) archive_replica(*slot.replica);
   } else if (slot.removal_time) {
     reconcile_replica(group);
   } else if (slot.replica->get_protocol().needs_new_incarnation()) {
@@ -253,6 +257,8 @@ std::map<GroupId, std::string> ReplicaSet::list_problems() const {
       problems[group] = "its durable record or checkpoint is lost, and it waits for a primary";
     } else if (slot.state != SlotState::kRunning) {
       problems[group] = "its files are being created or removed";
+    } else if (const std::optional<vsr::Fork>& fork = slot.replica->get_protocol().get_fork()) {
+      problems[group] = describe_fork(*fork);
     } else if (!slot.replica->is_voting()) {
       const vsr::ReplicaStatus status = slot.replica->get_protocol().get_status();
       problems[group] = status.wait_reason.empty() ? "it is a learner" : status.wait_reason;
@@ -290,6 +296,7 @@ void ReplicaSet::add_statistics(ShardStatistics& statistics) const {
       ++statistics.replicas.leaderless_replica_count;
     }
     statistics.replicas.add_counters(replica.get_protocol().get_statistics());
+    if (replica.get_protocol().get_fork()) ++statistics.replicas.forked_replica_count;
     statistics.replicas.add_gauges(replica.get_protocol().get_status(),
                                    replica.get_machine().get_record_store());
   });

@@ -111,6 +111,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::optional<MonotonicTime> removal_time;
     // While removal_time is set: the last heartbeat of a serving primary, and the highest epoch.
     MonotonicTime served_time;
+    NodeId serving_node;
     MembershipEpoch heard_epoch;
     // The epoch that confirm_restore declared to be the group's latest.
     std::optional<MembershipEpoch> operator_confirmed_epoch;
@@ -155,7 +156,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void start_replica(Slot& slot);
   void reconcile_replica(GroupId group);
   void create_assigned_replica(GroupId group, const control::Assignment& assignment);
-  void observe_departed_group(const vsr::Heartbeat& heartbeat);
+  void observe_departed_group(NodeId sender, const vsr::Heartbeat& heartbeat);
   void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
   bool is_process_registered() const;
@@ -163,6 +164,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void confirm_current_epoch(const Slot& slot) const;
   void create_learner(GroupId group);
   void reincarnate_replica(HostedReplica& replica);
+  void archive_replica(HostedReplica& replica);
   void create_replica(const format::DurableState& state,
                       std::optional<storage::VersionedContent> checkpoint = {});
   void close_replica(GroupId group, Task on_closed);
@@ -195,6 +197,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   ReplicaTotals closed_totals_;
   // A vector would copy the logs when it grows.
   std::list<vsr::Log> closed_logs_;
+  // The replicas whose segment jobs may still run, and the task that waits for all of them.
+  std::size_t closing_replica_count_ = 0;
+  Task on_replicas_closed_;
   std::uint32_t tick_count_ = 0;
   // Whether a reconciliation has found one since the last report of problems.
   bool has_nonvoting_replica_ = false;

@@ -12,32 +12,68 @@ Scrubber::Scrubber(ReplicaContext& context, ReplicaSet& replicas, std::uint64_t 
   timer_->start_timer(context.options.scrub_interval);
 }
 
+auto Scrubber::make_continuation() {
+  return absl::MakeCleanup(lifetime_.guard_callback(
+      [this] { timer_->start_timer(compute_transfer_time(chunk_size_, bytes_per_second_)); }));
+}
+
 void Scrubber::scrub_chunk() {
-  if (remaining_groups_.empty()) {
+  if (step_ == Step::kWal) return scrub_wal();
+  for (; !remaining_groups_.empty(); finish_group()) {
+    HostedReplica* replica = replicas_.find_replica(remaining_groups_.back());
+    if (replica == nullptr) continue;
+    if (step_ == Step::kCheckpoint) return scrub_checkpoint(*replica);
+    if (vsr::RecordStore* records = replica->get_machine().get_record_store()) {
+      return scrub_segments(*replica, *records);
+    }
+  }
+  step_ = Step::kWal;
+  ++context_.statistics.scrub_pass_count;
+  timer_->start_timer(context_.options.scrub_interval);
+}
+
+void Scrubber::scrub_wal() {
+  auto on_done = [this, continuation = make_continuation()](std::size_t size) {
+    chunk_size_ = size;
+    if (size > 0) return;
+    context_.store.scrub_records();
     replicas_.for_each_replica(
         [this](const HostedReplica& replica) { remaining_groups_.push_back(replica.get_group()); });
     // A random start covers every group even if the node restarts more often than a pass ends.
     const std::size_t start = context_.loop.generate_random() % (remaining_groups_.size() + 1);
     std::ranges::rotate(remaining_groups_, remaining_groups_.begin() + start);
-  }
-  for (; !remaining_groups_.empty(); remaining_groups_.pop_back()) {
-    const HostedReplica* replica = replicas_.find_replica(remaining_groups_.back());
-    vsr::RecordStore* records =
-        replica != nullptr ? replica->get_machine().get_record_store() : nullptr;
-    if (std::exchange(is_group_finished_, false) || records == nullptr) continue;
-    // The pass also continues if the replica is removed, which drops the callback.
-    absl::Cleanup continue_pass = lifetime_.guard_callback(
-        [this] { timer_->start_timer(compute_transfer_time(chunk_size_, bytes_per_second_)); });
-    records->scrub_records(
-        context_.options.transfer_chunk_size,
-        lifetime_.guard_callback([this, cleanup = std::move(continue_pass)](std::size_t size) {
-          chunk_size_ = size;
-          is_group_finished_ = size == 0;
-        }));
-    return;
-  }
-  ++context_.statistics.scrub_pass_count;
-  timer_->start_timer(context_.options.scrub_interval);
+    step_ = Step::kCheckpoint;
+  };
+  context_.store.scrub_wal(context_.options.transfer_chunk_size,
+                           lifetime_.guard_callback(std::move(on_done)));
+}
+
+void Scrubber::scrub_checkpoint(HostedReplica& replica) {
+  // Most checkpoints are one read, which takes about as long as this many bytes of a larger one.
+  chunk_size_ = 8 * io::kBlockSize;
+  step_ = Step::kSegments;
+  auto on_done = [this, group = replica.get_group(),
+                  continuation = make_continuation()](bool is_intact) {
+    HostedReplica* running = replicas_.find_replica(group);
+    if (!is_intact && running != nullptr) running->get_checkpointer().repair_checkpoint();
+  };
+  context_.store.scrub_checkpoint(replica.get_group(),
+                                  lifetime_.guard_callback(std::move(on_done)));
+}
+
+void Scrubber::scrub_segments(HostedReplica& replica, vsr::RecordStore& records) {
+  auto on_done = [this, &replica, &records, continuation = make_continuation()](std::size_t size) {
+    chunk_size_ = size;
+    if (size == 0 || replicas_.find_replica(replica.get_group()) == nullptr) return finish_group();
+    replica.get_fork_monitor().verify_digest(records.get_scrub_digest());
+  };
+  records.scrub_records(context_.options.transfer_chunk_size,
+                        lifetime_.guard_callback(std::move(on_done)));
+}
+
+void Scrubber::finish_group() {
+  remaining_groups_.pop_back();
+  step_ = Step::kCheckpoint;
 }
 
 }  // namespace vrlog::node

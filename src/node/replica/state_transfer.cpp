@@ -1,25 +1,23 @@
 #include "node/replica/state_transfer.h"
 
 #include "base/log.h"
+#include "node/replica/hosted_replica.h"
 
 namespace vrlog::node {
 
-StateTransfer::StateTransfer(ReplicaContext& context, GroupId group, NodeId donor,
-                             vsr::RecordStore* records, Duration start_delay,
-                             Function<bool(Offset)> reserve_offsets, Callback on_done)
+StateTransfer::StateTransfer(ReplicaContext& context, HostedReplica& replica, NodeId donor,
+                             Duration start_delay, Function<bool(Offset)> reserve_offsets,
+                             Callback on_done)
     : context_(context),
-      group_(group),
+      replica_(replica),
+      group_(replica.get_group()),
       donor_(donor),
-      records_(records),
+      records_(replica.get_machine().get_record_store()),
       reserve_offsets_(std::move(reserve_offsets)),
+      timer_(context.loop.create_timer([this] { verify_donor(); })),
       on_done_(std::move(on_done)) {
-  log_info("event=state_transfer_started group={} donor={}", group, donor);
-  if (records == nullptr) {
-    read_snapshot();
-  } else {
-    timer_ = context.loop.create_timer([this] { read_chunk(); });
-    timer_->start_timer(start_delay);
-  }
+  log_info("event=state_transfer_started group={} donor={}", group_, donor);
+  timer_->start_timer(records_ == nullptr ? Duration::zero() : start_delay);
 }
 
 template <typename Value, typename Step>
@@ -33,6 +31,30 @@ Function<void(Result<Value>)> StateTransfer::make_step(Step step) {
       step(*std::move(result));
     }
   });
+}
+
+void StateTransfer::verify_donor() {
+  replica_.get_fork_monitor().verify_peer(donor_, make_step<void>([this] {
+                                            if (records_ == nullptr) return read_snapshot();
+                                            read_chunk();
+                                          }));
+}
+
+void StateTransfer::verify_stored_records(Offset donor_end) {
+  const Offset end = std::min(records_->get_stored_range().end, donor_end);
+  const auto on_compared = [this, end, donor_end](Ancestry ancestry) {
+    const bool is_applied = end <= replica_.get_protocol().get_applied_end_offset();
+    if (ancestry == Ancestry::kForked && is_applied) {
+      replica_.get_fork_monitor().report_different_records(donor_, end);
+      return finish_transfer(make_error(ErrorCode::kFailedPrecondition,
+                                        "node {} has other records below offset={}", donor_, end));
+    }
+    records_->discard_unapplied_records(ancestry == Ancestry::kShared ? end : Offset{});
+    if (ancestry == Ancestry::kForked) return verify_stored_records(donor_end);
+    read_chunk();
+  };
+  replica_.get_fork_monitor().get_comparer().compare_last_records(donor_, end,
+                                                                  make_step<Ancestry>(on_compared));
 }
 
 void StateTransfer::read_chunk() {
@@ -51,6 +73,10 @@ void StateTransfer::read_chunk() {
 }
 
 void StateTransfer::import_chunk(ReadRecords::Reply reply) {
+  const vsr::OffsetRange stored = records_->get_stored_range();
+  if (!std::exchange(are_stored_records_verified_, true) && stored.start < stored.end) {
+    return verify_stored_records(reply.stored.end);
+  }
   const vsr::OffsetRange range = reply.chunk.range;
   if (!snapshot_) records_->discard_records(reply.stored.start);
   const Offset stored_end = records_->get_stored_range().end;
@@ -85,13 +111,31 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
                          }));
 }
 
-void StateTransfer::read_snapshot() {
+void StateTransfer::read_snapshot(std::uint64_t snapshot_id) {
   permit_.reset();
-  context_.caller.call_replica(donor_, group_, ReadSnapshot{},
-                               make_step<ReplicaSnapshot>([this](ReplicaSnapshot snapshot) {
-                                 snapshot_ = std::move(snapshot);
-                                 continue_after_snapshot();
-                               }));
+  const ReadSnapshotPart arguments{
+      .snapshot_id = snapshot_id,
+      .position = machine_state_.size(),
+      .max_size = static_cast<std::uint32_t>(context_.options.transfer_chunk_size)};
+  context_.caller.call_replica(
+      donor_, group_, arguments,
+      lifetime_.guard_callback(std::bind_front(&StateTransfer::add_snapshot_part, this)));
+}
+
+void StateTransfer::add_snapshot_part(Result<ReadSnapshotPart::Reply> reply) {
+  auto accept_snapshot = make_step<ReplicaSnapshot>([this](ReplicaSnapshot snapshot) {
+    snapshot_ = std::move(snapshot);
+    continue_after_snapshot();
+  });
+  if (!reply && reply.error().code == ErrorCode::kUnsupportedVersion) {
+    return context_.caller.call_replica(donor_, group_, ReadSnapshot{}, std::move(accept_snapshot));
+  }
+  if (!reply) return accept_snapshot(tl::make_unexpected(reply.error()));
+  machine_state_.reserve(std::min<std::uint64_t>(reply->total_size, UINT32_MAX));
+  machine_state_.append(reply->snapshot.machine_state);
+  if (machine_state_.size() < reply->total_size) return read_snapshot(reply->snapshot_id);
+  reply->snapshot.machine_state = machine_state_.finish();
+  accept_snapshot(std::move(reply->snapshot));
 }
 
 void StateTransfer::continue_after_snapshot() {
@@ -104,7 +148,10 @@ void StateTransfer::continue_after_snapshot() {
 
 void StateTransfer::finish_transfer(Result<ReplicaSnapshot> result) {
   permit_.reset();
-  std::exchange(on_done_, nullptr)(std::move(result));
+  context_.loop.defer_task(lifetime_.guard_callback(
+      [on_done = std::move(on_done_), result = std::move(result)]() mutable {
+        on_done(std::move(result));
+      }));
 }
 
 }  // namespace vrlog::node
