@@ -11,7 +11,8 @@ KafkaClient::KafkaClient(ClientContext context)
       timeout_(choose_value<Duration>(context_.random, {1s, 3s})),
       timer_(context_.loop.create_timer([this] {
         if (!stream_) {
-          request_metadata();
+          connect_to(context_.random.choose_element(context_.brokers));
+          request_broker();
         } else if (!handlers_.empty()) {
           close_connection("the response timed out");
         }
@@ -35,22 +36,23 @@ bool KafkaClient::accept_result(std::string_view api_name, protocol::KafkaError 
   return false;
 }
 
-void KafkaClient::request_metadata() {
-  connect_to(context_.random.choose_element(context_.brokers));
+void KafkaClient::request_broker() {
   protocol::MetadataRequest request;
   request.topics.emplace(1).back().name = kTopicName;
   send_request(request, [this](const protocol::MetadataResponse& response) {
     if (!accept_result("Metadata", response.topics.at(0).error)) return;
     const std::int32_t leader_id = response.topics[0].partitions.at(get_partition()).leader_id;
     const auto leader = std::ranges::find(response.brokers, leader_id, &protocol::Broker::node_id);
-    // Staying on this broker models a client whose metadata is stale.
-    if (leader != response.brokers.end() && leader->host != host_ &&
-        context_.random.generate_bool(0.9)) {
-      connect_to({leader->host, static_cast<std::uint16_t>(leader->port)});
-    }
-    is_connected_ = true;
-    handle_connected();
+    if (leader == response.brokers.end()) return use_broker(std::nullopt);
+    use_broker(io::Address{leader->host, static_cast<std::uint16_t>(leader->port)});
   });
+}
+
+void KafkaClient::use_broker(const std::optional<io::Address>& address) {
+  // Staying on this broker models a client whose metadata is stale.
+  if (address && address->host != host_ && context_.random.generate_bool(0.9)) connect_to(*address);
+  is_connected_ = true;
+  handle_connected();
 }
 
 void KafkaClient::connect_to(const io::Address& address) {

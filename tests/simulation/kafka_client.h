@@ -30,6 +30,9 @@ class KafkaClient : private io::StreamHandler {
  protected:
   // The connection is new, and has no request in flight.
   virtual void handle_connected() = 0;
+  // Asks which broker to use, and passes the answer to use_broker. By default it is the leader.
+  virtual void request_broker();
+  void use_broker(const std::optional<io::Address>& address);
 
   bool is_connected() const { return is_connected_; }
   std::int32_t get_partition() const;
@@ -55,7 +58,6 @@ class KafkaClient : private io::StreamHandler {
   ClientContext context_;
 
  private:
-  void request_metadata();
   void connect_to(const io::Address& address);
   void close_connection(std::string reason);
   std::size_t handle_input(Bytes input) override;

@@ -19,6 +19,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.transfer_chunk_size = choose_value(random, {512, 4 << 10, 1 << 20});
   options.transfer_rate = choose_value(random, {256 << 10, 256 << 20});
   options.scrub_interval = 3s;
+  options.control.consumer_group_partition_count = 1;
   options.digest_interval = choose_value<Duration>(random, {500ms, 60s});
 
   options.replica.boot_wait = choose_value<Duration>(random, {100ms, 2s});
@@ -55,6 +56,7 @@ Plan generate_plan(Random& random) {
   plan.partition_count = choose_value(random, {1, 1, 2, 3});
   plan.replica_count = plan.node_count >= 5 && random.generate_bool() ? 5 : 3;
   plan.producer_count = plan.partition_count + random.generate_below(2);
+  plan.group_member_count = choose_value(random, {0, 0, 2, 3});
   plan.segment_size = choose_value(random, {4 << 10, 1 << 20});
   plan.retention_size = random.generate_bool(0.15) ? 8 << 10 : 0;
   plan.fault_count = random.generate_between(2, 20);

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fault_injector.h"
+#include "group_member.h"
 #include "workload.h"
 
 namespace vrlog::simulation {
@@ -115,6 +116,9 @@ class Simulation {
       producers_.emplace_back(make_client_context(histories_[index % histories_.size()]), index,
                               plan_);
     }
+    for (std::uint32_t index = 0; index < plan_.group_member_count; ++index) {
+      members_.emplace_back(make_client_context(histories_.front()), group_history_);
+    }
   }
 
   void append_batches() {
@@ -133,9 +137,14 @@ class Simulation {
 
   void check_recovery() {
     for (Producer& producer : producers_) producer.finish_appending();
+    for (GroupMember& member : members_) member.finish_committing();
     for (const Producer& producer : producers_) {
       CHECK(world_.run_until([&] { return producer.is_finished(); }, kProgressTimeout),
             "no progress: an append is not acknowledged; {}", producer.get_last_failure());
+    }
+    for (const GroupMember& member : members_) {
+      CHECK(world_.run_until([&] { return member.is_finished(); }, kProgressTimeout),
+            "no progress: a group member cannot commit; {}", member.get_last_failure());
     }
     consumers_.clear();
     injector_.finish_decommission();
@@ -204,6 +213,8 @@ class Simulation {
   std::deque<History> histories_;
   std::deque<Producer> producers_;
   std::deque<Consumer> consumers_;
+  GroupHistory group_history_{plan_.partition_count};
+  std::deque<GroupMember> members_;
 };
 
 }  // namespace
