@@ -27,6 +27,7 @@ enum class NodeProblem : std::uint8_t {
   kNameResolution = 131,
   kSetting = 132,
   kCertificateFile = 133,
+  kProducerTable = 134,
 };
 
 inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, const char*>>({
@@ -43,6 +44,7 @@ inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, c
     {NodeProblem::kNameResolution, "name_resolution"},
     {NodeProblem::kSetting, "setting"},
     {NodeProblem::kCertificateFile, "certificate_file"},
+    {NodeProblem::kProducerTable, "producer_table"},
 });
 
 using NodeProblems = std::map<NodeProblem, std::string>;

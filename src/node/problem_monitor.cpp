@@ -27,6 +27,16 @@ ShardProblems list_shard_problems(Shard& shard) {
     result.problems[NodeProblem::kDiskStall] =
         fmt::format("a disk write has not completed within {} s", kMaxWriteDuration / 1s);
   }
+  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
+    if (!replica.is_leading()) return;
+    const auto* partition = dynamic_cast<const partition::Partition*>(&replica.get_machine());
+    if (partition == nullptr || !partition->get_statistics().is_producer_table_full) return;
+    const control::Topic* topic = shard.get_view().metadata->find_topic(replica.get_group().topic);
+    result.problems[NodeProblem::kProducerTable] = fmt::format(
+        "topic={:?} partition={} refuses new idempotent producers until others expire; reuse "
+        "producers, or add partitions",
+        topic != nullptr ? topic->name : "", replica.get_group().partition);
+  });
   return result;
 }
 
