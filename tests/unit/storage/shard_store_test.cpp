@@ -212,6 +212,26 @@ TEST_F(ShardStoreTest, FullRingDoesNotDeadlockOnATransferredCheckpoint) {
   EXPECT_TRUE(world.run_until([&] { return host->is_idle(); }));
 }
 
+TEST_F(ShardStoreTest, FullRingDoesNotDeadlockOnAnEntryBetweenACheckpointAndItsRecord) {
+  create_groups(2);
+  // Group 0 holds the tail of the ring, and only group 1 has queued entries.
+  for (int index = 0; index < 100 && host->is_idle(); ++index) {
+    host->append_entry(make_group(index < 8 ? 0 : 1), 10'000);
+    world.run_for(10ms);
+  }
+  ASSERT_GT(get_statistics().wal_full_count, 0);
+  format::DurableState state{.group = make_group(0), .format_version = host->version};
+  const format::EntryId entry{.op = Op{8}};
+  host->get_store().write_checkpoint(state.group, entry, {},
+                                     {make_checkpoint_content(entry), host->version},
+                                     [&](format::CheckpointId id) { state.checkpoint = id; });
+  world.run_for(1s);
+  host->append_entry(state.group, 100);
+  bool is_durable = false;
+  host->get_store().write_state(state, [&] { is_durable = true; });
+  EXPECT_TRUE(world.run_until([&] { return is_durable; }));
+}
+
 TEST_F(ShardStoreTest, KeepsOnlyTheDurableCheckpointFile) {
   create_groups(1);
   for (int index = 0; index < 5; ++index) {
