@@ -101,6 +101,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard->set_format_level(directory.node.format_level);
     }
     problem_monitor_.emplace(all_shards_, environment_, *agent_);
+    readiness_.emplace(shards_, *problem_monitor_);
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
     if (agent_->is_identity_checked()) {
@@ -123,8 +124,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void call_admin(const std::string& operation, const nlohmann::json& arguments,
                   AdminCallback on_done) override {
     if (operation == "node.status") {
-      readiness_.check_readiness(*agent_, [this, on_done = std::move(on_done)](
-                                              Readiness readiness) mutable {
+      readiness_->check_readiness(*agent_, [this, on_done = std::move(on_done)](
+                                               Readiness readiness) mutable {
         collect_node_status(shards_, options_, *agent_, std::move(readiness), std::move(on_done));
       });
     } else if (operation == "topic.alter") {
@@ -166,10 +167,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void check_readiness(Function<void(bool)> on_done) override {
-    readiness_.check_readiness(*agent_,
-                               [on_done = std::move(on_done)](const Readiness& readiness) mutable {
-                                 on_done(readiness.restart_blocker.empty());
-                               });
+    readiness_->check_readiness(*agent_,
+                                [on_done = std::move(on_done)](const Readiness& readiness) mutable {
+                                  on_done(readiness.restart_blocker.empty());
+                                });
   }
 
   std::vector<io::Address> list_preflight_peers() override {
@@ -333,7 +334,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     if (!levels_) return {};
     levels_->poll_shards(agent_->get_metadata());
     deletion_confirmer_.confirm_deletions(*agent_);
-    readiness_.poll_groups(*agent_);
+    readiness_->poll_groups(*agent_);
     if (load_.is_sample_due(loop_.get_monotonic_time())) {
       all_shards_.query_all([](Shard& shard) { return shard.get_server().get_statistics(); },
                             [this](const std::vector<kafka::ServerStatistics>& shards) {
@@ -401,7 +402,6 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   ShardSet shards_;
   ShardSet all_shards_;
   ConditionWaiter waiter_{shards_};
-  ReadinessChecker readiness_{shards_};
   DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
   LoadMeter load_;
   // Both are absent once the storage is released.
@@ -410,6 +410,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::optional<ClusterVerifier> verifier_;
   std::unique_ptr<control::Agent> agent_;
   std::optional<ProblemMonitor> problem_monitor_;
+  std::optional<ReadinessChecker> readiness_;
   std::unique_ptr<io::Listener> client_listener_;
   Function<void(ExportedConnection)> on_exported_;
   std::optional<ClientBalancer> balancer_;

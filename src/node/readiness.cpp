@@ -48,7 +48,7 @@ ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
 void ReadinessChecker::check_readiness(control::Agent& agent, Function<void(Readiness)> on_done) {
   auto merge_results = [this, &agent, on_done = std::move(on_done)](
                            const std::vector<ShardReadiness>& results) mutable {
-    Readiness readiness;
+    Readiness readiness{.waiting_for = problems_.describe_append_problem()};
     for (const ShardReadiness& result : results) {
       if (readiness.waiting_for.empty()) readiness.waiting_for = result.waiting_for;
       // Without a control session, the leader table changes only on request.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/agent.h"
+#include "node/problem_monitor.h"
 #include "node/shard_set.h"
 
 namespace vrlog::node {
@@ -16,7 +17,8 @@ struct Readiness {
 
 class ReadinessChecker {
  public:
-  explicit ReadinessChecker(const ShardSet& shards) : shards_(shards) {}
+  ReadinessChecker(const ShardSet& shards, const ProblemMonitor& problems)
+      : shards_(shards), problems_(problems) {}
 
   void check_readiness(control::Agent& agent, Function<void(Readiness)> on_done);
   // Call it periodically, so that the result does not depend on when clients ask.
@@ -24,6 +26,7 @@ class ReadinessChecker {
 
  private:
   const ShardSet& shards_;
+  const ProblemMonitor& problems_;
   // Every group of this process has once had a spare member. A peer that fails later is not ready
   // itself, and does not make this node unready too.
   bool has_had_spare_members_ = false;
