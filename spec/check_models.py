@@ -88,16 +88,18 @@ FRESHNESS_CONFIGURATIONS = {
     "freshness_three_members": THREE,
 } | {
     f"freshness_{name}_replica{replica}": f"{definitions} FAULTY={replica}"
-    for name, definitions, replica_count in [
-        ("five_members", FIVE, 3),
-        ("learner", LEARNER, 4),
-        ("no_false_fork", THREE + " FORKS", 3),
-        ("wrong_attestation", ATTESTATION, 3),
+    for name, definitions, replicas in [
+        ("five_members", FIVE, [0, 1, 2]),
+        ("learner", LEARNER, [0, 1, 2, 3]),
+        ("no_false_fork", THREE + " FORKS", [0, 1, 2]),
+        ("wrong_attestation", ATTESTATION, [0, 2]),
     ]
-    for replica in range(replica_count)
+    for replica in replicas
 }
 
 LARGE_FRESHNESS_CONFIGURATIONS = {
+    "freshness_wrong_attestation_replica1": ATTESTATION + " FAULTY=1",
+} | {
     f"freshness_five_members_three_views_replica{replica}":
         f"MEMBER_COUNT=5 VIEW_COUNT=3 ENTRY_COUNT=1 FAULTY={replica}"
     for replica in range(4)
@@ -116,8 +118,8 @@ FRESHNESS_BUGS = {
     "BUG_VOTE_NEEDS_NO_OBSERVER": FIVE + " FAULTY=2",
     "BUG_LEARNER_IS_FRESH_IN_ANY_VIEW": LEARNER + " FAULTY=3",
     "BUG_FRESH_AT_END_OF_EPOCH": LEARNER + " FAULTY=1",
-    "BUG_VIEW_REPLACES_COMMITTED_ENTRIES": ATTESTATION + " FAULTY=1",
-    "BUG_CATCH_UP_SKIPS_ANCESTRY": ATTESTATION + " FAULTY=1",
+    "BUG_VIEW_REPLACES_COMMITTED_ENTRIES": ATTESTATION + " FAULTY=2",
+    "BUG_CATCH_UP_SKIPS_ANCESTRY": ATTESTATION + " FAULTY=2",
     "BUG_SHORTER_START_VIEW_PROVES_FORK": THREE + " FORKS FAULTY=2",
 }
 

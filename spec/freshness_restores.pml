@@ -6,9 +6,9 @@
 #define may_have_left_epoch ends_epoch(entries[_pid])
 #endif
 #ifdef BUG_LEARNER_IS_FRESH_IN_ANY_VIEW
-#define has_proof (is_view_confirmed || !is_member(_pid, own_view))
+#define has_proof 1
 #else
-#define has_proof is_view_confirmed
+#define has_proof (is_member(_pid, own_view) || is_view_confirmed)
 #endif
 
 inline prove_freshness() {

@@ -136,6 +136,8 @@ class Replica {
   // confirm_epoch. With ColdStartQuorum::kMajority and no evidence of a restore, the wait also ends
   // after boot_wait.
   bool needs_epoch_confirmation() const;
+  // Whether the replica on node, a member or a learner, has told this boot its view.
+  bool has_reported_since_boot(NodeId node) const;
   // Since this boot, the host has learned that the group never left the replica's present epoch.
   void confirm_epoch(MonotonicTime now);
   // The disk is restored. Until the host calls confirm_loss, this member votes only beside a
@@ -351,6 +353,7 @@ class Replica {
 
   // replica_status.cpp
   std::vector<NodeId> list_unproven_nodes() const;
+  std::string describe_old_disk() const;
   std::string describe_wait() const;
 
   const ReplicaOptions options_;

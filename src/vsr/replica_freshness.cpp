@@ -8,6 +8,11 @@
 
 namespace vrlog::vsr {
 
+bool Replica::has_reported_since_boot(NodeId node) const {
+  const Peer* peer = peers_.find_peer(node);
+  return peer != nullptr && peer->has_reported_view;
+}
+
 // Counts the other members that have told this replica their view since it booted.
 std::size_t Replica::count_reported_members() const {
   return peers_.count_stopped_members(membership_) + peers_.count_peers([](const Peer& peer) {
@@ -39,10 +44,11 @@ bool Replica::may_join_view() const {
   return !needs_freshness_proof() || !is_member() || is_view_confirmed();
 }
 
-// A learner needs the same proof as a member, because it may have forgotten that it became one.
+// A member had its view confirmed before it joined. A learner follows any primary, and needs that
+// confirmation afterwards: it may have forgotten that it became a member.
 void Replica::prove_freshness() {
   if (!recovery_.is_unproven() || !is_operating() || has_pending_reconfiguration() ||
-      (needs_freshness_proof() && !is_view_confirmed())) {
+      (needs_freshness_proof() && !is_member() && !is_view_confirmed())) {
     return;
   }
   recovery_.mark_fresh();
@@ -88,9 +94,7 @@ std::vector<NodeId> Replica::list_awaited_next_members(const format::Entry* head
   if (!next.contains(identity_)) return {};
   std::vector<NodeId> nodes;
   for (const format::Member& member : next.members) {
-    const Peer* peer = peers_.find_peer(member.node);
-    if (member != identity_ && (peer == nullptr || !peer->has_reported_view))
-      nodes.push_back(member.node);
+    if (member != identity_ && !has_reported_since_boot(member.node)) nodes.push_back(member.node);
   }
   if (!is_restored() && next.members.size() - nodes.size() >= get_strict_quorum_size(next))
     return {};

@@ -66,30 +66,40 @@ std::vector<NodeId> Replica::list_unproven_nodes() const {
   return nodes;
 }
 
+std::string Replica::describe_old_disk() const {
+  const std::string disk =
+      fmt::format("its disk {} an old copy that ends at offset={}", is_restored() ? "is" : "may be",
+                  log_.get_end_offset(log_.get_head().op));
+  if (needs_epoch_confirmation()) {
+    return disk +
+           ", and it has no other member to ask: `vrlog node confirm-restore` accepts the loss of "
+           "any later records, and reuses their offsets";
+  }
+  return disk + ": it needs a serving primary or every member" +
+         (needs_loss_confirmation() ? "; if a majority was restored, `vrlog node confirm-restore` "
+                                      "on each restored node accepts the loss of the later records"
+                                    : "");
+}
+
 std::string Replica::describe_wait() const {
   if (get_fork()) return "its committed log differs from a peer's, so it has stopped";
   if (is_disk_stalled()) return "a disk write has not completed";
   // The log of a failed primary is no longer needed: the replica then waits for the next view.
-  if (has_holes() || !suspects_primary()) {
+  if (has_holes() || (!suspects_primary() && list_unproven_nodes().empty())) {
     if (fetcher_.needs_state_transfer()) return "it needs a state transfer";
     if (const std::optional<format::EntryId> missing = find_missing_entry()) {
       return fmt::format("it needs the entry at op={} from a peer", missing->op);
     }
   }
   if (is_primary() ? announced_.is_serving : current_.is_normal && !suspects_primary()) return "";
-  if (needs_epoch_confirmation()) {
-    return fmt::format(
-        "its disk {} an old copy, and the group may have other members by now: it needs one of "
-        "them, a control group that knows of no move, or `vrlog node confirm-restore`",
-        is_restored() ? "is" : "may be");
-  }
-  if (is_restored()) return "its disk is an old copy: it needs a serving primary or every member";
+  if (needs_epoch_confirmation() || is_restored()) return describe_old_disk();
   if (recovery_.is_head_unknown())
     return "the end of its log is damaged: it needs a primary or every member";
   if (!is_member()) return "it needs a primary to follow";
   if (const std::vector<NodeId> nodes = list_unproven_nodes(); !nodes.empty()) {
     return fmt::format(
-        "the disks of nodes [{}] may be old copies: it needs one more member, or `vrlog node "
+        "the disks of nodes [{}] may be old copies: it needs one more intact member, or `vrlog "
+        "node "
         "attest-disk` if they were not restored",
         fmt::join(nodes, ", "));
   }

@@ -13,6 +13,15 @@ class FreshnessProof : public GroupFixture {
     options.replica.cold_start_quorum = ColdStartQuorum::kStrict;
     return start_group(options);
   }
+
+  // Reboots node 3, whose write of the installed log then takes 100 ms more.
+  void join_with_stalled_disk(SimulatedGroup& group) {
+    group.get_node(kNode3).crash_process();
+    group.get_node(kNode3).stall_disk(200ms);
+    start_nodes({kNode3});
+    group.run_for(100ms);
+    EXPECT_EQ(group.get_replica(kNode3).get_role(), Role::kBackup);
+  }
 };
 
 TEST_F(FreshnessProof, ProcessesRestartWithoutAWaitBesideADeadOrWipedMember) {
@@ -81,16 +90,21 @@ TEST_F(FreshnessProof, AttestationDoesNotOverrideADetectedRestore) {
 
 TEST_F(FreshnessProof, ProofCountsOnlyOnceTheLogIsDurable) {
   SimulatedGroup& group = start_strict_group();
-  group.get_node(kNode3).crash_process();
-  group.get_node(kNode3).stall_disk(200ms);
-  start_nodes({kNode3});
-  group.run_for(100ms);
-  EXPECT_EQ(group.get_replica(kNode3).get_role(), Role::kBackup);
+  join_with_stalled_disk(group);
   EXPECT_FALSE(group.get_replica(kNode3).is_fresh());
   group.run_for(110ms);
   EXPECT_TRUE(group.get_replica(kNode3).is_fresh());
   group.kill_process(kNode1);
   EXPECT_TRUE(group.commit_command(10ms));
+}
+
+TEST_F(FreshnessProof, ProofSurvivesTheWipeOfAMemberThatReported) {
+  SimulatedGroup& group = start_strict_group();
+  join_with_stalled_disk(group);
+  group.kill_process(kNode2);
+  group.get_node(kNode2).get_disk().reset();
+  start_nodes({kNode2});
+  expect_convergence();
 }
 
 TEST_F(FreshnessProof, FourOfFiveServeAfterAPowerLossThatToreAWrite) {

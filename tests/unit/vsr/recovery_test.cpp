@@ -121,6 +121,7 @@ TEST_F(Recovery, RebootedMajorityIgnoresAHoleOnlyAfterAttestation) {
   EXPECT_FALSE(group.commit_command(20s));
   for (const NodeId id : {kNode2, kNode3}) {
     EXPECT_TRUE(group.get_replica(id).get_status().awaits_freshness);
+    EXPECT_THAT(group.get_replica(id).get_status().wait_reason, HasSubstr("attest-disk"));
     group.get_node(id).attest_disk();
   }
   EXPECT_TRUE(group.commit_command(10ms));
@@ -137,6 +138,19 @@ TEST_F(Recovery, WipedOrRestoredMemberReturnsAsANewIncarnation) {
     expect_convergence();
     EXPECT_FALSE(group.reported_membership.contains(previous));
   }
+}
+
+TEST_F(Recovery, RestoredMajorityWaitsUntilTheLossIsConfirmed) {
+  SimulatedGroup& group = start_group();
+  crash_all_nodes();
+  for (const NodeId id : {kNode1, kNode2}) get_disk(id).state.damage.is_restored = true;
+  start_nodes({kNode1, kNode2, kNode3});
+  EXPECT_FALSE(group.commit_command(20s));
+  for (const NodeId id : {kNode1, kNode2}) {
+    EXPECT_THAT(group.get_replica(id).get_status().wait_reason, HasSubstr("confirm-restore"));
+    group.get_node(id).call_replica(std::mem_fn(&Replica::confirm_loss));
+  }
+  EXPECT_TRUE(group.commit_command(10ms));
 }
 
 TEST_F(Recovery, RestoredPrimaryDoesNotResumeLeading) {
