@@ -4,6 +4,7 @@
 # it and passes without it. MAX_SEEDS bounds the search.
 # SAMPLE_SIZE selects that many patches, different ones for each commit. A sample omits those whose
 # description ends in "(rare)", which need too many seeds.
+# A patch with a "Scenario:" line must fail that test of vsr_test instead.
 set -euo pipefail
 
 jobs=${1:?usage: run_mutations.sh JOBS [PATCH...]}
@@ -19,32 +20,52 @@ if [ -n "${SAMPLE_SIZE:-}" ]; then
   set -- "${patches[@]:first_index:SAMPLE_SIZE}"
 fi
 
-build_simulator() {
-  ninja -C "$copy/build/release" -j "$jobs" vrlog-simulator >"$copy/build.log" ||
+build_target() {
+  ninja -C "$copy/build/release" -j "$jobs" "$1" >"$copy/build.log" ||
     { cat "$copy/build.log"; exit 1; }
 }
 
+# Usage: build_mutant PATCH TARGET
+build_mutant() {
+  if [ ! -e "$copy/unchanged-$2" ]; then
+    build_target "$2"
+    cp "$copy/build/release/$2" "$copy/unchanged-$2"
+  fi
+  patch --quiet --directory "$copy" --strip 1 <"$1"
+  build_target "$2"
+  patch --quiet --directory "$copy" --strip 1 --reverse <"$1"
+}
+
 rm -rf "$copy"
-mkdir -p "$copy/tests"
+mkdir -p "$copy/tests/unit"
 cp -r "$root"/{CMakeLists.txt,CMakePresets.json,cmake,src} "$copy"
 rm -r "$copy/src/cli"
 cp -r "$root"/tests/{environment,simulation} "$copy/tests"
 # With paths relative to the copy, ccache has the objects of the checkout's own build.
 export CCACHE_BASEDIR=$copy CCACHE_NOHASHDIR=1
+cp -r "$root/tests/unit/vsr" "$copy/tests/unit"
 cmake -S "$copy" --preset release >/dev/null
-build_simulator
-cp "$simulator" "$copy/unchanged-simulator"
 
 missed_count=0
 for patch in "$@"; do
   name=$(basename "$patch" .patch)
-  patch --quiet --directory "$copy" --strip 1 <"$patch"
-  build_simulator
-  patch --quiet --directory "$copy" --strip 1 --reverse <"$patch"
+  scenario=$(sed -n 's/^Scenario: //p' "$patch")
+  if [ -n "$scenario" ]; then
+    build_mutant "$patch" vsr_test
+    if ! "$copy/build/release/vsr_test" --gtest_filter="$scenario" >"$copy/run.log" 2>&1 &&
+      "$copy/unchanged-vsr_test" --gtest_filter="$scenario" >/dev/null 2>&1; then
+      echo "caught $name by $scenario"
+    else
+      echo "MISSED $name: $scenario"
+      missed_count=$((missed_count + 1))
+    fi
+    continue
+  fi
+  build_mutant "$patch" vrlog-simulator
   "$simulator" --count "${MAX_SEEDS:-50000}" --jobs "$jobs" --max-failures 1 >"$copy/run.log" || true
   failure=$(sed -En '1{s/^FAILED --seed //;s/ [^ ]* CHECK\(.*\) failed://;p}' "$copy/run.log")
   seed=${failure%%:*}
-  if [[ $seed =~ ^[0-9]+$ ]] && "$copy/unchanged-simulator" --seed "$seed" >/dev/null; then
+  if [[ $seed =~ ^[0-9]+$ ]] && "$copy/unchanged-vrlog-simulator" --seed "$seed" >/dev/null; then
     echo "caught $name by seed ${failure:0:160}"
   else
     echo "MISSED $name: $failure"
