@@ -23,6 +23,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: The control group has no quorum.}
+      - alert: VrlogDiskUnproven
+        expr: sum by (job, awaited_node) (vrlog_unproven_replicas) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Rebooted members wait for node {{ $labels.awaited_node }}. Start it, or run
+            `vrlog node attest-disk` if their disks were not restored.
       - alert: VrlogReplicasDiverged
         expr: >
           max by (job) (vrlog_cluster_digest_mismatches) > 0

@@ -97,8 +97,9 @@ std::vector<Setting> bind_replication_settings(NodeConfig& config) {
        bind_choice(options.replica.cold_start_quorum,
                    {{"majority", vsr::ColdStartQuorum::kMajority},
                     {"strict", vsr::ColdStartQuorum::kStrict}}),
-       "The members that restart a group after all of them stopped. strict (3 of 3, 4 of 5) also "
-       "detects a disk that was rolled back."},
+       "strict: a member that cannot prove its disk current, as after a reboot, needs a serving "
+       "group or one member more than a majority. majority states that this disk is never "
+       "restored."},
       {"boot_wait", bind_duration(options.replica.boot_wait, 0ms),
        "How long after a boot a view change waits for every member before a majority suffices."},
       {"offset_block_size", bind_integer(options.replica.offset_block_size, 1, INT32_MAX),
