@@ -16,10 +16,10 @@ Only the last was built; the others were rejected from the clients' source.
    request, and always reporting it loses leader hints and the protection from stale Metadata.
 3. **Add a per-topic base in the Kafka layer.** Clients commit epochs with their offsets, so the base could never be dropped,
    and would block `upgrade revert`.
-4. **Raise the partition's own epoch** (chosen). A deletion raises a cluster-wide minimum above the topic's reported epochs,
-   a new or restored topic takes that minimum, and its primaries commit a `RaiseEpochCommand`. The resulting state is that of
+4. **Raise the partition's own epoch** (chosen). A new or restored topic gets a minimum above the reported epochs of the
+   deleted topics of its name and of all purged topics, and its primaries commit a `RaiseEpochCommand`. The resulting state is that of
    format 1, so a revert only forgets the minimum. OffsetForLeaderEpoch then tells a consumer of the old topic that its
    epoch ended at offset 0, and it reads the new topic from the start.
 
-The minimum is not kept by name, because that would need a record for each purged topic. Routing still uses the host's count of
+Purged topics share one minimum, because one by name would need a record for each. Routing still uses the host's count of
 primaries, which must rise by one to show that none was missed.

@@ -150,6 +150,7 @@ Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta, TopicCopies& c
   const FormatVersion previous_format = get_format_version();
   version = delta.version;
   if (delta.next_topic_id) next_topic_id = *delta.next_topic_id;
+  if (delta.min_leader_epoch) min_leader_epoch = *delta.min_leader_epoch;
   if (delta.formats) formats = *delta.formats;
   if (delta.roll) roll = *delta.roll;
   if (delta.rebalance) rebalance = *delta.rebalance;
@@ -175,6 +176,7 @@ MetadataDelta ClusterMetadata::make_snapshot() const {
                          .formats = formats,
                          .roll = roll,
                          .rebalance = rebalance};
+  if (min_leader_epoch != LeaderEpoch{}) snapshot.min_leader_epoch = min_leader_epoch;
   for (const auto& [id, node] : nodes) snapshot.nodes.push_back(*node);
   for (const auto& [id, topic] : topics) snapshot.topics.push_back(*topic);
   for_each_group([&](GroupId group, const Assignment& assignment) {

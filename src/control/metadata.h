@@ -22,6 +22,8 @@ struct ClusterMetadata {
   MetadataVersion version;
   // Above the ID of every topic that has existed.
   TopicId next_topic_id = kFirstUserTopic;
+  // Exceeds the leader epochs of all topics that were removed.
+  LeaderEpoch min_leader_epoch;
   FormatState formats;
   RollState roll;
   RebalanceState rebalance;

@@ -4,7 +4,12 @@
 
 namespace vrlog::control {
 
-void clear_newer_fields(MetadataDelta& /*snapshot*/, FormatVersion /*version*/) {}
+void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
+  if (!kMinLeaderEpochVersions.contains(version)) {
+    snapshot.min_leader_epoch.reset();
+    for (TopicDefinition& topic : snapshot.topics) topic.min_leader_epoch = {};
+  }
+}
 
 std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version) {
   for (const auto& [name, user] : metadata.users) {

@@ -116,6 +116,8 @@ struct Assignment {
   }
 };
 
+inline constexpr format::VersionRange kMinLeaderEpochVersions{.min = FormatVersion{4}};
+
 struct TopicDefinition {
   TopicId id;
   std::string name;
@@ -123,6 +125,8 @@ struct TopicDefinition {
   TopicSettings settings;
   // A primary whose group is at another version proposes kSetFormat.
   FormatVersion format_version = format::kFormat1;
+  // A primary whose partition has a lower leader epoch raises it.
+  LeaderEpoch min_leader_epoch;
 
   bool is_internal() const { return id < kFirstUserTopic; }
 
@@ -132,6 +136,7 @@ struct TopicDefinition {
     field("replica_count", self.replica_count);
     field("settings", self.settings);
     field("format_version", self.format_version);
+    field("min_leader_epoch", self.min_leader_epoch, kMinLeaderEpochVersions);
   }
 };
 
@@ -261,6 +266,7 @@ struct MetadataDelta {
   std::vector<TopicId> deleted_topics;
   // No value deletes the user.
   std::map<std::string, std::optional<User>> users;
+  std::optional<LeaderEpoch> min_leader_epoch;
 
   bool can_delete_topics() const { return cluster_id || !deleted_topics.empty(); }
 
@@ -276,6 +282,7 @@ struct MetadataDelta {
     field("assignments", self.assignments);
     field("deleted_topics", self.deleted_topics);
     field("users", self.users);
+    field("min_leader_epoch", self.min_leader_epoch, kMinLeaderEpochVersions);
   }
 };
 

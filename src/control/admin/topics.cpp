@@ -148,6 +148,7 @@ Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
   TRY(validate_topic_name(name));
   TRY(check_name_is_free(view, name));
   TopicDefinition topic = make_default_topic(metadata, metadata.get_new_topic_id(), name);
+  topic.min_leader_epoch = get_min_leader_epoch(view, name);
   TRY(apply_arguments(view, arguments, topic));
   const std::uint32_t partition_count = TRY(arguments.get_value<std::uint32_t>("partitions", 1));
   return store_topic(view, topic, partition_count, TRY(arguments.get_value("dry_run", false)));

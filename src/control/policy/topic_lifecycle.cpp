@@ -9,6 +9,19 @@ namespace {
 
 // A control failover postpones a purge by at most this long.
 constexpr Duration kCountdownCommitInterval = 10min;
+// Covers the view changes whose reports have not reached this control primary.
+constexpr std::int32_t kLeaderEpochMargin = 100;
+// Leaves half of the range to view changes.
+constexpr LeaderEpoch kMaxMinLeaderEpoch{INT32_MAX / 2};
+
+LeaderEpoch get_unused_leader_epoch(const ClusterView& view, const Topic& topic) {
+  LeaderEpoch epoch = topic.min_leader_epoch;
+  for (std::uint32_t index = 0; index < topic.partitions.size(); ++index) {
+    if (const GroupObservation* report = view.find_last_report({topic.id, index}))
+      epoch = std::max(epoch, report->leader_epoch);
+  }
+  return std::min(epoch + kLeaderEpochMargin, kMaxMinLeaderEpoch);
+}
 
 // ClusterMetadata::apply_delta frees a name only when it removes a topic, in every release. The
 // delta therefore gives the old name to a placeholder with an unused ID, and removes that.
@@ -140,6 +153,7 @@ void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay)
 void restore_topic(ClusterView& view, const Topic& topic, const std::string& name) {
   view.topic_timers.deletions.erase(topic.id);
   TopicDefinition restored = topic;
+  restored.min_leader_epoch = get_min_leader_epoch(view, name);
   store_deletion(std::nullopt, restored.settings);
   rename_topic(view, std::move(restored), name);
 }
@@ -147,7 +161,21 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
 void remove_topic(ClusterView& view, TopicId topic) {
   log_info("event=topic_removed topic={:?}", view.get_metadata().find_topic(topic)->name);
   view.topic_timers.deletions.erase(topic);
-  view.change_metadata({.deleted_topics = {topic}});
+  MetadataDelta delta{.deleted_topics = {topic}};
+  if (view.can_use_format(kMinLeaderEpochVersions.min)) {
+    const ClusterMetadata& metadata = view.get_metadata();
+    delta.min_leader_epoch = std::max(metadata.min_leader_epoch,
+                                      get_unused_leader_epoch(view, *metadata.find_topic(topic)));
+  }
+  view.change_metadata(std::move(delta));
+}
+
+LeaderEpoch get_min_leader_epoch(const ClusterView& view, std::string_view name) {
+  if (!view.can_use_format(kMinLeaderEpochVersions.min)) return {};
+  LeaderEpoch epoch = view.get_metadata().min_leader_epoch;
+  for (const auto& topic : list_deleted_topics(view.get_metadata(), name))
+    epoch = std::max(epoch, get_unused_leader_epoch(view, *topic));
+  return epoch;
 }
 
 Duration get_purge_delay(const ClusterView& view, const Topic& topic) {

@@ -32,4 +32,8 @@ void advance_deletions(ClusterView& view);
 // Also counts down the delays, and ends those that have passed or that keep a disk full.
 void advance_topic_lifecycles(ClusterView& view);
 
+// Returns the leader epoch for a topic that takes name. Running clients remember the epochs of the
+// name's earlier topics, and librdkafka ignores lower ones.
+LeaderEpoch get_min_leader_epoch(const ClusterView& view, std::string_view name);
+
 }  // namespace vrlog::control

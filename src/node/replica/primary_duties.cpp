@@ -202,8 +202,10 @@ void PrimaryDuties::reconcile_primary(const control::NodeInfo* preferred, const 
 
 std::optional<control::GroupReport> PrimaryDuties::take_report(MonotonicTime now) {
   const vsr::Replica& protocol = replica_.get_protocol();
+  const LeaderEpoch leader_epoch =
+      replica_.get_machine().find_client_epoch().value_or(replica_.get_leader_epoch());
   control::GroupReport report{.group = replica_.get_group(),
-                              .leader_epoch = replica_.get_leader_epoch(),
+                              .leader_epoch = leader_epoch,
                               .membership = protocol.get_membership(),
                               .stored_size = report_.stored_size,
                               .format_version = protocol.get_format_version(),
