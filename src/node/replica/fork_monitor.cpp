@@ -89,12 +89,17 @@ void ForkMonitor::report_different_records(NodeId peer, Offset end) {
 }
 
 void ForkMonitor::report_difference(NodeId peer, const Comparison& compare) {
+  // A poll makes the other side report the fork, and poll in turn.
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  if (state_ != State::kRunning || now < next_report_time_) return;
+  next_report_time_ = now + context_.options.replica.failure_timeout;
   poll_members(compare, [this, peer](const Tally& tally) { decide_fork(tally, peer); });
 }
 
-void ForkMonitor::run_periodic_tasks(bool is_waiting, MonotonicTime now) {
+void ForkMonitor::run_periodic_tasks(bool may_poll, MonotonicTime now) {
   const Duration timeout = context_.options.replica.failure_timeout;
-  if (replica_.is_voting()) undecided_since_.reset();
+  const bool is_waiting = may_poll && !is_in_working_view();
+  if (undecided_since_ && is_in_working_view()) undecided_since_.reset();
   if (state_ != State::kResolving && !(state_ == State::kRunning && is_waiting)) {
     next_poll_time_.reset();
   } else if (!next_poll_time_) {
@@ -108,6 +113,10 @@ void ForkMonitor::run_periodic_tasks(bool is_waiting, MonotonicTime now) {
       if (tally.forked_count > 0) decide_fork(tally, tally.forked_node);
     });
   }
+}
+
+bool ForkMonitor::is_in_working_view() const {
+  return replica_.get_protocol().get_status().wait_reason.empty();
 }
 
 ForkMonitor::Comparison ForkMonitor::make_log_comparison() {
@@ -145,7 +154,7 @@ void ForkMonitor::decide_fork(const Tally& tally, NodeId peer) {
   if (membership.members.size() < tally.forked_count + membership.get_majority_size()) {
     return stop_replica(peer);
   }
-  if (tally.shared_count >= membership.get_majority_size() || replica_.is_voting()) {
+  if (tally.shared_count >= membership.get_majority_size() || is_in_working_view()) {
     undecided_since_.reset();
     return;
   }

@@ -26,8 +26,8 @@ class ForkMonitor {
   void report_different_records(NodeId peer, Offset end);
   HistoryComparer& get_comparer() { return comparer_; }
 
-  // is_waiting: the replica neither votes nor catches up, of which a fork can be the cause.
-  void run_periodic_tasks(bool is_waiting, MonotonicTime now);
+  // If may_poll, a replica that has no working view asks whether a fork is the cause.
+  void run_periodic_tasks(bool may_poll, MonotonicTime now);
   // Makes a stop durable. Call it after each event of the protocol.
   void store_fork();
   void handle_heartbeat(const vsr::Heartbeat& heartbeat);
@@ -49,6 +49,7 @@ class ForkMonitor {
 
   using Comparison = std::function<void(NodeId, HistoryComparer::Callback)>;
 
+  bool is_in_working_view() const;
   Comparison make_log_comparison();
   // Does nothing while an earlier call is incomplete.
   void poll_members(const Comparison& compare, Function<void(const Tally&)> on_done);
@@ -62,6 +63,7 @@ class ForkMonitor {
   HistoryComparer comparer_;
   State state_;
   bool is_polling_ = false;
+  MonotonicTime next_report_time_ = MonotonicTime::min();
   // Both are set while the replica waits. The interval doubles after each poll.
   std::optional<MonotonicTime> next_poll_time_;
   Duration poll_interval_{};

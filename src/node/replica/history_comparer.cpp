@@ -17,8 +17,8 @@ vsr::RecordStore* HistoryComparer::get_records() const {
 }
 
 void HistoryComparer::compare_logs(NodeId peer, Callback on_done) {
-  auto on_reply = [this, peer,
-                   on_done = std::move(on_done)](const Result<ReadLineage::Reply>& reply) mutable {
+  auto on_reply = [this, peer, on_done = std::move(on_done)](
+                      const Result<ExchangeLineages::Reply>& reply) mutable {
     if (!reply && reply.error().code != ErrorCode::kUnsupportedVersion) {
       return on_done(tl::make_unexpected(reply.error()));
     }
@@ -28,7 +28,8 @@ void HistoryComparer::compare_logs(NodeId peer, Callback on_done) {
     compare_last_records(peer, replica_.get_protocol().get_applied_end_offset(),
                          std::move(on_done));
   };
-  context_.caller.call_replica(peer, replica_.get_group(), ReadLineage{},
+  context_.caller.call_replica(peer, replica_.get_group(),
+                               ExchangeLineages{context_.options.node_id, replica_.get_lineage()},
                                lifetime_.guard_callback(std::move(on_reply)));
 }
 

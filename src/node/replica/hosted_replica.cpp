@@ -273,8 +273,7 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
   if (cache_pin_deadline_ && *cache_pin_deadline_ <= now) cache_pin_deadline_.reset();
   expire_requests(now);
   checkpointer_.handle_tick(now);
-  fork_monitor_->run_periodic_tasks(
-      !is_voting() && !transfer_ && !is_suspended_ && lineage_.head.op > Op{}, now);
+  fork_monitor_->run_periodic_tasks(!transfer_ && !is_suspended_ && lineage_.head.op > Op{}, now);
   if (!transfer_) state_repair_.review_digests();
   if (vsr::RecordStore* records = machine_->get_record_store(); records != nullptr && !repair_)
     repair_.emplace(context_, replica_, *records, *fork_monitor_);

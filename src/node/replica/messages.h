@@ -156,19 +156,25 @@ struct SealReplica {
   static void visit_fields(auto& /*self*/, auto& /*field*/) {}
 };
 
-// Returns the lineage of the replica's committed log.
-struct ReadLineage {
+// Exchanges the lineages of two committed logs, so that both replicas learn of a fork.
+struct ExchangeLineages {
   static constexpr FormatVersion kFirstVersion{4};
 
   struct Reply {
-    static constexpr FormatVersion kFirstVersion = ReadLineage::kFirstVersion;
+    static constexpr FormatVersion kFirstVersion = ExchangeLineages::kFirstVersion;
 
     Lineage lineage;
 
     static void visit_fields(auto& self, auto& field) { field("lineage", self.lineage); }
   };
 
-  static void visit_fields(auto& /*self*/, auto& /*field*/) {}
+  NodeId caller;
+  Lineage lineage;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("caller", self.caller);
+    field("lineage", self.lineage);
+  }
 };
 
 // Like ReadSnapshot, but machine_state has only up to max_size bytes from position.
@@ -209,11 +215,11 @@ struct CallFailure {
 };
 
 using CallArguments = std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords,
-                                   SalvageRecords, SealReplica, ReadLineage, ReadSnapshotPart>;
+                                   SalvageRecords, SealReplica, ExchangeLineages, ReadSnapshotPart>;
 using CallResult =
     std::variant<CallFailure, ReadRecords::Reply, ReadSnapshot::Reply, DescribeReplica::Reply,
                  ChecksumRecords::Reply, SalvageRecords::Reply, SealReplica::Reply,
-                 ReadLineage::Reply, ReadSnapshotPart::Reply>;
+                 ExchangeLineages::Reply, ReadSnapshotPart::Reply>;
 using CallCallback = Function<void(CallResult)>;
 
 // Returns the lowest version from level on that has the alternative of call_or_result.

@@ -86,8 +86,11 @@ void answer_call(HostedReplica& replica, const ChecksumRecords& call, CallCallba
                    });
 }
 
-void answer_call(HostedReplica& replica, const ReadLineage& /*call*/, CallCallback on_done) {
-  on_done(ReadLineage::Reply{replica.get_lineage()});
+void answer_call(HostedReplica& replica, const ExchangeLineages& call, CallCallback on_done) {
+  Lineage lineage = replica.get_lineage();
+  if (compare_lineages(lineage, call.lineage) == Ancestry::kForked)
+    replica.get_fork_monitor().report_different_log(call.caller);
+  on_done(ExchangeLineages::Reply{std::move(lineage)});
 }
 
 Buffer read_unapplied_batches(const vsr::Replica& protocol, Offset start, std::size_t max_size) {
