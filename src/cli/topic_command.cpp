@@ -51,7 +51,7 @@ void print_deleted_topics(Json topics) {
 
 void print_deletion(const Json& topic) {
   if (topic.value("purge_delay_ms", Json(0)) == 0)
-    return make_line_printer("Deleted topic {name}.")(topic);
+    return make_line_printer("Deleted topic {name}. It cannot be restored.")(topic);
   make_line_printer(
       "Deleted topic {name}. For " + format_delay(topic.at("purge_delay_ms")) +
       ", `vrlog topic undelete {name}` restores it with its {stored_bytes} of records.")(topic);

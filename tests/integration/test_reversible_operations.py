@@ -71,6 +71,15 @@ def test_undelete_records_lowers_the_start_offset(shared_cluster):
     cluster.run_admin("partition", "undelete-records", "trimmed", 0, expected_status=1)
 
 
+def test_group_reset_prints_the_offsets_that_it_replaces(shared_cluster):
+    shared_cluster.create_topic("reset")
+    shared_cluster.produce_lines("reset", LINES)
+    command = ("group", "reset", "readers", "--topic=reset", "--json")
+    shared_cluster.run_client(*command, "--to=3", "--create")
+    group = json.loads(shared_cluster.run_client(*command, "--to=latest").stdout)
+    assert (group["previous_offsets"][0]["offset"], group["offsets"][0]["offset"]) == (3, 5)
+
+
 def test_node_is_ready_only_after_its_refill(start_cluster):
     cluster = start_cluster(transfer_rate="2MiB", entry_cache_size="64KiB")
     cluster.create_topic("events", 2)

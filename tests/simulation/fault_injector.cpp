@@ -296,7 +296,10 @@ void FaultInjector::add_admin_operations() {
   });
   add_fault("other_topic", 1, [this](SimulatedNode&) {
     if (random_.generate_bool()) {
-      cluster_.post_admin_call("topic.delete", {{"name", "other"}});
+      cluster_.post_admin_call("topic.delete",
+                               {{"name", "other"}, {"purge", random_.generate_bool()}});
+    } else if (random_.generate_below(4) == 0) {
+      cluster_.post_admin_call("topic.undelete", {{"name", "other"}});
     } else {
       cluster_.post_admin_call(
           "topic.create", {{"name", "other"}, {"partitions", choose_value(random_, {1, 1, 7})}});
@@ -310,7 +313,7 @@ void FaultInjector::add_admin_operations() {
   add_fault("control_move", 2, [this](SimulatedNode&) {
     const std::size_t count = choose_member_count();
     cluster_.post_admin_call("cluster.set_control_nodes",
-                             {{"control_nodes", choose_node_ids(count)}});
+                             {{"control_nodes", choose_node_ids(count)}, {"force", true}});
   });
   add_fault("rebalance", 1, [this](SimulatedNode&) {
     cluster_.post_admin_call("rebalance.start", json::object());
@@ -318,7 +321,8 @@ void FaultInjector::add_admin_operations() {
   add_fault("replica_count", 3, [this](SimulatedNode&) {
     replica_count_ = choose_member_count();
     may_have_sole_replica_ |= replica_count_ == 1;
-    cluster_.post_admin_call("topic.alter", {{"name", kTopicName}, {"replicas", replica_count_}});
+    cluster_.post_admin_call("topic.alter",
+                             {{"name", kTopicName}, {"replicas", replica_count_}, {"force", true}});
   });
   if (plan_.node_count == 5) return;
   add_fault("decommission", 1, [this](SimulatedNode& node) {

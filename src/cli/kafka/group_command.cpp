@@ -121,7 +121,9 @@ Result<> run_list(const Arguments& arguments) {
   return {};
 }
 
-Result<> print_group(KafkaClient& client, const Arguments& arguments) {
+// previous_offsets, unless null, are the offsets that a reset has replaced.
+Result<> print_group(KafkaClient& client, const Arguments& arguments,
+                     const Json& previous_offsets = nullptr) {
   const std::string name = arguments.get_text("GROUP");
   const protocol::DescribedGroup group = TRY(fetch_description(client, name));
   const Json offsets = TRY(fetch_lags(client, group));
@@ -134,13 +136,16 @@ Result<> print_group(KafkaClient& client, const Arguments& arguments) {
                        {"client_id", member.client_id},
                        {"host", member.client_host}});
   }
-  const Json result{
-      {"name", name}, {"state", group.state}, {"members", members}, {"offsets", offsets}};
+  Json result{{"name", name}, {"state", group.state}, {"members", members}, {"offsets", offsets}};
+  if (!previous_offsets.is_null()) result["previous_offsets"] = previous_offsets;
   print_result(arguments, result, [&](const Json&) {
     fmt::print("Group {} is {}.\n", format_value(name), format_value(group.state));
     if (!members.empty()) print_objects(members, {"member_id", "client_id", "host"});
     fmt::print("\n");
     print_objects(offsets, {"topic", "partition", "offset", "end_offset", "lag"});
+    if (previous_offsets.empty()) return;
+    fmt::print("\nBefore the reset:\n");
+    print_objects(previous_offsets, {"topic", "partition", "offset"});
   });
   return {};
 }
@@ -176,9 +181,10 @@ Result<> run_reset(const Arguments& arguments) {
     }
     request.topics[0].partitions.push_back({.index = partition, .offset = offset});
   }
+  const Json previous_offsets = TRY(fetch_lags(client, description));
   TRY(call_coordinator(client, group, request,
                        find_partition_error<protocol::OffsetCommitResponse>));
-  return print_group(client, arguments);
+  return print_group(client, arguments, previous_offsets);
 }
 
 }  // namespace

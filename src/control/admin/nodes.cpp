@@ -2,6 +2,7 @@
 #include "control/policy/health.h"
 #include "control/policy/layout.h"
 #include "control/policy/permits.h"
+#include "control/policy/redundancy.h"
 #include "control/policy/repair.h"
 
 namespace vrlog::control {
@@ -12,12 +13,15 @@ Result<> check_decommission(const ClusterView& view, NodeId node, bool is_forced
   std::vector<NodeId> remaining_nodes = list_active_nodes(metadata);
   std::erase(remaining_nodes, node);
   const std::size_t rack_count = count_racks(metadata, remaining_nodes);
+  std::set<std::size_t> replica_counts;
   for (const auto& [id, topic] : metadata.topics) {
+    replica_counts.insert(topic->replica_count);
     if (topic->replica_count <= remaining_nodes.size()) continue;
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot decommission node {}: topic {:?} has replicas={} and {} nodes would "
-                      "remain; add a node first",
-                      node, topic->name, topic->replica_count, remaining_nodes.size());
+                      "remain; add a node{} first",
+                      node, topic->name, topic->replica_count, remaining_nodes.size(),
+                      topic->config.deletion ? " or purge that topic" : "");
   }
   for (const GroupId group : view.list_groups(node)) {
     if (is_immovable(view, group) && !can_abandon_replica(view, group, node, is_forced)) {
@@ -35,6 +39,15 @@ Result<> check_decommission(const ClusterView& view, NodeId node, bool is_forced
                       "cannot decommission node {}: {} would be in only {} racks; add a node to "
                       "its rack, or use force",
                       node, view.format_group(group), rack_count);
+  }
+  for (const std::size_t replica_count : replica_counts) {
+    if (is_forced || can_survive_rack_loss(list_racks(metadata, remaining_nodes), replica_count) ||
+        !can_survive_rack_loss(list_racks(metadata, list_active_nodes(metadata)), replica_count))
+      continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot decommission node {}: one rack would hold a majority of each group "
+                      "with replicas={}; add a node to its rack, or use force",
+                      node, replica_count);
   }
   return {};
 }

@@ -21,6 +21,15 @@ bool has_majority_in_one_rack(const Racks& racks) {
   });
 }
 
+bool can_survive_rack_loss(const Racks& available_racks, std::size_t replica_count) {
+  std::map<std::string_view, std::size_t> rack_sizes;
+  std::size_t usable_count = 0;
+  for (const std::string_view rack : available_racks) {
+    if (++rack_sizes[rack] <= replica_count / 2) ++usable_count;
+  }
+  return usable_count >= replica_count;
+}
+
 Result<> check_control_layout(const Racks& control_racks, const Racks& available_racks) {
   if (control_racks.size() == 1 && available_racks.size() >= 3) {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -151,6 +151,13 @@ TEST_F(SafeguardTest, PauseStopsARollbackThatWasAlreadyWaiting) {
   EXPECT_THAT(request_permit(cluster, 2, "old"), ContainsText("paused"));
 }
 
+TEST_F(SafeguardTest, DecommissionThatLeavesAMajorityInOneRackNeedsForce) {
+  for (const int node : {9, 8, 6}) cluster.call_operation("node.decommission", {{"node_id", node}});
+  EXPECT_TRUE(has_error(cluster.try_operation("node.decommission", {{"node_id", 5}}),
+                        ErrorCode::kFailedPrecondition, "one rack"));
+  EXPECT_TRUE(cluster.try_operation("node.decommission", {{"node_id", 5}, {"force", true}}));
+}
+
 TEST(ClusterInit, NeedsForceWhereASaferControlGroupExists) {
   NodeCluster cluster(7);
   for (const Json& nodes : {Json({1, 4, 7}), Json({1, 2, 4}), Json::array({1})}) {
