@@ -367,8 +367,8 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   Task destroy = [this, &slot, on_closed = std::move(on_closed)]() mutable {
     context_.loop.post_task(
         lifetime_.guard_callback([this, &slot, on_closed = std::move(on_closed)]() mutable {
-          slot.duties.reset();
-          slot.duties_view.reset();
+          slot.reconciler.reset();
+          slot.reconciler_view.reset();
           slot.partition = nullptr;
           if (is_closing_) closed_logs_.push_back(slot.replica->take_log());
           slot.replica.reset();

@@ -106,7 +106,8 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
     });
     // The state machines of the internal topics have timeouts of their own.
     if (ends_period && slot.partition != nullptr &&
-        !(slot.duties && slot.duties->has_running_timer()) && replica->deactivate_replica()) {
+        !(slot.reconciler && slot.reconciler->has_running_timer()) &&
+        replica->deactivate_replica()) {
       active_groups_.erase(group);
     }
   }
@@ -164,10 +165,10 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   slot.replica->run_periodic_tasks(now);
   cache_sizes_[group] = slot.replica->get_protocol().get_cache_size();
   has_nonvoting_replica_ |= !slot.replica->is_voting();
-  update_duties(slot);
-  if (slot.duties) {
+  update_reconciler(slot);
+  if (slot.reconciler) {
     report_group(slot);
-    slot.duties->reconcile_group(*metadata_, now);
+    slot.reconciler->reconcile_group(*metadata_, now);
   } else if (slot.replica->get_protocol().get_fork()) {
     // It must apply its committed entries, so that a checkpoint holds them.
     slot.replica->set_suspended(false);
@@ -221,28 +222,28 @@ void ReplicaSet::update_willingness() {
 void ReplicaSet::handle_primary_change(HostedReplica& replica) {
   dependencies_.router.handle_primary_hint(replica.get_group(), replica.get_primary());
   Slot& slot = slots_.at(replica.get_group());
-  update_duties(slot);
+  update_reconciler(slot);
   report_group(slot);
 }
 
-void ReplicaSet::update_duties(Slot& slot) const {
+void ReplicaSet::update_reconciler(Slot& slot) const {
   const std::optional<format::EpochView> view = slot.replica->get_protocol().get_leading_view();
-  if (std::exchange(slot.duties_view, view) == view) return;
-  slot.duties.reset();
-  if (view) slot.duties.emplace(context_, *slot.replica);
+  if (std::exchange(slot.reconciler_view, view) == view) return;
+  slot.reconciler.reset();
+  if (view) slot.reconciler.emplace(context_, *slot.replica);
 }
 
 void ReplicaSet::report_group(Slot& slot) {
-  if (!slot.replica->is_leading() || !slot.duties) {
+  if (!slot.replica->is_leading() || !slot.reconciler) {
     if (!std::exchange(slot.is_reported, false)) return;
-    if (slot.duties) slot.duties->reset_report();
+    if (slot.reconciler) slot.reconciler->reset_report();
     dependencies_.node.call_agent([group = slot.replica->get_group()](control::Agent& agent) {
       agent.withdraw_group(group);
     });
     return;
   }
   std::optional<control::GroupReport> report =
-      slot.duties->take_report(context_.loop.get_monotonic_time());
+      slot.reconciler->take_report(context_.loop.get_monotonic_time());
   if (!report) return;
   slot.is_reported = true;
   dependencies_.node.call_agent([report = *std::move(report)](control::Agent& agent) mutable {

@@ -10,7 +10,7 @@
 #include "node/freshness/founding_proof.h"
 #include "node/node_services.h"
 #include "node/replica/hosted_replica.h"
-#include "node/replica/primary_duties.h"
+#include "node/replica/primary_reconciler.h"
 #include "node/replica/topic_name_history.h"
 #include "node/routing/router.h"
 #include "node/statistics.h"
@@ -104,8 +104,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::unique_ptr<HostedReplica> replica;
     // The replica's state machine, if it is a data partition.
     partition::Partition* partition = nullptr;
-    std::optional<PrimaryDuties> duties;
-    std::optional<format::EpochView> duties_view;
+    std::optional<PrimaryReconciler> reconciler;
+    std::optional<format::EpochView> reconciler_view;
     bool is_reported = false;
     // Set while the metadata does not name this node for the group.
     std::optional<MonotonicTime> removal_time;
@@ -146,7 +146,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void update_willingness();
   void update_cache_share();
   bool has_peers() const;
-  void update_duties(Slot& slot) const;
+  void update_reconciler(Slot& slot) const;
   void report_group(Slot& slot);
   void report_problems();
 

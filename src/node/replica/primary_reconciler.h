@@ -9,9 +9,9 @@ namespace vrlog::node {
 
 // Moves a group toward the state that the cluster metadata assigns to it: members, format version
 // and preferred primary. It exists while the replica is the primary of one view.
-class PrimaryDuties {
+class PrimaryReconciler {
  public:
-  PrimaryDuties(const ReplicaContext& context, HostedReplica& replica)
+  PrimaryReconciler(const ReplicaContext& context, HostedReplica& replica)
       : context_(context), replica_(replica) {}
 
   void reconcile_group(const control::ClusterMetadata& metadata, MonotonicTime now);

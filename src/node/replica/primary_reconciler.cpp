@@ -1,4 +1,4 @@
-#include "node/replica/primary_duties.h"
+#include "node/replica/primary_reconciler.h"
 
 #include <fmt/ranges.h>
 
@@ -47,7 +47,8 @@ std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
 
 }  // namespace
 
-void PrimaryDuties::reconcile_group(const control::ClusterMetadata& metadata, MonotonicTime now) {
+void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata,
+                                        MonotonicTime now) {
   const Progress progress = replica_.get_protocol().get_progress();
   const bool lacks_majority = count_members(progress, &vsr::ReplicaProgress::is_reachable) <
                               replica_.get_protocol().get_membership().get_majority_size();
@@ -70,8 +71,8 @@ void PrimaryDuties::reconcile_group(const control::ClusterMetadata& metadata, Mo
                     options_.primary_return_delay + extra_delay, now);
 }
 
-void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
-                                      const Progress& progress) {
+void PrimaryReconciler::reconcile_members(const control::Assignment& assignment,
+                                          const Progress& progress) {
   const format::Membership& membership = replica_.get_protocol().get_membership();
   if (!assignment.is_moving()) removal_check_.reset();
   const bool has_learner = progress.size() > membership.members.size();
@@ -93,8 +94,8 @@ void PrimaryDuties::reconcile_members(const control::Assignment& assignment,
   });
 }
 
-bool PrimaryDuties::may_adopt_members(const std::vector<format::Member>& members,
-                                      const Progress& progress) {
+bool PrimaryReconciler::may_adopt_members(const std::vector<format::Member>& members,
+                                          const Progress& progress) {
   const auto keeps_node = [&](const format::Member& member) {
     return std::ranges::count(members, member.node, &format::Member::node) > 0;
   };
@@ -106,7 +107,7 @@ bool PrimaryDuties::may_adopt_members(const std::vector<format::Member>& members
 
 // A new sole member replaces its checkpoint and durable record, which may have latent damage,
 // while the former members still keep their copies.
-void PrimaryDuties::rewrite_sole_state() {
+void PrimaryReconciler::rewrite_sole_state() {
   const vsr::Replica& protocol = replica_.get_protocol();
   const std::optional<format::EpochView> view = protocol.get_leading_view();
   if (protocol.get_membership().members.size() == 1 && view && view->epoch > MembershipEpoch{} &&
@@ -115,7 +116,7 @@ void PrimaryDuties::rewrite_sole_state() {
   }
 }
 
-void PrimaryDuties::reconcile_format(FormatVersion version) {
+void PrimaryReconciler::reconcile_format(FormatVersion version) {
   const FormatVersion current_version = replica_.get_protocol().get_format_version();
   // A group reports only what blocks the next lower version.
   version = std::max(version, current_version - 1);
@@ -130,8 +131,8 @@ void PrimaryDuties::reconcile_format(FormatVersion version) {
   });
 }
 
-void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
-                                      const Progress& progress, MonotonicTime now) {
+void PrimaryReconciler::reconcile_digests(const control::ClusterMetadata& metadata,
+                                          const Progress& progress, MonotonicTime now) {
   const vsr::Replica& protocol = replica_.get_protocol();
   const std::vector<format::Member>& members = protocol.get_membership().members;
   if (std::exchange(builds_version_, metadata.version) != metadata.version) {
@@ -177,8 +178,9 @@ void PrimaryDuties::reconcile_digests(const control::ClusterMetadata& metadata,
   });
 }
 
-void PrimaryDuties::reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
-                                      Duration delay, MonotonicTime now) {
+void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
+                                          const Progress& progress, Duration delay,
+                                          MonotonicTime now) {
   if (preferred != nullptr && preferred->id != options_.node_id &&
       preferred->id != prepared_node_ &&
       std::ranges::any_of(progress, [&](const vsr::ReplicaProgress& peer) {
@@ -200,7 +202,7 @@ void PrimaryDuties::reconcile_primary(const control::NodeInfo* preferred, const 
   });
 }
 
-std::optional<control::GroupReport> PrimaryDuties::take_report(MonotonicTime now) {
+std::optional<control::GroupReport> PrimaryReconciler::take_report(MonotonicTime now) {
   const vsr::Replica& protocol = replica_.get_protocol();
   const LeaderEpoch leader_epoch =
       replica_.get_machine().find_client_epoch().value_or(replica_.get_leader_epoch());
