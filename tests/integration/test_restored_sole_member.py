@@ -66,6 +66,11 @@ def test_resumes_an_epoch_that_is_current(start_cluster, node_count):
     node_id = create_topic_and_backup(cluster)
     cluster.run_dev("kill", node_id)
     read_new_log = restore_backup(cluster, node_id)
+    # `vrlog dev` confirms the restore of a one-node cluster.
+    if node_count > 1:
+        wait_until(lambda: "event=control_session_started" in read_new_log(), "the registration")
+        assert "event=epoch_confirmed" not in read_new_log()
+        cluster.run_admin("node", "confirm-restore", node_id=node_id)
     wait_until(lambda: "event=epoch_confirmed" in read_new_log(), "confirmation of the epoch")
     check_records(cluster, ["before backup"])
 

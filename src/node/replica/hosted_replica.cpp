@@ -380,6 +380,7 @@ void HostedReplica::apply_entries() {
 }
 
 bool HostedReplica::can_start_leading() const {
+  if (context_.disk_check_deadline && group_ != kControlGroup) return false;
   // After an isolation the view is the same, and its earlier proposals must be applied first.
   const std::optional<format::EpochView> view = replica_.get_leading_view();
   return view && !is_isolated_ && std::pair(*view, replica_.get_applied_id().op) >= last_proposal_;

@@ -42,6 +42,9 @@ struct ReplicaContext {
   // Until this time, the topic settings count as confirmed by the control group.
   MonotonicTime settings_deadline = MonotonicTime::min();
   MonotonicTime next_scheduled_checkpoint_time = MonotonicTime::min();
+  // Set while the disk may be an old copy that the control group has not checked. Until this time,
+  // only the control group's replica may lead.
+  std::optional<MonotonicTime> disk_check_deadline;
   TransferStatistics statistics;
 };
 

@@ -102,6 +102,7 @@ void ReplicaSet::start_replica(Slot& slot) {
 
 void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
+  if (is_process_registered()) context_.disk_check_deadline.reset();
   topic_names_.record_topics(*metadata_);
   update_willingness();
   const control::RebalanceState& rebalance = metadata_->rebalance;
@@ -249,8 +250,10 @@ bool ReplicaSet::is_epoch_current(const Slot& slot) const {
   const vsr::Replica& protocol = slot.replica->get_protocol();
   const MembershipEpoch epoch = protocol.get_membership().epoch;
   const bool is_asserted = slot.operator_confirmed_epoch == epoch;
-  // The control group has no other group to ask, and an old copy need not name any later member.
-  if (group == kControlGroup) return is_asserted || !protocol.is_restored();
+  // An old copy has lost the later records, even if its epoch is still the latest.
+  if (protocol.is_restored() && !is_asserted) return false;
+  // The control group has no other group to ask.
+  if (group == kControlGroup) return true;
   const control::Assignment* assignment = metadata_->find_assignment(group);
   if (!is_process_registered() || assignment == nullptr) return false;
   // A primary ends an epoch only after the assignment has had that epoch and other target nodes.
@@ -264,17 +267,13 @@ void ReplicaSet::confirm_current_epoch(const Slot& slot) const {
     slot.replica->send_event(std::mem_fn(&vsr::Replica::confirm_epoch));
 }
 
-std::size_t ReplicaSet::confirm_restore() {
-  std::size_t replica_count = 0;
+void ReplicaSet::confirm_restore() {
   for (auto& [group, slot] : slots_) {
     if (slot.state != SlotState::kRunning) continue;
     const vsr::Replica& protocol = slot.replica->get_protocol();
     if (!protocol.needs_epoch_confirmation()) continue;
-    log_info("event=restore_confirmed group={} is_restored={}", group, protocol.is_restored());
     slot.operator_confirmed_epoch = protocol.get_membership().epoch;
-    ++replica_count;
   }
-  return replica_count;
 }
 
 void ReplicaSet::create_learner(GroupId group) {

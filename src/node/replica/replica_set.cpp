@@ -30,7 +30,11 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard
                .limiter = limiter_,
                .owner = *this,
                .entry_cache_share = dependencies.options.entry_cache_size,
-               .max_command_size = store_.get_max_entry_size() - kEntryOverhead} {}
+               .max_command_size = store_.get_max_entry_size() - kEntryOverhead} {
+  if (!recovered.is_current)
+    context_.disk_check_deadline =
+        context_.loop.get_monotonic_time() + context_.options.replica.boot_wait;
+}
 
 void ReplicaSet::watch_wal_sequence(GroupId group, storage::WalSequence sequence) {
   wal_sequences_.emplace_back(sequence, group);
@@ -89,6 +93,10 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   if (monitor_.handle_tick()) for_each_replica(std::mem_fn(&HostedReplica::activate_replica));
   isolated_tick_count_ =
       !monitor_.list_nodes().empty() && has_peers() ? isolated_tick_count_ + 1 : 0;
+  if (context_.disk_check_deadline && *context_.disk_check_deadline <= now) {
+    context_.disk_check_deadline.reset();
+    for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
+  }
   if (should_reconcile) activate_next_replicas();
   HeartbeatsByNode heartbeats;
   for (const GroupId group : select_groups(ends_period)) {

@@ -43,8 +43,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   Result<> open_replicas(std::vector<storage::RecoveredReplica> recovered);
   // The first call also starts the recovered replicas.
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
-  // Lets the waiting sole members resume, unless a later epoch is known. Returns their number.
-  std::size_t confirm_restore();
+  // Lets the waiting sole members resume, unless a later epoch is known.
+  void confirm_restore();
   // Closes every replica and the store. The set can then only be destroyed.
   void close_replicas(Task on_closed);
   std::list<vsr::Log> take_closed_logs() { return std::move(closed_logs_); }

@@ -139,6 +139,11 @@ TEST_F(SoleMember, ResumesInTheEpochThatFollowsAnAbandonedMove) {
   move_partition(2);
   copy_disk(2);
   restore_disk(2);
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.find_replica(2)["role"], "recovering");
+  const auto metadata = cluster.get_statistics(1).metadata;
+  EXPECT_FALSE(metadata->find_topic("events")->partitions[0]->has_abandoned_move);
+  cluster.call_admin(2, "node.confirm_restore");
   cluster.poll_admin(2, "node.status", {}, {{"is_ready", true}});
 }
 
