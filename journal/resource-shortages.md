@@ -23,6 +23,13 @@ without telling the space monitor.
 
 The alternatives were rejected by reasoning, not by measurement. None of this is on the append path.
 
+## What failed
+
+The first version released the whole reserve at once. On XFS with a reflink copy, the segment writes of a
+boot's replay took all of it, and the node then waited for space for its WAL and served no read. Pending
+segment writes could starve the metadata file in the same way on any file system. Two thirds of the reserve
+are now kept, and released 256 KiB at a time for those two kinds of write.
+
 ## Alerts
 
 The rules had been tested only against invented series. `VrlogPartitionUnavailable` and `VrlogNodeDown` used

@@ -264,7 +264,8 @@ Result<> start_directory(io::EventLoop& loop, DataDirectory& directory) {
       directory.is_empty ? format_directory(loop, directory) : recover_directory(loop, directory);
   if (!result && result.error().code == ErrorCode::kNoSpace) {
     for (const RecoveredShard& shard : directory.shards)
-      release_reserve(loop.get_disk(), shard.image->path);
+      release_reserve(loop.get_disk(), shard.image->path,
+                      directory.options.storage.kept_reserve_size / 2);
   }
   TRY(result);
   return loop.get_disk().sync_directory(directory.options.path);

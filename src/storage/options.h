@@ -25,8 +25,11 @@ struct StorageOptions {
   Duration marker_delay = 50ms;
   // The disk is full while fewer bytes than this are available.
   std::uint64_t min_available_bytes = 256 << 20;
-  // Each shard allocates a file of this size, and deletes it when the disk becomes full.
+  // Each shard allocates a file of this size, and shrinks it when the disk becomes full.
   std::uint64_t reserve_file_size = 8 << 20;
+  // The part of that file that pending segment writes cannot take. It is released in steps, for
+  // node files and for overwrites of shared blocks.
+  std::uint64_t kept_reserve_size = 0;
   Duration space_poll_interval = 1s;
 };
 

@@ -42,10 +42,10 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
       level_(image->format_level),
       record_(image->record),
       records_(loop, image->table, statistics_,
-               [this](const Error& error) { handle_file_error(error); }),
+               [this](const Error& error) { handle_overwrite_error(error); }),
       wal_(loop, take_wal(*image), image->options, records_, statistics_,
            {.on_progress = [this] { handle_wal_progress(); },
-            .on_error = [this](const Error& error) { handle_file_error(error); }}),
+            .on_error = [this](const Error& error) { handle_overwrite_error(error); }}),
       space_(loop, path_, image->options, image->shard_count,
              [this](bool is_full) { listener_.handle_disk_full_changed(is_full); }),
       table_growth_(loop, [this](const Error& error) { handle_file_error(error); }),
@@ -332,6 +332,11 @@ void ShardStore::wait_for_file_work(Task on_done) {
   queue->submit_work(
       [](io::Disk&) { return Result<>(); },
       [this, on_done = std::move(on_done)]() mutable { wait_for_file_work(std::move(on_done)); });
+}
+
+void ShardStore::handle_overwrite_error(const Error& error) {
+  if (error.code == ErrorCode::kNoSpace) space_.release_for_overwrite();
+  handle_file_error(error);
 }
 
 void ShardStore::handle_file_error(const Error& error) {

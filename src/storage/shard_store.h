@@ -187,6 +187,7 @@ class ShardStore {
   void notify_backlog_cleared();
   void continue_closing();
   void wait_for_file_work(Task on_done);
+  void handle_overwrite_error(const Error& error);
   void handle_file_error(const Error& error);
   void handle_fatal_error(const Error& error);
 

@@ -25,24 +25,24 @@ struct SpaceMonitor::PollJob {
     std::string shortage = describe_shortage(*space, !status.shortage.empty());
     if (shortage.empty()) shortage = failure;
     if (!shortage.empty()) {
-      if (status.shortage.empty()) release_reserve(disk, path);
+      if (status.shortage.empty()) release_reserve(disk, path, options.kept_reserve_size);
       return {.shortage = std::move(shortage)};
     }
     if (status.has_reserve || !describe_shortage(*space, true).empty()) return status;
     const Result<> filled = fill_reserve(disk, path, options.reserve_file_size);
     if (filled || filled.error().code != ErrorCode::kNoSpace)
       return {.has_reserve = filled.has_value()};
-    release_reserve(disk, path);
+    release_reserve(disk, path, options.kept_reserve_size);
     return {.shortage = filled.error().message};
   }
 
-  // The margin leaves room for the reserves of all shards.
+  // The margin holds the reserve of each shard, and once more the part that a full disk releases.
   std::string describe_shortage(const io::DiskSpace& space, bool has_margin) const {
     const auto add_margin = [&](std::uint64_t minimum, std::uint64_t reserve) {
       return has_margin ? minimum + (minimum / 8) + (2 * reserve * shard_count) : minimum;
     };
-    const std::uint64_t min_bytes =
-        add_margin(options.min_available_bytes, options.reserve_file_size);
+    const std::uint64_t min_bytes = add_margin(
+        options.min_available_bytes, options.reserve_file_size - (options.kept_reserve_size / 2));
     if (space.available_bytes < min_bytes) {
       return fmt::format("fewer than {} bytes are available (min_free_space={})", min_bytes,
                          options.min_available_bytes);
@@ -80,6 +80,11 @@ void SpaceMonitor::report_no_space(const Error& error) {
   failure_ = error.message;
   failure_expiry_time_ = loop_.get_monotonic_time() + kFailureLifetime;
   if (!is_full()) poll_space();
+}
+
+void SpaceMonitor::release_for_overwrite() {
+  queue_->submit_job([path = path_](io::Disk& disk) { return release_reserve_step(disk, path); },
+                     [](bool /*is_released*/) {});
 }
 
 void SpaceMonitor::poll_space() {

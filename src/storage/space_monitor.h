@@ -19,6 +19,8 @@ class SpaceMonitor {
   void report_write(std::size_t size);
   // A write failed with kNoSpace, which a quota can cause whatever the available space is.
   void report_no_space(const Error& error);
+  // Releases a step of the reserve for a write to the WAL or a record table.
+  void release_for_overwrite();
 
  private:
   struct Status {

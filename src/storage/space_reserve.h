@@ -11,7 +11,10 @@ std::uint64_t get_reserved_inode_count(const io::DiskSpace& space);
 
 // Creates whatever is missing of a shard's reserve, which has size bytes.
 Result<> fill_reserve(io::Disk& disk, const std::string& shard_path, std::uint64_t size);
-void release_reserve(io::Disk& disk, const std::string& shard_path);
+// Releases the inodes, and the bytes beyond kept_size.
+void release_reserve(io::Disk& disk, const std::string& shard_path, std::uint64_t kept_size);
+// Releases a few more bytes. Returns false if none was left.
+bool release_reserve_step(io::Disk& disk, const std::string& shard_path);
 
 // Like replace_file in data_path, but with a reserve of its own, which no shard can use up. A
 // deletion frees nothing until the metadata file that orders it has been replaced.

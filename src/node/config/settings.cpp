@@ -200,13 +200,14 @@ NodeConfig make_default_config(Profile profile) {
   options.kafka_listen_address = {"127.0.0.1", 9092};
   options.peer_listen_address = {"127.0.0.1", 9093};
   options.frontend_count = profile == Profile::kSmall ? 0 : 1;
+  options.storage.reserve_file_size = profile == Profile::kSmall ? 5 * kMiB : 24 * kMiB;
+  options.storage.kept_reserve_size = profile == Profile::kSmall ? 4 * kMiB : 16 * kMiB;
   if (profile == Profile::kSmall) {
     options.entry_cache_size = 2 * kMiB;
     options.transfer_chunk_size = 256 * kKiB;
     options.scrub_rate = 256 * kKiB;
     // An eighth of the WAL holds a batch of Kafka's default maximum size.
     options.storage.wal_size = 12 * kMiB;
-    options.storage.reserve_file_size = kMiB;
     options.segments.write_buffer_size = 4 * kMiB;
     options.segments.tail_cache_size = kMiB;
     options.segments.index_cache_size = 256 * kKiB;
