@@ -215,7 +215,7 @@ void Shard::call_local_replica(GroupId group, const CallArguments& arguments,
                       if (HostedReplica* replica = home.find_replica(group)) {
                         serve_call(*replica, arguments, std::move(reply));
                       } else {
-                        reply(CallResult(CallFailure{"it runs no replica of the group"}));
+                        reply(CallResult(CallFailure{std::string(kNoReplicaMessage)}));
                       }
                     });
 }

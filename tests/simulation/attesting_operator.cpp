@@ -8,15 +8,21 @@ namespace {
 
 constexpr Duration kAttestationInterval = 4s;
 
+// Whether the recorded log has an entry that the disk no longer holds.
+bool has_lost_entries(const storage::RecoveredReplica& replica) {
+  return !replica.state->damage.lost_heads.empty() || find_missing_op(replica);
+}
+
 bool has_lost_peer(SimulatedNode& node, SimulatedNode& damaged_node) {
   if (!node.is_running() || !damaged_node.is_running()) return false;
-  const std::map<GroupId, format::DurableState> remaining_states =
-      damaged_node.read_usable_states();
-  return std::ranges::any_of(node.read_usable_states(), [&](const auto& item) {
-    const format::Member* member = item.second.membership.find_member(damaged_node.get_id());
-    const auto found = remaining_states.find(item.first);
+  const std::map<GroupId, storage::RecoveredReplica> remaining_replicas =
+      damaged_node.read_usable_replicas();
+  return std::ranges::any_of(node.read_usable_replicas(), [&](const auto& item) {
+    const format::Member* member = item.second.state->membership.find_member(damaged_node.get_id());
+    const auto found = remaining_replicas.find(item.first);
     return member != nullptr &&
-           (found == remaining_states.end() || found->second.identity != *member);
+           (found == remaining_replicas.end() || found->second.state->identity != *member ||
+            has_lost_entries(found->second));
   });
 }
 

@@ -4,9 +4,9 @@
 
 namespace vrlog::simulation {
 
-// A member that has rebooted waits forever for another that damaged_node has lost. From now on,
-// this attests the disks of exactly such members. It reads the loss from the disks, so a group that
-// waits for any other reason fails the run.
+// A member that has rebooted waits forever for another that damaged_node has lost, or whose entries
+// it has lost. From now on, this attests the disks of exactly such members. It reads the loss from
+// the disks, so a group that waits for any other reason fails the run.
 void schedule_attestations(environment::World& world, Cluster& cluster,
                            SimulatedNode& damaged_node);
 

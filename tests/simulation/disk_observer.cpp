@@ -67,14 +67,20 @@ void DiskObserver::observe_state(const format::DurableState& state) {
   logs_.record_durable_state(node_, state);
 }
 
-void DiskObserver::check_recorded_log(const storage::RecoveredReplica& replica) {
+std::optional<Op> find_missing_op(const storage::RecoveredReplica& replica) {
   std::map<format::EntryId, Checksum> parents;
   for (const format::Entry& entry : replica.entries) parents[entry.get_id()] = entry.parent;
   for (format::EntryId id = replica.state->log_head; id.op > replica.state->checkpoint.entry.op;
        id = {id.op - 1, parents[id]}) {
-    CHECK(parents.contains(id), "promise 1: node={} lost op={} of group={} on an intact disk",
-          node_, id.op, replica.group);
+    if (!parents.contains(id)) return id.op;
   }
+  return std::nullopt;
+}
+
+void DiskObserver::check_recorded_log(const storage::RecoveredReplica& replica) {
+  const std::optional<Op> op = find_missing_op(replica);
+  CHECK(!op, "promise 1: node={} lost op={} of group={} on an intact disk", node_, *op,
+        replica.group);
 }
 
 void DiskObserver::record_durable_view(const format::DurableState& state) {

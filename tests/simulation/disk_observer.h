@@ -6,6 +6,9 @@
 
 namespace vrlog::simulation {
 
+// Returns the last op up to the recorded head whose entry the replica lacks.
+std::optional<Op> find_missing_op(const storage::RecoveredReplica& replica);
+
 // Decodes one node's WAL and record writes as they complete, and reports them to a LogChecker.
 class DiskObserver {
  public:

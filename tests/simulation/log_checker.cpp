@@ -39,8 +39,7 @@ void LogChecker::record_durable_state(NodeId node, const format::DurableState& s
 
 void LogChecker::record_removal(NodeId node, GroupId group) {
   const format::DurableState* state = find_state(node, group);
-  // Only later topics are ever deleted.
-  if (state == nullptr || group.topic > kFirstUserTopic) return;
+  if (state == nullptr || group.topic > last_permanent_topic_) return;
   logs_[group].removed_replicas.insert(state->identity);
   logs_[group].check_members_exist(group);
 }

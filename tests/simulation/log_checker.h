@@ -16,6 +16,8 @@ class LogChecker {
   void record_durable_state(NodeId node, const format::DurableState& state);
   // An intact disk deletes a replica. Unless its topic is deleted, it must never be a member again.
   void record_removal(NodeId node, GroupId group);
+  // No topic up to this ID is ever deleted.
+  void set_last_permanent_topic(TopicId topic) { last_permanent_topic_ = topic; }
   // An old copy of a disk can hold replicas that it had deleted.
   void record_restore(NodeId node);
   // Returns the last entry of the log up to id that was prepared in view or earlier.
@@ -53,6 +55,7 @@ class LogChecker {
   };
 
   std::map<GroupId, GroupLog> logs_;
+  TopicId last_permanent_topic_ = kFirstUserTopic;
 };
 
 }  // namespace vrlog::simulation

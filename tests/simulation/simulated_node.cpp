@@ -56,15 +56,15 @@ Result<storage::DataDirectory> SimulatedNode::inspect_directory() {
                                      .volatile_memory = &get_volatile_memory()});
 }
 
-std::map<GroupId, format::DurableState> SimulatedNode::read_usable_states() {
-  std::map<GroupId, format::DurableState> states;
+std::map<GroupId, storage::RecoveredReplica> SimulatedNode::read_usable_replicas() {
+  std::map<GroupId, storage::RecoveredReplica> replicas;
   const storage::DataDirectory directory = inspect_directory().value_or(storage::DataDirectory{});
   for (const storage::RecoveredShard& shard : directory.shards) {
     for (const storage::RecoveredReplica& replica : shard.replicas) {
-      if (replica.state && !replica.is_checkpoint_lost) states[replica.group] = *replica.state;
+      if (replica.state && !replica.is_checkpoint_lost) replicas[replica.group] = replica;
     }
   }
-  return states;
+  return replicas;
 }
 
 void SimulatedNode::check_witnesses(const storage::DataDirectory& directory) const {

@@ -28,7 +28,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   node::NodeOptions& get_options() { return options_; }
   bool is_running() const { return node_ != nullptr && process_->is_alive(); }
   // Returns the replicas that a boot could open now. Requires is_running().
-  std::map<GroupId, format::DurableState> read_usable_states();
+  std::map<GroupId, storage::RecoveredReplica> read_usable_replicas();
 
   // Runs call on the node's first event loop, unless the process ends first.
   void post_call(Function<void(node::Node&)> call);

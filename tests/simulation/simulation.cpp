@@ -106,10 +106,21 @@ class Simulation {
     return {client_loop_, random_, cluster_.list_kafka_addresses(), history};
   }
 
+  TopicId query_topic_id() {
+    TopicId topic;
+    cluster_.repeat_admin_call("topic.describe", {{"name", kTopicName}},
+                               [&](const Result<json>& result) {
+                                 if (result) result->at("topic_id").get_to(topic.value);
+                                 return result.has_value();
+                               });
+    return topic;
+  }
+
   void start_clients() {
+    const TopicId topic = query_topic_id();
+    cluster_.get_logs().set_last_permanent_topic(topic);
     for (std::uint32_t partition = 0; partition < plan_.partition_count; ++partition) {
-      History& history =
-          histories_.emplace_back(GroupId{kFirstUserTopic, partition}, cluster_.get_logs());
+      History& history = histories_.emplace_back(GroupId{topic, partition}, cluster_.get_logs());
       consumers_.emplace_back(make_client_context(history), plan_.retention_size > 0, 0.2);
     }
     for (std::uint32_t index = 0; index < plan_.producer_count; ++index) {

@@ -13,6 +13,14 @@ tl::unexpected<Error> ReplicaCaller::make_call_error(NodeId node, const CallResu
                     failure != nullptr ? failure->message : "the reply has another call's type");
 }
 
+void ReplicaCaller::check_absence(NodeId node, GroupId group, Function<void(bool)> on_done) {
+  start_call(node, group, DescribeReplica{},
+             [on_done = std::move(on_done)](const Result<CallResult>& result) mutable {
+               const auto* failure = result ? std::get_if<CallFailure>(&*result) : nullptr;
+               on_done(failure != nullptr && failure->message == kNoReplicaMessage);
+             });
+}
+
 void ReplicaCaller::start_call(NodeId node, GroupId group, const CallArguments& arguments,
                                Callback on_done) {
   const std::uint64_t id = next_id_++;

@@ -8,6 +8,9 @@
 
 namespace vrlog::node {
 
+// The CallFailure of a node without the replica, in every release.
+inline constexpr std::string_view kNoReplicaMessage = "it runs no replica of the group";
+
 // Calls one named replica of a group, which need not be the primary.
 class ReplicaCaller {
  public:
@@ -38,6 +41,9 @@ class ReplicaCaller {
                  }
                });
   }
+
+  // Reports true only if node answers that it runs no replica of group.
+  void check_absence(NodeId node, GroupId group, Function<void(bool)> on_done);
 
   void handle_reply(ReplicaCallReply reply);
   // Both are for the bulk lane.

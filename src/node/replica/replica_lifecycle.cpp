@@ -245,7 +245,7 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
 
 // Returns whether the group of the slot's replica, a sole member, cannot have entered a later
 // epoch.
-bool ReplicaSet::is_epoch_current(const Slot& slot) const {
+bool ReplicaSet::is_epoch_current(Slot& slot) const {
   const GroupId group = slot.replica->get_group();
   const vsr::Replica& protocol = slot.replica->get_protocol();
   const MembershipEpoch epoch = protocol.get_membership().epoch;
@@ -258,11 +258,14 @@ bool ReplicaSet::is_epoch_current(const Slot& slot) const {
   if (!is_process_registered() || assignment == nullptr) return false;
   // A primary ends an epoch only after the assignment has had that epoch and other target nodes.
   const bool may_have_ended = assignment->is_moving() || assignment->has_abandoned_move;
-  return assignment->membership.epoch < epoch ||
-         (assignment->membership.epoch == epoch && (is_asserted || !may_have_ended));
+  if (assignment->membership.epoch != epoch) return assignment->membership.epoch < epoch;
+  if (is_asserted || !may_have_ended) return true;
+  if (protocol.is_restored()) return false;
+  if (!slot.epoch_survey) slot.epoch_survey = std::make_unique<EpochSurvey>();
+  return slot.epoch_survey->poll_nodes(context_.caller, *metadata_, protocol);
 }
 
-void ReplicaSet::confirm_current_epoch(const Slot& slot) const {
+void ReplicaSet::confirm_current_epoch(Slot& slot) const {
   if (slot.replica->get_protocol().needs_epoch_confirmation() && is_epoch_current(slot))
     slot.replica->send_event(std::mem_fn(&vsr::Replica::confirm_epoch));
 }

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 
+#include "node/freshness/epoch_survey.h"
 #include "node/freshness/founding_proof.h"
 #include "node/node_services.h"
 #include "node/replica/hosted_replica.h"
@@ -115,6 +116,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     MembershipEpoch heard_epoch;
     // The epoch that confirm_restore declared to be the group's latest.
     std::optional<MembershipEpoch> operator_confirmed_epoch;
+    std::unique_ptr<EpochSurvey> epoch_survey;
   };
 
   struct RunningReplica {
@@ -160,8 +162,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
   bool is_process_registered() const;
-  bool is_epoch_current(const Slot& slot) const;
-  void confirm_current_epoch(const Slot& slot) const;
+  bool is_epoch_current(Slot& slot) const;
+  void confirm_current_epoch(Slot& slot) const;
   void create_learner(GroupId group);
   void reincarnate_replica(HostedReplica& replica);
   void archive_replica(HostedReplica& replica);
