@@ -17,7 +17,8 @@ build_targets = cmake --preset $(1) --log-level=WARNING && \
 	cmake --build build/$(1) --parallel $(JOBS) --target $(2)
 
 .PHONY: bench build run test lint package releases docs clean
-.PHONY: build-sanitizers test-sanitizers test-mutations check-models build-packages test-packages
+.PHONY: build-sanitizers test-sanitizers test-mutations test-mutation-sample check-models
+.PHONY: build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -45,6 +46,9 @@ test-sanitizers: build build-sanitizers
 
 test-mutations: test-packages
 	tests/mutation/run_mutations.sh $(JOBS)
+
+test-mutation-sample: test-packages
+	SAMPLE_SIZE=3 MAX_SEEDS=4000 tests/mutation/run_mutations.sh $(JOBS)
 
 check-models: test-packages
 	$(PYTHON) spec/check_models.py
