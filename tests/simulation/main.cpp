@@ -1,7 +1,6 @@
 #include <malloc.h>
 #include <CLI/CLI.hpp>
 
-#include <fstream>
 #include <set>
 #include <thread>
 
@@ -16,7 +15,6 @@ namespace {
 struct Arguments {
   SimulationInput first{.seed = 1};
   std::uint64_t seed_count = 1;
-  std::string seed_path;
   bool is_exhaustive = false;
   std::vector<std::string> selection_probes;
   int verbosity = 0;
@@ -27,8 +25,6 @@ void declare_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--seed", arguments.first.seed, "The first seed")->capture_default_str();
   app.add_option("--count", arguments.seed_count, "The number of consecutive seeds")
       ->check(CLI::Range(1, 100'000'000));
-  app.add_option("--seed-file", arguments.seed_path, "Run the seeds that start the file's lines")
-      ->check(CLI::ExistingFile);
   app.add_option("--crash-at", arguments.first.crash_index, "Cut power at this disk mutation");
   app.add_flag("--crash-everywhere", arguments.is_exhaustive,
                "Run each seed once for each of its disk mutations, with --crash-at");
@@ -74,13 +70,8 @@ std::vector<SimulationInput> select_inputs(const std::vector<SimulationInput>& i
 
 std::vector<SimulationInput> list_inputs(const Arguments& arguments) {
   std::vector<SimulationInput> inputs;
-  std::ifstream file(arguments.seed_path);
-  for (std::string line; std::getline(file, line);) {
-    std::istringstream words(line);
-    for (std::uint64_t seed = 0; words >> seed;) inputs.push_back({.seed = seed});
-  }
-  for (std::uint64_t index = 0; arguments.seed_path.empty() && index < arguments.seed_count;
-       ++index) {
+  inputs.reserve(arguments.seed_count);
+  for (std::uint64_t index = 0; index < arguments.seed_count; ++index) {
     inputs.push_back({arguments.first.seed + index, arguments.first.crash_index});
   }
   if (!arguments.selection_probes.empty())

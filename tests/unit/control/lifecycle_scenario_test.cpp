@@ -41,25 +41,39 @@ class LifecycleScenario : public testing::Test {
     return cluster.get_node(node).machine.get_file_system();
   }
 
-  NodeCluster cluster{
-      5, 5, {.entry_cache_size = 16 << 10, .transfer_chunk_size = 4096, .transfer_rate = 32 << 10}};
+  // The sizes are in proportion to NodeCluster's WAL of 256 KiB.
+  NodeCluster cluster{5,
+                      5,
+                      {.replica = {.fetch_window_size = 4096},
+                       .entry_cache_size = 16 << 10,
+                       .transfer_chunk_size = 4096,
+                       .transfer_rate = 32 << 10}};
   environment::World& world = cluster.world;
   io::EventLoop& client_loop = world.add_machine("client").start_process().get_loop();
 };
 
 TEST_F(LifecycleScenario, StateTransferOutlastsSeveralLapsOfTheWal) {
+  cluster.get_node(3).options.entry_cache_size = 16 << 20;
+  cluster.get_node(3).start_process();
   create_topic();
   cluster.get_node(4).kill_process();
   for (int index = 0; index < 80; ++index) ASSERT_EQ(append_record(4000).base_offset, index);
+  // Only node 3 has the missing entries, and it becomes reachable after the transfer has begun.
+  cluster.set_partitioned(3, 4, true);
   cluster.get_node(4).start_process();
+  world.run_for(3s);
+  world.get_fabric().heal_partitions();
   for (int index = 80; index < 280; ++index) {
     ASSERT_EQ(append_record(4000).base_offset, index);
     world.run_for(20ms);
   }
-  ASSERT_EQ(cluster.get_statistics(4).shards.at(0).transfers.state_transfer_count, 0);
+  const node::ShardStatistics statistics = cluster.get_statistics(4).shards.at(0);
+  ASSERT_EQ(statistics.transfers.state_transfer_count, 0);
+  // The entries that the replica cannot apply must leave room for the other groups of the shard.
+  EXPECT_EQ(statistics.storage.wal_full_count, 0)
+      << "wal_used_bytes=" << statistics.storage.wal_used_bytes;
   cluster.wait_until_healthy();
   EXPECT_EQ(cluster.find_replica(4).at("end_offset"), 280);
-  EXPECT_EQ(cluster.get_statistics(4).shards.at(0).storage.wal_full_count, 0);
 }
 
 TEST_F(LifecycleScenario, ReplicaThatLostItsCheckpointAndItsMembershipBecomesALearner) {
