@@ -90,14 +90,16 @@ FRESHNESS_CONFIGURATIONS = {
     f"freshness_{name}_replica{replica}": f"{definitions} FAULTY={replica}"
     for name, definitions, replicas in [
         ("five_members", FIVE, [0, 1, 2]),
-        ("learner", LEARNER, [0, 1, 2, 3]),
-        ("no_false_fork", THREE + " FORKS", [0, 1, 2]),
+        ("learner", LEARNER, [0, 1, 3]),
+        ("no_false_fork", THREE + " FORKS", [0, 2]),
         ("wrong_attestation", ATTESTATION, [0, 2]),
     ]
     for replica in replicas
 }
 
 LARGE_FRESHNESS_CONFIGURATIONS = {
+    "freshness_learner_replica2": LEARNER + " FAULTY=2",
+    "freshness_no_false_fork_replica1": THREE + " FORKS FAULTY=1",
     "freshness_wrong_attestation_replica1": ATTESTATION + " FAULTY=1",
 } | {
     f"freshness_five_members_three_views_replica{replica}":
