@@ -50,13 +50,14 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
       slots_[replica.group].state = SlotState::kUnusable;
       continue;
     }
-    TRY(open_replica(
-        {.durable = *replica.state,
-         .entries = std::move(replica.entries),
-         .is_fresh = replica.is_fresh,
-         .known_commit = choose_known_commit(replica, store_.get_commit_hint(replica.group)),
-         .fork = marker ? std::optional(vsr::Fork{marker->peer, marker->op}) : std::nullopt},
-        replica.checkpoint));
+    const format::EntryId commit =
+        choose_known_commit(replica, store_.get_commit_hint(replica.group));
+    vsr::BootState boot{.durable = *replica.state,
+                        .entries = std::move(replica.entries),
+                        .is_fresh = replica.is_fresh,
+                        .known_commit = commit};
+    if (marker) boot.fork = {.peer = marker->peer, .op = marker->op};
+    TRY(open_replica(std::move(boot), replica.checkpoint));
   }
   return {};
 }
