@@ -70,8 +70,14 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: Less than 15% of the data file system is available.}
+      - alert: VrlogReplicaForked
+        expr: vrlog_forked_replicas > 0
+        labels: {severity: critical}
+        annotations: {summary: A replica has stopped because its peers have committed another history.}
       - alert: VrlogDataDamaged
-        expr: vrlog_damaged_replicas > 0 or increase(vrlog_damaged_ranges_total[1h]) > 0
+        expr: >-
+          vrlog_damaged_replicas > 0 or increase(vrlog_damaged_ranges_total[1h]) > 0
+          or increase(vrlog_damaged_files_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: The node found damaged data on its disk.}
       - alert: VrlogDiskLatencyHigh

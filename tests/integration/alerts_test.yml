@@ -64,6 +64,7 @@ tests:
       - {series: vrlog_disk_size_bytes, values: 100x11061}
       - {series: vrlog_disk_available_bytes, values: 16x60 14x11000}
       - {series: 'vrlog_unproven_replicas{awaited_node="2"}', values: _x61 1x11000}
+      - {series: vrlog_forked_replicas, values: 0x60 1x11000}
       - {series: vrlog_damaged_replicas, values: 0x60 1x11000}
       - {series: 'vrlog_wal_write_latency_seconds_bucket{le="0.01"}', values: 0+9x60 540x11000}
       - {series: 'vrlog_wal_write_latency_seconds_bucket{le="1"}', values: 0+9x11061}
@@ -81,4 +82,4 @@ tests:
       - {series: vrlog_certificate_expiry_timestamp_seconds, values: 2600000x11061}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 7d6h, exp_samples: [{value: 19}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 7d6h, exp_samples: [{value: 20}]}
