@@ -119,6 +119,7 @@ TEST_P(TopicDeletionTest, NameIsReservedWhileACutOffMajorityCanAcknowledge) {
   EXPECT_TRUE(has_error(cluster.try_admin(1, "topic.create", events), ErrorCode::kUnavailable,
                         "nodes [4, 5] have not confirmed"));
   EXPECT_EQ(append_record(4), 1);
+  EXPECT_EQ(has_replica_files(6), GetParam() < 4);
   set_cut_from_control({4, 5}, false);
   cluster.call_admin(4, "topic.create", events);
   EXPECT_EQ(append_record(4), 0);
