@@ -47,6 +47,12 @@ failover postpones a purge by up to 10 minutes, and restarts a retention delay.
 a format change cannot convert, so its node would never be unfenced. It also waits for a heartbeat of 500 ms.
 Nodes call `topic.confirm_deletions` instead, which needs no format.
 
+With the fence and the refusal of clients left out, `CutOffPrimaryIsFencedBeforeTheNameIsReused` fails: the old topic
+serves a read and acknowledges an append after the name was reused.
+
+DeleteTopics followed by CreateTopics through librdkafka (10 partitions, 5 nodes, an unoptimized build, a machine at a load
+of about 60 on 32 cores) took a median of 0.20 s and at most 0.52 s in 100 cycles, and 2.1 s in one cycle with a dead member.
+
 Not covered: a member that confirmed, then returns with a disk from before the deletion, and reaches its
 peers but no control node. Sealed partitions count as stopped, as `docs/salvage.md` already assumes.
 
