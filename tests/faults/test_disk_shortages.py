@@ -33,7 +33,8 @@ def use_all_bytes(path):
 
 
 def wait_for_released_reserves(cluster):
-    wait_until(lambda: cluster.read_log(1).count("event=disk_full") >= 2, "two full shards")
+    wait_until(lambda: all(cluster.read_log(node_id).count("event=disk_full") >= 2
+                           for node_id in cluster.node_ids), "two full shards on each node")
 
 
 def wait_for_append(cluster, expected_error):
@@ -56,6 +57,7 @@ def test_disks_without_inodes_allow_boot_reads_and_deletion(start_fault_cluster)
     assert status["unavailable_group_count"] == 201
     wait_for_append(cluster, KAFKA_STORAGE_ERROR)
 
+    wait_for_released_reserves(cluster)
     # This takes the released reserves too, so the next replicas get no directories.
     use_inodes_of_all_nodes()
     cluster.run_admin("topic", "create", "late", "--partitions=4", "--timeout=1s",
