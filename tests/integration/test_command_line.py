@@ -68,6 +68,9 @@ def test_invalid_configuration_exits_with_status_78(tmp_path, line, message):
 
 def test_packaged_configuration_is_valid_with_and_without_its_examples(tmp_path):
     text = (SOURCE_DIRECTORY / "packaging/node.toml").read_text()
+    text = text.replace("/etc/vrlog", str(tmp_path))
+    run_command(VRLOG, "cert", "ca", "--dir", tmp_path)
+    run_command(VRLOG, "cert", "node", 1, "--dir", tmp_path, "--host=log1.example.com")
     path = tmp_path / "node.toml"
     for content, protocol in ((text, "PLAINTEXT"), (re.sub(r"(?m)^#(?=\w)", "", text), "SASL_SSL")):
         path.write_text(content)

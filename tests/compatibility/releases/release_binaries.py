@@ -1,10 +1,11 @@
 """The releases of releases.toml, as scripts/build_releases.py builds them."""
 
+import json
 import tomllib
 from pathlib import Path
 from typing import Any
 
-from harness.commands import SOURCE_DIRECTORY
+from harness.commands import SOURCE_DIRECTORY, VRLOG, run_command
 
 RELEASES = tomllib.loads((SOURCE_DIRECTORY / "releases.toml").read_text()).get("release", [])
 
@@ -12,6 +13,10 @@ RELEASES = tomllib.loads((SOURCE_DIRECTORY / "releases.toml").read_text()).get("
 def get_binary(version: str, patch: str | None = None) -> Path:
     """patch names a file in patches/<version>/. `make test` builds all of them."""
     return SOURCE_DIRECTORY / "build/releases" / version / (f"vrlog-{patch}" if patch else "vrlog")
+
+
+def get_newest_format() -> int:
+    return int(json.loads(run_command(VRLOG, "version", "--json").stdout)["max_format_version"])
 
 
 def list_formats(release: dict[str, Any]) -> range:

@@ -1,6 +1,5 @@
 """This build and each release read one another's bytes, and encode equal values equally."""
 
-import json
 import shutil
 import tarfile
 
@@ -9,13 +8,9 @@ import pytest
 from golden_corpus import (FIRST_RELEASES, SETTINGS, check_node, fill_node, get_golden_path,
                            start_golden_node)
 from harness.commands import VRLOG, run_command
-from release_binaries import RELEASES, get_binary, list_formats
+from release_binaries import RELEASES, get_binary, get_newest_format, list_formats
 
 for_each_released_format = pytest.mark.parametrize("version", sorted(FIRST_RELEASES))
-
-
-def get_newest_format():
-    return json.loads(run_command(VRLOG, "version", "--json").stdout)["max_format_version"]
 
 
 def list_binaries(version):

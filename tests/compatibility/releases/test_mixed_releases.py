@@ -100,7 +100,8 @@ def test_upgrade_by_refill_keeps_membership(start_release):
 def test_verify_waits_for_the_repair_of_scattered_damage(start_cluster, damaged_binary):
     """Release 1.2.1 repairs about two segments a second, which outlasts verify's retry timeout."""
     segment_count = 50
-    cluster = start_cluster(scrub_interval="1d")
+    cluster = start_cluster(3, "--binary", damaged_binary, scrub_interval="1d")
+    cluster.run_dev("roll", "--binary", VRLOG)
     cluster.create_topic("events", config={"segment.bytes": "1KiB"})
     for _ in range(segment_count):
         assert append_record(cluster, 2, bytes(1100)) == 0

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.commands import VRLOG
-from release_binaries import RELEASES, get_binary, list_formats
+from release_binaries import RELEASES, get_binary, get_newest_format, list_formats
 from release_cluster import PARTITION_COUNT
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("VRLOG_PLAN_SEEDS", "1-6").split("-"))
@@ -17,7 +17,8 @@ STEP_COUNT = 8
 NODE_IDS = [1, 2, 3, 4]
 COMPACT_FORMAT = 3
 BUILDS = [{**release, "binary": get_binary(release["version"])} for release in RELEASES]
-BUILDS.append({**RELEASES[-1], "version": "checkout", "binary": VRLOG})
+BUILDS.append({**RELEASES[-1], "version": "checkout", "binary": VRLOG,
+               "max_format_version": get_newest_format()})
 
 
 class Plan:
