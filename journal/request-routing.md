@@ -51,5 +51,8 @@ TCP can retransmit that late. A delay between two nodes is invisible to the send
 has a deadline on the receiver's clock, which each reply carries. A late request changes the admission token, and its
 sender decides again. A wrong clock offset therefore costs one round trip, not an error.
 
+The first version answered `NOT_LEADER_OR_FOLLOWER`, as Kafka does. librdkafka 2.0.2 still reordered one of 1,521 records in five
+pauses, with no error: it repeats such a batch without counting a retry. The answer is therefore `REQUEST_TIMED_OUT`.
+
 A delay below `failure_timeout` can still reorder two connections. Closing that gap needs either errors in rolls or a
 barrier with every possible forwarder before a connection's first append.

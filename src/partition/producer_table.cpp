@@ -117,7 +117,11 @@ void ProducerTable::load_producers(std::vector<ProducerState> producers) {
 
 ProducerTable::Verdict ProducerTable::admit_batch(BatchView batch, bool can_append) {
   Slot* found = find_slot(batch.get_producer_id());
-  if (found == nullptr && is_full()) return Verdict::kTableFull;
+  if (found == nullptr && is_full()) {
+    // Deactivation frees room, but visits every slot.
+    if (activation_count_ >= kActivationLimit / 50) deactivate_producers();
+    if (is_full()) return Verdict::kTableFull;
+  }
   Slot& slot = found != nullptr ? *found : add_slot(batch.get_producer_id());
   const Position position = get_position(batch);
   const bool is_next = slot.is_next_position(position);

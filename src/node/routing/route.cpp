@@ -189,7 +189,8 @@ void Route::fail_stale_requests() {
   for (vsr::ReplyCallback& on_reply : callbacks) {
     hit_probe<"router.stale_request_refused">();
     ++context_.statistics.failed_request_count;
-    on_reply({.outcome = Outcome::kNotExecuted});
+    // After the error for kNotExecuted, librdkafka would send it again even with retries=0.
+    on_reply({.outcome = Outcome::kUnknown});
   }
 }
 

@@ -97,7 +97,7 @@ TEST_F(StaleAppend, PausedPrimaryForwardsIdempotentBatch) {
       make_request({.producer_id = 1, .producer_epoch = 0, .base_sequence = 0}));
   world.run_for(3s);
   cluster.get_node(leader).process->set_paused(false);
-  EXPECT_EQ(receive_error(plain), protocol::kNotLeaderOrFollower);
+  EXPECT_EQ(receive_error(plain), protocol::kRequestTimedOut);
   EXPECT_EQ(receive_error(idempotent), protocol::kNoError);
 }
 
