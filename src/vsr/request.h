@@ -75,7 +75,7 @@ class RequestRouter {
   // request that is pending for the group fails too, in order and in the same event-loop iteration.
   virtual void submit_request(GroupId group, Request request, ReplyCallback on_reply) = 0;
   // The same for an ordered request whose order the state machine cannot check. If it is delayed
-  // until its client may have sent later ones to another node, it gets kNotExecuted, as do the
+  // until its client may have sent later ones to another node, it gets kUnknown, as do the
   // pending unsequenced requests that follow it on its connection.
   virtual void submit_unsequenced_request(GroupId group, Request request,
                                           const Arrival& /*arrival*/, ReplyCallback on_reply) {
