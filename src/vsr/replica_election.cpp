@@ -59,10 +59,12 @@ bool Replica::requests_view_change() const {
 
 void Replica::count_view_change_requests() {
   if (next_view_ > view_.view) return;
-  const std::size_t peer_count = peers_.count_peers([this](const Peer& peer) {
+  std::size_t peer_count = peers_.count_peers([this](const Peer& peer) {
     return peer.heartbeat.requests_view_change && peer.heartbeat.view == view_ &&
            peer.is_member() && peer.is_heard();
   });
+  // A stopped member requests nothing, but the group may need the one that does.
+  if (peer_count > 0) peer_count += peers_.count_stopped_members(membership_);
   const std::size_t majority_size = membership_.get_majority_size();
   if (peer_count + 1 < majority_size || !is_member()) return;
   if (peer_count < majority_size && !requests_view_change()) return;

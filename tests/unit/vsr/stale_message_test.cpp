@@ -351,6 +351,21 @@ TEST_F(StaleMessages, StartViewThatBranchesBelowTheCommitPointIsNotInstalled) {
   EXPECT_EQ(replica->get_durable_state().log_view, format::EpochView{});
 }
 
+TEST_F(StaleMessages, PrimaryBesideAStoppedMemberYieldsToItsOnlyBackup) {
+  start_replica();
+  report_views(0);
+  deliver_message(kNode3, make_heartbeat(kNode3, 1, DoViewChange{}));
+  Heartbeat stopped_heartbeat = make_heartbeat(kNode1, 0);
+  stopped_heartbeat.hears_receiver = false;
+  stopped_heartbeat.digest = kForkDigest;
+  deliver_message(kNode1, stopped_heartbeat);
+  EXPECT_EQ(replica->get_role(), Role::kPrimary);
+  Heartbeat request = make_heartbeat(kNode3, 1);
+  request.requests_view_change = true;
+  deliver_message(kNode3, request);
+  EXPECT_GT(replica->get_view().view, View{1});
+}
+
 TEST_F(StaleMessages, ShorterLogOfADeposedPrimaryIsNoFork) {
   boot.durable.checkpoint.entry = boot.durable.log_head = {.op = Op{5}};
   start_replica();
