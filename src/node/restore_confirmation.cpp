@@ -16,7 +16,12 @@ Offset get_log_end_offset(const vsr::Replica& protocol) {
   return head != nullptr ? head->end_offset : protocol.get_applied_end_offset();
 }
 
-// Returns the replicas that were waiting.
+// Any other restored replica waits for a member, or catches up from a primary.
+bool is_waiting_for_operator(const vsr::Replica& protocol) {
+  return !protocol.needs_new_incarnation() && protocol.get_status().awaited_nodes.empty();
+}
+
+// Returns the confirmed replicas.
 Json confirm_shard(Shard& shard) {
   Json confirmed = Json::array();
   if (shard.get_replicas() == nullptr) return confirmed;
@@ -29,7 +34,8 @@ Json confirm_shard(Shard& shard) {
                 replica.get_group(), protocol.is_restored(), end_offset);
     confirmed.push_back({{"topic", topic != nullptr ? topic->name : ""},
                          {"partition", replica.get_group().partition},
-                         {"end_offset", end_offset.value}});
+                         {"end_offset", end_offset.value},
+                         {"was_waiting", is_waiting_for_operator(protocol)}});
     if (protocol.needs_loss_confirmation())
       replica.send_event(std::mem_fn(&vsr::Replica::confirm_loss));
   });
@@ -52,7 +58,10 @@ void confirm_restore(const ShardSet& shards, const control::Agent& agent,
                      Json replicas = Json::array();
                      for (const Json& part : shard_replicas)
                        replicas.insert(replicas.end(), part.begin(), part.end());
-                     on_done(Json{{"replica_count", replicas.size()}, {"replicas", replicas}});
+                     const auto waiting_count = std::count_if(
+                         replicas.begin(), replicas.end(),
+                         [](const Json& replica) { return replica.at("was_waiting").get<bool>(); });
+                     on_done(Json{{"replica_count", waiting_count}, {"replicas", replicas}});
                    });
 }
 

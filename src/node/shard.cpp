@@ -40,6 +40,7 @@ Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
                                               .network = *network_,
                                               .caller = caller_,
                                               .router = router_,
+                                              .view = view_,
                                               .node = node_,
                                               .disk_id = identity_.disk_id,
                                               .process_id = identity_.process_id,

@@ -58,7 +58,8 @@ void AdminClient::continue_call(std::uint64_t call_id) {
              cache_.get_latest().version > MetadataVersion{1}) {
     answer_locally(call_id);
   } else if (is_expired && !session_.get_retry_reason().empty()) {
-    finish_call(call_id, make_error(ErrorCode::kUnavailable, "{}", session_.get_retry_reason()));
+    finish_call(call_id,
+                make_error(ErrorCode::kFailedPrecondition, "{}", session_.get_retry_reason()));
   } else if (is_expired && call.refusal && session_.get_outage_duration() == Duration{}) {
     finish_call(call_id, tl::make_unexpected(*call.refusal));
   } else if (is_expired) {

@@ -48,6 +48,7 @@ std::size_t count_members(const std::vector<vsr::ReplicaProgress>& progress,
 }  // namespace
 
 void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata,
+                                        const control::LeaderInfo* known_leader,
                                         MonotonicTime now) {
   const Progress progress = replica_.get_protocol().get_progress();
   const bool lacks_majority = count_members(progress, &vsr::ReplicaProgress::is_reachable) <
@@ -61,7 +62,7 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   reconcile_digests(metadata, progress, now);
   // Older metadata could name the targets that the present epoch has already left.
   if (assignment->membership.epoch == replica_.get_protocol().get_membership().epoch) {
-    reconcile_members(*assignment, progress);
+    reconcile_members(*assignment, known_leader, progress);
   }
   rewrite_sole_state();
   reconcile_format(metadata.find_topic(group.topic)->format_version);
@@ -71,13 +72,22 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
                     options_.primary_return_delay + extra_delay, now);
 }
 
+LeaderEpoch PrimaryReconciler::get_reported_epoch() const {
+  return replica_.get_machine().find_client_epoch().value_or(replica_.get_leader_epoch());
+}
+
 void PrimaryReconciler::reconcile_members(const control::Assignment& assignment,
+                                          const control::LeaderInfo* known_leader,
                                           const Progress& progress) {
   const format::Membership& membership = replica_.get_protocol().get_membership();
   if (!assignment.is_moving()) removal_check_.reset();
   const bool has_learner = progress.size() > membership.members.size();
   // A new epoch with the same member proves to the control group that the move did not commit.
-  const bool needs_new_epoch = assignment.has_abandoned_move && !assignment.is_moving();
+  // Each one also raises the leader epoch, which a restore of all members leaves below the one that
+  // nodes and clients know.
+  const bool needs_new_epoch =
+      (assignment.has_abandoned_move && !assignment.is_moving()) ||
+      (known_leader != nullptr && known_leader->leader_epoch > get_reported_epoch());
   if (!(has_learner || assignment.is_moving() || needs_new_epoch) || !replica_.can_propose())
     return;
   std::vector<format::Member> members =
@@ -204,10 +214,8 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
 
 std::optional<control::GroupReport> PrimaryReconciler::take_report(MonotonicTime now) {
   const vsr::Replica& protocol = replica_.get_protocol();
-  const LeaderEpoch leader_epoch =
-      replica_.get_machine().find_client_epoch().value_or(replica_.get_leader_epoch());
   control::GroupReport report{.group = replica_.get_group(),
-                              .leader_epoch = leader_epoch,
+                              .leader_epoch = get_reported_epoch(),
                               .membership = protocol.get_membership(),
                               .stored_size = report_.stored_size,
                               .format_version = protocol.get_format_version(),

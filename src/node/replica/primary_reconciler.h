@@ -14,7 +14,9 @@ class PrimaryReconciler {
   PrimaryReconciler(const ReplicaContext& context, HostedReplica& replica)
       : context_(context), replica_(replica) {}
 
-  void reconcile_group(const control::ClusterMetadata& metadata, MonotonicTime now);
+  // known_leader is the group's entry in the leader table, or null.
+  void reconcile_group(const control::ClusterMetadata& metadata,
+                       const control::LeaderInfo* known_leader, MonotonicTime now);
 
   // Returns the report for the control group, unless it equals the last one.
   std::optional<control::GroupReport> take_report(MonotonicTime now);
@@ -28,7 +30,9 @@ class PrimaryReconciler {
  private:
   using Progress = std::vector<vsr::ReplicaProgress>;
 
-  void reconcile_members(const control::Assignment& assignment, const Progress& progress);
+  LeaderEpoch get_reported_epoch() const;
+  void reconcile_members(const control::Assignment& assignment,
+                         const control::LeaderInfo* known_leader, const Progress& progress);
   bool may_adopt_members(const std::vector<format::Member>& members, const Progress& progress);
   void rewrite_sole_state();
   void reconcile_format(FormatVersion version);

@@ -176,7 +176,7 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   update_reconciler(slot);
   if (slot.reconciler) {
     report_group(slot);
-    slot.reconciler->reconcile_group(*metadata_, now);
+    slot.reconciler->reconcile_group(*metadata_, dependencies_.view.find_leader(group), now);
   } else if (slot.replica->get_protocol().get_fork()) {
     // It must apply its committed entries, so that a checkpoint holds them.
     slot.replica->set_suspended(false);

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 
+#include "node/cluster_view.h"
 #include "node/freshness/epoch_survey.h"
 #include "node/freshness/founding_proof.h"
 #include "node/node_services.h"
@@ -31,6 +32,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     net::PeerNetwork& network;
     ReplicaCaller& caller;
     Router& router;
+    const ClusterView& view;
     NodeServices& node;
     DiskId disk_id;
     net::ProcessId process_id;

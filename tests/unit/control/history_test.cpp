@@ -26,7 +26,7 @@ class RestoredControlGroup : public DataFixture {
 
   void expect_no_changes() {
     EXPECT_TRUE(has_error(cluster.try_admin(1, "topic.create", {{"name", "refused"}}),
-                          ErrorCode::kUnavailable, "recover-metadata"));
+                          ErrorCode::kFailedPrecondition, "recover-metadata"));
     const Json status = cluster.call_admin(1, "cluster.status");
     EXPECT_EQ(status["is_healthy"], false);
     EXPECT_THAT(status, ContainsText("recover-metadata"));

@@ -11,6 +11,11 @@ class RestoredMembers : public DataFixture {
     ASSERT_EQ(append_record(1, "restored", "before the copy"), 0);
     world.run_for(1s);
     copy_disks(nodes);
+    // The copy also lacks these leader epochs.
+    for (int count = 0; count < 3; ++count) {
+      start_nodes(nodes);
+      world.run_for(5s);
+    }
     ASSERT_EQ(append_record(1, "restored", "after the copy"), 1);
     world.run_for(2s);
 
@@ -33,11 +38,10 @@ class RestoredMembers : public DataFixture {
     EXPECT_EQ(append_record(1, "restored", "refused"), -1);
     EXPECT_THAT(cluster.call_admin(1, "cluster.status"), ContainsText("node confirm-restore"));
 
-    const Json expected{{"topic", "restored"}, {"partition", 0}, {"end_offset", 1}};
     for (const int node : nodes) {
       if (cluster.find_replica(node, "restored")["role"] != "recovering") continue;
       const Json replicas = cluster.call_admin(node, "node.confirm_restore")["replicas"];
-      EXPECT_EQ(std::count(replicas.begin(), replicas.end(), expected), 1) << replicas;
+      EXPECT_THAT(replicas, ContainsText(R"("end_offset":1,"partition":0,"topic":"restored")"));
     }
     cluster.wait_until_healthy();
     EXPECT_EQ(append_record(1, "restored", "after the confirmation"), 1);
