@@ -48,7 +48,7 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
     }
     if (topic == nullptr || state.format_version != topic->format_version ||
         state.checkpoint.entry.op < replica.get_format_change_op() ||
-        has_unapplied_format_change(replica.get_protocol())) {
+        has_unapplied_format_change(replica.get_protocol()) || replica.get_protocol().get_fork()) {
       report.is_converted = false;
     }
     const control::NodeInfo* node = metadata.find_node(state.identity.node);

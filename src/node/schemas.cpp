@@ -30,6 +30,7 @@ format::Catalog make_catalog() {
   catalog.add_type<HeartbeatBundle>("node.HeartbeatBundle");
   catalog.add_type<RollbackNotice>("node.RollbackNotice");
   catalog.add_type<ReplicaSnapshot>("node.ReplicaSnapshot");
+  catalog.add_type<CheckpointAnnex>("node.CheckpointAnnex");
   return catalog;
 }
 

@@ -19,6 +19,10 @@ class SegmentRecordStore final : public vsr::RecordStore {
   void import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void discard_records(Offset start) override;
   void discard_unapplied_records(Offset start) override;
+  std::vector<Offset> list_files() const override { return segments_.list_base_offsets(); }
+  void remove_unlisted_files(const std::vector<Offset>& files, Offset end) override {
+    segments_.remove_unlisted_segments(files, end);
+  }
   std::optional<vsr::OffsetRange> find_damaged_range(Offset start) const override;
   void repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) override;

@@ -24,13 +24,13 @@ std::optional<ForkMarker> parse_marker_name(const std::string& name) {
 }
 
 Result<CheckpointFile> read_second_frame(io::Disk& disk, const std::string& path) {
-  constexpr std::size_t kMaxAnnexFrameSize = 64 << 10;
   const std::unique_ptr<io::File> file = TRY(disk.open_file(path, {}));
   std::array<std::uint8_t, format::kEnvelopeSize> envelope{};
   TRY(file->read_at(0, envelope));
   const std::size_t position = TRY(format::parse_envelope(envelope)).get_frame_size();
-  BufferBuilder bytes(kMaxAnnexFrameSize);
-  bytes.extend(kMaxAnnexFrameSize);
+  const std::size_t size = std::max<std::uint64_t>(TRY(file->get_size()), position) - position;
+  BufferBuilder bytes(size);
+  bytes.extend(size);
   bytes.truncate(TRY(file->read_at(position, bytes)));
   return format::parse_frame(bytes.finish()).and_then(format::decode_frame<CheckpointFile>);
 }

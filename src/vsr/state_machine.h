@@ -114,6 +114,12 @@ class RecordStore {
   // import, or from files that a restore left behind.
   virtual void discard_unapplied_records(Offset start) = 0;
 
+  // Returns the first offset of each file, in increasing order. A checkpoint stores the list.
+  virtual std::vector<Offset> list_files() const = 0;
+  // Precedes the load_snapshot of a boot. Removes the files between the first of files and end that
+  // are not listed: a restore has left them behind, and they would hide the listed ones.
+  virtual void remove_unlisted_files(const std::vector<Offset>& files, Offset end) = 0;
+
   // Returns the first range from start that a read, boot or the scrubber found damaged.
   virtual std::optional<OffsetRange> find_damaged_range(Offset start = {}) const = 0;
   // Replaces the damaged records that a peer's chunk covers.

@@ -94,9 +94,21 @@ def test_replica_keeps_its_records_beside_the_previous_release(start_fault_clust
     append_batches(cluster, ["later"])
     cluster.run_dev("start", "--binary", VRLOG, 2)
     wait_for_fork_report(cluster)
+    wait_until(lambda: "event=format_levels_changed level=3 floor=4" in cluster.read_log(2),
+               "the format floor")
+    cluster.run_dev("kill", 2)
+    cluster.run_dev("start", "--binary", PREVIOUS_RELEASE, 2, expected_status=78)
+    cluster.run_dev("start", "--binary", VRLOG, 2)
+    wait_for_fork_report(cluster)
     salvage = ["partition", "salvage", "events", 0, "--to", "lost", "--bootstrap",
                cluster.bootstrap]
     assert "--from-node" in cluster.run_admin(*salvage, "--force", expected_status=1).stderr
     cluster.run_admin(*salvage, "--from-node", 2)
     assert cluster.consume_lines("lost") == SHARED + LOST
     assert cluster.consume_lines("events") == [*SHARED, *NEW, "later"]
+    cluster.run_admin("node", "resolve-forks", node_id=2)
+    cluster.wait_until_recovered()
+    wait_until(lambda: cluster.read_log(2).rpartition("level=3 floor=")[2].startswith("3"),
+               "the original format floor")
+    cluster.run_dev("roll", "--binary", PREVIOUS_RELEASE, 2)
+    cluster.verify_replicas()

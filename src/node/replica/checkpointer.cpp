@@ -44,10 +44,8 @@ void Checkpointer::request_checkpoint() {
   context_.loop.defer_task(lifetime_->guard_callback([this] { start_checkpoint(); }));
 }
 
-void Checkpointer::repair_checkpoint() {
-  // A pending checkpoint replaces the file.
-  if (is_durability_pending_) return;
-  started_op_.reset();
+void Checkpointer::rewrite_checkpoint() {
+  is_rewrite_requested_ = true;
   request_checkpoint();
 }
 
@@ -66,7 +64,9 @@ void Checkpointer::schedule_checkpoint() {
 
 void Checkpointer::start_checkpoint() {
   if (write_count_ > 0 || !std::exchange(is_requested_, false)) return;
-  if (replica_.get_protocol().get_applied_id().op == started_op_) return;
+  if (!std::exchange(is_rewrite_requested_, false) &&
+      replica_.get_protocol().get_applied_id().op == started_op_)
+    return;
   start_interval(context_.options.checkpoint_interval / 4);
   write_snapshot(replica_.save_snapshot(), [this](format::CheckpointId id) {
     replica_.send_event(
@@ -87,6 +87,14 @@ void Checkpointer::install_checkpoint(ReplicaSnapshot snapshot, Task on_installe
                  });
 }
 
+// A release that would ignore a fork marker must refuse the directory.
+FormatVersion Checkpointer::choose_file_version(FormatVersion group_version) const {
+  constexpr FormatVersion kFirstForkAwareVersion{4};
+  const bool must_refuse_older = replica_.get_protocol().get_fork() &&
+                                 context_.options.format_versions.contains(kFirstForkAwareVersion);
+  return must_refuse_older ? std::max(group_version, kFirstForkAwareVersion) : group_version;
+}
+
 void Checkpointer::write_snapshot(const ReplicaSnapshot& snapshot,
                                   Function<void(format::CheckpointId)> on_written) {
   ++write_count_;
@@ -98,11 +106,15 @@ void Checkpointer::write_snapshot(const ReplicaSnapshot& snapshot,
         on_written(id);
         start_checkpoint();
       });
+  const FormatVersion version = choose_file_version(snapshot.protocol_state.format_version);
+  CheckpointAnnex annex{.lineage = snapshot.lineage};
+  if (const vsr::RecordStore* records = replica_.get_machine().get_record_store()) {
+    annex.record_files = records->list_files();
+  }
   replica_.get_machine().sync_records(lifetime_->guard_callback(
       [this, entry = snapshot.entry, end_offset = snapshot.end_offset,
-       content = encode_checkpoint(snapshot),
-       annex = format::encode_value(snapshot.lineage, snapshot.protocol_state.format_version),
-       finish = std::move(finish)]() mutable {
+       content = storage::VersionedContent{format::encode_value(snapshot, version), version},
+       annex = format::encode_value(annex, version), finish = std::move(finish)]() mutable {
         context_.store.write_checkpoint(replica_.get_group(), entry, end_offset, std::move(content),
                                         std::move(finish), std::move(annex));
       }));

@@ -19,8 +19,8 @@ class Checkpointer {
   void schedule_checkpoint();
   // Makes a peer's snapshot, which the state machine has loaded, the protocol's applied state.
   void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);
-  // Writes a checkpoint even if no entry is unsaved, to replace a damaged file.
-  void repair_checkpoint();
+  // Writes a checkpoint even if no entry is unsaved, to replace its file.
+  void rewrite_checkpoint();
   void cancel_checkpoints() { lifetime_.reset(); }
 
   void handle_tick(MonotonicTime now);
@@ -35,18 +35,20 @@ class Checkpointer {
  private:
   void start_interval(Duration max_reduction);
   void start_checkpoint();
+  FormatVersion choose_file_version(FormatVersion group_version) const;
   void write_snapshot(const ReplicaSnapshot& snapshot,
                       Function<void(format::CheckpointId)> on_written);
 
   ReplicaContext& context_;
   HostedReplica& replica_;
-  // The op of the last checkpoint that was started, unless its file is damaged.
-  std::optional<Op> started_op_;
+  // The op of the last checkpoint that was started.
+  Op started_op_;
   MonotonicTime next_checkpoint_time_;
   std::uint32_t write_count_ = 0;
   bool has_new_command_ = false;
   bool is_scheduled_ = false;
   bool is_requested_ = false;
+  bool is_rewrite_requested_ = false;
   bool is_installing_ = false;
   bool is_durability_pending_ = false;
   std::unique_ptr<io::Timer> delay_timer_;

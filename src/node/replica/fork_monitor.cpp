@@ -187,8 +187,8 @@ void ForkMonitor::store_fork() {
       [group = replica_.get_group(), reason = describe_fork(*fork)] {
         log_error("event=replica_stopped group={} reason={:?}", group, reason);
       });
-  // The checkpoint records which entries are committed.
-  replica_.get_checkpointer().request_checkpoint();
+  // The checkpoint records which entries are committed, and has a version of its own.
+  replica_.get_checkpointer().rewrite_checkpoint();
 }
 
 void ForkMonitor::handle_heartbeat(const vsr::Heartbeat& heartbeat) {
@@ -212,6 +212,7 @@ void ForkMonitor::resume_replica(const Tally& tally) {
         state_ = State::kRunning;
         undecided_since_.reset();
         replica_.send_event(std::mem_fn(&vsr::Replica::clear_fork));
+        replica_.get_checkpointer().rewrite_checkpoint();
       }));
 }
 

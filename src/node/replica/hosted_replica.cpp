@@ -36,18 +36,22 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
     ReplicaContext& context, vsr::BootState boot,
     const std::optional<storage::VersionedContent>& checkpoint, MachineFactory create_machine) {
   ReplicaSnapshot snapshot;
+  CheckpointAnnex annex;
   if (checkpoint) {
     snapshot = TRY(format::decode_value<ReplicaSnapshot>(checkpoint->content, checkpoint->version));
-    const Buffer annex = storage::read_checkpoint_annex(
+    const Buffer bytes = storage::read_checkpoint_annex(
         context.loop.get_disk(), context.store.get_replica_directory(boot.durable.group),
         boot.durable.checkpoint);
-    snapshot.lineage =
-        format::decode_value<Lineage>(annex, checkpoint->version).value_or(Lineage{});
+    annex = format::decode_value<CheckpointAnnex>(bytes, checkpoint->version).value_or(annex);
+    snapshot.lineage = annex.lineage;
   }
   boot.applied = snapshot.protocol_state;
   boot.boot_id = context.loop.generate_random();
   std::unique_ptr<HostedReplica> hosted(new HostedReplica(context, std::move(boot)));
   hosted->machine_ = TRY(create_machine(static_cast<vsr::StateMachineHost&>(*hosted)));
+  if (vsr::RecordStore* records = hosted->machine_->get_record_store()) {
+    records->remove_unlisted_files(annex.record_files, snapshot.end_offset);
+  }
   if (checkpoint) TRY(hosted->load_snapshot(snapshot));
   return hosted;
 }

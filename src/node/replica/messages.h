@@ -48,6 +48,20 @@ struct ReplicaSnapshot {
   }
 };
 
+// What a checkpoint file holds beside the snapshot. It differs between replicas.
+struct CheckpointAnnex {
+  static constexpr FormatVersion kFirstVersion{4};
+
+  Lineage lineage;
+  // See vsr::RecordStore::list_files.
+  std::vector<Offset> record_files;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("lineage", self.lineage);
+    field("record_files", self.record_files);
+  }
+};
+
 // Reads applied records from start, or from the first stored offset if that is higher. The chunk is
 // empty at the end of the stored range.
 struct ReadRecords {

@@ -55,7 +55,7 @@ void Scrubber::scrub_checkpoint(HostedReplica& replica) {
   auto on_done = [this, group = replica.get_group(),
                   continuation = make_continuation()](bool is_intact) {
     HostedReplica* running = replicas_.find_replica(group);
-    if (!is_intact && running != nullptr) running->get_checkpointer().repair_checkpoint();
+    if (!is_intact && running != nullptr) running->get_checkpointer().rewrite_checkpoint();
   };
   context_.store.scrub_checkpoint(replica.get_group(),
                                   lifetime_.guard_callback(std::move(on_done)));

@@ -64,6 +64,26 @@ Result<> SegmentLog::open_segments() {
   return {};
 }
 
+std::vector<Offset> SegmentLog::list_base_offsets() const {
+  std::vector<Offset> offsets = table_.list_base_offsets();
+  offsets.insert(std::ranges::lower_bound(offsets, table_.get_start()), table_.get_start());
+  return offsets;
+}
+
+void SegmentLog::remove_unlisted_segments(const std::vector<Offset>& base_offsets, Offset end) {
+  if (base_offsets.empty()) return;
+  for (const Offset offset : table_.list_base_offsets()) {
+    if (offset < base_offsets.front() || offset >= end ||
+        std::ranges::binary_search(base_offsets, offset))
+      continue;
+    const SegmentName name = table_.remove_segment(offset);
+    log_warning("event=leftover_segment_removed group={} path={:?}", name.group,
+                name.get_data_path());
+    std::erase(missing_base_offsets_, offset);
+    remove_files({name});
+  }
+}
+
 void SegmentLog::adopt_range(OffsetInterval range) {
   if (range.end > table_.get_end()) writer_.discard_below(range.end);
   committed_start_ = std::max(committed_start_, range.start);
@@ -260,6 +280,10 @@ void SegmentLog::remove_files_below(Offset limit) {
            names.size(), limit);
   cache_.get_statistics().deleted_segment_count += names.size();
   writer_.discard_below(table_.get_first_base_offset());
+  remove_files(std::move(names));
+}
+
+void SegmentLog::remove_files(std::vector<SegmentName> names) {
   // A write in flight could create one of the files again.
   writer_.wait_for_job([this, names = std::move(names)]() mutable {
     if (is_closed_) return;

@@ -32,6 +32,10 @@ class SegmentLog {
   // Lists the directory, blocking. The log then ends where its last file starts, because only a
   // checkpoint can tell how much of that file is durable.
   Result<> open_segments();
+  // Includes the start, at which a repair may begin a segment.
+  std::vector<Offset> list_base_offsets() const;
+  // Precedes adopt_range. Removes the other segments between the first of base_offsets and end.
+  void remove_unlisted_segments(const std::vector<Offset>& base_offsets, Offset end);
   // Declares that the files should hold range, as a checkpoint says. What they lack is damage.
   void adopt_range(OffsetInterval range);
   // Starts no more writes or deletions, and reports when those in flight have ended.
@@ -93,6 +97,7 @@ class SegmentLog {
 
   void handle_job_done(const Result<>& result);
   void remove_files_below(Offset limit);
+  void remove_files(std::vector<SegmentName> names);
   void remove_expiry_markers(Offset max_offset);
   void continue_read(Offset offset, PendingRead read);
   void start_repair(SegmentReader::Location location, Buffer batches,

@@ -82,6 +82,19 @@ std::vector<SegmentName> SegmentTable::remove_segments_below(Offset limit) {
   return names;
 }
 
+SegmentName SegmentTable::remove_segment(Offset base_offset) {
+  SegmentName name = get_name(base_offset);
+  segments_.erase(segments_.begin() + static_cast<std::ptrdiff_t>(find_segment_index(base_offset)));
+  cached_indexes_.erase(base_offset);
+  return name;
+}
+
+std::vector<Offset> SegmentTable::list_base_offsets() const {
+  std::vector<Offset> offsets(segments_.size());
+  std::ranges::transform(segments_, offsets.begin(), &Segment::base_offset);
+  return offsets;
+}
+
 std::vector<SegmentName> SegmentTable::remove_segments_from(Offset end) {
   seal_segment();
   std::vector<SegmentName> names;

@@ -59,6 +59,9 @@ class SegmentTable {
   std::size_t count_segments_below(Offset limit) const;
   // Removes those segments, and returns their names.
   std::vector<SegmentName> remove_segments_below(Offset limit);
+  // Its predecessor takes over the offsets of the segment, which must be sealed.
+  SegmentName remove_segment(Offset base_offset);
+  std::vector<Offset> list_base_offsets() const;
   // Lowers the end, removes the segments that start at or above it, and returns their names.
   std::vector<SegmentName> remove_segments_from(Offset end);
   // Counts the calls of remove_segments_from. A read that spans one may have read removed files.
