@@ -29,7 +29,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >-
-            Rebooted members wait for node {{ $labels.awaited_node }}. Start it, or run
+            Rebooted members cannot prove their disks current.
+            {{ with $labels.awaited_node }}Start node {{ . }}, or run{{ else }}Run{{ end }}
             `vrlog node attest-disk` if their disks were not restored.
       - alert: VrlogReplicasDiverged
         expr: >

@@ -17,6 +17,7 @@ void ReplicaTotals::add_counters(const vsr::ReplicaStatistics& statistics) {
 void ReplicaTotals::add_gauges(const vsr::ReplicaStatus& status, const vsr::RecordStore* records) {
   ++counts_by_role[status.role];
   if (status.awaits_freshness) {
+    if (status.awaited_nodes.empty()) ++unproven_counts_by_awaited_node[NodeId{}];
     for (const NodeId node : status.awaited_nodes) ++unproven_counts_by_awaited_node[node];
   }
   unapplied_entry_count += std::max({status.head, status.commit, status.applied}) - status.applied;

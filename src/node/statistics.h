@@ -36,8 +36,9 @@ struct ReplicaTotals {
   // Replicas with a hole in their log or a damaged range of records.
   std::uint64_t damaged_replica_count = 0;
   std::uint64_t forked_replica_count = 0;
-  // For each node, the replicas that wait for its member because they are not fresh.
-  std::map<NodeId, std::uint64_t> unproven_counts_by_awaited_node;
+  // The replicas that wait because they are not fresh, for each absent member. The key is NodeId{}
+  // if every member is present, and one is damaged.
+  std::map<NodeId, std::uint64_t> unproven_counts_by_awaited_node{{NodeId{}, 0}};
   std::uint64_t leaderless_replica_count = 0;
 
   void add_counters(const vsr::ReplicaStatistics& statistics);

@@ -39,7 +39,8 @@ void attest_if_waiting(environment::World& world, SimulatedNode& node,
                        SimulatedNode& damaged_node) {
   const auto on_statistics = [&](const node::NodeStatistics& statistics) {
     const auto is_waiting = [&](const node::ShardStatistics& shard) {
-      return shard.replicas.unproven_counts_by_awaited_node.contains(damaged_node.get_id());
+      const auto& counts = shard.replicas.unproven_counts_by_awaited_node;
+      return counts.contains(damaged_node.get_id()) || counts.at(NodeId{}) > 0;
     };
     if (std::ranges::none_of(statistics.shards, is_waiting)) return;
     world.schedule_event({}, [&] {

@@ -56,7 +56,7 @@ void add_replica_metrics(MetricSet& set, const ReplicaTotals& replicas,
   for (const auto& [node, count] : replicas.unproven_counts_by_awaited_node) {
     set.add_gauge("unproven_replicas",
                   "Replicas that wait for a member to prove their disk current.", count,
-                  fmt::format("awaited_node=\"{}\"", node));
+                  node == NodeId{} ? "" : fmt::format("awaited_node=\"{}\"", node));
   }
   const vsr::ReplicaStatistics& counters = replicas.counters;
   set.add_gauge("stored_bytes", "Retained record bytes.", replicas.stored_bytes);

@@ -187,6 +187,20 @@ TEST_F(SoleMember, WithTheStrictQuorumNeverResumesARolledBackEpoch) {
   EXPECT_NE(cluster.find_replica(2)["role"], "primary");
 }
 
+TEST_F(SoleMember, ThatRebootsDuringAMoveResumesOnceTheTargetHasAnswered) {
+  grow_cluster();
+  move_partition(2);
+  cluster.set_partitioned(2, 3, true);
+  cluster.call_admin(1, "partition.move", make_move(3));
+  cluster.world.run_for(1s);
+  cluster.get_node(2).machine.power_off();
+  cluster.get_node(2).start_process();
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.find_replica(2)["role"], "view_change");
+  cluster.set_partitioned(2, 3, false);
+  cluster.wait_until_healthy();
+}
+
 TEST_F(SoleMember, RestartsWithoutAControlQuorum) {
   grow_cluster();
   move_partition(2);
