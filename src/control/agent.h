@@ -56,6 +56,8 @@ struct AgentOptions {
   // From the node record.
   ClusterId cluster_id;
   std::vector<std::uint64_t> boot_wal_positions;
+  // The previous process of this disk is known to have run on this machine.
+  bool has_local_predecessor = false;
   // The content of the node-wide files at boot; empty for one that is missing or damaged.
   Buffer metadata_file;
   Buffer producer_id_file;
@@ -93,8 +95,8 @@ class Agent {
   virtual void handle_disconnected(const net::Disconnection& disconnection) = 0;
   virtual void handle_requester_closed(net::ConnectionId connection) = 0;
 
-  // Returns false while the node's address has changed and another process may still run as this
-  // node at the old one. No replica may start then; the Agent publishes the metadata afterwards.
+  // Returns false while another process may still run as this node at its registered address. No
+  // replica may start then; the Agent publishes the metadata afterwards.
   virtual bool is_identity_checked() const = 0;
 
   // The last published metadata. Never null.

@@ -256,6 +256,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
             .seeds = options_.seeds,
             .cluster_id = identity_.cluster_id,
             .boot_wal_positions = std::move(wal_positions),
+            .has_local_predecessor =
+                directory.options.has_voting_predecessor || directory.shards.front().is_current,
             .metadata_file = find_node_file(directory, control::kMetadataFileName),
             .producer_id_file = find_node_file(directory, control::kProducerIdFileName),
             .control = options_.control};

@@ -64,7 +64,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     if (primary_) primary_->handle_connection_closed(connection);
   }
 
-  bool is_identity_checked() const override { return !clone_check_.is_holding_replicas(); }
+  bool is_identity_checked() const override { return context_.may_register; }
 
   std::shared_ptr<const ClusterMetadata> get_metadata() const override {
     return cache_.get_published();

@@ -1,12 +1,6 @@
 #include "control/agent/clone_check.h"
 
 namespace vrlog::control {
-namespace {
-
-// Some networks do not route a machine's own advertised address back to it.
-constexpr Duration kOwnAddressTimeout = 100ms;
-
-}  // namespace
 
 CloneCheck::CloneCheck(AgentContext& context, const MetadataCache& cache)
     : context_(context),
@@ -15,10 +9,11 @@ CloneCheck::CloneCheck(AgentContext& context, const MetadataCache& cache)
   const NodeInfo* registered = cache.get_latest().find_node(context.get_node_id());
   if (registered == nullptr) return;
   registered_address_ = registered->peer_address;
+  if (registered_address_ == context.options.node.peer_address &&
+      (context.options.has_local_predecessor || cache.get_latest().nodes.size() == 1))
+    return;
   context.may_register = false;
-  timeout_timer_->start_timer(registered_address_ == context.options.node.peer_address
-                                  ? kOwnAddressTimeout
-                                  : context.options.control.session_timeout / 2);
+  timeout_timer_->start_timer(context.options.control.session_timeout / 2);
   context.loop.post_task(lifetime_.guard_callback([this] { probe_registered_address(); }));
 }
 
@@ -36,9 +31,8 @@ void CloneCheck::probe_registered_address() {
 }
 
 void CloneCheck::finish_check() {
-  if (context_.is_stopped) return;
-  if (is_holding_replicas()) context_.host.publish_metadata(cache_.get_published());
-  context_.may_register = true;
+  if (!context_.is_stopped && !std::exchange(context_.may_register, true))
+    context_.host.publish_metadata(cache_.get_published());
 }
 
 }  // namespace vrlog::control

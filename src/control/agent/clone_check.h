@@ -11,11 +11,6 @@ class CloneCheck {
   // Holds AgentContext::may_register false until the first probe has ended or timed out.
   CloneCheck(AgentContext& context, const MetadataCache& cache);
 
-  // At an unchanged address the replicas start at once, so that a restart is no slower.
-  bool is_holding_replicas() const {
-    return !context_.may_register && registered_address_ != context_.options.node.peer_address;
-  }
-
  private:
   void probe_registered_address();
   void finish_check();

@@ -31,7 +31,8 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard
                .owner = *this,
                .entry_cache_share = dependencies.options.entry_cache_size,
                .max_command_size = store_.get_max_entry_size() - kEntryOverhead} {
-  if (!recovered.is_current)
+  if (!recovered.is_current &&
+      std::ranges::none_of(recovered.replicas, &storage::RecoveredReplica::is_fresh))
     context_.disk_check_deadline =
         context_.loop.get_monotonic_time() + context_.options.replica.boot_wait;
 }

@@ -125,6 +125,15 @@ TEST_F(AgentFiles, ProducerIdsAreUniqueAfterARollbackWithNoControlGroup) {
   EXPECT_EQ(issued_ids.size(), 21);
 }
 
+TEST_F(AgentFiles, ProducerIdsAreUniqueIfARestoredControlGroupGrantsABlockAgain) {
+  allocate_ids(10);
+  host.files.erase(kProducerIdFileName);
+  start_agent(*cluster.get_metadata().find_node(kNode));
+  host.complete_writes();
+  allocate_ids(10);
+  EXPECT_EQ(issued_ids.size(), 20);
+}
+
 TEST_F(AgentFiles, ARestoredDiskIssuesNoProducerIdUntilItRegisters) {
   start_agent({.id = kNode, .disk_id = DiskId{99}});
   allocate_ids(1);

@@ -1,5 +1,7 @@
 // A control group that has lost metadata, and disks and processes that must not return.
+#include "control/primary/admission.h"
 #include "data_fixture.h"
+#include "model_cluster.h"
 
 namespace vrlog::control {
 namespace {
@@ -118,6 +120,26 @@ TEST_P(NodeIdentity, ACloneOfARunningNodeIsRefusedAndDisturbsNothing) {
   EXPECT_EQ(cluster.wait_until_healthy()["metadata_version"], version);
 }
 
+TEST_P(NodeIdentity, ACloneThatAdvertisesTheAddressOfTheOriginalIsRefused) {
+  const Json version = cluster.wait_until_healthy()["metadata_version"];
+  for (const int node : {1, 2, 4}) {
+    TestNode& clone = cluster.add_machine(node);
+    clone.options.peer_advertised_address = cluster.get_node(node).options.peer_advertised_address;
+    clone.machine.get_file_system().restore_image(get_files(node).capture_image(),
+                                                  RestoreLevel::kBlock);
+    // The clone reaches the other nodes first.
+    world.get_fabric().set_partitioned(clone.machine, cluster.get_node(node).machine, true);
+    clone.start_process();
+    world.run_for(20ms);
+    world.get_fabric().heal_partitions();
+    world.run_for(5s);
+    ASSERT_TRUE(clone.exit_error) << "node=" << node;
+    EXPECT_EQ(clone.exit_error->code, ErrorCode::kRefused);
+    EXPECT_FALSE(cluster.get_node(node).exit_error);
+  }
+  EXPECT_EQ(cluster.wait_until_healthy()["metadata_version"], version);
+}
+
 TEST_P(NodeIdentity, AnEmptyNodeAtTheAddressOfADeadOneJoinsOnlyThroughItsSeeds) {
   TestNode& node = cluster.get_node(4);
   kill_nodes({4});
@@ -128,6 +150,18 @@ TEST_P(NodeIdentity, AnEmptyNodeAtTheAddressOfADeadOneJoinsOnlyThroughItsSeeds) 
   EXPECT_TRUE(
       has_error(cluster.try_admin(4, "cluster.status"), ErrorCode::kUnavailable, "has not joined"));
   EXPECT_EQ(cluster.call_admin(1, "cluster.status")["live_node_count"], 5);
+}
+
+TEST(Admission, DetectsAProcessWhoseWalPositionHasDecreased) {
+  ModelCluster cluster(3, 3);
+  const NodeRegistration node = *cluster.get_metadata().find_node(NodeId{2});
+  const WalWitness witness{node.disk_id, node.process_id, {8192}};
+  Register request{.node = node, .boot_wal_positions = {0}};
+  request.reports.node.wal_positions = {8192};
+  EXPECT_FALSE(find_refusal(cluster.view, request, &witness));
+  request.reports.node.wal_positions = {4096};
+  EXPECT_EQ(find_refusal(cluster.view, request, &witness).value().cause,
+            SessionEndCause::kDiskRollback);
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, RestoredControlGroup, testing::Values(3, 4));
