@@ -57,3 +57,7 @@ At 100,000 producers the primary used to refuse new ones, silently (defect F5).
 An active producer takes a hash slot of 192 bytes. After every 50,000 activations the idle ones move to a B-tree, with
 64 bytes for a producer of one batch. Exact deduplication in bounded memory needs some limit on the rate of new
 producers. It is now about a million in 15 minutes on one partition, and `cluster status` and the log report it.
+
+Three local nodes on a busy machine served 1,243,600 producers of one batch each before they refused one. The primary's resident
+memory rose from 20 MB to 170 MB, with a peak of 248 MB, and the longest request took 250 to 350 ms, probably for a snapshot.
+Retries of the first and of the 500,000th producer returned their offsets.
