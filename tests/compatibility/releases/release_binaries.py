@@ -12,7 +12,8 @@ RELEASES = tomllib.loads((SOURCE_DIRECTORY / "releases.toml").read_text()).get("
 
 def get_binary(version: str, patch: str | None = None) -> Path:
     """patch names a file in patches/<version>/. `make test` builds all of them."""
-    return SOURCE_DIRECTORY / "build/releases" / version / (f"vrlog-{patch}" if patch else "vrlog")
+    directory = (SOURCE_DIRECTORY / "build/releases" / version).resolve()
+    return directory / (f"vrlog-{patch}" if patch else "vrlog")
 
 
 def get_newest_format() -> int:
