@@ -59,8 +59,8 @@ void print_deletion(const Json& topic) {
 
 void print_topics(const Json& result) {
   if (result.value("deleted", false)) return print_deleted_topics(result.at("topics"));
-  print_objects(result.at("topics"),
-                {"name", "partition_count", "replica_count", "format_version", "config"});
+  print_objects(result.at("topics"), {"name", "partition_count", "replica_count", "format_version",
+                                      "config", "mirror_state"});
 }
 
 constexpr const char* kTopicPattern =
@@ -84,6 +84,8 @@ void print_expiring_records(const Json& expiring, bool is_dry_run) {
 void print_topic(const Json& topic) {
   const bool is_dry_run = topic.value("dry_run", false);
   make_line_printer(kTopicPattern)(topic);
+  if (topic.value("mirror_state", "") == "target")
+    fmt::print("It is a mirror target, and refuses producers until `vrlog topic promote`.\n");
   if (topic.contains("expiring")) print_expiring_records(topic.at("expiring"), is_dry_run);
   if (is_dry_run) return fmt::print("Nothing was changed.\n");
   if (!topic.contains("retention_delay_ms")) return;
@@ -157,7 +159,17 @@ Command make_topic_command() {
        {"topic.delete", "Delete a topic. It can be restored for a day (topic_purge_delay).",
         deletion, print_deletion},
        {"topic.undelete", "Restore a deleted topic with its records and offsets.", restoration,
-        print_topic, change_topic}});
+        print_topic, change_topic},
+       {"topic.promote",
+        "Let producers append to a mirror target, and end its mirroring.",
+        {name},
+        make_line_printer("Topic {name} accepts producers."),
+        call_until_complete},
+       {"topic.demote",
+        "Make a topic a mirror target, which refuses producers.",
+        {name},
+        make_line_printer("Topic {name} is a mirror target and refuses producers."),
+        call_until_complete}});
 }
 
 }  // namespace vrlog::cli

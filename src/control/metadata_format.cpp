@@ -1,5 +1,6 @@
 #include "control/metadata_format.h"
 
+#include "control/mirror_state.h"
 #include "format/encoder.h"
 
 namespace vrlog::control {
@@ -16,6 +17,10 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
     if (!kExactGrantVersions.contains(version) &&
         std::ranges::any_of(user->grants, &Grant::is_exact))
       return fmt::format("a right of user {:?} on an exact name; revoke it", name);
+  }
+  for (const auto& [id, topic] : metadata.topics) {
+    if (version < kFirstMirrorVersion && topic->config.is_mirror_target && !topic->config.deletion)
+      return fmt::format("the mirror target {:?}; promote or delete it", topic->name);
   }
   MetadataDelta snapshot = metadata.make_snapshot();
   clear_newer_fields(snapshot, version);

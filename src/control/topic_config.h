@@ -13,6 +13,9 @@ struct TopicConfig {
   std::int64_t segment_ms = 0;
   std::int64_t max_message_bytes = 0;
   bool uses_log_append_time = false;
+  // See control/mirror_state.h.
+  bool is_mirror_target = false;
+  bool has_mirror_change = false;
   // Set from `topic delete` until the topic leaves the metadata. Clients do not see such a topic.
   std::optional<TopicDeletion> deletion;
 

@@ -29,6 +29,8 @@ struct TopicInfo {
   std::uint32_t partition_count = 0;
   // max.message.bytes: the largest record batch, after compression.
   std::uint32_t max_batch_size = (1U << 20U) + 12;
+  // Only `vrlog mirror` may append.
+  bool is_mirror_target = false;
 };
 
 struct PartitionInfo {

@@ -6,6 +6,7 @@ namespace vrlog::node {
 namespace {
 
 bool awaits_confirmation(const control::Topic& topic, NodeId node) {
+  if (topic.config.has_mirror_change) return true;
   const std::optional<control::TopicDeletion>& deletion = topic.config.deletion;
   if (!deletion) return false;
   if (deletion->fenced_nodes.contains(node)) return true;

@@ -6,7 +6,8 @@
 namespace vrlog::node {
 
 // Tells the control primary that this node's replicas of deleted topics serve no client. A deleted
-// name can be reused only after that (control/policy/topic_fencing.h).
+// name can be reused only after that (control/policy/topic_fencing.h). The same call confirms the
+// promotion or demotion of a mirror target.
 class DeletionConfirmer {
  public:
   DeletionConfirmer(NodeId node_id, const ShardSet& shards) : node_id_(node_id), shards_(shards) {}

@@ -71,13 +71,17 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
   topics_.clear();
   for (const auto& [id, topic] : view_.metadata->topics) {
     if (topic->is_internal() || topic->config.deletion) continue;
+    // A mirror also copies records that are older than a lower max.message.bytes.
+    const bool is_mirror_target = topic->config.is_mirror_target;
     const std::size_t max_batch_size =
-        std::min<std::size_t>(topic->config.max_message_bytes, max_command_size - kCommandOverhead);
+        std::min<std::size_t>(is_mirror_target ? INT32_MAX : topic->config.max_message_bytes,
+                              max_command_size - kCommandOverhead);
     const kafka::TopicInfo& info =
         topics_[id] = {.id = id,
                        .name = topic->name,
                        .partition_count = static_cast<std::uint32_t>(topic->partitions.size()),
-                       .max_batch_size = static_cast<std::uint32_t>(max_batch_size)};
+                       .max_batch_size = static_cast<std::uint32_t>(max_batch_size),
+                       .is_mirror_target = is_mirror_target};
     topics_by_name_[info.name] = &info;
   }
 }

@@ -59,6 +59,8 @@ void AppendHandler::stop_leading() {
 
 void AppendHandler::handle_append(const vsr::Request& request, Responder responder) {
   using Verdict = ProducerTable::Verdict;
+  if (context_.config.is_mirror_target || is_mirrored(request.body)) [[unlikely]]
+    return handle_mirrored_append(request, std::move(responder));
   const BatchView batch(request.body);
   if (!storage::starts_with_batch(request.body) || batch.get_size() != request.body.size() ||
       std::cmp_not_equal(batch.get_record_count(), request.offset_count)) {
@@ -189,7 +191,7 @@ void AppendHandler::open_entry(std::size_t batch_size) {
   max_entry_size_ = entry_header_size_ + std::min(kMaxEntrySize, max_segment_size - segment_size_);
   entry_start_offset_ = next_offset_;
   entry_append_time_ = -1;
-  if (config.timestamp_type == TimestampType::kLogAppendTime) {
+  if (config.timestamp_type == TimestampType::kLogAppendTime && !config.is_mirror_target) {
     entry_append_time_ = std::max(context_.loop.get_wall_time().time_since_epoch(), 0ms).count();
   }
   replies_.bodies.reserve(previous_batch_count_ * sizeof(AppendReply));

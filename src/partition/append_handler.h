@@ -40,6 +40,10 @@ class AppendHandler {
   };
 
   bool is_waiting_for_space() const { return has_unsequenced_refusal_ || context_.is_disk_full(); }
+  // Handles a request that is mirrored, or is sent to a mirror target.
+  void handle_mirrored_append(const vsr::Request& request, Responder responder);
+  Status find_mirror_refusal(const vsr::Request& request) const;
+  void skip_offsets(std::uint32_t offset_count, Responder responder);
   ProducerTable::Verdict admit_batch(BatchView batch);
   // Returns how long a batch of an unknown producer waits for its predecessors.
   std::int64_t get_predecessor_timeout_ms(std::int64_t producer_id) const;

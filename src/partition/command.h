@@ -87,7 +87,16 @@ struct RaiseEpochCommand {
   static void visit_fields(auto& self, auto& field) { field("leader_epoch", self.leader_epoch); }
 };
 
+// Moves the start and the end of a partition that holds no record forward to offset.
+struct SkipOffsetsCommand {
+  static constexpr FormatVersion kFirstVersion{5};
+
+  Offset offset;
+
+  static void visit_fields(auto& self, auto& field) { field("offset", self.offset); }
+};
+
 using Command = std::variant<AppendCommand, ExpireCommand, DeleteRecordsCommand, HideRecordsCommand,
-                             UndeleteRecordsCommand, RaiseEpochCommand>;
+                             UndeleteRecordsCommand, RaiseEpochCommand, SkipOffsetsCommand>;
 
 }  // namespace vrlog::partition

@@ -179,4 +179,13 @@ Result<> PartitionState::apply_command(const UndeleteRecordsCommand& /*command*/
   return {};
 }
 
+Result<> PartitionState::apply_command(const SkipOffsetsCommand& command) {
+  if (log.start_offset != log.end_offset || command.offset < log.end_offset) {
+    return make_error(ErrorCode::kCorruption, "a command skips from offsets [{}, {}) to offset={}",
+                      log.start_offset, log.end_offset, command.offset);
+  }
+  log.end_offset = command.offset;
+  return log.advance_start(command.offset);
+}
+
 }  // namespace vrlog::partition

@@ -133,6 +133,7 @@ struct PartitionState {
   Result<> apply_command(const DeleteRecordsCommand& command);
   Result<> apply_command(const HideRecordsCommand& command);
   Result<> apply_command(const UndeleteRecordsCommand& command);
+  Result<> apply_command(const SkipOffsetsCommand& command);
 };
 
 }  // namespace vrlog::partition

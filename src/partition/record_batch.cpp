@@ -1,6 +1,7 @@
 #include "partition/record_batch.h"
 
 #include "base/checksum.h"
+#include "partition/mirrored_batches.h"
 #include "partition/portable_compression.h"
 
 namespace vrlog::partition {
@@ -174,15 +175,17 @@ tl::expected<void, BatchError> validate_header(BatchView batch, const BatchLimit
                             "compression type={} is not supported in this request version",
                             static_cast<int>(compression));
   }
-  if ((batch.get_attributes() & ~kCompressionMask) != 0) {
+  const unsigned allowed_bits =
+      kCompressionMask | (limits.is_mirror_target ? kLogAppendTimeBit : 0U);
+  if ((batch.get_attributes() & ~allowed_bits) != 0) {
     return make_batch_error(Status::kInvalidRecord,
                             "attributes={:#x} are not supported: a producer cannot send "
                             "transactional, control or log-append-time batches",
                             batch.get_attributes());
   }
   const std::int32_t last_delta = batch_field::LastOffsetDelta::load(batch.get_bytes().data());
-  if (batch.get_base_offset() != Offset{0} || batch.get_record_count() <= 0 ||
-      last_delta != batch.get_record_count() - 1) {
+  if ((batch.get_base_offset() != Offset{0} && !limits.is_mirror_target) ||
+      batch.get_record_count() <= 0 || last_delta != batch.get_record_count() - 1) {
     return make_batch_error(Status::kInvalidRecord,
                             "base_offset={} and last_offset_delta={} do not match record_count={}",
                             batch.get_base_offset(), last_delta, batch.get_record_count());
@@ -227,9 +230,7 @@ Buffer encode_records(std::span<const Record> records) {
   return output.finish();
 }
 
-}  // namespace
-
-tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& limits) {
+tl::expected<void, BatchError> validate_single_batch(Buffer& batch, const BatchLimits& limits) {
   if (auto result = validate_framing(batch, limits); !result) return result;
   const BatchView view(batch);
   if (auto result = validate_header(view, limits); !result) return result;
@@ -253,6 +254,42 @@ tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& 
   return {};
 }
 
+[[gnu::noinline]] tl::expected<void, BatchError> validate_mirrored_records(const Buffer& records,
+                                                                           BatchLimits limits) {
+  if (!is_mirrored(records)) {
+    return make_batch_error(Status::kSealed,
+                            "the topic is a mirror target; `vrlog topic promote` admits producers");
+  }
+  if (!limits.is_mirror_target)
+    return make_batch_error(Status::kSealed, "the topic is not a mirror target");
+  if (is_skip_batch(records) || records.size() > limits.max_batch_size) {
+    if (auto result = validate_framing(records, limits); !result) return result;
+  }
+  if (count_mirrored_offsets(records) == 0 || BatchView(records).is_idempotent()) {
+    return make_batch_error(Status::kInvalidRecord,
+                            "mirrored batches must be whole, consecutive and without producer_id");
+  }
+  std::vector<Buffer> batches;
+  for (Bytes rest = records; const std::optional<BatchView> batch = storage::take_batch(rest);)
+    batches.push_back(records.slice(batch->get_bytes().data() - records.data(), batch->get_size()));
+  limits.max_decompressed_size /= std::max<std::size_t>(batches.size(), 1);
+  for (const Buffer& batch : batches) {
+    Buffer corrected = batch;
+    if (auto result = validate_single_batch(corrected, limits); !result) return result;
+    if (corrected.data() != batch.data())
+      return make_batch_error(Status::kInvalidRecord, "a mirrored batch has a wrong max_timestamp");
+  }
+  return {};
+}
+
+}  // namespace
+
+tl::expected<void, BatchError> validate_batch(Buffer& batch, const BatchLimits& limits) {
+  if (limits.is_mirror_target || is_mirrored(batch)) [[unlikely]]
+    return validate_mirrored_records(batch, limits);
+  return validate_single_batch(batch, limits);
+}
+
 void stamp_append_time(MutableBytes batch, std::int64_t timestamp) {
   batch_field::Attributes::store(batch.data(),
                                  BatchView(batch).get_attributes() | kLogAppendTimeBit);
@@ -264,6 +301,12 @@ Compression get_compression(BatchView batch) {
 }
 
 bool is_compressed(Bytes batch) {
+  if (is_mirrored(batch)) [[unlikely]] {
+    while (const std::optional<BatchView> next = storage::take_batch(batch)) {
+      if (get_compression(*next) != Compression::kNone) return true;
+    }
+    return false;
+  }
   return batch.size() >= kBatchHeaderSize &&
          get_compression(BatchView(batch)) != Compression::kNone;
 }

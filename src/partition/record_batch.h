@@ -27,6 +27,8 @@ struct BatchLimits {
   // False below Produce version 7.
   bool is_zstd_allowed = true;
   std::size_t max_decompressed_size = kMaxDecompressedSize;
+  // Whether only mirrored records (partition/mirrored_batches.h) are valid, or only other ones.
+  bool is_mirror_target = false;
 };
 
 struct BatchError {

@@ -3,6 +3,7 @@
 #include "format/decoder.h"
 #include "format/encoder.h"
 #include "partition/command.h"
+#include "partition/mirrored_batches.h"
 #include "partition/status.h"
 #include "storage/segment/batch_view.h"
 #include "vsr/request.h"
@@ -218,10 +219,12 @@ struct PreviewRetentionRequest {
 
 // batch must have passed validate_batch. The reply is an AppendReply.
 inline vsr::Request make_append_request(Buffer batch) {
-  const std::int32_t record_count = storage::BatchView(batch).get_record_count();
+  const std::uint32_t offset_count = is_mirrored(batch)
+                                         ? count_mirrored_offsets(batch)
+                                         : storage::BatchView(batch).get_record_count();
   return {.operation = static_cast<std::uint8_t>(Operation::kAppend),
           .version = get_request_version<AppendReply>(),
-          .offset_count = static_cast<std::uint32_t>(record_count),
+          .offset_count = offset_count,
           .is_ordered = true,
           .body = std::move(batch)};
 }

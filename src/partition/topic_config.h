@@ -22,6 +22,8 @@ struct TopicConfig {
   std::int64_t deletion_delay_ms = 0;
   // The topic is deleted, and can still be restored. The partition serves no request.
   bool is_deleted = false;
+  // The partition takes only mirrored batches. Otherwise it takes none.
+  bool is_mirror_target = false;
   // A deleted topic may have had this name. Its producers then continue their sequences here.
   bool may_have_predecessor = false;
   // Exceeds the leader epochs that clients remember from a deleted topic of this name.

@@ -13,6 +13,8 @@ Handler get_cluster_status;
 Handler create_topic, alter_topic, list_topics, describe_topic, create_consumer_offsets;
 // topic_deletion.cpp
 Handler delete_topic, undelete_topic, confirm_deletions;
+// topic_mirroring.cpp
+Handler promote_topic, demote_topic;
 // moves.cpp
 Handler set_control_nodes, move_partition, seal_partition;
 // rebalance.cpp

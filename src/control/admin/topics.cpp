@@ -1,6 +1,7 @@
 #include "control/admin/handlers.h"
 #include "control/admin/setting_changes.h"
 #include "control/policy/layout.h"
+#include "control/policy/mirror_targets.h"
 #include "control/policy/placement.h"
 #include "control/policy/repair.h"
 #include "control/policy/topic_lifecycle.h"
@@ -129,6 +130,7 @@ Json make_topic_json(const ClusterView& view, const TopicDefinition& topic,
             {"replica_count", topic.replica_count},
             {"format_version", topic.format_version},
             {"stored_bytes", stored_size},
+            {"mirror_state", get_mirror_state_name(load_mirror_state(topic.settings))},
             {"config", settings}};
   if (load_deletion(topic.settings)) {
     json["deleted_name"] = topic.name;
@@ -149,6 +151,10 @@ Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
   TRY(check_name_is_free(view, name));
   TopicDefinition topic = make_default_topic(metadata, metadata.get_new_topic_id(), name);
   topic.min_leader_epoch = get_min_leader_epoch(view, name);
+  if (TRY(arguments.get_value("mirror", false))) {
+    TRY(check_mirror_format(view, topic));
+    store_mirror_state(MirrorState::kTarget, topic.settings);
+  }
   TRY(apply_arguments(view, arguments, topic));
   const std::uint32_t partition_count = TRY(arguments.get_value<std::uint32_t>("partitions", 1));
   return store_topic(view, topic, partition_count, TRY(arguments.get_value("dry_run", false)));

@@ -1,6 +1,7 @@
 #include "control/policy/topic_lifecycle.h"
 
 #include "base/log.h"
+#include "control/policy/mirror_targets.h"
 #include "control/policy/topic_fencing.h"
 #include "control/text.h"
 
@@ -213,6 +214,7 @@ void advance_topic_lifecycles(ClusterView& view) {
   count_down_purges(view);
   end_retention_delays(view);
   advance_deletions(view);
+  finish_mirror_changes(view);
 }
 
 }  // namespace vrlog::control

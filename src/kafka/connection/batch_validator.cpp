@@ -12,7 +12,9 @@ constexpr std::uint32_t kMaxInlineBatchCount = 32;
 }  // namespace
 
 partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version) {
-  return {.max_batch_size = topic.max_batch_size, .is_zstd_allowed = version >= kFirstZstdVersion};
+  return {.max_batch_size = topic.max_batch_size,
+          .is_zstd_allowed = version >= kFirstZstdVersion,
+          .is_mirror_target = topic.is_mirror_target};
 }
 
 BatchValidator::BatchValidator(ServerContext& context, const std::string& user_name,

@@ -170,6 +170,8 @@ void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& bat
   pending_batch_size_ += records.size();
   context_.statistics.pending_append_size += records.size();
   vsr::Request request = partition::make_append_request(std::move(records));
+  if (partition::is_mirrored(request.body) && !partition::is_skip_batch(request.body)) [[unlikely]]
+    appends_.back().batch.record_count = static_cast<std::int32_t>(request.offset_count);
   const auto on_reply = [this, append_number](const vsr::Reply& reply) {
     complete_append(append_number, reply);
   };

@@ -54,6 +54,19 @@ class RandomHistory {
     }
   }
 
+  // Deletes all records, and moves the log forward as a mirror does.
+  void skip_offsets() {
+    const TopicConfig config = primary_.config;
+    const Offset end = primary_.partition->get_offset_range().end;
+    primary_.set_format(5);
+    primary_.run_query(DeleteRecordsRequest{end});
+    primary_.set_config({.is_mirror_target = true});
+    const auto offset_count =
+        static_cast<std::int32_t>(1 + pick_below(pick_below(2) == 0 ? 5 : INT32_MAX));
+    RC_ASSERT(primary_.append_batch(make_skip_batch(end, offset_count)).status == Status::kOk);
+    primary_.set_config(config);
+  }
+
   void check_convergence() {
     backup_.copy_entries_from(primary_);
     RC_ASSERT(backup_.write_checkpoint());
@@ -148,6 +161,16 @@ RC_GTEST_PROP(RandomHistoryTest, BackupConvergesToCommittedBatches, (bool has_da
   const auto seed = *rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<std::uint64_t>()));
   RandomHistory history(seed, has_damage);
   for (int count = *rc::gen::inRange(0, 300); count > 0; --count) history.run_step();
+  history.check_convergence();
+}
+
+RC_GTEST_PROP(RandomHistoryTest, BackupFollowsSkippedOffsets, (bool has_damage)) {
+  const auto seed = *rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<std::uint64_t>()));
+  RandomHistory history(seed, has_damage);
+  for (int skip_count = 0; skip_count < 4; ++skip_count) {
+    history.skip_offsets();
+    for (int count = *rc::gen::inRange(0, 40); count > 0; --count) history.run_step();
+  }
   history.check_convergence();
 }
 

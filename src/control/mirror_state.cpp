@@ -1,0 +1,41 @@
+#include "control/mirror_state.h"
+
+#include <array>
+
+namespace vrlog::control {
+namespace {
+
+constexpr const char* kStateKey = "@mirror.state";
+constexpr const char* kChangeKey = "@mirror.version";
+
+}  // namespace
+
+std::string_view get_mirror_state_name(MirrorState state) {
+  constexpr std::array kNames{"none", "target", "promoted"};
+  return kNames.at(static_cast<std::size_t>(state));
+}
+
+MirrorState load_mirror_state(const TopicSettings& settings) {
+  const auto found = settings.find(kStateKey);
+  if (found == settings.end()) return MirrorState::kNone;
+  return found->second == get_mirror_state_name(MirrorState::kTarget) ? MirrorState::kTarget
+                                                                      : MirrorState::kPromoted;
+}
+
+void store_mirror_state(MirrorState state, TopicSettings& settings) {
+  settings.erase(kStateKey);
+  if (state != MirrorState::kNone) settings[kStateKey] = get_mirror_state_name(state);
+}
+
+std::optional<std::uint64_t> load_mirror_change(const TopicSettings& settings) {
+  const auto found = settings.find(kChangeKey);
+  if (found == settings.end()) return std::nullopt;
+  return std::stoull(found->second);
+}
+
+void store_mirror_change(std::optional<std::uint64_t> version, TopicSettings& settings) {
+  settings.erase(kChangeKey);
+  if (version) settings[kChangeKey] = std::to_string(*version);
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,53 @@
+#include "control/policy/mirror_targets.h"
+
+namespace vrlog::control {
+namespace {
+
+std::string find_unconfirmed_node(const ClusterView& view, const TopicSettings& settings) {
+  const MetadataVersion version{load_mirror_change(settings).value_or(0)};
+  for (const auto& node : view.list_nodes()) {
+    if (!view.is_down(node->id) && view.get_observation(node->id).confirmed_version < version)
+      return fmt::format("node {} has not confirmed the change", node->id);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> check_mirror_format(const ClusterView& view, const TopicDefinition& topic) {
+  if (view.can_use_format(kFirstMirrorVersion) && topic.format_version >= kFirstMirrorVersion)
+    return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a mirror target needs format version {}; run `vrlog upgrade finalize`",
+                    kFirstMirrorVersion);
+}
+
+Result<std::string> change_mirror_state(ClusterView& view, TopicDefinition topic,
+                                        MirrorState state) {
+  if (topic.is_internal() || load_deletion(topic.settings)) {
+    return make_error(ErrorCode::kInvalidArgument, "topic {:?} is internal or deleted", topic.name);
+  }
+  const MirrorState old_state = load_mirror_state(topic.settings);
+  if (state == MirrorState::kPromoted && old_state == MirrorState::kNone) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "topic {:?} of this cluster is not a mirror target", topic.name);
+  }
+  if (state != old_state) {
+    if (state == MirrorState::kTarget) TRY(check_mirror_format(view, topic));
+    store_mirror_state(state, topic.settings);
+    store_mirror_change(view.get_metadata().version.value + 1, topic.settings);
+    view.change_metadata({.topics = {topic}});
+  }
+  return find_unconfirmed_node(view, topic.settings);
+}
+
+void finish_mirror_changes(ClusterView& view) {
+  MetadataDelta delta;
+  for (const auto& [id, topic] : view.get_metadata().topics) {
+    if (topic->config.has_mirror_change && find_unconfirmed_node(view, topic->settings).empty())
+      store_mirror_change(std::nullopt, delta.topics.emplace_back(*topic).settings);
+  }
+  if (!delta.topics.empty()) view.change_metadata(std::move(delta));
+}
+
+}  // namespace vrlog::control

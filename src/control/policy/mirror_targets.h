@@ -1,0 +1,19 @@
+#pragma once
+
+#include "control/mirror_state.h"
+#include "control/policy/cluster_view.h"
+
+namespace vrlog::control {
+
+// Fails unless the formats of the cluster and of topic allow a mirror target.
+Result<> check_mirror_format(const ClusterView& view, const TopicDefinition& topic);
+
+// Brings topic into state. Returns what the change waits for, or an empty string once every running
+// node enforces it.
+Result<std::string> change_mirror_state(ClusterView& view, TopicDefinition topic,
+                                        MirrorState state);
+
+// Ends the changes that every running node has confirmed.
+void finish_mirror_changes(ClusterView& view);
+
+}  // namespace vrlog::control
