@@ -97,13 +97,16 @@ MonotonicTime ServerContext::refresh_coarse_time() {
   return coarse_time_.emplace(loop.get_monotonic_time());
 }
 
-void ServerContext::log_refusal(const io::Address& client, std::string_view reason) {
+bool ServerContext::admit_refusal_line() {
   if (const MonotonicTime now = loop.get_monotonic_time(); now >= log_interval_end_) {
     log_interval_end_ = now + 1s;
     log_line_count_ = 0;
   }
-  if (++log_line_count_ > kMaxLogLinesPerSecond) return;
-  log_info("event=client_refused client={} reason={:?}", client, reason);
+  return ++log_line_count_ <= kMaxLogLinesPerSecond;
+}
+
+void ServerContext::log_refusal(const io::Address& client, std::string_view reason) {
+  if (admit_refusal_line()) log_info("event=client_refused client={} reason={:?}", client, reason);
 }
 
 }  // namespace vrlog::kafka

@@ -83,7 +83,8 @@ class ServerContext {
 
   bool is_output_budget_low() const { return statistics.output_size > options.output_budget / 2; }
 
-  // Logs why a client was refused. It omits lines above 10 a second.
+  // Limits the log lines about refused clients and requests to 10 a second.
+  bool admit_refusal_line();
   void log_refusal(const io::Address& client, std::string_view reason);
 
   const ServerOptions options;

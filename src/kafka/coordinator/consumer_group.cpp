@@ -265,6 +265,7 @@ void ConsumerGroup::complete_join_if_ready() {
   start_phase(GroupPhase::kCompletingRebalance);
   for (auto& [member_id, session] : sessions_) {
     record_.members.at(member_id).assignment = {};
+    session.is_sync_pending = bool{session.join_requester};
     if (!session.join_requester) continue;
     replies_.add_response(session.join_requester, make_join_response(member_id));
     extend_session(member_id);
@@ -321,6 +322,7 @@ void ConsumerGroup::sync_member(const SyncGroupRequest& request, Requester reque
     error = kGroupMaxSizeReached;
   }
   if (error != kNoError) return replies_.add_response(requester, SyncGroupResponse{.error = error});
+  sessions_.at(request.member_id).is_sync_pending = false;
   if (record_.phase == GroupPhase::kStable) {
     return replies_.add_response(requester, make_sync_response(request.member_id));
   }
@@ -372,11 +374,15 @@ void ConsumerGroup::check_timeouts() {
   std::erase_if(issued_member_ids_, [&](const auto& entry) { return now >= entry.second; });
   const bool is_sync_overdue =
       record_.phase == GroupPhase::kCompletingRebalance && now >= phase_deadline_;
-  const bool has_expired =
-      erase_members([&](const MemberRecord& member, const MemberSession& session) {
-        return !session.join_requester && !session.sync_requester &&
-               ((is_sync_overdue && !member.instance_id) || now >= session.expiry_time);
-      });
+  const bool has_expired = erase_members([&](const MemberRecord& member,
+                                             const MemberSession& session) {
+    // Heartbeats alone must not hold an assignment that the member has never received.
+    if (session.is_sync_pending && record_.phase == GroupPhase::kStable && now >= phase_deadline_) {
+      return true;
+    }
+    return !session.join_requester && !session.sync_requester &&
+           ((is_sync_overdue && !member.instance_id) || now >= session.expiry_time);
+  });
   if (has_expired || is_sync_overdue || record_.phase == GroupPhase::kPreparingRebalance) {
     start_rebalance();
   }

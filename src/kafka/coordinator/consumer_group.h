@@ -41,6 +41,8 @@ class ConsumerGroup {
     CoordinatorVersion join_version;
     Requester join_requester;
     Requester sync_requester;
+    // The member has joined this generation, and has not asked for its assignment.
+    bool is_sync_pending = false;
   };
 
   // Returns the member ID under which instance_id is registered, or null.

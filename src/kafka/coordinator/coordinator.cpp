@@ -19,6 +19,17 @@ using namespace protocol;
 constexpr std::uint32_t kOffsetRetentionHours = 35 * 24;
 constexpr std::size_t kMaxGroupCount = 20'000;
 
+// From these lines an operator can restore the offsets with `vrlog group reset`.
+void log_deleted_offsets(const std::string& group_id, const OffsetMap& offsets) {
+  std::map<TopicId, std::string> lists;
+  for (const auto& [group, committed] : offsets)
+    lists[group.topic] += fmt::format(",{}:{}", group.partition, committed.offset);
+  for (const auto& [topic, list] : lists) {
+    log_info("event=group_offsets_deleted group_id={:?} topic_id={} offsets={}", group_id, topic,
+             list.substr(1));
+  }
+}
+
 // Requests change the primary's ConsumerGroup objects at once, and their responses wait until the
 // resulting changes are applied. Reads are answered from the applied state at that same point.
 class Coordinator final : public vsr::StateMachine {
@@ -221,6 +232,7 @@ class Coordinator final : public vsr::StateMachine {
       // An unrecorded change must not recreate the group after its deletion.
       record_group_change(query.group_id, groups_.at(query.group_id));
       changes_.emplace_back(GroupDeleted{query.group_id});
+      log_deleted_offsets(query.group_id, state_.groups.at(query.group_id).offsets);
       set_origins(query.group_id, state_.groups.at(query.group_id).offsets,
                   {fence_.record_deletion()});
     }

@@ -27,4 +27,17 @@ class ChangeLog {
   std::string origin_;
 };
 
+// Logs a change that the user had no right to make. Does nothing for any other error.
+inline void log_denied_change(const Call& call, std::string_view operation, std::string_view name,
+                              protocol::KafkaError error) {
+  constexpr std::size_t kMaxNameSize = 256;
+  const bool is_group = error == protocol::kGroupAuthorizationFailed;
+  if (!is_group && error != protocol::kTopicAuthorizationFailed) return;
+  if (!call.context.admit_refusal_line()) return;
+  ChangeLog(call, operation)
+      .log_change(
+          fmt::format("{}={:?}", is_group ? "group" : "topic", name.substr(0, kMaxNameSize)),
+          error);
+}
+
 }  // namespace vrlog::kafka

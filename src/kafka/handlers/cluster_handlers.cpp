@@ -16,6 +16,9 @@ constexpr Duration kMinNewConnectionPollingInterval = 900ms;
 constexpr Duration kMaxPollingInterval = 3500ms;
 // Some clients list all topics to find a new leader, possibly while the control group fails over.
 constexpr Duration kTopicListSyncTimeout = 100ms;
+// kafkajs discards a whole Metadata response if one partition has an error, and then loses its
+// healthy topics too. In this version, the leader ID -1 alone marks a partition without a leader.
+constexpr ApiVersion kKafkajsMetadataVersion = 6;
 constexpr std::int8_t kBrokerEndpoint = 1;
 constexpr std::int8_t kControllerEndpoint = 2;
 
@@ -29,7 +32,8 @@ std::vector<std::int32_t> to_broker_ids(const std::vector<NodeId>& nodes) {
   return ids;
 }
 
-MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic, bool is_polling) {
+MetadataTopic describe_topic(const Call& call, const TopicInfo& topic, bool is_polling) {
+  ServerContext& context = call.context;
   MetadataTopic result{.name = topic.name, .topic_id = context.make_topic_uuid(topic.id)};
   for (std::uint32_t index = 0; index < topic.partition_count; ++index) {
     const PartitionInfo partition = context.backend.describe_partition({topic.id, index});
@@ -39,7 +43,7 @@ MetadataTopic describe_topic(ServerContext& context, const TopicInfo& topic, boo
     entry.in_sync_replicas = to_broker_ids(partition.in_sync_replicas);
     entry.offline_replicas = to_broker_ids(partition.offline_replicas);
     if (partition.leader == NodeId{}) {
-      entry.error = kLeaderNotAvailable;
+      if (call.frame.version != kKafkajsMetadataVersion) entry.error = kLeaderNotAvailable;
     } else {
       // This node forwards for a client that is probably waiting to reconnect to the leader.
       const bool should_forward = is_polling && partition.was_leader_down;
@@ -84,7 +88,7 @@ std::vector<MetadataTopic> describe_named_topics(const Call& call,
       if (call.has_stale_metadata && is_retriable(error)) error = kLeaderNotAvailable;
       topics.push_back({.error = error, .name = query.name, .topic_id = query.topic_id});
     } else if (described_topics.insert(access.topic->id).second) {
-      topics.push_back(describe_topic(call.context, *access.topic, is_polling));
+      topics.push_back(describe_topic(call, *access.topic, is_polling));
     }
   }
   return topics;
@@ -103,7 +107,7 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
   } else {
     for (const TopicInfo* topic : backend.list_topics()) {
       if (!call.has_right(Right::kDescribe, ResourceKind::kTopic, topic->name)) continue;
-      response.topics.push_back(describe_topic(call.context, *topic, is_polling));
+      response.topics.push_back(describe_topic(call, *topic, is_polling));
     }
   }
   if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;

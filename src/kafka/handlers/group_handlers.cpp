@@ -87,8 +87,9 @@ void query_named_groups(const CallPointer& call, Right right, const Request& req
           result.authorized_operations =
               get_authorized_operations(*call, ResourceKind::kGroup, group_id);
         }
-      } else if (result.error != kGroupAuthorizationFailed && result.error != kInvalidGroupId &&
-                 result.error != kGroupIdNotFound) {
+      } else if (result.error == kGroupAuthorizationFailed) {
+        log_denied_change(*call, Request::kApi.name, group_id, result.error);
+      } else if (result.error != kInvalidGroupId && result.error != kGroupIdNotFound) {
         log.log_change(fmt::format("group={:?}", group_id), result.error);
       }
       result.group_id = group_id;

@@ -114,6 +114,9 @@ void query_partitions(const CallPointer& call, const Request& request,
   }
   for (const auto& topic : request.topics) {
     const TopicAccess access = call->access_topic(right, topic.name);
+    if constexpr (std::same_as<Request, DeleteRecordsRequest>) {
+      log_denied_change(*call, Request::kApi.name, topic.name, access.error);
+    }
     auto& topic_result = response->message.topics.emplace_back();
     topic_result.name = topic.name;
     topic_result.partitions.reserve(topic.partitions.size());

@@ -236,6 +236,7 @@ void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_ru
     if (!change) {
       result.error = change.error().error;
       result.error_message = change.error().message;
+      if (!is_dry_run) log_denied_change(*call, Request::kApi.name, result.name, result.error);
       continue;
     }
     change->is_dry_run = is_dry_run;

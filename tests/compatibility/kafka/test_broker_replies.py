@@ -74,6 +74,23 @@ def test_metadata_omits_node_that_is_down(cluster, connect, command):
     wait_until(lambda: list_brokers(nodes[0](MetadataRequest[1]([]))) == [1, 2, 3], "node 3")
 
 
+def test_partition_without_leader_has_no_error_in_the_version_of_kafkajs(cluster, connect):
+    """kafkajs would discard the metadata of all topics."""
+    class MetadataRequestV6(MetadataRequest[5]):
+        API_VERSION = 6
+
+    cluster.create_topic("single", 3, 1)
+    cluster.run_dev("kill", 3)
+    call_node = connect(cluster, 1)
+
+    def list_errors_and_leaders():
+        [(*_, partitions)] = call_node(MetadataRequestV6(["single"], False)).topics
+        return sorted((error, leader) for error, _, leader, *_ in partitions)
+
+    wait_until(lambda: (0, 3) not in list_errors_and_leaders(), "the failure of node 3")
+    assert list_errors_and_leaders() == [(0, -1), (0, 1), (0, 2)]
+
+
 def test_other_nodes_know_each_acknowledged_topic_change(cluster, connect):
     nodes = [connect(cluster, node_id) for node_id in cluster.node_ids]
     for index in range(60):
@@ -91,6 +108,15 @@ def test_deleted_topic_has_no_committed_offset(shared_cluster, topic, connect):
     call_node(DeleteTopicsRequest[1]([topic], 30_000))
     response = call_node(OffsetFetchRequest[3](topic, [(topic, [0])]))
     assert (response.error_code, response.topics) == (0, [(topic, [(0, -1, "", 0)])])
+
+
+def test_log_keeps_the_offsets_of_a_deleted_group(shared_cluster, topic, connect):
+    call_node = connect(shared_cluster, 1)
+    commit_offset(call_node, topic, topic)
+    call_node(DeleteGroupsRequest[0]([topic]))
+    topic_id = shared_cluster.query_admin("topic", "describe", topic)["topic_id"]
+    assert (f'event=group_offsets_deleted group_id="{topic}" topic_id={topic_id} offsets=0:7\n'
+            in "".join(map(shared_cluster.read_log, shared_cluster.node_ids)))
 
 
 def test_refusals_of_the_control_group_have_their_own_errors(shared_cluster, connect):

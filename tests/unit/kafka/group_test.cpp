@@ -271,6 +271,20 @@ TEST_F(Group, KeepsAbsentStaticMemberUntilItsSessionTimeout) {
   EXPECT_EQ(describe_group().members.size(), 1);
 }
 
+TEST_F(Group, RemovesMemberThatSendsHeartbeatsButNeverSyncs) {
+  start_second_join();
+  first.join_group();
+  second.joined = second.receive_response<JoinGroupRequest>();
+  for (int count = 0; count < 7; ++count) {
+    world.run_for(4s);
+    EXPECT_EQ(first.send_heartbeat(), kNoError);
+    EXPECT_EQ(second.send_heartbeat(), kNoError);
+  }
+  world.run_for(4s);
+  EXPECT_EQ(first.send_heartbeat(), kRebalanceInProgress);
+  EXPECT_EQ(second.send_heartbeat(), kUnknownMemberId);
+}
+
 TEST_F(Group, GivesReturningStaticMemberItsAssignmentWithoutRebalance) {
   first.request.instance_id = "static";
   first.request.session_timeout_ms = 100'000;
