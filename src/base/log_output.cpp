@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <condition_variable>
 #include <mutex>
 #include <system_error>
 #include <thread>
@@ -19,7 +20,7 @@ constexpr Duration kMaxUnreportedDelay = 1s;
 
 class LogOutput {
  public:
-  // Appends line to the backlog and writes what it can. Returns whether the reader is behind.
+  // Appends line to the backlog and writes what it can. Returns whether the output is behind.
   bool write_line(std::string_view line) {
     const std::lock_guard lock(mutex_);
     const MonotonicTime now = std::chrono::steady_clock::now();
@@ -30,17 +31,21 @@ class LogOutput {
     } else {
       backlog_ += line;
     }
-    const int error_number = write_backlog();
+    const int error_number = has_thread_ ? wake_thread() : write_backlog();
     if (is_dropped || (error_number != 0 && now - backlog_start_time_ > kMaxUnreportedDelay)) {
       record_process_problem(
           NodeProblem::kLogOutput,
           fmt::format(
               "its log output accepts nothing ({}); {} bytes wait, and {} lines were dropped",
-              error_number == EAGAIN ? "the reader is blocked"
-                                     : std::system_category().message(error_number),
-              backlog_.size(), dropped_line_count_));
+              describe_error(error_number), backlog_.size(), dropped_line_count_));
     }
     return error_number == EAGAIN;
+  }
+
+  void start_thread() {
+    const std::lock_guard lock(mutex_);
+    std::thread([this] { run_thread(); }).detach();
+    has_thread_ = true;
   }
 
  private:
@@ -58,20 +63,54 @@ class LogOutput {
     return 0;
   }
 
+  // Returns what write_backlog would.
+  int wake_thread() {
+    if (backlog_.empty()) return 0;
+    wakeup_.notify_one();
+    return thread_error_number_ != 0 ? thread_error_number_ : EAGAIN;
+  }
+
+  [[noreturn]] void run_thread() {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      if (backlog_.empty() || thread_error_number_ != 0) wakeup_.wait(lock);
+      const std::string lines = backlog_;
+      lock.unlock();
+      const ssize_t size = TEMP_FAILURE_RETRY(::write(STDERR_FILENO, lines.data(), lines.size()));
+      const int error_number = size < 0 ? errno : 0;
+      lock.lock();
+      thread_error_number_ = error_number;
+      if (size < 0) continue;
+      backlog_.erase(0, size);
+      backlog_start_time_ = std::chrono::steady_clock::now();
+    }
+  }
+
+  std::string describe_error(int error_number) const {
+    if (error_number != EAGAIN) return std::system_category().message(error_number);
+    return has_thread_ ? "its file system is stalled" : "the reader is blocked";
+  }
+
   std::mutex mutex_;
   std::string backlog_;
   MonotonicTime backlog_start_time_;
   std::uint64_t dropped_line_count_ = 0;
+  bool has_thread_ = false;
+  std::condition_variable wakeup_;
+  int thread_error_number_ = 0;
 };
 
+// Never destroyed, because its thread outlives main.
 LogOutput& get_output() {
-  static LogOutput output;
+  static LogOutput& output = *new LogOutput;
   return output;
 }
 
 }  // namespace
 
 void write_log_output(std::string_view line) { get_output().write_line(line); }
+
+void start_log_thread() { get_output().start_thread(); }
 
 void flush_log_output(Duration timeout) {
   constexpr Duration kPollInterval = 5ms;

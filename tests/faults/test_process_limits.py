@@ -16,9 +16,10 @@ import pytest
 from faults import namespaces, node_faults
 from faults.background import repeat_in_background
 from faults.cluster import run_cluster
+from faults.loop_disk import LoopDisk
 from faults.problems import wait_for_outage, wait_for_warning
 from faults.produce_connection import ProduceConnection
-from harness.commands import VRLOG, run_command
+from harness.commands import VRLOG, run_command, wait_until
 
 
 def open_idle_connections(cleanup, port, count):
@@ -113,6 +114,26 @@ def test_node_serves_while_its_log_accepts_nothing(start_fault_cluster, cause):
                 assert node.wait(60) == 0
             finally:
                 node.kill()
+
+
+def test_node_serves_while_the_file_system_of_its_log_is_stalled(start_fault_cluster, tmp_path):
+    disk = LoopDisk(tmp_path / "log", 16 << 20)
+    log_path = disk.mount_point / "node.log"
+    cluster = start_fault_cluster(1, 1, 1)
+    cluster.run_dev("stop", 1)
+    command = [VRLOG, "node", "start", "--config", cluster.get_node_directory(1) / "node.toml"]
+    with contextlib.ExitStack() as cleanup:
+        disk.mount()
+        cleanup.callback(disk.unmount)
+        with log_path.open("w") as log:
+            node = cleanup.enter_context(subprocess.Popen(command, stderr=log))
+        cleanup.callback(node.kill)
+        cluster.produce_lines("events", ["a"])
+        with disk.block_writes():
+            cluster.create_topic("logged", replica_count=1)
+            cluster.produce_lines("logged", ["b"])
+            wait_for_warning(cluster, 1, "file system is stalled")
+        wait_until(lambda: "logged" in log_path.read_text(), "the delayed lines")
 
 
 @pytest.fixture

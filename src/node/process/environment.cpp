@@ -1,6 +1,8 @@
 #include "node/process/environment.h"
 
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
@@ -15,6 +17,14 @@
 
 namespace vrlog::node {
 namespace {
+
+// Whether the log is a file that can stall while data_directory works.
+bool is_log_on_other_file_system(const std::string& data_directory) {
+  struct stat log{};
+  struct stat data{};
+  return ::fstat(STDERR_FILENO, &log) == 0 && S_ISREG(log.st_mode) &&
+         ::stat(data_directory.c_str(), &data) == 0 && log.st_dev != data.st_dev;
+}
 
 Result<> fit_descriptor_limit(NodeConfig& config) {
   const std::uint64_t limit = io::raise_descriptor_limit();
@@ -70,6 +80,7 @@ Result<> prepare_environment(NodeConfig& config) {
   TRY(fit_descriptor_limit(config));
   TRY(fit_file_size_limit(config));
   const std::string& path = config.options.data_directory;
+  if (is_log_on_other_file_system(path)) start_log_thread();
   if (std::error_code error; std::filesystem::is_directory(path, error))
     TRY(io::check_path_access(path, true));
   return check_tree_access(path, true);

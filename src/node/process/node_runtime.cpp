@@ -157,6 +157,7 @@ void NodeRuntime::prepare_to_exit() {
 // return. See journal/process-takeover.md.
 void NodeRuntime::exit_after_takeover() {
   stop_threads();
+  flush_log_output(100ms);
   std::_Exit(EXIT_SUCCESS);
 }
 
@@ -183,6 +184,7 @@ void NodeRuntime::reload_certificates(bool is_forced) {
 void NodeRuntime::stop_node(const Error& error) {
   if (error.code == ErrorCode::kRestartRequired) {
     log_warning("event=process_restarting reason={:?}", error.message);
+    flush_log_output(100ms);
     log_error("event=restart_failed reason={:?}", restart_own_process(source_).message);
   }
   log_error("event={} reason={:?}", is_refusal(error) ? "node_refused" : "node_failed",
