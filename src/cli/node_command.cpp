@@ -96,6 +96,16 @@ std::vector<Command> make_local_commands() {
            join_options(upgrade_options, make_upgrade_options("1d")), run_upgrade}};
 }
 
+// Any address of --admin may answer, so a call that finds no replica has probably reached the wrong
+// node.
+Result<Json> call_for_waiting_replicas(AdminCall& call) {
+  Json result = TRY(call_once(call));
+  if (result.at("replica_count") != 0) return result;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "no replica waits for this command on the node that answered; pass only the "
+                    "affected node's address as --admin");
+}
+
 void print_confirmed_replicas(const Json& result) {
   make_line_printer("Confirmed {replica_count} waiting replicas.")(result);
   const Json replicas = result.value("replicas", Json::array());
@@ -165,14 +175,16 @@ Command make_node_command() {
         "in each group with no intact majority. Their offsets are reused. This forks a one-member "
         "group that has grown or moved since.",
         {},
-        print_confirmed_replicas},
+        print_confirmed_replicas,
+        call_for_waiting_replicas},
        make_attest_command(),
        {"node.resolve_forks",
         "Let the replicas that have stopped at a fork on the node at --admin rejoin their groups. "
         "Their files are kept in archive directories.",
         {},
         make_line_printer("Node {node_id} has {replica_count} stopped replicas. Each rejoins once "
-                          "a majority of its group agrees on one history.")},
+                          "a majority of its group agrees on one history."),
+        call_for_waiting_replicas},
        {"node.decommission",
         "Move all replicas off a node, alive or not, and remove it.",
         {id, make_rack_force_parameter()},

@@ -10,9 +10,11 @@ namespace vrlog::cli {
 namespace {
 
 Result<storage::DataDirectory> read_directory(const Arguments& arguments) {
-  return storage::inspect_directory(
-      io::get_linux_disk(),
-      node::make_inspection_options({.data_directory = arguments.get_text("DIRECTORY")}));
+  const std::string path = arguments.get_text("DIRECTORY");
+  storage::DataDirectory directory = TRY(storage::inspect_directory(
+      io::get_linux_disk(), node::make_inspection_options({.data_directory = path})));
+  if (directory.is_empty) return make_error(ErrorCode::kNotFound, "{} holds no node's data", path);
+  return directory;
 }
 
 void print_check_report(Json report) {

@@ -38,6 +38,22 @@ Result<Json> change_rights(AdminCall& call) {
   return call_once(call);
 }
 
+// The grants are removed also if this fails because another one keeps a right.
+Result<Json> revoke_rights(AdminCall& call) {
+  Json user = TRY(change_rights(call));
+  const std::string pattern = call.request.value("resource_name", call.request.value("prefix", ""));
+  for (const Json& grant : user.at("grants")) {
+    if (grant.at("resource") == call.request.at("resource") && grant.contains("prefix") &&
+        pattern.starts_with(grant.value("prefix", "")) &&
+        std::ranges::count(call.arguments.get_texts("RIGHT"), grant.value("right", "")) != 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the grant was removed, but the user keeps {} through the prefix {:?}",
+                        grant.value("right", ""), grant.value("prefix", ""));
+    }
+  }
+  return user;
+}
+
 void print_users(const Json& users) {
   std::vector<Row> rows{{"USER", "RIGHT", "RESOURCE", "NAMES"}};
   for (const Json& user : users) {
@@ -52,6 +68,11 @@ void print_users(const Json& users) {
 }
 
 void print_user(const Json& user) { print_users(Json::array({user})); }
+
+void print_deleted_user(const Json& user) {
+  make_line_printer("Deleted user {name}. It had these rights:")(user);
+  print_user(user);
+}
 
 }  // namespace
 
@@ -83,8 +104,8 @@ Command make_user_command() {
         [](const Json& result) { print_users(result.at("users")); }},
        {"user.grant", "Give a user rights.", grant, print_user, change_rights},
        {"user.revoke", "Remove rights that were granted with the same name or prefix.", grant,
-        print_user, change_rights},
-       {"user.delete", "Delete a user.", {name}, make_line_printer("Deleted user {name}.")}});
+        print_user, revoke_rights},
+       {"user.delete", "Delete a user.", {name}, print_deleted_user}});
 }
 
 }  // namespace vrlog::cli

@@ -3,8 +3,9 @@
 namespace vrlog::control {
 namespace {
 
-// A setting of kControlTopic, which every format version can store.
-constexpr const char* kDecoyKeySetting = "decoy.key";
+// A setting of kControlTopic, which every format version can store. The prefix of state keys hides
+// it from the admin API.
+constexpr const char* kDecoyKeySetting = "@decoy.key";
 
 }  // namespace
 

@@ -65,3 +65,27 @@ def test_running_node_keeps_its_certificate_when_the_new_one_is_foreign(start_cl
 
     issue_certificate(cluster.tls_directory, "--validity=40d")
     wait_until(lambda: get_remaining_days() == pytest.approx(40, abs=0.1), "the reload")
+
+
+def test_status_names_a_served_certificate_that_has_expired(start_cluster):
+    def query_status(node_id):
+        return cluster.run_admin("cluster", "status", node_id=node_id, expected_status=None)
+
+    def is_reloaded():
+        return "event=certificates_reloaded" in cluster.read_log(1)
+
+    def serve_short_lived_certificate():
+        """On a slow machine the certificate can expire before the node loads it."""
+        issue_certificate(cluster.tls_directory, "--validity=6s")
+        deadline = time.monotonic() + 6
+        wait_until(lambda: is_reloaded() or time.monotonic() > deadline, "the reload or the expiry")
+        return is_reloaded()
+
+    cluster = start_cluster(3, "--secure")
+    wait_until(serve_short_lived_certificate, "the reload")
+    wait_until(lambda: "node 1: the served certificate is invalid" in query_status(2).stdout,
+               "the expiry")
+    assert "NOT healthy" in query_status(2).stdout
+    assert "certificate has expired" in query_status(1).stderr
+    issue_certificate(cluster.tls_directory)
+    wait_until(lambda: "is healthy" in query_status(1).stdout, "the renewal")

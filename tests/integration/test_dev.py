@@ -41,6 +41,7 @@ def test_invalid_options_change_nothing(cluster, tmp_path):
     assert "cannot change" in cluster.run_dev("up", "--secure", expected_status=1).stderr
     assert "has no node 9" in cluster.run_dev("kill", 1, 9, expected_status=1).stderr
     cluster.run_dev("roll", "--binary", "/bin/true", expected_status=1)
+    assert "decommission" in cluster.run_dev("up", "--nodes=2", expected_status=1).stderr
     assert "new nodes only" in cluster.run_dev("up", "--racks=2", expected_status=1).stderr
     assert "dev roll" in cluster.run_dev("start", "--binary=/bin/true", 1, expected_status=1).stderr
     cluster.run_dev("up")
@@ -158,3 +159,6 @@ def test_storage_commands_change_no_byte(cluster):
     assert len(json.loads(run_command(VRLOG, "storage", "dump", directory).stdout)["shards"]) == 2
     assert read_files() == initial_files
     run_command(VRLOG, "storage", "check", directory / "missing", expected_status=78)
+    for command in ("check", "dump"):
+        result = run_command(VRLOG, "storage", command, directory.parent, expected_status=1)
+        assert "holds no node's data" in result.stderr

@@ -153,3 +153,10 @@ def test_upgrade_commands_control_permits_and_name_rollback_targets(shared_clust
     assert not shared_cluster.query_admin("upgrade", "resume")["is_paused"]
     output = shared_cluster.run_admin("upgrade", "finalize").stdout
     assert output == f"Format version {version['max_format_version']} is active.\n"
+
+
+@pytest.mark.parametrize("command, message", [
+    ("node confirm-restore", "no replica waits"),
+    ("node resolve-forks", "no replica waits")])
+def test_command_without_a_clear_effect_fails(shared_cluster, command, message):
+    assert message in shared_cluster.run_admin(*command.split(), expected_status=1).stderr

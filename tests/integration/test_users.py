@@ -7,7 +7,8 @@ import re
 import socket
 
 import pytest
-from kafka.protocol.admin import SaslAuthenticateRequest, SaslHandShakeRequest
+from kafka.protocol.admin import (DeleteGroupsRequest, DeleteTopicsRequest, SaslAuthenticateRequest,
+                                  SaslHandShakeRequest)
 
 from harness.commands import wait_until
 from harness.kafka_requests import read_response, write_request
@@ -37,6 +38,23 @@ def test_revoking_nothing_fails_and_names_the_grants(cluster):
     assert list_grants(cluster) == []
 
 
+def test_revoke_fails_while_a_shorter_prefix_keeps_the_right(cluster):
+    cluster.run_admin("user", "grant", "ann", "read", "--prefix=ev")
+    for option in ("--name=events", "--prefix=events"):
+        cluster.run_admin("user", "grant", "ann", "read", "write", option)
+        result = cluster.run_admin("user", "revoke", "ann", "read", "write", option,
+                                   expected_status=1)
+        assert 'keeps read through the prefix "ev"' in result.stderr
+        assert len(list_grants(cluster)) == 1
+    cluster.run_admin("user", "grant", "ann", "read", "--prefix=e")
+    cluster.run_admin("user", "revoke", "ann", "read", "--prefix=e")
+
+
+def test_deleting_a_user_prints_its_grants(cluster):
+    cluster.run_admin("user", "grant", "ann", "read", "--name=events")
+    assert re.search("read +topic +events", cluster.run_admin("user", "delete", "ann").stdout)
+
+
 def test_grant_that_can_match_nothing_is_refused(cluster):
     for arguments in (["--prefix=events*"], ["--name=*"], ["--name="], ["--name=a b"], [],
                       ["--prefix=a*", "--resource=group"], ["--name=a", "--prefix=a"]):
@@ -64,7 +82,7 @@ def test_new_user_does_not_get_the_password_of_the_environment(cluster, tmp_path
     assert [user["name"] for user in cluster.query_admin("user", "list")["users"]] == ["ann"]
 
 
-def test_salt_of_an_unknown_user_is_secret_and_survives_a_restart(cluster):
+def test_salt_of_an_unknown_user_is_secret_and_never_changes(cluster):
     def request_salt():
         with socket.create_connection(("127.0.0.1", cluster.get_kafka_port(1))) as connection:
             for request in (SaslHandShakeRequest[1]("SCRAM-SHA-256"),
@@ -79,6 +97,11 @@ def test_salt_of_an_unknown_user_is_secret_and_survives_a_restart(cluster):
     cluster.run_dev("kill", 1)
     cluster.run_dev("up")
     assert request_salt() == salt
+    cluster.run_dev("up", "--nodes=3")
+    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1,2,3")
+    assert request_salt() == salt
+    assert "decoy" not in str(cluster.query_admin("topic", "describe", "__control"))
+    assert "decoy" not in str(cluster.query_admin("topic", "list", "--internal"))
 
 
 def test_log_names_the_origin_subject_and_outcome_of_each_change(cluster):
@@ -90,3 +113,22 @@ def test_log_names_the_origin_subject_and_outcome_of_each_change(cluster):
     assert re.search(rf"event=admin_request {origin} arguments=.*events", log)
     assert re.findall(rf"event=admin_response {origin} status=(\d+)", log) == ["200", "404"]
     assert "\nevent=forged" not in log and "stored_key" not in log
+
+
+def test_log_names_the_user_of_a_denied_change(cluster, tmp_path):
+    cluster.run_admin("user", "grant", "ann", "read", "--name=events")
+    cluster.create_topic("events", replica_count=1)
+    cluster.run_client("partition", "delete-records", "events", 0, "--before=0", "--user=ann",
+                       "--password-file", tmp_path / "password", expected_status=1)
+    with socket.create_connection(("127.0.0.1", cluster.get_kafka_port(1))) as connection:
+        for request in (SaslHandShakeRequest[1]("PLAIN"),
+                        SaslAuthenticateRequest[0](b"\0ann\0secret"),
+                        DeleteGroupsRequest[0](["readers"]),
+                        DeleteTopicsRequest[1](["events", *map(str, range(1000))], 30_000)):
+            write_request(connection, request)
+            read_response(connection, request)
+    denials = re.findall(r'event=kafka_change operation=(\w+) user="ann" .* (\S+) '
+                         r"result=\w+AuthorizationFailed", cluster.read_log(1))
+    assert denials[:3] == [("DeleteRecords", 'topic="events"'), ("DeleteGroups", 'group="readers"'),
+                           ("DeleteTopics", 'topic="events"')]
+    assert len(denials) < 100

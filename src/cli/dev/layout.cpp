@@ -55,7 +55,11 @@ Result<Layout> resolve_layout(const Path& layout_path, const Layout& stored,
     fmt::print(stderr,
                "--set and --racks apply to new nodes only; edit node.toml for the others.\n");
   }
-  layout.node_count = std::max(layout.node_count, stored.node_count);
+  if (layout.node_count < stored.node_count) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "--nodes={} cannot remove any of the {} nodes; use `vrlog node decommission`",
+                      layout.node_count, stored.node_count);
+  }
   return layout;
 }
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/admin/operations.h"
+#include "control/decoy_key.h"
 #include "control/policy/formats.h"
 #include "control/policy/history.h"
 #include "control/policy/permits.h"
@@ -165,6 +166,7 @@ void Primary::confirm_quorum() {
 }
 
 void Primary::supervise_cluster() {
+  store_decoy_key(view_);
   advance_roll(view_);
   advance_topic_lifecycles(view_);
   // Plans need the reports of all nodes that are up.

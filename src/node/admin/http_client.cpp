@@ -38,7 +38,7 @@ class HttpExchange {
       const ErrorCode code =
           error.code() == beast::error::timeout ? ErrorCode::kTimeout : ErrorCode::kIo;
       return make_error(is_connected_ ? code : ErrorCode::kUnavailable, "{}: {}", address_,
-                        error.code().message());
+                        certificate_error_.value_or(error.code().message()));
     }
   }
 
@@ -50,7 +50,14 @@ class HttpExchange {
     stream_.socket().set_option(asio::ip::tcp::no_delay(true));
     if (tls_context == nullptr) co_return co_await send_request(stream_);
     TlsStream stream(stream_, *tls_context);
-    stream.set_verify_callback(asio::ssl::host_name_verification(address_.host));
+    stream.set_verify_callback([this](bool is_valid, asio::ssl::verify_context& verifier) {
+      if (!is_valid) {
+        certificate_error_ = fmt::format(
+            "certificate verify failed: {}",
+            X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.native_handle())));
+      }
+      return asio::ssl::host_name_verification(address_.host)(is_valid, verifier);
+    });
     co_await stream.async_handshake(TlsStream::client, asio::use_awaitable);
     co_return co_await send_request(stream);
   }
@@ -76,6 +83,7 @@ class HttpExchange {
   asio::io_context context_;
   beast::tcp_stream stream_{context_};
   bool is_connected_ = false;
+  std::optional<std::string> certificate_error_;
 };
 
 }  // namespace
