@@ -61,6 +61,11 @@ Seed 42,419: a member joined a confirmed view, and a peer that had reported beca
 the write completed. The member checked the reports again, never became fresh, and so blocked the
 reconfiguration. The confirmation at the time of joining is enough, in the model too.
 
+Seeds 1 to 200,001 then ran with both settings and found no safety failure. Seed 190,671 with `majority`
+misses the 30 s limit for catching up under load, and still does. Its peers answer each request within 100 us,
+but the simulated host applies 1.5 entries an event on average, barely above the load, and a replica fetches
+no faster than its host applies.
+
 The only counterexample against the corrected rule was an error of the model: an acknowledgement of an empty view
 carried over to the entry proposed later.
 
