@@ -113,7 +113,8 @@ def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = N
                 **settings: object) -> Iterator[FaultCluster]:
     """A disk_size above 0 mounts a LoopDisk on each data directory.
 
-    is_secure requires TLS on every listener, and SASL of Kafka clients.
+    is_secure requires TLS on every listener, and SASL of Kafka clients. A setting of None keeps
+    the node's default.
     """
     with contextlib.ExitStack() as cleanup:
         if has_private_network:
@@ -129,7 +130,8 @@ def run_cluster(directory: Path, node_count: int = 3, rack_count: int | None = N
         cluster.run_dev("up", "--nodes", node_count, "--racks", rack_count or node_count,
                         "--base-port", cluster.base_port, "--binary", binary,
                         *(["--secure"] if is_secure else []),
-                        *(f"--set={key}={value}" for key, value in (SETTINGS | settings).items()))
+                        *(f"--set={key}={value}" for key, value in (SETTINGS | settings).items()
+                          if value is not None))
         if is_secure:
             security.create_user(cluster)
         if has_private_network:
