@@ -140,6 +140,8 @@ class Replica {
   bool has_reported_since_boot(NodeId node) const;
   // Since this boot, the host has learned that the group never left the replica's present epoch.
   void confirm_epoch(MonotonicTime now);
+  // The nodes whose answers the host needs for confirm_epoch. get_status names them.
+  void set_awaited_epoch_nodes(std::vector<NodeId> ids) { awaited_epoch_nodes_ = std::move(ids); }
   // The disk is restored. Until the host calls confirm_loss, this member votes only beside a
   // majority of other members, so a group whose majority was restored reuses no offset.
   bool needs_loss_confirmation() const {
@@ -371,6 +373,7 @@ class Replica {
 
   format::Membership membership_;
   format::Membership membership_hint_;
+  std::vector<NodeId> awaited_epoch_nodes_;
   FormatVersion format_version_;
   FormatPolicy format_policy_;
   // The replica acts in view_ while next_view_ is written. log_view_ <= view_ <= next_view_.

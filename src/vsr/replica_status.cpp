@@ -27,6 +27,12 @@ ReplicaStatus Replica::get_status() const {
   if (status.wait_reason.empty()) return status;
   status.unproven_nodes = list_unproven_nodes();
   status.awaits_freshness = std::ranges::count(status.unproven_nodes, identity_.node) > 0;
+  if (needs_epoch_confirmation() && !awaited_epoch_nodes_.empty()) {
+    status.awaited_nodes = awaited_epoch_nodes_;
+    status.wait_reason += fmt::format("; it waits for nodes [{}], which may have become members",
+                                      fmt::join(status.awaited_nodes, ", "));
+    return status;
+  }
   for (const Peer& peer : peers_) {
     if (peer.member_incarnation && !peer.is_connected_member()) {
       status.awaited_nodes.push_back(peer.node);
@@ -70,6 +76,11 @@ std::string Replica::describe_old_disk() const {
   const std::string disk =
       fmt::format("its disk {} an old copy that ends at offset={}", is_restored() ? "is" : "may be",
                   log_.get_end_offset(log_.get_head().op));
+  if (needs_epoch_confirmation() && !is_restored()) {
+    return disk +
+           ": it needs answers from the other nodes and seeds, or `vrlog node attest-disk` if it "
+           "was not restored";
+  }
   if (needs_epoch_confirmation()) {
     return disk +
            ", and it has no other member to ask: `vrlog node confirm-restore` accepts the loss of "

@@ -253,22 +253,31 @@ bool ReplicaSet::is_epoch_current(Slot& slot) const {
   const bool is_asserted = slot.operator_confirmed_epoch == epoch;
   // An old copy has lost the later records, even if its epoch is still the latest.
   if (protocol.is_restored() && !is_asserted) return false;
-  // The control group has no other group to ask.
-  if (group == kControlGroup) return true;
   const control::Assignment* assignment = metadata_->find_assignment(group);
+  EpochSurvey& survey = *slot.epoch_survey;
+  // The control group has no other group to ask.
+  if (group == kControlGroup) {
+    return is_asserted || assignment == nullptr ||
+           (survey.poll_nodes(context_.caller, *metadata_, protocol) &&
+            survey.poll_seeds(context_.network, *metadata_, context_.options.seeds));
+  }
   if (!is_process_registered() || assignment == nullptr) return false;
   // A primary ends an epoch only after the assignment has had that epoch and other target nodes.
   const bool may_have_ended = assignment->is_moving() || assignment->has_abandoned_move;
   if (assignment->membership.epoch != epoch) return assignment->membership.epoch < epoch;
   if (is_asserted || !may_have_ended) return true;
   if (protocol.is_restored()) return false;
-  if (!slot.epoch_survey) slot.epoch_survey = std::make_unique<EpochSurvey>();
-  return slot.epoch_survey->poll_nodes(context_.caller, *metadata_, protocol);
+  return survey.poll_nodes(context_.caller, *metadata_, protocol);
 }
 
 void ReplicaSet::confirm_current_epoch(Slot& slot) const {
-  if (slot.replica->get_protocol().needs_epoch_confirmation() && is_epoch_current(slot))
-    slot.replica->send_event(std::mem_fn(&vsr::Replica::confirm_epoch));
+  if (!slot.replica->get_protocol().needs_epoch_confirmation()) return;
+  if (!slot.epoch_survey) slot.epoch_survey = std::make_unique<EpochSurvey>();
+  const bool is_current = is_epoch_current(slot);
+  slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+    protocol.set_awaited_epoch_nodes(slot.epoch_survey->get_awaited_nodes());
+    if (is_current) protocol.confirm_epoch(now);
+  });
 }
 
 void ReplicaSet::confirm_restore() {
