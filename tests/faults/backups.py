@@ -15,7 +15,7 @@ METHODS = [*FILE_METHODS, "block_image"]
 
 
 class Backup:
-    """Copies data_directory when it is constructed. It can be restored any number of times."""
+    """Copies data_directory unless a backup has that name. It can be restored repeatedly."""
 
     def __init__(self, data_directory: Path, method: str, disk: LoopDisk | None = None,
                  name: str = "backup", is_running: bool = False) -> None:
@@ -26,6 +26,8 @@ class Backup:
         self.method = method
         self.disk = disk if method == "block_image" else None
         self.path = data_directory.with_name(name)
+        if self.path.exists():
+            return
         expected_status = None if is_running else 0
         if self.disk and is_running:
             with self.disk.block_writes():

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from faults import damage, data_loss
 from faults.background import repeat_in_background
+from faults.backups import FILE_METHODS
 from faults.cluster import SETTINGS, FaultCluster
 from faults.record_deletions import RecordDeleter
 from faults.release_changes import list_formats, set_format
@@ -66,7 +67,7 @@ def lose_data(cluster: RemoteCluster, node_id: int, kind: str) -> None:
     """Fails without a change if another node may still lack data."""
     wait_until(cluster.is_recovered, "recovery", RECOVERY_TIMEOUT_SECONDS)
     if kind == "restored":
-        data_loss.restore_node(cluster, node_id)
+        data_loss.restore_node(cluster, node_id, is_rebooted=False)
     else:
         data_loss.damage_node(cluster, node_id, kind, random.Random())
 
@@ -101,7 +102,9 @@ def parse_arguments() -> argparse.Namespace:
     create.add_argument("binary", type=Path)
     create.add_argument("--listen-host", help="default: this server's entry in --hosts")
     commands.add_parser("start", help="start the node after a crash or a power loss")
-    commands.add_parser("back-up", help="copy the data directory for `lose-data restored`")
+    commands.add_parser("back-up", help="copy the data directory").add_argument(
+        "method", nargs="?", choices=FILE_METHODS, default=random.choice(FILE_METHODS))
+    commands.add_parser("restore", help="start on the backup as after a reboot, in any state")
     commands.add_parser("lose-data", help="restart on a damaged or restored disk").add_argument(
         "kind", nargs="?", choices=["restored", *damage.DAMAGE_KINDS],
         default=random.choice(list(damage.DAMAGE_KINDS)))
@@ -133,7 +136,9 @@ def main() -> None:
         case "start", node_id:
             cluster.start_node(node_id)
         case "back-up", node_id:
-            data_loss.back_up_node(cluster, node_id)
+            data_loss.back_up_node(cluster, node_id, arguments.method)
+        case "restore", node_id:
+            data_loss.restore_node(cluster, node_id, is_rebooted=True)
         case "lose-data", node_id:
             lose_data(cluster, node_id, arguments.kind)
             print(arguments.kind)

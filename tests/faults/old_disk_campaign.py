@@ -11,6 +11,7 @@ import random
 import signal
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,7 @@ from faults import network, node_faults
 from faults.background import repeat_in_background
 from faults.backups import IN_PLACE_METHODS, METHODS, Backup
 from faults.cluster import SETTINGS, FaultCluster, run_cluster
+from faults.data_loss import attest_if_awaited
 from faults.release_changes import get_version
 from faults.topic_changes import TopicChanger
 from faults.workload import Workload
@@ -31,8 +33,7 @@ PARTIAL_PATTERNS = ["shard-0", "shard-*", "shard-*/wal", "shard-*/records-*",
                     "shard-*/records-[01]", "shard-*/[rw]*", "shard-*/[0-9]*-*", "*.frame",
                     "node-?"]
 # Longer than boot_wait, a view change and a client's reconnection together.
-UNPROTECTED_SECONDS = 4
-ATTESTATION_DELAY_SECONDS = 15
+OLD_MAJORITY_SECONDS = 4
 
 
 @dataclasses.dataclass(frozen=True)
@@ -137,14 +138,17 @@ class Campaign:
             if scenario.is_rebooted:
                 clear_machine_memory(self.cluster, [scenario.restored_id])
 
-    def run_scenario(self, scenario: Scenario) -> None:
+    @contextlib.contextmanager
+    def form_old_majority(self, scenario: Scenario) -> Iterator[None]:
+        """During the block, only the restored and the lagging nodes reach each other."""
         node_id = scenario.restored_id
+        self.cluster.wait_until_recovered()
         self.start_moves(scenario, "before_backup")
         backup = self.take_backup(scenario)
         self.cluster.wait_until_recovered()
         self.start_moves(scenario, "after_backup")
         with (repeat_in_background(self.change_topic, 0.5),
-              ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as lagging_outage):
+              contextlib.ExitStack() as lagging_outage):
             lagging_outage.enter_context(
                 self.inject_outage(scenario.lagging_outage, scenario.lagging_ids))
             wait_until(lambda: self.workload.try_append(node_id), "an acknowledgement")
@@ -160,44 +164,51 @@ class Campaign:
                 elif scenario.repetition == "restart":
                     self.cluster.run_dev("kill", node_id)
                     self.cluster.start_node(node_id)
-                probe = executor.submit(self.workload.try_append, scenario.lagging_ids[0])
-                time.sleep(UNPROTECTED_SECONDS)
-            probe.result()
+                yield
+
+    def run_scenario(self, scenario: Scenario) -> None:
+        with ThreadPoolExecutor(1) as executor, self.form_old_majority(scenario):
+            probe = executor.submit(self.workload.try_append, scenario.lagging_ids[0])
+            time.sleep(OLD_MAJORITY_SECONDS)
+        probe.result()
         self.wait_for_recovery(scenario)
         self.workload.wait_for_progress()
         self.topics.check_topics()
 
     def wait_for_recovery(self, scenario: Scenario) -> None:
-        """A restored node may no longer be a member. Rebooted members then need an attestation."""
         rebooted_ids = [*scenario.lagging_ids * (scenario.lagging_outage == "power"),
                         *scenario.current_ids * (scenario.current_outage == "power")]
-        deadline = time.monotonic() + ATTESTATION_DELAY_SECONDS
-        wait_until(lambda: self.cluster.is_recovered() or time.monotonic() > deadline, "recovery")
-        status = self.cluster.run_admin("cluster", "status", expected_status=None).stdout
-        if rebooted_ids and "attest-disk" in status:
-            print(status, flush=True)
-            self.counts["attestation_count"] += 1
-            self.cluster.run_admin("node", "attest-disk", *rebooted_ids)
+        self.counts["attestation_count"] += attest_if_awaited(self.cluster, rebooted_ids)
         self.cluster.wait_until_recovered()
 
 
-def run_campaign(directory: Path, scenarios: list[Scenario], node_count: int = 3,
-                 replica_count: int = 3, seed: int = 0, **options: Any) -> dict[str, int]:
-    """options are those of run_cluster."""
+@contextlib.contextmanager
+def report_violations(workload: Workload) -> Iterator[None]:
+    """A fork can stop nodes before the final read, so a failure checks the partial history."""
+    try:
+        yield
+    except (AssertionError, OSError):
+        workload.kill_clients()
+        workload.check_history()
+        raise
+
+
+@contextlib.contextmanager
+def run_campaign(directory: Path, node_count: int = 3, replica_count: int = 3, seed: int = 0,
+                 **options: Any) -> Iterator[Campaign]:
+    """options are those of run_cluster. The end of the block checks the history."""
     with run_cluster(directory, node_count, has_private_network=True, disk_size=2 << 30,
                      **options) as cluster:
         cluster.create_topic("events", 4, replica_count)
         if node_count > 3:
             cluster.create_topic("moving", 3)
-        with Workload(cluster, seed=seed) as workload:
+        with Workload(cluster, seed=seed) as workload, report_violations(workload):
             campaign = Campaign(cluster, workload, replica_count, seed)
-            for scenario in scenarios:
-                print(time.strftime("%T"), scenario, flush=True)
-                cluster.wait_until_recovered()
-                campaign.run_scenario(scenario)
-        for backup in campaign.backups.values():
-            backup.delete_files()
-    return {"round_count": len(scenarios), **campaign.counts, **workload.count_events()}
+            try:
+                yield campaign
+            finally:
+                for backup in campaign.backups.values():
+                    backup.delete_files()
 
 
 def main() -> None:
@@ -207,19 +218,24 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--replicas", type=int, choices=[3, 5], default=3)
-    parser.add_argument("--binary", type=Path, default=VRLOG)
+    parser.add_argument("--binary", type=Path, default=VRLOG, help="the founding build")
+    parser.add_argument("--roll-to", type=Path, help="a build to install before the first round")
     parser.add_argument("--default-settings", action="store_true",
                         help="omit the settings that make checkpoints and state transfers frequent")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     generator = random.Random(arguments.seed)
-    scenarios = [generate_scenario(generator, arguments.nodes, arguments.replicas)
-                 for _ in range(arguments.rounds)]
     settings: dict[str, Any] = dict.fromkeys(SETTINGS) if arguments.default_settings else {}
-    report = run_campaign(arguments.directory.resolve(), scenarios, arguments.nodes,
-                          arguments.replicas, arguments.seed, binary=arguments.binary.resolve(),
-                          **settings)
-    print(json.dumps(report, indent=2, sort_keys=True))
+    with run_campaign(arguments.directory.resolve(), arguments.nodes, arguments.replicas,
+                      arguments.seed, binary=arguments.binary.resolve(), **settings) as campaign:
+        if arguments.roll_to:
+            campaign.cluster.run_dev("roll", "--binary", arguments.roll_to.resolve())
+        for _ in range(arguments.rounds):
+            scenario = generate_scenario(generator, arguments.nodes, arguments.replicas)
+            print(time.strftime("%T"), scenario, flush=True)
+            campaign.run_scenario(scenario)
+    print("no violation in",
+          json.dumps(campaign.counts + campaign.workload.count_events(), sort_keys=True))
 
 
 if __name__ == "__main__":

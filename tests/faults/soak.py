@@ -16,6 +16,7 @@ from typing import Any
 
 from faults import damage, data_loss, network, node_faults, resources
 from faults.background import repeat_in_background
+from faults.backups import METHODS
 from faults.cluster import FaultCluster, run_cluster
 from faults.idle_connections import IdleConnections
 from faults.record_deletions import RecordDeleter
@@ -43,6 +44,10 @@ class FaultInjector:
     def __init__(self, cluster: FaultCluster, binaries: list[Path], seed: int) -> None:
         self.cluster = cluster
         self.generator = random.Random(seed)
+        self.backup_generator = random.Random(f"{seed}:backups")
+        # These two describe the current round.
+        self.data_loss_node_id: int | None = None
+        self.rebooted_ids: set[int] = set()
         self.fault_counts: Counter[str] = Counter()
         self.releases = ReleaseChanger(cluster, RESTARTABLE_NODE_IDS, binaries, seed,
                                        self.log_fault, self.interrupt_command)
@@ -55,6 +60,8 @@ class FaultInjector:
 
     def run_round(self, progress: float) -> None:
         """progress is the completed fraction of the run."""
+        self.data_loss_node_id = None
+        self.rebooted_ids.clear()
         has_several_formats = self.releases.first_format < self.releases.last_format
         if has_several_formats and self.generator.random() < 0.3:
             self.releases.change_format(progress)
@@ -64,6 +71,9 @@ class FaultInjector:
             first_step()
         for _ in range(self.generator.randint(1, 2)):
             self.overlap_faults(self.cluster.node_ids)
+        if self.data_loss_node_id and data_loss.attest_if_awaited(
+                self.cluster, sorted(self.rebooted_ids - {self.data_loss_node_id})):
+            self.log_fault("attestation")
 
     def interrupt_command(self, undisturbed_ids: list[int]) -> None:
         time.sleep(self.generator.uniform(0, 0.6))
@@ -84,6 +94,8 @@ class FaultInjector:
                 if node_ids := self.generator.sample(candidates, node_count):
                     unaffected_ids = sorted(set(unaffected_ids) - set(node_ids))
                     self.log_fault(inject_fault.__name__, node_ids)
+                    if inject_fault is node_faults.cut_power:
+                        self.rebooted_ids.update(node_ids)
                     faults.enter_context(inject_fault(self.cluster, node_ids))
                     time.sleep(self.generator.choice([0, 0.1, 0.6, 1, 2, 6]))
 
@@ -111,14 +123,21 @@ class FaultInjector:
         node_id = self.generator.choice(RESTARTABLE_NODE_IDS)
         kind = self.generator.choice(list(damage.DAMAGE_KINDS))
         self.log_fault("damage", node_id, kind)
+        self.data_loss_node_id = node_id
         data_loss.damage_node(self.cluster, node_id, kind, random.Random(self.generator.random()))
 
     def restore_node(self) -> None:
         """Restores a node's previous backup, if it has one. Otherwise takes a backup."""
         node_id = self.generator.choice(RESTARTABLE_NODE_IDS)
-        has_backup = bool(data_loss.list_backup_formats(self.cluster, node_id))
-        self.log_fault("restore" if has_backup else "backup", node_id)
-        (data_loss.restore_node if has_backup else data_loss.back_up_node)(self.cluster, node_id)
+        if path := data_loss.find_backup(self.cluster, node_id):
+            is_rebooted = self.backup_generator.random() < 0.7
+            self.log_fault("restore", node_id, path.name, f"{is_rebooted=}")
+            self.data_loss_node_id = node_id
+            data_loss.restore_node(self.cluster, node_id, is_rebooted)
+        else:
+            method = self.backup_generator.choice(METHODS)
+            self.log_fault("backup", node_id, method)
+            data_loss.back_up_node(self.cluster, node_id, method)
 
     def change_membership(self) -> None:
         """Only starts the change, so that the next faults interrupt it."""
