@@ -48,9 +48,21 @@ Withholding the votes of restored replicas was not enough. With a block image, t
 acknowledged offset 1 again before the control group's answer arrived 300 ms later (`RestoredMembers.AllWaitAfterABlockRestore`).
 A process without proof therefore leads nothing until it has registered, or `boot_wait` has passed.
 
+The process test then hung after the confirmation: the restored group's leader epoch was below the one in every leader table, so its
+reports were ignored and status showed no primary. A primary that finds a higher epoch there now starts membership epochs with the same
+members until it has reached it. That works at every format version.
+
+## Clones (A11)
+
+A clone of the control primary registers with itself, so no primary can refuse it. Each process therefore probes its own registered address.
+Holding the replicas only when the address had changed was too little: a clone with the same advertised address reached the peers first, and
+was restarted as a restored disk or kept running. They are now held unless the previous process is known to have run on this machine.
+
 ## Not solved
 
 - All members restored by block image, on rebooted machines, with the control group unreachable or less than about 1 s of writes
   after the copy: nothing that is reachable knows of the lost writes.
 - A clone that boots while its original is paused or cut off looks like a disk that moved to a new machine, and replaces it.
+- A control group that forks while all newer nodes are unreachable can add the same partition index, or create `__consumer_offsets`, a
+  second time. Those group IDs are fixed.
 - A 1.2.4 control primary checks nothing, and a 1.2.4 node is compared by its version alone.
