@@ -95,9 +95,9 @@ class Agent {
   virtual void handle_disconnected(const net::Disconnection& disconnection) = 0;
   virtual void handle_requester_closed(net::ConnectionId connection) = 0;
 
-  // Returns false while another process may still run as this node at its registered address. No
-  // replica may start then; the Agent publishes the metadata afterwards.
-  virtual bool is_identity_checked() const = 0;
+  // Returns kUnavailable while another process may still run as this node at its registered
+  // address. No replica may start then; the Agent publishes the metadata afterwards.
+  virtual Result<> check_identity_verified() const = 0;
 
   // The last published metadata. Never null.
   virtual std::shared_ptr<const ClusterMetadata> get_metadata() const = 0;

@@ -104,7 +104,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     readiness_.emplace(shards_, *problem_monitor_);
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
-    if (agent_->is_identity_checked()) {
+    if (agent_->check_identity_verified()) {
       for (Shard* shard : all_shards_.shards) shard->apply_metadata(agent_->get_metadata());
     }
     return {};
@@ -382,6 +382,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void attest_disk(Function<void(Result<>)> on_done) override {
+    if (const Result<> started = agent_->check_identity_verified(); !started)
+      return on_done(started);
     attest_local_disk(shards_, std::move(on_done));
   }
 

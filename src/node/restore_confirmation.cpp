@@ -47,9 +47,8 @@ Json confirm_shard(Shard& shard) {
 
 void confirm_restore(const ShardSet& shards, const control::Agent& agent,
                      control::Agent::AdminCallback on_done) {
-  if (!agent.is_identity_checked())
-    return on_done(
-        make_error(ErrorCode::kUnavailable, "the node has not started its replicas yet"));
+  if (const Result<> started = agent.check_identity_verified(); !started)
+    return on_done(tl::make_unexpected(started.error()));
   if (const std::vector<NodeId> nodes = agent.list_later_control_nodes(); !nodes.empty()) {
     return on_done(make_error(ErrorCode::kFailedPrecondition,
                               "another node has newer metadata, in which the control group is on "

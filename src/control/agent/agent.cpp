@@ -64,7 +64,11 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     if (primary_) primary_->handle_connection_closed(connection);
   }
 
-  bool is_identity_checked() const override { return context_.may_register; }
+  Result<> check_identity_verified() const override {
+    if (context_.may_register) return {};
+    return make_error(ErrorCode::kUnavailable, "node {} has not started its replicas yet",
+                      context_.get_node_id());
+  }
 
   std::shared_ptr<const ClusterMetadata> get_metadata() const override {
     return cache_.get_published();
