@@ -54,26 +54,23 @@ std::uint64_t SegmentRecordStore::get_stored_size() const {
 
 void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
                                     Function<void(Result<vsr::RecordChunk>)> on_done) {
-  read_from_source(storage::ReadSource::kAny, start, max_size, std::move(on_done));
+  segments_.read_batches(start, max_size, make_chunk_callback(start, std::move(on_done)));
 }
 
-void SegmentRecordStore::verify_chunk(Offset start, std::size_t max_size,
+void SegmentRecordStore::verify_chunk(vsr::OffsetRange range, std::size_t max_size,
                                       Function<void(Result<vsr::RecordChunk>)> on_done) {
-  read_from_source(storage::ReadSource::kDevice, start, max_size, std::move(on_done));
+  segments_.verify_batches({range.start, range.end}, max_size,
+                           make_chunk_callback(range.start, std::move(on_done)));
 }
 
-void SegmentRecordStore::read_from_source(storage::ReadSource source, Offset start,
-                                          std::size_t max_size,
-                                          Function<void(Result<vsr::RecordChunk>)> on_done) {
-  segments_.read_batches(
-      start, max_size,
-      [this, start,
-       on_done = defer_callback(std::move(on_done))](const Result<Buffer>& batches) mutable {
-        on_done(batches.and_then([&](const Buffer& bytes) {
-          return make_chunk(segments_.get_table(), context_.state.log, start, bytes);
-        }));
-      },
-      source);
+storage::SegmentLog::ReadCallback SegmentRecordStore::make_chunk_callback(
+    Offset start, Function<void(Result<vsr::RecordChunk>)> on_done) {
+  return [this, start,
+          on_done = defer_callback(std::move(on_done))](const Result<Buffer>& batches) mutable {
+    on_done(batches.and_then([&](const Buffer& bytes) {
+      return make_chunk(segments_.get_table(), context_.state.log, start, bytes);
+    }));
+  };
 }
 
 void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {

@@ -101,8 +101,9 @@ class RecordStore {
   // bytes. Returns kNotFound outside the stored range and kCorruption inside a damaged range.
   virtual void read_chunk(Offset start, std::size_t max_size,
                           Function<void(Result<RecordChunk>)> on_done) = 0;
-  // The same, but written batches come from the device and not from a cache.
-  virtual void verify_chunk(Offset start, std::size_t max_size,
+  // The same from range.start, but written batches come from the device and not from a cache. It
+  // may stop at range.end.
+  virtual void verify_chunk(OffsetRange range, std::size_t max_size,
                             Function<void(Result<RecordChunk>)> on_done) = 0;
   // Appends a peer's chunk. If it starts beyond the stored range, the peer's committed retention
   // has deleted the records between, and the store restarts at chunk.range.start.

@@ -56,16 +56,19 @@ bool ForkMonitor::may_discard_log(NodeId primary) {
   return false;
 }
 
-void ForkMonitor::verify_digest(const vsr::RecordDigest& digest) {
+void ForkMonitor::verify_digest(const vsr::RecordDigest& digest, std::shared_ptr<void> call_guard) {
   std::vector<format::Member> peers = replica_.get_protocol().get_membership().members;
-  std::erase_if(peers, [&](format::Member peer) { return peer.node == context_.options.node_id; });
+  std::erase_if(peers, [&](format::Member peer) {
+    return peer.node == context_.options.node_id || context_.owner.has_node_failed(peer.node);
+  });
   const vsr::OffsetRange range = digest.range;
   if (peers.empty() || !replica_.is_voting() || range.start >= range.end ||
       range.end > replica_.get_protocol().get_applied_end_offset()) {
     return;
   }
   const NodeId peer = peers[context_.loop.generate_random() % peers.size()].node;
-  auto on_reply = [this, digest, peer](const Result<ChecksumRecords::Reply>& reply) {
+  auto on_reply = [this, digest, peer,
+                   guard = std::move(call_guard)](const Result<ChecksumRecords::Reply>& reply) {
     if (!reply || reply->checksum == digest.checksum) return;
     log_error("event=records_differ group={} node={} start_offset={} end_offset={}",
               replica_.get_group(), peer, digest.range.start, digest.range.end);

@@ -19,8 +19,9 @@ class ForkMonitor {
   // Returns true once the serving primary is verified, so that the log may be discarded. The caller
   // repeats the call until then. If the histories differ, the replica stops.
   bool may_discard_log(NodeId primary);
-  // Compares records that the scrubber has read with those of another member.
-  void verify_digest(const vsr::RecordDigest& digest);
+  // Compares records that the scrubber has read with those of another member. It keeps
+  // call_guard until that member has answered.
+  void verify_digest(const vsr::RecordDigest& digest, std::shared_ptr<void> call_guard);
   // Each stops the replica unless a majority shares its log, or its last records below end.
   void report_different_log(NodeId peer);
   void report_different_records(NodeId peer, Offset end);

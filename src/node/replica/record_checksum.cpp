@@ -23,8 +23,7 @@ void checksum_records(vsr::RecordStore& records, ChecksumRecords arguments,
     checksum_records(records, arguments, std::move(on_done),
                      storage::checksum_batches(batches, seed));
   };
-  records.verify_chunk(range.start, range.end - range.start == 1 ? 1 : kReadSize,
-                       std::move(on_chunk));
+  records.verify_chunk(range, range.end - range.start == 1 ? 1 : kReadSize, std::move(on_chunk));
 }
 
 }  // namespace vrlog::node

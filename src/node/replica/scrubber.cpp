@@ -12,9 +12,10 @@ Scrubber::Scrubber(ReplicaContext& context, ReplicaSet& replicas, std::uint64_t 
   timer_->start_timer(context.options.scrub_interval);
 }
 
-auto Scrubber::make_continuation() {
-  return absl::MakeCleanup(lifetime_.guard_callback(
+std::shared_ptr<void> Scrubber::make_continuation() {
+  auto cleanup = absl::MakeCleanup(lifetime_.guard_callback(
       [this] { timer_->start_timer(compute_transfer_time(chunk_size_, bytes_per_second_)); }));
+  return std::make_shared<decltype(cleanup)>(std::move(cleanup));
 }
 
 void Scrubber::scrub_chunk() {
@@ -65,7 +66,7 @@ void Scrubber::scrub_segments(HostedReplica& replica, vsr::RecordStore& records)
   auto on_done = [this, &replica, &records, continuation = make_continuation()](std::size_t size) {
     chunk_size_ = size;
     if (size == 0 || replicas_.find_replica(replica.get_group()) == nullptr) return finish_group();
-    replica.get_fork_monitor().verify_digest(records.get_scrub_digest());
+    replica.get_fork_monitor().verify_digest(records.get_scrub_digest(), continuation);
   };
   records.scrub_records(context_.options.transfer_chunk_size,
                         lifetime_.guard_callback(std::move(on_done)));

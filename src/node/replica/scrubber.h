@@ -22,7 +22,7 @@ class Scrubber {
   void finish_group();
   // The result schedules the next chunk when it is destroyed. A pass therefore also continues if a
   // replica is removed, which drops its callbacks.
-  auto make_continuation();
+  std::shared_ptr<void> make_continuation();
 
   ReplicaContext& context_;
   ReplicaSet& replicas_;

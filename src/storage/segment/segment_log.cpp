@@ -24,6 +24,7 @@ Result<OffsetInterval> check_batch_sequence(Bytes batches) {
 // A read that continues through files and then the tail until it has max_size bytes.
 struct SegmentLog::PendingRead {
   std::size_t remaining_size = 0;
+  Offset end{INT64_MAX};
   ReadSource source = ReadSource::kAny;
   ReadCallback on_done;
   std::vector<Buffer> pieces;
@@ -164,15 +165,25 @@ void SegmentLog::discard_batches_from(Offset end) {
   writer_.discard_from(end, table_.remove_segments_from(end));
 }
 
-void SegmentLog::read_batches(Offset offset, std::size_t max_size, ReadCallback on_done,
-                              ReadSource source) {
+void SegmentLog::read_batches(Offset offset, std::size_t max_size, ReadCallback on_done) {
+  start_read(offset, {.remaining_size = max_size, .on_done = std::move(on_done)});
+}
+
+void SegmentLog::verify_batches(OffsetInterval range, std::size_t max_size, ReadCallback on_done) {
+  start_read(range.start, {.remaining_size = max_size,
+                           .end = range.end,
+                           .source = ReadSource::kDevice,
+                           .on_done = std::move(on_done)});
+}
+
+void SegmentLog::start_read(Offset offset, PendingRead read) {
   if (offset < table_.get_start() || offset >= table_.get_end()) {
-    return on_done(make_error(ErrorCode::kNotFound, "offset={} of group={} is outside [{}, {})",
-                              offset, table_.get_group(), table_.get_start(), table_.get_end()));
+    return read.on_done(make_error(ErrorCode::kNotFound,
+                                   "offset={} of group={} is outside [{}, {})", offset,
+                                   table_.get_group(), table_.get_start(), table_.get_end()));
   }
-  continue_read(offset, {.remaining_size = std::min(max_size, kMaxStoredBatchSize),
-                         .source = source,
-                         .on_done = std::move(on_done)});
+  read.remaining_size = std::min(read.remaining_size, kMaxStoredBatchSize);
+  continue_read(offset, std::move(read));
 }
 
 void SegmentLog::continue_read(Offset offset, PendingRead read) {
@@ -192,7 +203,8 @@ void SegmentLog::continue_read(Offset offset, PendingRead read) {
       return read.on_done(tl::make_unexpected(result.error()));
     }
     cache_.get_statistics().file_read_bytes += result->batches.size();
-    if (!read.add_piece(result->batches) || !result->is_at_limit) return read.finish_read();
+    if (!read.add_piece(result->batches) || !result->is_at_limit || result->end_offset >= read.end)
+      return read.finish_read();
     continue_read(result->end_offset, std::move(read));
   };
   reader_.read_file(offset, max_size, source, std::move(on_read));

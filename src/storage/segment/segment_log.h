@@ -65,8 +65,9 @@ class SegmentLog {
 
   // Reads the batch that contains offset, and its successors up to max_size bytes in all or up to
   // damage. Returns kNotFound outside the range, and kCorruption if the first batch is damaged.
-  void read_batches(Offset offset, std::size_t max_size, ReadCallback on_done,
-                    ReadSource source = ReadSource::kAny);
+  void read_batches(Offset offset, std::size_t max_size, ReadCallback on_done);
+  // The same from range.start, but from the device, and it opens no file that starts beyond range.
+  void verify_batches(OffsetInterval range, std::size_t max_size, ReadCallback on_done);
   // Finds the first batch from start whose max timestamp is at least timestamp, or no bytes.
   void find_batch_by_time(Offset start, std::int64_t timestamp, ReadCallback on_done);
 
@@ -99,6 +100,7 @@ class SegmentLog {
   void remove_files_below(Offset limit);
   void remove_files(std::vector<SegmentName> names);
   void remove_expiry_markers(Offset max_offset);
+  void start_read(Offset offset, PendingRead read);
   void continue_read(Offset offset, PendingRead read);
   void start_repair(SegmentReader::Location location, Buffer batches,
                     Function<void(Result<>)> on_done);
