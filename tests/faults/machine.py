@@ -93,7 +93,7 @@ def record_history(cluster: RemoteCluster) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="for logs and the history")
-    parser.add_argument("--hosts", required=True, help="at least five servers, as HOST,HOST,...")
+    parser.add_argument("--hosts", required=True, help="at least three servers, as HOST,HOST,...")
     parser.add_argument("--base-port", type=int, default=9092)
     parser.add_argument("--node-id", type=int, help="this server's position in --hosts, from 1")
     commands = parser.add_subparsers(dest="command", required=True)

@@ -154,7 +154,7 @@ class FaultInjector:
 
 def create_topics(cluster: FaultCluster, retention_seconds: int) -> None:
     cluster.create_topic("expiring", 6, 3, {"retention.ms": retention_seconds * 1000})
-    cluster.create_topic("permanent", 2, 5)
+    cluster.create_topic("permanent", 2, 5 if len(cluster.node_ids) >= 5 else 3)
 
 
 @contextlib.contextmanager
