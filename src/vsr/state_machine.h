@@ -131,6 +131,9 @@ class RecordStore {
   virtual RecordDigest get_scrub_digest() const = 0;
 };
 
+// Encoding this many bytes delays the event loop by well below a millisecond.
+inline constexpr std::size_t kMaxSmallSnapshotSize = 64 << 10;
+
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -146,6 +149,14 @@ class StateMachine {
   virtual Buffer save_snapshot(FormatVersion version) const = 0;
   // Replaces the applied state, at boot or after a state transfer has imported the records.
   virtual Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) = 0;
+  // A state machine whose state can be large returns jobs that do the same on another thread, and
+  // may outlive it. The host applies nothing during a job, and does not lead during a load. If
+  // make_save_job can return a job, make_load_job must always return one.
+  virtual Function<Buffer()> make_save_job(FormatVersion /*version*/) const { return nullptr; }
+  virtual Function<Result<>()> make_load_job(const Buffer& /*snapshot*/,
+                                             FormatVersion /*version*/) {
+    return nullptr;
+  }
   // Makes all records applied or imported so far durable. It precedes each checkpoint.
   virtual void sync_records(Task on_synced) { on_synced(); }
   // The checkpoint that followed the last sync_records is durable.

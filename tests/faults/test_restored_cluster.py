@@ -41,8 +41,9 @@ def test_leftover_segments_replace_no_record(start_fault_cluster, method):
     cluster = start_fault_cluster(partition_count=1, checkpoint_interval="200ms")
     cluster.produce_lines("events", ["kept"])
     early_backups = back_up_nodes(cluster, method, "early")
-    old_lines = [f"old {index}" for index in range(9)]
-    append_and_checkpoint(cluster, old_lines)
+    old_lines = [f"old {index}" for index in range(3)]
+    for line in old_lines:
+        append_and_checkpoint(cluster, [line])
     late_backups = back_up_nodes(cluster, method, "late")
     cluster.produce_lines("events", ["lost"])
 

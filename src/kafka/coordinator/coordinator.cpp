@@ -57,9 +57,20 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) override {
-    state_ = TRY(format::decode_value<CoordinatorState>(snapshot, version));
-    state_.measure_content();
-    return {};
+    return make_load_job(snapshot, version)();
+  }
+
+  Function<Buffer()> make_save_job(FormatVersion version) const override {
+    if (state_.content_size <= vsr::kMaxSmallSnapshotSize) return nullptr;
+    return [state = shared_state_, version] { return format::encode_value(*state, version); };
+  }
+
+  Function<Result<>()> make_load_job(const Buffer& snapshot, FormatVersion version) override {
+    return [state = shared_state_, snapshot, version]() -> Result<> {
+      *state = TRY(format::decode_value<CoordinatorState>(snapshot, version));
+      state->measure_content();
+      return {};
+    };
   }
 
   void start_leading() override {
@@ -318,7 +329,8 @@ class Coordinator final : public vsr::StateMachine {
   vsr::StateMachineHost& host_;
   Function<bool(TopicId)> is_topic_deleted_;
   const std::size_t max_size_;
-  CoordinatorState state_;
+  std::shared_ptr<CoordinatorState> shared_state_ = std::make_shared<CoordinatorState>();
+  CoordinatorState& state_ = *shared_state_;
 
   // The remaining members are used only while leading.
   ReplyQueue replies_;

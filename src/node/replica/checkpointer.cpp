@@ -32,6 +32,11 @@ void Checkpointer::start_interval(Duration max_reduction) {
       context_.loop.get_monotonic_time() + context_.options.checkpoint_interval - reduction;
 }
 
+bool Checkpointer::is_busy() const {
+  return is_scheduled_ || is_requested_ || write_count_ > 0 || is_durability_pending_ ||
+         replica_.is_installing();
+}
+
 void Checkpointer::handle_tick(MonotonicTime now) {
   if (now < next_checkpoint_time_) return;
   next_checkpoint_time_ = now + context_.options.checkpoint_interval;
@@ -63,14 +68,18 @@ void Checkpointer::schedule_checkpoint() {
 }
 
 void Checkpointer::start_checkpoint() {
-  if (write_count_ > 0 || !std::exchange(is_requested_, false)) return;
+  if (write_count_ > 0 || replica_.is_installing() || !std::exchange(is_requested_, false)) return;
   if (!std::exchange(is_rewrite_requested_, false) &&
       replica_.get_protocol().get_applied_id().op == started_op_)
     return;
   start_interval(context_.options.checkpoint_interval / 4);
-  write_snapshot(replica_.save_snapshot(), [this](format::CheckpointId id) {
-    replica_.send_event(
-        [&](vsr::Replica& protocol, MonotonicTime now) { protocol.record_checkpoint(id, now); });
+  ++write_count_;
+  replica_.save_snapshot([this](const ReplicaSnapshot& snapshot, Checksum /*digest*/) {
+    --write_count_;
+    write_snapshot(snapshot, [this](format::CheckpointId id) {
+      replica_.send_event(
+          [&](vsr::Replica& protocol, MonotonicTime now) { protocol.record_checkpoint(id, now); });
+    });
   });
 }
 
@@ -111,12 +120,16 @@ void Checkpointer::write_snapshot(const ReplicaSnapshot& snapshot,
   if (const vsr::RecordStore* records = replica_.get_machine().get_record_store()) {
     annex.record_files = records->list_files();
   }
+  auto write_file = [this, entry = snapshot.entry, end_offset = snapshot.end_offset,
+                     annex = format::encode_value(annex, version), version,
+                     finish = std::move(finish)](Buffer content) mutable {
+    context_.store.write_checkpoint(replica_.get_group(), entry, end_offset,
+                                    {std::move(content), version}, std::move(finish),
+                                    std::move(annex));
+  };
   replica_.get_machine().sync_records(lifetime_->guard_callback(
-      [this, entry = snapshot.entry, end_offset = snapshot.end_offset,
-       content = storage::VersionedContent{format::encode_value(snapshot, version), version},
-       annex = format::encode_value(annex, version), finish = std::move(finish)]() mutable {
-        context_.store.write_checkpoint(replica_.get_group(), entry, end_offset, std::move(content),
-                                        std::move(finish), std::move(annex));
+      [this, snapshot, version, write_file = std::move(write_file)]() mutable {
+        replica_.get_snapshot_worker().encode_snapshot(snapshot, version, std::move(write_file));
       }));
 }
 

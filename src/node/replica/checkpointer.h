@@ -28,7 +28,7 @@ class Checkpointer {
   void record_applied_command() { has_new_command_ = true; }
   void handle_state_durable();
 
-  bool is_busy() const { return is_scheduled_ || is_requested_ || is_durability_pending_; }
+  bool is_busy() const;
   // While true, the state machine is ahead of the protocol, and no snapshot may be saved.
   bool is_installing() const { return is_installing_; }
 

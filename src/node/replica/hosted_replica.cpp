@@ -52,7 +52,11 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
   if (vsr::RecordStore* records = hosted->machine_->get_record_store()) {
     records->remove_unlisted_files(annex.record_files, snapshot.end_offset);
   }
-  if (checkpoint) TRY(hosted->load_snapshot(snapshot));
+  if (checkpoint) {
+    hosted->adopt_snapshot_header(snapshot);
+    TRY(hosted->machine_->load_snapshot(snapshot.machine_state,
+                                        snapshot.protocol_state.format_version));
+  }
   return hosted;
 }
 
@@ -66,6 +70,7 @@ void HostedReplica::close_replica() {
   transfer_.reset();
   repair_.reset();
   fork_monitor_.reset();
+  snapshot_worker_.cancel_jobs();
 }
 
 void HostedReplica::report_fatal_error(const Error& error) {
@@ -111,7 +116,8 @@ void HostedReplica::write_entry(const format::Entry& entry) {
 }
 
 bool HostedReplica::is_applying_paused() const {
-  return transfer_ || is_suspended_ || machine_->is_backlogged();
+  return transfer_ || is_suspended_ || snapshot_worker_.is_using_machine() ||
+         machine_->is_backlogged();
 }
 
 bool HostedReplica::should_defer_entries() {
@@ -145,22 +151,29 @@ void HostedReplica::seal_group(Task on_durable) {
   send_event(std::mem_fn(&vsr::Replica::seal_group));
 }
 
-ReplicaSnapshot HostedReplica::save_snapshot() const {
-  const vsr::AppliedState& state = replica_.get_applied_state();
+ReplicaSnapshot HostedReplica::make_snapshot_header() const {
   return {.entry = replica_.get_applied_id(),
           .end_offset = replica_.get_applied_end_offset(),
           .leader_epoch = leader_epoch_,
-          .protocol_state = state,
-          .machine_state = machine_->save_snapshot(state.format_version),
+          .protocol_state = replica_.get_applied_state(),
           .origin = state_repair_.get_origin(),
           .lineage = lineage_};
 }
 
-Result<> HostedReplica::load_snapshot(const ReplicaSnapshot& snapshot) {
+ReplicaSnapshot HostedReplica::save_snapshot() const {
+  ReplicaSnapshot snapshot = make_snapshot_header();
+  snapshot.machine_state = machine_->save_snapshot(snapshot.protocol_state.format_version);
+  return snapshot;
+}
+
+void HostedReplica::save_snapshot(SnapshotWorker::Callback on_done) {
+  snapshot_worker_.save_snapshot(*machine_, make_snapshot_header(), std::move(on_done));
+}
+
+void HostedReplica::adopt_snapshot_header(const ReplicaSnapshot& snapshot) {
   leader_epoch_ = snapshot.leader_epoch;
   lineage_ = get_snapshot_lineage(snapshot);
   state_repair_.adopt_origin(snapshot.origin);
-  return machine_->load_snapshot(snapshot.machine_state, snapshot.protocol_state.format_version);
 }
 
 Lineage HostedReplica::get_lineage() const {
@@ -247,11 +260,16 @@ void HostedReplica::install_snapshot(Result<ReplicaSnapshot> snapshot, NodeId do
     return;
   }
   proposals_.abandon_proposals();
-  if (const Result<> loaded = load_snapshot(*snapshot); !loaded) {
-    report_fatal_error(loaded.error());
-    return;
-  }
-  checkpointer_.install_checkpoint(*std::move(snapshot), [this] {
+  snapshot_worker_.load_snapshot(*machine_, *snapshot,
+                                 [this, snapshot = *snapshot](const Result<>& loaded) {
+                                   if (!loaded) return report_fatal_error(loaded.error());
+                                   checkpoint_loaded_snapshot(snapshot);
+                                 });
+}
+
+void HostedReplica::checkpoint_loaded_snapshot(ReplicaSnapshot snapshot) {
+  adopt_snapshot_header(snapshot);
+  checkpointer_.install_checkpoint(std::move(snapshot), [this] {
     if (replica_.get_applied_id() != lineage_.head) {
       // Only a boot returns the state machine to the log that the replica has kept.
       return report_fatal_error(
@@ -325,7 +343,7 @@ void HostedReplica::update_witness() {
 
 void HostedReplica::advance_replica() {
   if (replica_.get_fork() && !is_closed_) {
-    if (!checkpointer_.is_installing()) transfer_.reset();
+    if (!is_installing()) transfer_.reset();
     fork_monitor_->store_fork();
   }
   update_witness();
@@ -371,8 +389,9 @@ void HostedReplica::apply_entries() {
     if (entry->kind == format::EntryKind::kCommand) {
       checkpointer_.record_applied_command();
     } else if (entry->kind == format::EntryKind::kDigest) {
-      replica_.report_digest({entry->op, compute_checksum(save_snapshot().machine_state)},
-                             get_time());
+      save_snapshot([this](const ReplicaSnapshot& snapshot, Checksum digest) {
+        replica_.report_digest({snapshot.entry.op, digest}, get_time());
+      });
     } else if (entry->kind == format::EntryKind::kSetFormat) {
       format_change_op_ = entry->op;
       checkpointer_.schedule_checkpoint();

@@ -12,6 +12,7 @@
 #include "node/replica/record_repair.h"
 #include "node/replica/replica_context.h"
 #include "node/replica/snapshot_source.h"
+#include "node/replica/snapshot_worker.h"
 #include "node/replica/state_repair.h"
 #include "node/replica/state_transfer.h"
 #include "vsr/replica.h"
@@ -61,7 +62,15 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // Answers every request. The replica then does no more I/O, and can only be destroyed.
   void close_replica();
 
+  // Requires !is_installing(). on_done may run inside the call.
+  void save_snapshot(SnapshotWorker::Callback on_done);
+  // The same, but it blocks the event loop whatever the size.
   ReplicaSnapshot save_snapshot() const;
+  // While true, the state machine is ahead of the protocol.
+  bool is_installing() const {
+    return snapshot_worker_.is_loading() || checkpointer_.is_installing();
+  }
+  SnapshotWorker& get_snapshot_worker() { return snapshot_worker_; }
   // Raises this replica's share of the entry cache, for a peer that installs its snapshot.
   void pin_entry_cache(std::size_t snapshot_size);
   // Includes the committed entries that are not applied.
@@ -126,10 +135,12 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void request_repair() override;
 
   MonotonicTime get_time() const { return context_.loop.get_monotonic_time(); }
-  Result<> load_snapshot(const ReplicaSnapshot& snapshot);
+  ReplicaSnapshot make_snapshot_header() const;
+  void adopt_snapshot_header(const ReplicaSnapshot& snapshot);
   Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot, NodeId donor);
   bool may_descend_from_state(const ReplicaSnapshot& snapshot) const;
   void install_snapshot(Result<ReplicaSnapshot> snapshot, NodeId donor);
+  void checkpoint_loaded_snapshot(ReplicaSnapshot snapshot);
   void repair_state(NodeId donor);
   void advance_replica();
   void update_witness();
@@ -162,6 +173,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   storage::WitnessedReplica witnessed_;
   Checkpointer checkpointer_;
   std::unique_ptr<ForkMonitor> fork_monitor_ = std::make_unique<ForkMonitor>(context_, *this);
+  SnapshotWorker snapshot_worker_{context_.loop, [this] { schedule_advance(); }};
   SnapshotSource snapshot_source_{context_.loop};
   // While it exists, no entry is applied.
   std::unique_ptr<StateTransfer> transfer_;

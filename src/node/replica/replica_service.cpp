@@ -1,6 +1,5 @@
 #include "node/replica/replica_service.h"
 
-#include "base/checksum.h"
 #include "node/replica/record_checksum.h"
 #include "partition/partition.h"
 #include "storage/segment/batch_view.h"
@@ -47,33 +46,47 @@ void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback o
 }
 
 void answer_call(HostedReplica& replica, const ReadSnapshot& /*call*/, CallCallback on_done) {
-  ReplicaSnapshot snapshot = replica.save_snapshot();
-  replica.pin_entry_cache(snapshot.machine_state.size());
-  on_done(std::move(snapshot));
+  replica.save_snapshot([&replica, on_done = std::move(on_done)](const ReplicaSnapshot& snapshot,
+                                                                 Checksum /*digest*/) mutable {
+    replica.pin_entry_cache(snapshot.machine_state.size());
+    on_done(snapshot);
+  });
 }
 
 void answer_call(HostedReplica& replica, ReadSnapshotPart call, CallCallback on_done) {
-  SnapshotSource& source = replica.get_snapshot_source();
-  if (call.snapshot_id == 0) call.snapshot_id = source.add_snapshot(replica.save_snapshot());
+  if (call.snapshot_id == 0) {
+    return replica.save_snapshot([&replica, call, on_done = std::move(on_done)](
+                                     const ReplicaSnapshot& snapshot, Checksum /*digest*/) mutable {
+      call.snapshot_id = replica.get_snapshot_source().add_snapshot(snapshot);
+      answer_call(replica, call, std::move(on_done));
+    });
+  }
   call.max_size = std::clamp<std::uint32_t>(call.max_size, 1, kMaxChunkSize);
-  Result<ReadSnapshotPart::Reply> reply = source.read_part(call);
+  Result<ReadSnapshotPart::Reply> reply = replica.get_snapshot_source().read_part(call);
   if (reply) replica.pin_entry_cache(reply->total_size);
   on_done(to_call_result(std::move(reply)));
 }
 
-void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCallback on_done) {
-  const ReplicaSnapshot snapshot = replica.save_snapshot();
+DescribeReplica::Reply describe_replica(const HostedReplica& replica,
+                                        const ReplicaSnapshot& snapshot, Checksum digest) {
   const auto digests = replica.get_protocol().compare_digests();
   DescribeReplica::Reply reply{
       .identity = replica.get_protocol().get_durable_state().identity,
       .applied = snapshot.entry,
-      .state_digest = compute_checksum(snapshot.machine_state),
+      .state_digest = digest,
       .has_digest_mismatch = digests && !digests->mismatching_nodes.empty(),
       .origin = snapshot.origin};
   if (const vsr::RecordStore* records = replica.get_machine().get_record_store()) {
     reply.records = {records->get_stored_range().start, snapshot.end_offset};
   }
-  on_done(reply);
+  return reply;
+}
+
+void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCallback on_done) {
+  replica.save_snapshot([&replica, on_done = std::move(on_done)](const ReplicaSnapshot& snapshot,
+                                                                 Checksum digest) mutable {
+    on_done(describe_replica(replica, snapshot, digest));
+  });
 }
 
 void answer_call(HostedReplica& replica, const ChecksumRecords& call, CallCallback on_done) {
@@ -148,7 +161,7 @@ void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCall
   } else if (const auto& fork = replica.get_protocol().get_fork();
              fork && is_refused_after_fork(arguments)) {
     on_done(CallFailure{describe_fork(*fork)});
-  } else if (!needs_records && replica.get_checkpointer().is_installing()) {
+  } else if (!needs_records && replica.is_installing()) {
     on_done(CallFailure{"the replica is installing a snapshot"});
   } else {
     std::visit([&](const auto& call) { answer_call(replica, call, std::move(on_done)); },
