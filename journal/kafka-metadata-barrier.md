@@ -25,3 +25,8 @@ Java sends ListGroups to every listed broker, and waited for a dead one until it
 after a stop and two kills. A reset alone does not omit a node: a takeover resets peer connections, and librdkafka closes its
 connections to a broker that is missing. None of 2,175 responses during a roll omitted one. A partition whose replicas are
 all down has no leader, as in Kafka. Naming the answering node would hold that connection's other requests behind it.
+
+Kafka's `LEADER_NOT_AVAILABLE` for that partition was a regression for kafkajs, which throws on any partition error in a
+response. A producer had used a one-replica topic and a replicated one; after a node's death, its appends to the replicated
+topic took 5 to 339 ms with 1.2.4, and all failed after 7 to 13 s with the error. Version 6, the highest that kafkajs sends,
+therefore has the leader -1 without the error. Every other version agrees with Kafka.

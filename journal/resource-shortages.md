@@ -18,7 +18,7 @@ without telling the space monitor.
 | ENOSPC on an overwrite | Exit; unshare the WAL periodically; repeat the write | Repeat it. The rule against retries is about lost dirty pages, and a direct write has none. Unsharing locks the file against appends. A record batch resumes at the failed copy, so two copies are never torn together. The reserve is now `fallocate`d, because a reflink copy shares written zeros and deleting them frees nothing. |
 | EMFILE on a file | Treat it as a full disk; wait in the worker thread | Wait. A directory sync opens a descriptor too, and its errors are final. |
 | No thread | One rescue thread for all pools; one thread for each pool at boot | One for each pool. A lookup or a stalled write would block a shared one. |
-| Blocked log | A writer thread; `poll` before each write, with a backlog | `poll`. With a thread, the last lines before a crash are lost. It cannot protect against a log file on a stalled file system. |
+| Blocked log | A writer thread; `poll` before each write, with a backlog | `poll`. With a thread, the last lines before a crash are lost. `poll` cannot protect against a file on a stalled file system, so a thread writes a file on another file system than the data. On the same one, a stall stops the node anyway. |
 | A changed `shard_count` or `wal_size` | Refuse every difference; refuse only a value that is set | The second, so a configuration that omits them, or changes `profile`, still boots. |
 
 The alternatives were rejected by reasoning, not by measurement. None of this is on the append path.

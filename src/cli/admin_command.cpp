@@ -26,9 +26,20 @@ Json convert_argument(const Arguments& arguments, const Option& option) {
   }
 }
 
+Result<> check_repeated_keys(const Arguments& arguments, const std::string& name) {
+  const std::map<std::string, std::string> values = arguments.get_key_values(name);
+  for (const std::string& text : arguments.get_texts(name)) {
+    const std::string key = text.substr(0, text.find('='));
+    if (text.substr(key.size() + 1) != values.at(key))
+      return make_error(ErrorCode::kInvalidArgument, "{} gives {:?} two values", name, key);
+  }
+  return {};
+}
+
 Result<> run_admin_command(const AdminCommand& command, const Arguments& arguments) {
   AdminCall call{AdminClient(arguments), arguments, command.operation, Json::object()};
   for (const auto& [key, option] : command.parameters) {
+    if (option.type == ValueType::kKeyValue) TRY(check_repeated_keys(arguments, option.name));
     if (arguments.has_value(option.name)) call.request[key] = convert_argument(arguments, option);
   }
   const Json response = TRY(command.run_call(call));

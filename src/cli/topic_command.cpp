@@ -36,6 +36,14 @@ Result<Json> change_topic(AdminCall& call) {
   return topic;
 }
 
+Result<Json> alter_topic(AdminCall& call) {
+  const Json& request = call.request;
+  if (!request.contains("partitions") && !request.contains("replicas") &&
+      !request.contains("config"))
+    return make_error(ErrorCode::kInvalidArgument, "pass --partitions, --replicas or --config");
+  return change_topic(call);
+}
+
 // Rounds milliseconds to the nearest second, minute or hour.
 std::string format_delay(const Json& milliseconds) {
   const Duration delay = milliseconds.get<std::int64_t>() * 1ms;
@@ -153,7 +161,7 @@ Command make_topic_command() {
        {"topic.list", "List topics.", {internal, deleted}, print_topics},
        {"topic.describe", "Show a topic's settings and partitions.", {name}, print_description},
        {"topic.alter", "Change a topic's partitions, replicas or settings.", alteration,
-        print_topic, change_topic},
+        print_topic, alter_topic},
        {"topic.delete", "Delete a topic. It can be restored for a day (topic_purge_delay).",
         deletion, print_deletion},
        {"topic.undelete", "Restore a deleted topic with its records and offsets.", restoration,

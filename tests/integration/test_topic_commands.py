@@ -156,7 +156,17 @@ def test_upgrade_commands_control_permits_and_name_rollback_targets(shared_clust
 
 
 @pytest.mark.parametrize("command, message", [
+    ("topic create any --config=retention.ms=30d --config=retention.ms=30", "two values"),
+    ("topic alter any --force", "pass --partitions"),
     ("node confirm-restore", "no replica waits"),
     ("node resolve-forks", "no replica waits")])
 def test_command_without_a_clear_effect_fails(shared_cluster, command, message):
     assert message in shared_cluster.run_admin(*command.split(), expected_status=1).stderr
+
+
+def test_status_names_a_sealed_partition(shared_cluster):
+    shared_cluster.create_topic("closed", 2)
+    shared_cluster.run_admin("partition", "seal", "closed", 1, "--force")
+    assert "appends, such as closed/1" in shared_cluster.run_admin("cluster", "status").stdout
+    shared_cluster.run_admin("topic", "delete", "closed")
+    assert "sealed" not in shared_cluster.run_admin("cluster", "status").stdout

@@ -52,6 +52,19 @@ Json make_node_json(const ClusterView& view, const NodeInfo& node) {
   return json;
 }
 
+// They count for no health state, so that they block no restart.
+void add_sealed_partitions(const ClusterMetadata& metadata, std::vector<std::string>& warnings) {
+  std::vector<GroupId> groups;
+  metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
+    if (assignment.is_sealed && !metadata.find_topic(group.topic)->config.deletion)
+      groups.push_back(group);
+  });
+  if (groups.empty()) return;
+  warnings.push_back(fmt::format("{} partitions are sealed and refuse appends, such as {}/{}",
+                                 groups.size(), metadata.find_topic(groups[0].topic)->name,
+                                 groups[0].partition));
+}
+
 std::vector<std::string> list_warnings(const ClusterView& view) {
   const ClusterMetadata& metadata = view.get_metadata();
   std::vector<std::string> warnings;
@@ -85,6 +98,7 @@ std::vector<std::string> list_warnings(const ClusterView& view) {
              std::min(control_nodes.size(), count_racks(metadata, active_nodes))) {
     warnings.emplace_back("two control nodes share a rack although another rack is available");
   }
+  add_sealed_partitions(metadata, warnings);
   return warnings;
 }
 
