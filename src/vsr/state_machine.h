@@ -101,8 +101,9 @@ class RecordStore {
   // bytes. Returns kNotFound outside the stored range and kCorruption inside a damaged range.
   virtual void read_chunk(Offset start, std::size_t max_size,
                           Function<void(Result<RecordChunk>)> on_done) = 0;
-  // The same, but written batches come from the device and not from a cache.
-  virtual void verify_chunk(Offset start, std::size_t max_size,
+  // The same from range.start, but written batches come from the device and not from a cache. It
+  // may stop at range.end.
+  virtual void verify_chunk(OffsetRange range, std::size_t max_size,
                             Function<void(Result<RecordChunk>)> on_done) = 0;
   // Appends a peer's chunk. If it starts beyond the stored range, the peer's committed retention
   // has deleted the records between, and the store restarts at chunk.range.start.
@@ -130,6 +131,9 @@ class RecordStore {
   virtual RecordDigest get_scrub_digest() const = 0;
 };
 
+// Encoding this many bytes delays the event loop by well below a millisecond.
+inline constexpr std::size_t kMaxSmallSnapshotSize = 64 << 10;
+
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -145,6 +149,14 @@ class StateMachine {
   virtual Buffer save_snapshot(FormatVersion version) const = 0;
   // Replaces the applied state, at boot or after a state transfer has imported the records.
   virtual Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) = 0;
+  // A state machine whose state can be large returns jobs that do the same on another thread, and
+  // may outlive it. The host applies nothing during a job, and does not lead during a load. If
+  // make_save_job can return a job, make_load_job must always return one.
+  virtual Function<Buffer()> make_save_job(FormatVersion /*version*/) const { return nullptr; }
+  virtual Function<Result<>()> make_load_job(const Buffer& /*snapshot*/,
+                                             FormatVersion /*version*/) {
+    return nullptr;
+  }
   // Makes all records applied or imported so far durable. It precedes each checkpoint.
   virtual void sync_records(Task on_synced) { on_synced(); }
   // The checkpoint that followed the last sync_records is durable.

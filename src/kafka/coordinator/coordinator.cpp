@@ -19,6 +19,17 @@ using namespace protocol;
 constexpr std::uint32_t kOffsetRetentionHours = 35 * 24;
 constexpr std::size_t kMaxGroupCount = 20'000;
 
+// From these lines an operator can restore the offsets with `vrlog group reset`.
+void log_deleted_offsets(const std::string& group_id, const OffsetMap& offsets) {
+  std::map<TopicId, std::string> lists;
+  for (const auto& [group, committed] : offsets)
+    lists[group.topic] += fmt::format(",{}:{}", group.partition, committed.offset);
+  for (const auto& [topic, list] : lists) {
+    log_info("event=group_offsets_deleted group_id={:?} topic_id={} offsets={}", group_id, topic,
+             list.substr(1));
+  }
+}
+
 // Requests change the primary's ConsumerGroup objects at once, and their responses wait until the
 // resulting changes are applied. Reads are answered from the applied state at that same point.
 class Coordinator final : public vsr::StateMachine {
@@ -46,9 +57,20 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) override {
-    state_ = TRY(format::decode_value<CoordinatorState>(snapshot, version));
-    state_.measure_content();
-    return {};
+    return make_load_job(snapshot, version)();
+  }
+
+  Function<Buffer()> make_save_job(FormatVersion version) const override {
+    if (state_.content_size <= vsr::kMaxSmallSnapshotSize) return nullptr;
+    return [state = shared_state_, version] { return format::encode_value(*state, version); };
+  }
+
+  Function<Result<>()> make_load_job(const Buffer& snapshot, FormatVersion version) override {
+    return [state = shared_state_, snapshot, version]() -> Result<> {
+      *state = TRY(format::decode_value<CoordinatorState>(snapshot, version));
+      state->measure_content();
+      return {};
+    };
   }
 
   void start_leading() override {
@@ -221,6 +243,7 @@ class Coordinator final : public vsr::StateMachine {
       // An unrecorded change must not recreate the group after its deletion.
       record_group_change(query.group_id, groups_.at(query.group_id));
       changes_.emplace_back(GroupDeleted{query.group_id});
+      log_deleted_offsets(query.group_id, state_.groups.at(query.group_id).offsets);
       set_origins(query.group_id, state_.groups.at(query.group_id).offsets,
                   {fence_.record_deletion()});
     }
@@ -306,7 +329,8 @@ class Coordinator final : public vsr::StateMachine {
   vsr::StateMachineHost& host_;
   Function<bool(TopicId)> is_topic_deleted_;
   const std::size_t max_size_;
-  CoordinatorState state_;
+  std::shared_ptr<CoordinatorState> shared_state_ = std::make_shared<CoordinatorState>();
+  CoordinatorState& state_ = *shared_state_;
 
   // The remaining members are used only while leading.
   ReplyQueue replies_;
