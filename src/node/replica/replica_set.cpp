@@ -299,6 +299,9 @@ void ReplicaSet::add_statistics(ShardStatistics& statistics) const {
   statistics.transfers = context_.statistics;
   statistics.is_disk_full = store_.is_disk_full();
   statistics.replicas = closed_totals_;
+  statistics.replicas.forked_replica_count = std::ranges::count_if(slots_, [](const auto& entry) {
+    return entry.second.replica && entry.second.replica->get_protocol().get_fork();
+  });
   for_each_replica([&](const HostedReplica& replica) {
     if (replica.get_group() != kControlGroup && !replica.is_voting() &&
         !replica.get_protocol().get_durable_state().is_sealed &&
@@ -306,7 +309,6 @@ void ReplicaSet::add_statistics(ShardStatistics& statistics) const {
       ++statistics.replicas.leaderless_replica_count;
     }
     statistics.replicas.add_counters(replica.get_protocol().get_statistics());
-    if (replica.get_protocol().get_fork()) ++statistics.replicas.forked_replica_count;
     statistics.replicas.add_gauges(replica.get_protocol().get_status(),
                                    replica.get_machine().get_record_store());
   });
