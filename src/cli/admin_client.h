@@ -23,6 +23,7 @@ class AdminClient {
 
   // Returns kIo if no node answers. An operation that changes state is never sent twice.
   Result<Json> call_operation(std::string_view operation, const Json& arguments = Json::object());
+  std::size_t get_address_count() const { return addresses_.size(); }
 
  private:
   // Fails if the node is down, paused or still booting.

@@ -98,12 +98,20 @@ std::vector<Command> make_local_commands() {
 
 // Any address of --admin may answer, so a call that finds no replica has probably reached the wrong
 // node.
-Result<Json> call_for_waiting_replicas(AdminCall& call) {
-  Json result = TRY(call_once(call));
+Result<Json> require_waiting_replicas(const Json& result) {
   if (result.at("replica_count") != 0) return result;
   return make_error(ErrorCode::kFailedPrecondition,
                     "no replica waits for this command on the node that answered; pass only the "
                     "affected node's address as --admin");
+}
+
+// Confirming a majority also resumes the other restored members, so a node that was addressed alone
+// may have no waiting replica left.
+Result<Json> confirm_restore(AdminCall& call) {
+  Json result = TRY(call_once(call));
+  if (call.client.get_address_count() == 1 || !result.value("replicas", Json()).empty())
+    return result;
+  return require_waiting_replicas(result);
 }
 
 void print_confirmed_replicas(const Json& result) {
@@ -171,12 +179,12 @@ Command make_node_command() {
         make_line_printer("Node {node_id} is active.")},
        {"node.confirm_restore",
         "Accept the loss of all records that were written after the backup of the restored node at "
-        "--admin, "
-        "in each group with no intact majority. Their offsets are reused. This forks a one-member "
+        "--admin, in each group with no intact majority. Their offsets are reused. This forks a "
+        "one-member "
         "group that has grown or moved since.",
         {},
         print_confirmed_replicas,
-        call_for_waiting_replicas},
+        confirm_restore},
        make_attest_command(),
        {"node.resolve_forks",
         "Let the replicas that have stopped at a fork on the node at --admin rejoin their groups. "
@@ -184,7 +192,7 @@ Command make_node_command() {
         {},
         make_line_printer("Node {node_id} has {replica_count} stopped replicas. Each rejoins once "
                           "a majority of its group agrees on one history."),
-        call_for_waiting_replicas},
+        [](AdminCall& call) { return call_once(call).and_then(require_waiting_replicas); }},
        {"node.decommission",
         "Move all replicas off a node, alive or not, and remove it.",
         {id, make_rack_force_parameter()},

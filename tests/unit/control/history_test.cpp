@@ -86,7 +86,16 @@ TEST_P(RestoredControlGroup, KeepsTheTopicsOfBothHistoriesAfterItHasPassedTheLos
   EXPECT_EQ(append_record(4, new_name, "value"), 3);
 }
 
-using NodeIdentity = DataFixture;
+class NodeIdentity : public DataFixture {
+ protected:
+  void expect_clone_refused(const TestNode& clone) {
+    const std::uint32_t node = clone.options.node_id.value;
+    world.run_for(5s);
+    ASSERT_TRUE(clone.exit_error) << "node=" << node;
+    EXPECT_EQ(clone.exit_error->code, ErrorCode::kRefused);
+    EXPECT_FALSE(cluster.get_node(node).exit_error);
+  }
+};
 
 TEST_P(NodeIdentity, ARetiredDiskNeverRegistersAgain) {
   copy_disks({4});
@@ -111,10 +120,7 @@ TEST_P(NodeIdentity, ACloneOfARunningNodeIsRefusedAndDisturbsNothing) {
       TestNode& clone = cluster.add_machine(node);
       clone.machine.get_file_system().restore_image(get_files(node).capture_image(), level);
       clone.start_process();
-      world.run_for(5s);
-      ASSERT_TRUE(clone.exit_error) << "node=" << node;
-      EXPECT_EQ(clone.exit_error->code, ErrorCode::kRefused);
-      EXPECT_FALSE(cluster.get_node(node).exit_error);
+      expect_clone_refused(clone);
     }
   }
   EXPECT_EQ(cluster.wait_until_healthy()["metadata_version"], version);
@@ -132,10 +138,7 @@ TEST_P(NodeIdentity, ACloneThatAdvertisesTheAddressOfTheOriginalIsRefused) {
     clone.start_process();
     world.run_for(20ms);
     world.get_fabric().heal_partitions();
-    world.run_for(5s);
-    ASSERT_TRUE(clone.exit_error) << "node=" << node;
-    EXPECT_EQ(clone.exit_error->code, ErrorCode::kRefused);
-    EXPECT_FALSE(cluster.get_node(node).exit_error);
+    expect_clone_refused(clone);
   }
   EXPECT_EQ(cluster.wait_until_healthy()["metadata_version"], version);
 }
