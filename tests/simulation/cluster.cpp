@@ -96,6 +96,7 @@ void Cluster::post_admin_call(const std::string& operation, const nlohmann::json
                         on_done = std::move(on_done)](Result<nlohmann::json> result) mutable {
     log_info("event=simulator_call_returns {} error={:?}", call,
              result ? "" : result.error().message);
+    if (result) log_debug("event=simulator_call_result {}", result->dump());
     if (on_done) on_done(std::move(result));
   };
   target.post_call(

@@ -48,6 +48,7 @@ struct Founding::Attempt {
   Result<> result;
   std::map<NodeId, NodeRegistration> candidates;
   std::set<NodeId> participants;
+  std::optional<NodeId> first_seed;
   MetadataDelta snapshot;
 
   Result<> parse_arguments(const nlohmann::json& json) {
@@ -112,6 +113,7 @@ void Founding::gather_candidates() {
   attempt_->result = {};
   attempt_->candidates.clear();
   attempt_->participants.clear();
+  attempt_->first_seed.reset();
   attempt_->pending_count = context_.options.seeds.size() + 1;
   const auto on_reply = [this](const Result<std::pair<NodeId, DiscoverReply>>& reply) {
     if (!reply) {
@@ -128,7 +130,13 @@ void Founding::gather_candidates() {
     if (--attempt_->pending_count == 0) handle_gathered();
   };
   discovery_.query_node(context_.get_node_id(), on_reply);
-  for (const io::Address& seed : context_.options.seeds) discovery_.query_seed(seed, on_reply);
+  for (const io::Address& seed : context_.options.seeds) {
+    discovery_.query_seed(seed,
+                          [this, on_reply](const Result<std::pair<NodeId, DiscoverReply>>& reply) {
+                            if (reply && !attempt_->first_seed) attempt_->first_seed = reply->first;
+                            on_reply(reply);
+                          });
+  }
 }
 
 void Founding::handle_gathered() {
@@ -216,18 +224,31 @@ void Founding::reserve_next_node(std::size_t index) {
 void Founding::send_snapshot() {
   log_info("event=cluster_init cluster_id={:016x} control_nodes={}", *attempt_->snapshot.cluster_id,
            join_values(*attempt_->control_nodes, ","));
-  attempt_->pending_count = attempt_->snapshot.nodes.size();
-  const auto on_reply = [this](const Result<Acknowledgement>& reply) {
+  // A later attempt asks only the seeds. It would found a second cluster beside any other node that
+  // had joined first.
+  const NodeId first_node = attempt_->first_seed.value_or(context_.get_node_id());
+  send_found_requests({first_node}, [this, first_node] {
+    std::set<NodeId> other_nodes = attempt_->participants;
+    other_nodes.erase(first_node);
+    if (!attempt_->result || other_nodes.empty()) return finish_attempt(attempt_->result);
+    send_found_requests(other_nodes, [this] { finish_attempt(attempt_->result); });
+  });
+}
+
+void Founding::send_found_requests(const std::set<NodeId>& nodes,
+                                   const std::function<void()>& on_done) {
+  attempt_->pending_count = nodes.size();
+  const auto on_reply = [this, on_done](const Result<Acknowledgement>& reply) {
     if (!reply) {
       attempt_->result =
           make_error(ErrorCode::kTimeout,
                      "the cluster may have been created; check `vrlog cluster status`: {}",
                      reply.error().message);
     }
-    if (--attempt_->pending_count == 0) finish_attempt(attempt_->result);
+    if (--attempt_->pending_count == 0) on_done();
   };
-  for (const NodeInfo& node : attempt_->snapshot.nodes) {
-    context_.transport.call_node<Acknowledgement>(node.id, FoundRequest{attempt_->snapshot},
+  for (const NodeId node : nodes) {
+    context_.transport.call_node<Acknowledgement>(node, FoundRequest{attempt_->snapshot},
                                                   context_.options.control.admin_timeout, on_reply);
   }
 }

@@ -25,6 +25,7 @@ class Founding {
   Result<> prepare_snapshot();
   void reserve_next_node(std::size_t index);
   void send_snapshot();
+  void send_found_requests(const std::set<NodeId>& nodes, const std::function<void()>& on_done);
   void finish_attempt(const Result<>& result);
 
   AgentContext& context_;
