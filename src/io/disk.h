@@ -37,6 +37,14 @@ struct FileIdentity {
   bool operator==(const FileIdentity&) const = default;
 };
 
+// Both are 0 if the file system has no times.
+struct FileTimes {
+  // Of the last write or change of attributes. No program can set it.
+  std::int64_t change_time_ns = 0;
+  // A write makes it equal to change_time_ns. Tools that restore files then set it back.
+  std::int64_t modification_time_ns = 0;
+};
+
 class File {
  public:
   virtual ~File() = default;
@@ -57,8 +65,7 @@ class File {
   // Returns the first position at which a write needs disk space.
   virtual Result<std::uint64_t> find_first_hole() { return get_size(); }
   virtual Result<FileIdentity> get_identity() = 0;
-  // The time of the last write or change of attributes, which no program can set. 0 if unknown.
-  virtual Result<std::int64_t> get_change_time_ns() { return 0; }
+  virtual Result<FileTimes> get_times() { return {}; }
 };
 
 // Holds an exclusive lock until it is destroyed or the process ends.

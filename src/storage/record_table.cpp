@@ -67,7 +67,7 @@ Result<> RecordBatch::write_copies() const {
 Result<ChangeTimes> RecordBatch::read_change_times() const {
   ChangeTimes times{};
   for (std::size_t copy = 0; copy < files.size(); ++copy)
-    times[copy] = TRY(files[copy]->get_change_time_ns());
+    times[copy] = TRY(files[copy]->get_times());
   return times;
 }
 
@@ -75,7 +75,7 @@ Result<ChangeTimes> RecordTable::read_change_times(io::Disk& disk) const {
   ChangeTimes times{};
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, get_copy_path(copy)));
-    times[copy] = file ? TRY(file->get_change_time_ns()) : -1;
+    times[copy] = file ? TRY(file->get_times()) : io::FileTimes{.change_time_ns = -1};
   }
   return times;
 }

@@ -66,7 +66,10 @@ WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files) cons
   // A restore that undoes all writes of such a process rewrites every copy.
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     const auto change_time = static_cast<std::int64_t>(load_word(kFirstChangeTimeWord + copy));
-    if (change_time == 0 || change_time == files.change_times[copy]) return {kCurrent, ""};
+    const io::FileTimes& times = files.change_times[copy];
+    // A process that died during a write has recorded no time.
+    if (times.change_time_ns == (change_time == 0 ? times.modification_time_ns : change_time))
+      return {kCurrent, ""};
   }
   return {kUnknown, "the change times of the record files differ from those in the witness"};
 }
@@ -128,7 +131,7 @@ void ShardWitness::record_slot_completion(std::uint32_t slot_index, SlotStamp st
 
 void ShardWitness::record_change_times(const ChangeTimes& change_times) {
   for (std::size_t copy = 0; copy < kCopyCount; ++copy)
-    store_word(kFirstChangeTimeWord + copy, change_times[copy]);
+    store_word(kFirstChangeTimeWord + copy, change_times[copy].change_time_ns);
 }
 
 WitnessedReplica ShardWitness::get_replica(std::uint32_t slot_index) const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "io/disk.h"
 #include "io/volatile_memory.h"
 #include "storage/records.h"
 
@@ -16,8 +17,8 @@ struct SlotStamp {
   Checksum checksum;
 };
 
-// io::File::get_change_time_ns of each copy of a record table.
-using ChangeTimes = std::array<std::int64_t, kCopyCount>;
+// Of each copy of a record table.
+using ChangeTimes = std::array<io::FileTimes, kCopyCount>;
 
 // How far the writes to a shard's files have come.
 struct ShardPositions {

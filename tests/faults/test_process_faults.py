@@ -90,7 +90,13 @@ def test_checker_reports_real_data_loss(start_fault_cluster):
     with node_faults.kill_nodes(cluster, cluster.node_ids):
         for directory in directories:
             damage.restore_directory(directory.with_name("backup"), directory)
-    wait_until(lambda: workload.try_append(1), "an append")
+
+    def confirm_and_append():
+        for node_id in cluster.node_ids:
+            cluster.call_node(node_id, "node.confirm_restore")
+        return workload.try_append(1)
+
+    wait_until(confirm_and_append, "an append")
     with pytest.raises(AssertionError, match="find_reused_offsets"):
         workload.check_history()
 

@@ -225,10 +225,13 @@ Result<FileIdentity> LinuxFile::get_identity() {
                       .birth_time_ns = has_birth_time ? birth_time.count() : 0};
 }
 
-Result<std::int64_t> LinuxFile::get_change_time_ns() {
+Result<FileTimes> LinuxFile::get_times() {
   struct stat status{};
-  TRY(check_status(::fstat(descriptor_.get(), &status), "get change time of", path_));
-  return (std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec)).count();
+  TRY(check_status(::fstat(descriptor_.get(), &status), "get times of", path_));
+  const auto to_nanoseconds = [](timespec time) {
+    return (std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec)).count();
+  };
+  return FileTimes{to_nanoseconds(status.st_ctim), to_nanoseconds(status.st_mtim)};
 }
 
 bool LinuxFile::lock_until_writes_end() {

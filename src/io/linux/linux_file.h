@@ -20,7 +20,7 @@ class LinuxFile final : public File {
   Result<std::uint64_t> get_size() override;
   Result<std::uint64_t> find_first_hole() override;
   Result<FileIdentity> get_identity() override;
-  Result<std::int64_t> get_change_time_ns() override;
+  Result<FileTimes> get_times() override;
 
   // An io_uring write can outlive a killed process and its directory lock. It keeps this lock
   // alive, and Disk::open_file waits for the lock before it lets anyone else write with direct I/O.

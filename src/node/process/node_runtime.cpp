@@ -39,13 +39,6 @@ Result<std::unique_ptr<Node>> boot_using_reserves(const NodeOptions& options,
 
 }  // namespace
 
-// It is no setting, because a rollback to a release that lacks the key would be refused.
-std::string get_witness_directory() {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has started.
-  const char* directory = std::getenv("VRLOG_WITNESS_DIRECTORY");
-  return directory != nullptr ? directory : fmt::format("/dev/shm/vrlog-{}", ::geteuid());
-}
-
 NodeRuntime::~NodeRuntime() { stop_threads(); }
 
 void NodeRuntime::stop_threads() {

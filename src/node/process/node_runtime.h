@@ -1,5 +1,6 @@
 #pragma once
 
+#include <unistd.h>
 #include <nlohmann/json_fwd.hpp>
 
 #include <thread>
@@ -12,11 +13,9 @@
 #include "node/config/config.h"
 #include "node/node.h"
 #include "node/process/certificate_monitor.h"
+#include "node/process/witness_directory.h"
 
 namespace vrlog::node {
-
-// Returns the directory on tmpfs in which the nodes of this user keep their witnesses.
-std::string get_witness_directory();
 
 // A Node with its shard threads and admin server. The main thread drives it with blocking calls.
 class NodeRuntime final : private NodeEnvironment {
@@ -68,7 +67,7 @@ class NodeRuntime final : private NodeEnvironment {
 
   ConfigSource source_;
   NodeConfig config_;
-  io::TmpfsMemory volatile_memory_{get_witness_directory()};
+  io::TmpfsMemory volatile_memory_{get_witness_directory(::geteuid())};
   bool has_voting_predecessor_ = false;
   std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
   io::LoopOptions loop_options_;

@@ -56,6 +56,8 @@ class Upgrade {
     const Result<> result =
         hand_over_node(was_caught_up_, std::chrono::milliseconds(request_.catch_up_timeout_ms));
     if (result) {
+      if (successor_->get_hello().versions.max < kFirstWitnessVersion)
+        discard_unused_witnesses(runtime_.get_config().options.data_directory);
       static_cast<void>(command_.send_message(UpgradeProgress{.serving_build = build}));
       return {};
     }

@@ -9,8 +9,6 @@ namespace {
 // Clients stay with the predecessor, which knows the primaries, for at most this long after boot.
 constexpr Duration kWarmUpTimeout = 300ms;
 constexpr Duration kCatchUpPollInterval = 100ms;
-// Every build that supports this version keeps a witness.
-constexpr FormatVersion kFirstWitnessVersion{4};
 
 Result<BootRequest> receive_boot_request(NodeProcess& process, Channel& predecessor) {
   while (wait_until_readable({process.signals.get_descriptor(), predecessor.get_descriptor()},

@@ -6,6 +6,7 @@
 #include "io/linux/linux_event_loop.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
+#include "node/process/witness_directory.h"
 
 namespace vrlog::node {
 namespace {
@@ -57,8 +58,10 @@ Result<UpgradeOutcome> switch_stopped_node(const ConfigSource& source, const Nod
   const PreflightRequest request{
       .peer_addresses = config.options.seeds,
       .socket_name = TRY(make_upgrade_socket_name(config.options.data_directory))};
-  const BuildInfo build =
-      TRY(SuccessorProcess::start_process(binary, source, request, nullptr))->get_hello().build;
+  const ChannelHello hello =
+      TRY(SuccessorProcess::start_process(binary, source, request, nullptr))->get_hello();
+  if (hello.versions.max < kFirstWitnessVersion)
+    discard_unused_witnesses(config.options.data_directory);
   if (config.binary_link.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the node is down and has no binary_link to change; {} passed its preflight, "
@@ -66,7 +69,7 @@ Result<UpgradeOutcome> switch_stopped_node(const ConfigSource& source, const Nod
                       binary);
   }
   TRY(update_binary_link(config.binary_link, binary));
-  return UpgradeOutcome{build, false};
+  return UpgradeOutcome{hello.build, false};
 }
 
 }  // namespace
