@@ -20,13 +20,14 @@ echo /etc/vrlog/node.toml >"$root/DEBIAN/conffiles"
 touch "$work_directory/debian/control"
 dependencies=$(cd "$work_directory" &&
   dpkg-shlibdeps -O "$root/usr/lib/vrlog/vrlog" "$root/usr/bin/vrlog-bench")
+# `vrlog mirror` loads librdkafka at run time, which dpkg-shlibdeps does not see.
 cat >"$root/DEBIAN/control" <<END
 Package: vrlog
 Version: $("$root/usr/bin/vrlog" version | awk 'NR == 1 { print $2 }')
 Architecture: $(dpkg --print-architecture)
 Maintainer: vrlog developers <root@localhost>
 Installed-Size: $(du -sk "$root" | cut -f 1)
-Depends: ${dependencies#*=}, passwd
+Depends: ${dependencies#*=}, passwd, librdkafka1 (>= 2.0)
 Section: database
 Priority: optional
 Description: replicated, partitioned log that speaks the Kafka protocol

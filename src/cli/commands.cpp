@@ -33,6 +33,7 @@ Command make_root_command() {
               make_produce_command(),
               make_consume_command(),
               make_group_command(),
+              make_mirror_command(),
               make_upgrade_command(),
               make_rebalance_command(),
               make_partition_command(),

@@ -15,6 +15,7 @@ Command make_dev_command();
 Command make_format_command();
 Command make_generate_command();
 Command make_group_command();
+Command make_mirror_command();
 Command make_node_command();
 Command make_partition_command();
 Command make_produce_command();

@@ -20,6 +20,13 @@ Result<std::string> read_file(const Path& path, std::uintmax_t position) {
   return std::move(content).str();
 }
 
+Result<std::string> read_text_file(const Path& path) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  std::string text = TRY(read_file(path));
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return text;
+}
+
 Result<> replace_file(const Path& path, std::string_view content, mode_t mode) {
   std::string temporary_path = path.string() + ".XXXXXX";
   const int descriptor = mkstemp(temporary_path.data());

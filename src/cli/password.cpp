@@ -16,13 +16,14 @@ Option make_password_option() {
           .environment_variable = "VRLOG_PASSWORD_FILE"};
 }
 
+Result<std::string> read_password_file(const std::string& path) {
+  const std::string text = TRY(read_text_file(path));
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
 Result<std::string> read_password(const Arguments& arguments, bool is_new) {
-  if (arguments.has_value("--password-file")) {
-    constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-    std::string text = TRY(read_file(arguments.get_text("--password-file")));
-    if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
-    return text.substr(0, text.find_first_of("\r\n"));
-  }
+  if (arguments.has_value("--password-file"))
+    return read_password_file(arguments.get_text("--password-file"));
   std::array<char, 1024> password{};
   // Without a terminal, OpenSSL would consume standard input.
   if (!std::ifstream("/dev/tty")) {

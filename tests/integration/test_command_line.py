@@ -87,7 +87,7 @@ def test_configuration_reference_is_current():
 
 @pytest.mark.parametrize("line, expected", [
     ("vrlog cl", "cluster"),
-    ("vrlog topic de", "describe delete"),
+    ("vrlog topic de", "describe delete demote"),
     ("vrlog topic create events --p", "--partitions"),
 ])
 def test_completion_offers_commands_and_options(line, expected):

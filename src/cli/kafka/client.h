@@ -39,34 +39,47 @@ class KafkaClient {
     return call_broker(addresses_[failure_count_ % addresses_.size()], request);
   }
 
-  // Sends each of partitions to its leader, in one Request for each leader and to all leaders at
-  // once. Calls on_result with each partition of the responses, up to the first error.
-  template <typename Request, typename Partition>
-  Result<> call_leaders(const std::string& topic, const std::vector<Partition>& partitions,
-                        auto on_result) {
-    std::map<io::Address, std::vector<Partition>> partitions_by_leader;
-    for (const Partition& partition : partitions) {
-      partitions_by_leader[TRY(find_leader(topic, partition.index))].push_back(partition);
-    }
+  // Sends all requests at once. Calls on_result with the topic name and each partition of the
+  // responses, up to the first error that it returns.
+  template <typename Request>
+  Result<> call_brokers(const std::map<io::Address, Request>& requests, auto on_result) {
     // After an error, the connections that have an unread response close with this map.
     std::map<io::Address, KafkaConnection> waiting;
-    for (auto& [leader, led_partitions] : partitions_by_leader) {
-      TRY(get_connection(leader));
-      KafkaConnection& connection = waiting.insert(connections_.extract(leader)).position->second;
-      TRY(connection.write_request(Request{.topics = {{topic, std::move(led_partitions)}}}));
+    for (const auto& [address, request] : requests) {
+      TRY(get_connection(address));
+      TRY(waiting.insert(connections_.extract(address)).position->second.write_request(request));
     }
     while (!waiting.empty()) {
       const auto response = TRY(waiting.begin()->second.read_response<Request>());
       connections_.insert(waiting.extract(waiting.begin()));
-      for (const auto& result : response.topics.at(0).partitions) {
-        TRY(check_kafka_error(result.error,
-                              fmt::format("topic {:?} partition {}", topic, result.index)));
-        on_result(result);
+      for (const auto& topic : response.topics) {
+        for (const auto& result : topic.partitions) TRY(on_result(topic.name, result));
       }
     }
     return {};
   }
 
+  // Sends each of partitions to its leader, in one Request for each leader. Calls on_result with
+  // each partition of the responses, up to the first error.
+  template <typename Request, typename Partition>
+  Result<> call_leaders(const std::string& topic, const std::vector<Partition>& partitions,
+                        auto on_result) {
+    std::map<io::Address, Request> requests;
+    for (const Partition& partition : partitions) {
+      auto& topics = requests[TRY(find_leader(topic, partition.index))].topics;
+      if (topics.empty()) topics.push_back({.name = topic});
+      topics[0].partitions.push_back(partition);
+    }
+    return call_brokers(requests, [&](const std::string& name, const auto& result) -> Result<> {
+      TRY(check_kafka_error(result.error,
+                            fmt::format("topic {:?} partition {}", name, result.index)));
+      on_result(result);
+      return {};
+    });
+  }
+
+  Result<protocol::MetadataResponse> fetch_metadata(
+      std::vector<protocol::MetadataRequestTopic> topics);
   Result<std::vector<io::Address>> list_brokers();
   // Retries. Returns kNotFound if the topic does not exist.
   Result<std::int32_t> get_partition_count(const std::string& topic);
@@ -91,8 +104,6 @@ class KafkaClient {
   Result<> find_offsets(const std::string& topic, std::int64_t timestamp,
                         PartitionOffsets& offsets);
   Result<KafkaConnection*> get_connection(const io::Address& address);
-  Result<protocol::MetadataResponse> fetch_metadata(
-      std::vector<protocol::MetadataRequestTopic> topics);
   Result<const std::map<std::int32_t, std::int32_t>*> get_leaders(const std::string& topic);
 
   KafkaCredentials credentials_;

@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "cli/kafka/client.h"
+#include "cli/kafka/coordinator.h"
 #include "cli/output.h"
 #include "kafka/protocol/group_admin.h"
 #include "kafka/protocol/group_offsets.h"
@@ -17,31 +17,6 @@ struct AssignedTopic {
     field("partitions", self.partitions);
   }
 };
-
-// Sends request to the coordinator of group, and retries while get_error(response) is retriable.
-template <typename Request>
-Result<typename Request::Response> call_coordinator(KafkaClient& client, const std::string& group,
-                                                    const Request& request, auto get_error) {
-  const std::string subject = fmt::format("group {:?}", group);
-  typename Request::Response response;
-  TRY(client.run_with_retries([&]() -> Result<> {
-    const auto coordinator = TRY(client.call_any_broker(protocol::FindCoordinatorRequest{group}));
-    TRY(check_kafka_error(coordinator.error, subject));
-    const io::Address address{coordinator.host, static_cast<std::uint16_t>(coordinator.port)};
-    response = TRY(client.call_broker(address, request));
-    return check_kafka_error(get_error(response), subject);
-  }));
-  return response;
-}
-
-protocol::KafkaError find_partition_error(const auto& response) {
-  for (const auto& topic : response.topics) {
-    for (const auto& partition : topic.partitions) {
-      if (partition.error != protocol::kNoError) return partition.error;
-    }
-  }
-  return protocol::kNoError;
-}
 
 Result<protocol::DescribedGroup> fetch_description(KafkaClient& client, const std::string& group) {
   return TRY(call_coordinator(client, group, protocol::DescribeGroupsRequest{{group}},
@@ -66,12 +41,8 @@ std::set<std::string> list_assigned_topics(const protocol::DescribedGroup& group
 // Returns the committed offsets by topic.
 Result<std::map<std::string, PartitionOffsets>> fetch_commits(KafkaClient& client,
                                                               const std::string& group) {
-  const auto response = TRY(
-      call_coordinator(client, group, protocol::OffsetFetchRequest{group}, [](const auto& result) {
-        return result.error != protocol::kNoError ? result.error : find_partition_error(result);
-      }));
   std::map<std::string, PartitionOffsets> commits;
-  for (const auto& topic : response.topics) {
+  for (const auto& topic : TRY(fetch_group_offsets(client, group))) {
     for (const auto& partition : topic.partitions) {
       if (partition.offset >= 0) commits[topic.name][partition.index] = partition.offset;
     }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cli/kafka/client.h"
+#include "kafka/protocol/group_offsets.h"
+
+namespace vrlog::cli {
+
+// Sends request to the coordinator of group, and retries while get_error(response) is retriable.
+template <typename Request>
+Result<typename Request::Response> call_coordinator(KafkaClient& client, const std::string& group,
+                                                    const Request& request, auto get_error) {
+  const std::string subject = fmt::format("group {:?}", group);
+  typename Request::Response response;
+  TRY(client.run_with_retries([&]() -> Result<> {
+    const auto coordinator = TRY(client.call_any_broker(protocol::FindCoordinatorRequest{group}));
+    TRY(check_kafka_error(coordinator.error, subject));
+    const io::Address address{coordinator.host, static_cast<std::uint16_t>(coordinator.port)};
+    response = TRY(client.call_broker(address, request));
+    return check_kafka_error(get_error(response), subject);
+  }));
+  return response;
+}
+
+protocol::KafkaError find_partition_error(const auto& response) {
+  for (const auto& topic : response.topics) {
+    for (const auto& partition : topic.partitions) {
+      if (partition.error != protocol::kNoError) return partition.error;
+    }
+  }
+  return protocol::kNoError;
+}
+
+inline Result<protocol::TopicList<protocol::OffsetFetchPartition>> fetch_group_offsets(
+    KafkaClient& client, const std::string& group) {
+  const auto response = TRY(
+      call_coordinator(client, group, protocol::OffsetFetchRequest{group}, [](const auto& result) {
+        return result.error != protocol::kNoError ? result.error : find_partition_error(result);
+      }));
+  return response.topics;
+}
+
+}  // namespace vrlog::cli

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cli/mirror/source_reader.h"
+
+namespace vrlog::cli {
+
+struct PackedRecords {
+  Buffer batches;
+  std::size_t record_count = 0;
+};
+
+// Packs records of chunk, from first_index on, into mirrored batches that start at base_offset.
+// It takes one record, and more while their uncompressed size stays within max_size.
+PackedRecords pack_records(const SourceChunk& chunk, std::size_t first_index, Offset base_offset,
+                           std::size_t max_size, const MirrorOptions& options);
+
+}  // namespace vrlog::cli

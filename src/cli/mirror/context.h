@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cli/admin_client.h"
+#include "cli/mirror/source_client.h"
+#include "cli/mirror/status.h"
+#include "cli/mirror/target_cluster.h"
+
+namespace vrlog::cli {
+
+inline constexpr std::string_view kRenumberAdvice =
+    "--renumber copies the remaining records with new offsets, and translates committed offsets";
+
+// What the parts of a mirror share. Only the main thread uses source, target and admin.
+struct MirrorContext {
+  MirrorOptions options;
+  std::unique_ptr<SourceClient> source;
+  TargetCluster target;
+  AdminClient admin;
+  MirrorStatus status;
+};
+
+}  // namespace vrlog::cli

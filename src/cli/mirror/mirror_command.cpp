@@ -1,0 +1,117 @@
+#include <future>
+#include <thread>
+
+#include "cli/admin_command.h"
+#include "cli/commands.h"
+#include "cli/mirror/group_sync.h"
+#include "cli/mirror/record_copier.h"
+#include "cli/mirror/topic_sync.h"
+
+namespace vrlog::cli {
+namespace {
+
+// Runs sessions. Each one finds its positions in the target, as a new process would, so a transient
+// error, a crash and a change of the partitions all take the same path.
+class Mirror {
+ public:
+  explicit Mirror(MirrorContext& context) : context_(context) {}
+
+  Result<> run_sessions() {
+    MonotonicTime progress_time = std::chrono::steady_clock::now();
+    while (!is_finished_) {
+      const std::uint64_t initial_count = context_.status.get_copied_record_count();
+      Result<> result = run_session();
+      if (result) continue;
+      context_.status.set_problem(TRY(describe_transient_error(result.error())));
+      const MonotonicTime now = std::chrono::steady_clock::now();
+      if (context_.status.get_copied_record_count() > initial_count) progress_time = now;
+      if (!has_followed_ && now - progress_time >= context_.options.timeout) return result;
+      std::this_thread::sleep_for(200ms);
+    }
+    return {};
+  }
+
+ private:
+  Result<> run_session() {
+    context_.source = TRY(SourceClient::create_client(context_.options.source_properties));
+    const TopicSizes topics = TRY(topics_.sync_topics(/*is_verified=*/false));
+    is_finished_ = topics.empty();
+    if (is_finished_) return {};
+    CopyPositions positions = TRY(find_copy_positions(context_, topics));
+    RecordCopier copier(context_.options, context_.status, unconnected_target_,
+                        std::move(positions));
+    TRY(copier.start_reading());
+    context_.status.set_problem("");
+    if (context_.options.should_follow) return follow_source(copier, topics);
+    if (TRY(topics_.sync_topics(/*is_verified=*/true)) != topics) return {};
+    TRY(copier.copy_records({}));
+    TRY(groups_.sync_groups(topics));
+    is_finished_ = true;
+    return {};
+  }
+
+  // Returns once the set of partitions has changed, or with an error.
+  Result<> follow_source(RecordCopier& copier, const TopicSizes& topics) {
+    has_followed_ = true;
+    std::packaged_task<Result<>(std::stop_token)> task(
+        [&](const std::stop_token& stop) { return copier.copy_records(stop); });
+    std::future<Result<>> copy_result = task.get_future();
+    const std::jthread thread(std::move(task));
+    do {
+      const Result<bool> is_unchanged = sync_metadata(topics);
+      if (is_unchanged && !*is_unchanged) return {};
+      context_.status.set_problem(
+          is_unchanged ? "" : TRY(describe_transient_error(is_unchanged.error())));
+    } while (copy_result.wait_for(context_.options.sync_interval) == std::future_status::timeout);
+    return copy_result.get();
+  }
+
+  // Returns whether topics are still the partitions to copy.
+  Result<bool> sync_metadata(const TopicSizes& topics) {
+    if (TRY(topics_.sync_topics(/*is_verified=*/true)) != topics) return false;
+    for (const auto& [id, end] :
+         TRY(context_.source->list_offsets(list_partitions(topics), RD_KAFKA_OFFSET_END)))
+      context_.status.record_source_end(id, end);
+    TRY(groups_.sync_groups(topics));
+    return true;
+  }
+
+  MirrorContext& context_;
+  // Its copies share no connection.
+  const TargetCluster unconnected_target_ = context_.target;
+  TopicSynchronizer topics_{context_};
+  GroupSynchronizer groups_{context_};
+  bool has_followed_ = false;
+  bool is_finished_ = false;
+};
+
+Result<> run_mirror(const Arguments& arguments) {
+  TRY(load_rdkafka());
+  MirrorOptions options = TRY(parse_mirror_options(arguments));
+  TargetCluster target = TRY(TargetCluster::create_client(arguments));
+  MirrorContext context{
+      .options = std::move(options), .target = std::move(target), .admin = AdminClient(arguments)};
+  const bool is_json_stream = context.options.should_follow && arguments.is_enabled("--json");
+  {
+    const std::jthread reporter(
+        [&](const std::stop_token& stop) { context.status.show_progress(stop, is_json_stream); });
+    TRY(Mirror(context).run_sessions());
+  }
+  if (is_json_stream) return {};
+  print_result(arguments, context.status.make_report(), [&](const Json& report) {
+    make_line_printer(
+        "Copied {copied_record_count} records, and the offsets of {group_count} groups.")(report);
+    if (!context.options.should_follow)
+      fmt::print("The target refuses producers until `vrlog topic promote NAME`.\n");
+  });
+  return {};
+}
+
+}  // namespace
+
+Command make_mirror_command() {
+  return {"mirror", "Copy topics from any Kafka-protocol cluster, keeping their offsets.",
+          make_mirror_options(), run_mirror};
+}
+
+}  // namespace vrlog::cli

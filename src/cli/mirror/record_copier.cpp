@@ -1,0 +1,159 @@
+#include "cli/mirror/record_copier.h"
+
+#include "cli/mirror/batch_packer.h"
+
+namespace vrlog::cli {
+namespace {
+
+// librdkafka waits 500 ms after a failed fetch, so a verification follows each interruption.
+constexpr Duration kVerificationInterval = 400ms;
+// For all partitions. It keeps a request below the target's default max_request_size.
+constexpr std::size_t kMaxRoundSize = std::size_t{12} << 20U;
+
+}  // namespace
+
+Result<> RecordCopier::start_reading() {
+  verifier_ = TRY(SourceVerifier::create_verifier(options_));
+  reader_ = TRY(SourceReader::create_reader(options_.source_properties));
+  TRY(verify_all_anchors());
+  for (const auto& [id, position] : positions_) {
+    TRY(reader_->start_partition(id, position.source_offset));
+    status_.record_copy(id, position.source_offset, 0);
+    status_.record_source_end(id, position.initial_source_end);
+  }
+  return {};
+}
+
+Result<> RecordCopier::copy_records(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    if (is_complete()) return verify_all_anchors();
+    SourceChunks chunks = TRY(reader_->read_chunks(100ms));
+    for (const auto& [id, chunk] : chunks) {
+      status_.record_source_end(id, reader_->get_high_watermark(id));
+      if (!options_.should_renumber) TRY(check_no_gap(id, chunk));
+    }
+    TRY(verify_due_anchors(chunks));
+    while (!chunks.empty() && !stop.stop_requested()) TRY(append_next_records(chunks));
+  }
+  return {};
+}
+
+bool RecordCopier::is_complete() const {
+  return !options_.should_follow && std::ranges::all_of(positions_, [](const auto& entry) {
+    return entry.second.source_offset >= entry.second.initial_source_end;
+  });
+}
+
+Result<> RecordCopier::check_no_gap(const PartitionId& id, const SourceChunk& chunk) const {
+  std::int64_t expected = positions_.at(id).source_offset;
+  for (const partition::Record& record : chunk.records)
+    expected += record.offset.value == expected ? 1 : 0;
+  if (expected >= chunk.end_offset) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} has a gap in the source: offset={} holds no record, because of compaction "
+                    "or a transaction; {}",
+                    id.describe_partition(), expected, kRenumberAdvice);
+}
+
+Result<> RecordCopier::verify_all_anchors() {
+  std::map<PartitionId, RecordIdentity> anchors;
+  for (const auto& [id, position] : positions_) {
+    if (position.anchor) anchors[id] = *position.anchor;
+  }
+  return verifier_.verify_records(std::move(anchors));
+}
+
+Result<> RecordCopier::verify_due_anchors(const SourceChunks& chunks) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  // A partition that has just delivered records has a leader, so it answers at once.
+  const auto get_rank = [&](const CopyPositions::value_type& entry) {
+    return std::tuple(!entry.second.anchor, !chunks.contains(entry.first),
+                      entry.second.verification_time);
+  };
+  std::map<PartitionId, RecordIdentity> anchors;
+  for (const auto& [id, chunk] : chunks) {
+    MonotonicTime& last_time = topic_verification_times_[id.topic];
+    if (now - last_time < kVerificationInterval) continue;
+    last_time = now;
+    auto& [selected_id, position] =
+        *std::ranges::min_element(positions_.find({id.topic, 0}),
+                                  positions_.upper_bound({id.topic, INT32_MAX}), {}, get_rank);
+    if (position.anchor) anchors[selected_id] = *position.anchor;
+    position.verification_time = now;
+  }
+  TRY(verifier_.verify_records(anchors));
+  // The source still has the old anchors, so what was read before this check continues them.
+  for (const auto& [id, chunk] : chunks) {
+    std::optional<RecordIdentity>& anchor = positions_.at(id).anchor;
+    if (!chunk.records.empty() && (!anchor || anchors.contains(id)))
+      anchor = identify_record(chunk.records.back());
+  }
+  return {};
+}
+
+Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
+  struct Append {
+    std::size_t record_count = 0;
+    std::int64_t source_end = 0;
+  };
+  std::map<PartitionId, Append> appends;
+  std::map<PartitionId, Buffer> batches;
+  std::size_t round_size = 0;
+  for (auto entry = chunks.begin(); entry != chunks.end() && round_size < kMaxRoundSize;) {
+    const auto& [id, chunk] = *entry;
+    CopyPosition& position = positions_.at(id);
+    const auto first = std::ranges::lower_bound(chunk.records, Offset{position.source_offset}, {},
+                                                &partition::Record::offset);
+    if (first == chunk.records.end()) {
+      position.source_offset = std::max(position.source_offset, chunk.end_offset);
+      status_.record_copy(id, position.source_offset, 0);
+      entry = chunks.erase(entry);
+      continue;
+    }
+    PackedRecords packed = pack_records(chunk, first - chunk.records.begin(),
+                                        Offset{position.target_end}, max_append_size_, options_);
+    const auto last = first + static_cast<std::ptrdiff_t>(packed.record_count - 1);
+    appends[id] = {packed.record_count, last->offset.value + 1};
+    round_size += packed.batches.size();
+    batches[id] = std::move(packed.batches);
+    ++entry;
+  }
+  std::vector<PartitionId> conflicts;
+  const std::size_t max_size = max_append_size_;
+  for (const auto& [id, result] : TRY(target_.append_records(std::move(batches)))) {
+    const Append& append = appends.at(id);
+    if (result.error == protocol::kOffsetOutOfRange) {
+      conflicts.push_back(id);
+    } else if (result.error == protocol::kMessageTooLarge && append.record_count > 1) {
+      max_append_size_ = max_size / 2;
+    } else {
+      TRY(check_append_result(id, result));
+      CopyPosition& position = positions_.at(id);
+      position.target_end += static_cast<std::int64_t>(append.record_count);
+      position.source_offset = append.source_end;
+      status_.record_copy(id, append.source_end, append.record_count);
+    }
+  }
+  return adopt_target_ends(conflicts);
+}
+
+Result<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& ids) {
+  std::map<PartitionId, RecordIdentity> last_records;
+  for (const PartitionId& id : ids) {
+    CopyPosition& position = positions_.at(id);
+    const std::int64_t end = TRY(target_.fetch_end_offset(id));
+    // The other append is not committed yet.
+    if (end == position.target_end) continue;
+    if (end < position.target_end) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the end of {} in the target fell from offset={} to {}",
+                        id.describe_partition(), position.target_end, end);
+    }
+    last_records[id] = TRY(target_.fetch_identity(id, end - 1));
+    position.target_end = end;
+    position.source_offset = std::max(position.source_offset, last_records[id].source_offset + 1);
+  }
+  return verifier_.verify_records(std::move(last_records));
+}
+
+}  // namespace vrlog::cli

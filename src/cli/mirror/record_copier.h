@@ -1,0 +1,46 @@
+#pragma once
+
+#include "cli/mirror/resumption.h"
+#include "cli/mirror/source_verifier.h"
+
+namespace vrlog::cli {
+
+// Copies the records of a fixed set of partitions. Discard it after an error.
+class RecordCopier {
+ public:
+  // target is a client of its own, so that copy_records can run on another thread.
+  RecordCopier(const MirrorOptions& options, MirrorStatus& status, TargetCluster target,
+               CopyPositions positions)
+      : options_(options),
+        status_(status),
+        target_(std::move(target)),
+        positions_(std::move(positions)) {}
+
+  // Verifies that the source continues each partition of the target, and starts to read.
+  Result<> start_reading();
+  // Returns when stop is requested or, unless the mirror follows, at the source's initial ends.
+  Result<> copy_records(const std::stop_token& stop);
+
+ private:
+  bool is_complete() const;
+  Result<> check_no_gap(const PartitionId& id, const SourceChunk& chunk) const;
+  Result<> verify_all_anchors();
+  // Verifies one anchor of each topic in chunks that has not been verified recently.
+  Result<> verify_due_anchors(const SourceChunks& chunks);
+  // Sends some records of chunks, and removes the chunks that are wholly copied.
+  Result<> append_next_records(SourceChunks& chunks);
+  // Continues after the records that another mirror, or a request without a response, has stored.
+  Result<> adopt_target_ends(const std::vector<PartitionId>& ids);
+
+  const MirrorOptions& options_;
+  MirrorStatus& status_;
+  TargetCluster target_;
+  CopyPositions positions_;
+  std::unique_ptr<SourceReader> reader_;
+  SourceVerifier verifier_;
+  std::map<std::string, MonotonicTime> topic_verification_times_;
+  // For one partition. It shrinks if the target's WAL is too small for it.
+  std::size_t max_append_size_ = std::size_t{4} << 20U;
+};
+
+}  // namespace vrlog::cli

@@ -1,0 +1,268 @@
+#include "cli/mirror/source_client.h"
+
+#include <array>
+#include <thread>
+
+#include "base/check.h"
+
+namespace vrlog::cli {
+namespace {
+
+using ErrorText = std::array<char, 512>;
+
+Properties get_fixed_properties() {
+  return {{"allow.auto.create.topics", "false"},
+          {"auto.offset.reset", "error"},
+          {"check.crcs", "true"},
+          {"enable.auto.commit", "false"},
+          {"enable.auto.offset.store", "false"},
+          {"enable.partition.eof", "true"},
+          {"isolation.level", "read_committed"}};
+}
+
+RdkafkaPointer<rd_kafka_conf_t> create_config() {
+  return own_object(rdkafka::rd_kafka_conf_new(), rdkafka::rd_kafka_conf_destroy);
+}
+
+Result<> set_property(rd_kafka_conf_t* config, const std::string& name, const std::string& value) {
+  ErrorText text{};
+  if (rdkafka::rd_kafka_conf_set(config, name.c_str(), value.c_str(), text.data(), text.size()) ==
+      RD_KAFKA_CONF_OK) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{}", text.data());
+}
+
+ErrorCode classify_error(rd_kafka_resp_err_t error) {
+  switch (error) {
+    case RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED:
+    case RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED:
+    case RD_KAFKA_RESP_ERR_CLUSTER_AUTHORIZATION_FAILED:
+      return ErrorCode::kPermissionDenied;
+    case RD_KAFKA_RESP_ERR__UNSUPPORTED_FEATURE:
+      return ErrorCode::kUnsupportedVersion;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+RdkafkaPointer<rd_kafka_topic_partition_list_t> create_partition_list(
+    const std::vector<PartitionId>& ids, std::int64_t offset) {
+  auto list = own_object(rdkafka::rd_kafka_topic_partition_list_new(0),
+                         rdkafka::rd_kafka_topic_partition_list_destroy);
+  for (const PartitionId& id : ids)
+    rdkafka::rd_kafka_topic_partition_list_add(list.get(), id.topic.c_str(), id.index)->offset =
+        offset;
+  return list;
+}
+
+// Returns the array that get_array(object, &count) reports.
+auto get_elements(auto get_array, const auto* object) {
+  std::size_t count = 0;
+  auto* const elements = get_array(object, &count);
+  return std::span(elements, count);
+}
+
+}  // namespace
+
+Result<> validate_source_property(const std::string& name, const std::string& value) {
+  const Properties fixed = get_fixed_properties();
+  if (!fixed.contains(name) || fixed.at(name) == value)
+    return set_property(create_config().get(), name, value);
+  return make_error(ErrorCode::kInvalidArgument, "a mirror needs {}={}", name, fixed.at(name));
+}
+
+Result<std::unique_ptr<SourceClient>> SourceClient::create_client(Properties properties) {
+  properties.merge(get_fixed_properties());
+  properties.insert({{"client.id", "vrlog-mirror"},
+                     {"log_level", "0"},
+                     {"reconnect.backoff.max.ms", "500"},
+                     {"socket.nagle.disable", "true"},
+                     {"socket.timeout.ms", "15000"}});
+  auto config = create_config();
+  for (const auto& [name, value] : properties) TRY(set_property(config.get(), name, value));
+  auto client = std::make_unique<SourceClient>();
+  rdkafka::rd_kafka_conf_set_opaque(config.get(), client.get());
+  rdkafka::rd_kafka_conf_set_error_cb(
+      config.get(), [](rd_kafka_t*, int error, const char* reason, void* opaque) {
+        if (error != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN)
+          static_cast<SourceClient*>(opaque)->connection_error_ = reason;
+      });
+  ErrorText text{};
+  client->handle_ =
+      own_object(rdkafka::rd_kafka_new(RD_KAFKA_CONSUMER, config.get(), text.data(), text.size()),
+                 rdkafka::rd_kafka_destroy);
+  if (!client->handle_) return make_error(ErrorCode::kInvalidArgument, "source: {}", text.data());
+  // The handle owns it now.
+  std::ignore = config.release();
+  return client;
+}
+
+rd_kafka_topic_t* SourceClient::get_topic(const std::string& name) {
+  if (!topics_.contains(name)) {
+    rd_kafka_topic_t* const topic =
+        rdkafka::rd_kafka_topic_new(get_handle(), name.c_str(), nullptr);
+    CHECK(topic != nullptr, "topic={}", name);
+    topics_.emplace(name, own_object(topic, rdkafka::rd_kafka_topic_destroy));
+  }
+  return topics_.at(name).get();
+}
+
+RdkafkaPointer<rd_kafka_queue_t> SourceClient::create_queue() const {
+  return own_object(rdkafka::rd_kafka_queue_new(get_handle()), rdkafka::rd_kafka_queue_destroy);
+}
+
+RdkafkaPointer<rd_kafka_AdminOptions_t> SourceClient::create_admin_options() const {
+  auto options = own_object(rdkafka::rd_kafka_AdminOptions_new(get_handle(), RD_KAFKA_ADMIN_OP_ANY),
+                            rdkafka::rd_kafka_AdminOptions_destroy);
+  rdkafka::rd_kafka_AdminOptions_set_request_timeout(options.get(), kSourceTimeoutMs, nullptr, 0);
+  return options;
+}
+
+Result<> SourceClient::check_error(rd_kafka_resp_err_t error, std::string_view subject) {
+  rdkafka::rd_kafka_poll(get_handle(), 0);
+  if (error == RD_KAFKA_RESP_ERR_NO_ERROR) {
+    connection_error_.clear();
+    return {};
+  }
+  return make_error(classify_error(error), "source: {}: {}{}{}", subject,
+                    rdkafka::rd_kafka_err2str(error), connection_error_.empty() ? "" : "; ",
+                    connection_error_);
+}
+
+Result<RdkafkaPointer<rd_kafka_event_t>> SourceClient::wait_for_result(rd_kafka_queue_t* queue,
+                                                                       std::string_view subject) {
+  // The request timeout of create_admin_options bounds the wait.
+  auto event = own_object(rdkafka::rd_kafka_queue_poll(queue, -1), rdkafka::rd_kafka_event_destroy);
+  TRY(check_error(rdkafka::rd_kafka_event_error(event.get()), subject));
+  return event;
+}
+
+Result<std::int32_t> SourceClient::fetch_partition_count(const std::string& topic) {
+  // A broker that has just booted, or a topic that has just been created, can cause a wrong denial.
+  constexpr int kDenialCount = 6;
+  for (int attempt = 0; attempt < kDenialCount; ++attempt) {
+    if (attempt > 0) std::this_thread::sleep_for(400ms);
+    const rd_kafka_metadata_t* metadata = nullptr;
+    const std::string subject = fmt::format("topic {:?}", topic);
+    TRY(check_error(
+        rdkafka::rd_kafka_metadata(get_handle(), 0, get_topic(topic), &metadata, kSourceTimeoutMs),
+        subject));
+    const auto owner = own_object(metadata, rdkafka::rd_kafka_metadata_destroy);
+    if (metadata->topic_cnt == 0 ||
+        metadata->topics->err == RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART)
+      continue;
+    TRY(check_error(metadata->topics->err, subject));
+    leader_id_ = -1;
+    for (const auto& partition :
+         std::span(metadata->topics->partitions, metadata->topics->partition_cnt))
+      leader_id_ = std::max(leader_id_, partition.leader);
+    return metadata->topics->partition_cnt;
+  }
+  return make_error(ErrorCode::kNotFound, "topic {:?} does not exist in the source", topic);
+}
+
+std::string SourceClient::get_cluster_id() const {
+  char* const text = rdkafka::rd_kafka_clusterid(get_handle(), 0);
+  std::string cluster_id = text == nullptr ? "" : text;
+  rdkafka::rd_kafka_mem_free(get_handle(), text);
+  return cluster_id;
+}
+
+Result<OffsetMap> SourceClient::list_offsets(const std::vector<PartitionId>& ids,
+                                             std::int64_t position) {
+  const auto list = create_partition_list(ids, position);
+  TRY(check_error(rdkafka::rd_kafka_offsets_for_times(get_handle(), list.get(), kSourceTimeoutMs),
+                  "ListOffsets"));
+  OffsetMap offsets;
+  for (const rd_kafka_topic_partition_t& element : std::span(list->elems, list->cnt)) {
+    const PartitionId id{element.topic, element.partition};
+    TRY(check_error(element.err, id.describe_partition()));
+    if (element.offset < 0)
+      TRY(check_error(RD_KAFKA_RESP_ERR_OFFSET_NOT_AVAILABLE, id.describe_partition()));
+    offsets[id] = element.offset;
+  }
+  return offsets;
+}
+
+Result<std::map<std::string, SourceSetting>> SourceClient::fetch_settings(
+    const std::string& topic) {
+  const auto queue = create_queue();
+  auto* request = rdkafka::rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, topic.c_str());
+  const auto options = create_admin_options();
+  // By default librdkafka waits for the controller, which not every source names.
+  if (leader_id_ >= 0)
+    rdkafka::rd_kafka_AdminOptions_set_broker(options.get(), leader_id_, nullptr, 0);
+  rdkafka::rd_kafka_DescribeConfigs(get_handle(), &request, 1, options.get(), queue.get());
+  rdkafka::rd_kafka_ConfigResource_destroy(request);
+  const std::string subject = fmt::format("settings of topic {:?} (see --skip-settings)", topic);
+  const auto event = TRY(wait_for_result(queue.get(), subject));
+  std::map<std::string, SourceSetting> settings;
+  for (const auto* resource :
+       get_elements(rdkafka::rd_kafka_DescribeConfigs_result_resources, event.get())) {
+    TRY(check_error(rdkafka::rd_kafka_ConfigResource_error(resource), subject));
+    for (const auto* entry : get_elements(rdkafka::rd_kafka_ConfigResource_configs, resource)) {
+      const char* const value = rdkafka::rd_kafka_ConfigEntry_value(entry);
+      if (value == nullptr) continue;
+      // DescribeConfigs version 0 names an origin only for defaults.
+      const auto origin = rdkafka::rd_kafka_ConfigEntry_source(entry);
+      settings[rdkafka::rd_kafka_ConfigEntry_name(entry)] = {
+          value, origin == RD_KAFKA_CONFIG_SOURCE_DYNAMIC_TOPIC_CONFIG ||
+                     origin == RD_KAFKA_CONFIG_SOURCE_UNKNOWN_CONFIG};
+    }
+  }
+  return settings;
+}
+
+Result<std::vector<std::string>> SourceClient::list_groups() {
+  const auto queue = create_queue();
+  rdkafka::rd_kafka_ListConsumerGroups(get_handle(), create_admin_options().get(), queue.get());
+  const auto event = TRY(wait_for_result(queue.get(), "ListGroups"));
+  for (const auto* error :
+       get_elements(rdkafka::rd_kafka_ListConsumerGroups_result_errors, event.get()))
+    TRY(check_error(rdkafka::rd_kafka_error_code(error), "ListGroups"));
+  std::vector<std::string> groups;
+  for (const auto* group :
+       get_elements(rdkafka::rd_kafka_ListConsumerGroups_result_valid, event.get()))
+    groups.emplace_back(rdkafka::rd_kafka_ConsumerGroupListing_group_id(group));
+  return groups;
+}
+
+Result<std::map<std::string, GroupCommits>> SourceClient::fetch_commits(
+    std::span<const std::string> groups, const std::vector<PartitionId>& ids) {
+  const auto queue = create_queue();
+  const auto partitions = create_partition_list(ids, RD_KAFKA_OFFSET_INVALID);
+  for (const std::string& group : groups) {
+    auto* request = rdkafka::rd_kafka_ListConsumerGroupOffsets_new(group.c_str(), partitions.get());
+    rdkafka::rd_kafka_ListConsumerGroupOffsets(get_handle(), &request, 1,
+                                               create_admin_options().get(), queue.get());
+    rdkafka::rd_kafka_ListConsumerGroupOffsets_destroy(request);
+  }
+  // No request may be in flight when the handle is destroyed.
+  std::vector<Result<RdkafkaPointer<rd_kafka_event_t>>> events;
+  while (events.size() < groups.size())
+    events.push_back(wait_for_result(queue.get(), "OffsetFetch"));
+  std::map<std::string, GroupCommits> commits;
+  for (const auto& event : events) {
+    if (!event) return tl::unexpected(event.error());
+    const auto* result =
+        get_elements(rdkafka::rd_kafka_ListConsumerGroupOffsets_result_groups, event->get())
+            .front();
+    const std::string group = rdkafka::rd_kafka_group_result_name(result);
+    const std::string subject = fmt::format("group {:?}", group);
+    TRY(check_error(rdkafka::rd_kafka_error_code(rdkafka::rd_kafka_group_result_error(result)),
+                    subject));
+    const auto* list = rdkafka::rd_kafka_group_result_partitions(result);
+    if (list == nullptr) continue;
+    for (const rd_kafka_topic_partition_t& element : std::span(list->elems, list->cnt)) {
+      TRY(check_error(element.err, subject));
+      if (element.offset < 0) continue;
+      const std::string_view metadata(static_cast<const char*>(element.metadata),
+                                      element.metadata_size);
+      commits[group][{element.topic, element.partition}] = {element.offset, std::string(metadata)};
+    }
+  }
+  return commits;
+}
+
+}  // namespace vrlog::cli

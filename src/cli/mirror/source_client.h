@@ -1,0 +1,56 @@
+#pragma once
+
+#include "cli/mirror/options.h"
+#include "cli/mirror/partition_id.h"
+#include "cli/mirror/rdkafka.h"
+
+namespace vrlog::cli {
+
+inline constexpr int kSourceTimeoutMs = 5000;
+
+// Refuses a property that librdkafka does not accept, or that the mirror depends on.
+Result<> validate_source_property(const std::string& name, const std::string& value);
+
+struct SourceSetting {
+  std::string value;
+  // Set on the topic, as opposed to a default of the broker.
+  bool is_explicit = false;
+};
+
+// One librdkafka handle for the source cluster, used by one thread at a time. Its errors are
+// kPermissionDenied, kUnsupportedVersion for a request that the source lacks, or kUnavailable.
+class SourceClient {
+ public:
+  static Result<std::unique_ptr<SourceClient>> create_client(Properties properties);
+
+  // Returns kNotFound if the topic does not exist.
+  Result<std::int32_t> fetch_partition_count(const std::string& topic);
+  // Returns an empty string if the source has sent none.
+  std::string get_cluster_id() const;
+  // position is RD_KAFKA_OFFSET_BEGINNING or RD_KAFKA_OFFSET_END.
+  Result<OffsetMap> list_offsets(const std::vector<PartitionId>& ids, std::int64_t position);
+  Result<std::map<std::string, SourceSetting>> fetch_settings(const std::string& topic);
+  Result<std::vector<std::string>> list_groups();
+  Result<std::map<std::string, GroupCommits>> fetch_commits(std::span<const std::string> groups,
+                                                            const std::vector<PartitionId>& ids);
+
+  rd_kafka_t* get_handle() const { return handle_.get(); }
+  rd_kafka_topic_t* get_topic(const std::string& name);
+  RdkafkaPointer<rd_kafka_queue_t> create_queue() const;
+  // Also serves the handle's error events.
+  Result<> check_error(rd_kafka_resp_err_t error, std::string_view subject);
+
+ private:
+  RdkafkaPointer<rd_kafka_AdminOptions_t> create_admin_options() const;
+  Result<RdkafkaPointer<rd_kafka_event_t>> wait_for_result(rd_kafka_queue_t* queue,
+                                                           std::string_view subject);
+
+  // The last connection error since a request succeeded.
+  std::string connection_error_;
+  // A broker that led a partition in the last fetch_partition_count, or -1.
+  std::int32_t leader_id_ = -1;
+  RdkafkaPointer<rd_kafka_t> handle_{nullptr, nullptr};
+  std::map<std::string, RdkafkaPointer<rd_kafka_topic_t>> topics_;
+};
+
+}  // namespace vrlog::cli

@@ -1,0 +1,117 @@
+#include "cli/mirror/source_reader.h"
+
+#include <cstring>
+
+namespace vrlog::cli {
+namespace {
+
+// librdkafka starts no fetch while its queue holds this much.
+constexpr int kMaxQueuedRecordCount = 100'000;
+constexpr std::size_t kMaxQueuedKilobytes = 65'536;
+
+}  // namespace
+
+Result<std::unique_ptr<SourceReader>> SourceReader::create_reader(Properties properties) {
+  properties["queued.min.messages"] = std::to_string(kMaxQueuedRecordCount);
+  properties["queued.max.messages.kbytes"] = std::to_string(kMaxQueuedKilobytes);
+  // A partition that joins a broker's fetches waits for the fetch in flight.
+  properties.insert({{"fetch.wait.max.ms", "50"}, {"fetch.max.bytes", "8388608"}});
+  return std::make_unique<SourceReader>(TRY(SourceClient::create_client(std::move(properties))));
+}
+
+SourceReader::~SourceReader() {
+  while (!positions_.empty()) stop_partition(PartitionId(positions_.begin()->first));
+}
+
+Result<> SourceReader::start_partition(const PartitionId& id, std::int64_t offset) {
+  if (rdkafka::rd_kafka_consume_start_queue(client_->get_topic(id.topic), id.index, offset,
+                                            queue_.get()) != 0)
+    return client_->check_error(rdkafka::rd_kafka_last_error(), id.describe_partition());
+  positions_[id] = offset;
+  return {};
+}
+
+void SourceReader::stop_partition(const PartitionId& id) {
+  rdkafka::rd_kafka_consume_stop(client_->get_topic(id.topic), id.index);
+  positions_.erase(id);
+}
+
+Result<SourceChunks> SourceReader::read_chunks(Duration timeout) {
+  arena_.release();
+  byte_count_ = 0;
+  last_partition_ = {};
+  const int message_count = rdkafka::rd_kafka_consume_callback_queue(
+      queue_.get(), static_cast<int>(timeout / 1ms),
+      [](rd_kafka_message_t* message, void* reader) {
+        static_cast<SourceReader*>(reader)->handle_message(*message);
+      },
+      this);
+  TRY(result_);
+  TRY(client_->check_error(RD_KAFKA_RESP_ERR_NO_ERROR, ""));
+  for (const auto& [id, chunk] : chunks_) positions_.at(id) = chunk.end_offset;
+  // After finding the queue full, librdkafka's broker threads sleep for a second. A seek wakes
+  // them.
+  if (message_count >= kMaxQueuedRecordCount || byte_count_ >= kMaxQueuedKilobytes * 1000) {
+    for (const auto& [id, offset] : positions_)
+      rdkafka::rd_kafka_seek(client_->get_topic(id.topic), id.index, offset, 0);
+  }
+  return std::exchange(chunks_, {});
+}
+
+std::int64_t SourceReader::get_high_watermark(const PartitionId& id) const {
+  std::int64_t low = -1;
+  std::int64_t high = -1;
+  rdkafka::rd_kafka_get_watermark_offsets(client_->get_handle(), id.topic.c_str(), id.index, &low,
+                                          &high);
+  return high;
+}
+
+void SourceReader::handle_message(const rd_kafka_message_t& message) {
+  if (!result_) return;
+  const auto get_id = [&] {
+    return PartitionId{message.rkt == nullptr ? "" : rdkafka::rd_kafka_topic_name(message.rkt),
+                       message.partition};
+  };
+  const bool is_end = message.err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
+  if (message.err != RD_KAFKA_RESP_ERR_NO_ERROR && !is_end) {
+    result_ = client_->check_error(message.err, get_id().describe_partition());
+    return;
+  }
+  if (last_partition_ != std::pair(message.rkt, message.partition)) {
+    last_partition_ = {message.rkt, message.partition};
+    last_chunk_ = &chunks_[get_id()];
+  }
+  last_chunk_->end_offset = std::max(last_chunk_->end_offset, message.offset + (is_end ? 0 : 1));
+  if (is_end) return;
+  rd_kafka_timestamp_type_t timestamp_type{};
+  partition::Record& record = last_chunk_->records.emplace_back();
+  record.offset = Offset{message.offset};
+  record.timestamp = rdkafka::rd_kafka_message_timestamp(&message, &timestamp_type);
+  record.key = copy_bytes(message.key, message.key_len);
+  record.value = copy_bytes(message.payload, message.len);
+  last_chunk_->has_append_time.push_back(timestamp_type == RD_KAFKA_TIMESTAMP_LOG_APPEND_TIME);
+
+  rd_kafka_headers_t* headers = nullptr;
+  const rd_kafka_resp_err_t error = rdkafka::rd_kafka_message_headers(&message, &headers);
+  if (error == RD_KAFKA_RESP_ERR__NOENT) return;
+  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) {
+    result_ = client_->check_error(error, "headers in " + get_id().describe_partition());
+    return;
+  }
+  const char* name = nullptr;
+  const void* value = nullptr;
+  std::size_t size = 0;
+  while (rdkafka::rd_kafka_header_get_all(headers, record.headers.size(), &name, &value, &size) ==
+         RD_KAFKA_RESP_ERR_NO_ERROR) {
+    record.headers.push_back({*copy_bytes(name, std::strlen(name)), copy_bytes(value, size)});
+  }
+}
+
+std::optional<std::string_view> SourceReader::copy_bytes(const void* data, std::size_t size) {
+  if (data == nullptr) return std::nullopt;
+  byte_count_ += size;
+  return std::string_view(static_cast<char*>(std::memcpy(arena_.allocate(size, 1), data, size)),
+                          size);
+}
+
+}  // namespace vrlog::cli

@@ -1,0 +1,80 @@
+#include "cli/mirror/source_verifier.h"
+
+namespace vrlog::cli {
+namespace {
+
+tl::unexpected<Error> make_divergence_error(const PartitionId& id, const std::string& evidence) {
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "{} has diverged: {}. The source was recreated or truncated, or the target has "
+      "records of its own. To copy the topic anew, run `vrlog topic delete {}` on the "
+      "target",
+      id.describe_partition(), evidence, id.topic);
+}
+
+}  // namespace
+
+Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& options) {
+  Properties properties = options.source_properties;
+  properties["fetch.wait.max.ms"] = "1";
+  properties["max.partition.fetch.bytes"] = "16384";
+  SourceVerifier verifier;
+  verifier.reader_ = TRY(SourceReader::create_reader(std::move(properties)));
+  verifier.allows_gaps_ = options.should_renumber;
+  return verifier;
+}
+
+Result<> SourceVerifier::verify_records(std::map<PartitionId, RecordIdentity> expected) {
+  TRY(check_ranges(expected));
+  for (const auto& [id, record] : expected) TRY(reader_->start_partition(id, record.source_offset));
+  for (auto progress_time = std::chrono::steady_clock::now(); !expected.empty();) {
+    for (const auto& [id, chunk] : TRY(reader_->read_chunks(100ms))) {
+      // The high watermark of a new Kafka leader can be below the record for a moment.
+      if (chunk.end_offset <= expected.at(id).source_offset) continue;
+      TRY(compare_record(id, expected.at(id), chunk));
+      reader_->stop_partition(id);
+      expected.erase(id);
+      progress_time = std::chrono::steady_clock::now();
+    }
+    if (!expected.empty() &&
+        std::chrono::steady_clock::now() - progress_time > kSourceTimeoutMs * 1ms) {
+      return reader_->get_client().check_error(RD_KAFKA_RESP_ERR__TIMED_OUT,
+                                               expected.begin()->first.describe_partition());
+    }
+  }
+  return {};
+}
+
+Result<> SourceVerifier::check_ranges(std::map<PartitionId, RecordIdentity>& expected) {
+  if (expected.empty()) return {};
+  std::vector<PartitionId> ids;
+  ids.reserve(expected.size());
+  for (const auto& [id, record] : expected) ids.push_back(id);
+  const OffsetMap starts = TRY(reader_->get_client().list_offsets(ids, RD_KAFKA_OFFSET_BEGINNING));
+  const OffsetMap ends = TRY(reader_->get_client().list_offsets(ids, RD_KAFKA_OFFSET_END));
+  for (const PartitionId& id : ids) {
+    const std::int64_t offset = expected.at(id).source_offset;
+    TRY(check_source_end(id, offset + 1, ends.at(id)));
+    if (offset < starts.at(id)) expected.erase(id);
+  }
+  return {};
+}
+
+Result<> check_source_end(const PartitionId& id, std::int64_t copied_end, std::int64_t source_end) {
+  if (copied_end <= source_end) return {};
+  return make_divergence_error(
+      id, fmt::format("the source ends at offset={}, below the copy's end at offset={}", source_end,
+                      copied_end));
+}
+
+Result<> SourceVerifier::compare_record(const PartitionId& id, RecordIdentity expected,
+                                        const SourceChunk& chunk) const {
+  const bool is_present =
+      !chunk.records.empty() && chunk.records.front().offset.value == expected.source_offset;
+  if (is_present ? identify_record(chunk.records.front()) == expected : allows_gaps_) return {};
+  return make_divergence_error(id,
+                               fmt::format("the source's record at offset={} differs from its copy",
+                                           expected.source_offset));
+}
+
+}  // namespace vrlog::cli

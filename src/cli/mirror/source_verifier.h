@@ -1,0 +1,31 @@
+#pragma once
+
+#include "cli/mirror/record_identity.h"
+#include "cli/mirror/source_reader.h"
+
+namespace vrlog::cli {
+
+// Fails if more is copied than the source has.
+Result<> check_source_end(const PartitionId& id, std::int64_t copied_end, std::int64_t source_end);
+
+// Reads single records from the source again, to detect that it was recreated or truncated, or is
+// another log than the one that was copied.
+class SourceVerifier {
+ public:
+  static Result<SourceVerifier> create_verifier(const MirrorOptions& options);
+
+  // A record that retention has removed passes, as does one that compaction has removed if the
+  // mirror renumbers. Discard the verifier after an error.
+  Result<> verify_records(std::map<PartitionId, RecordIdentity> expected);
+
+ private:
+  // Removes the records below the source's start from expected, and fails for one beyond its end.
+  Result<> check_ranges(std::map<PartitionId, RecordIdentity>& expected);
+  Result<> compare_record(const PartitionId& id, RecordIdentity expected,
+                          const SourceChunk& chunk) const;
+
+  std::unique_ptr<SourceReader> reader_;
+  bool allows_gaps_ = false;
+};
+
+}  // namespace vrlog::cli

@@ -1,0 +1,89 @@
+#include "cli/mirror/status.h"
+
+#include <condition_variable>
+
+#include "cli/progress.h"
+
+namespace vrlog::cli {
+
+void MirrorStatus::record_copy(const PartitionId& id, std::int64_t position,
+                               std::size_t record_count) {
+  const std::scoped_lock lock(mutex_);
+  partitions_[id].position = position;
+  copied_record_count_ += record_count;
+}
+
+void MirrorStatus::record_source_end(const PartitionId& id, std::int64_t end_offset) {
+  const std::scoped_lock lock(mutex_);
+  std::int64_t& source_end = partitions_[id].source_end;
+  source_end = std::max(source_end, end_offset);
+}
+
+void MirrorStatus::record_group(const std::string& group) {
+  const std::scoped_lock lock(mutex_);
+  groups_.insert(group);
+}
+
+void MirrorStatus::remove_topic(const std::string& topic) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(partitions_, [&](const auto& entry) { return entry.first.topic == topic; });
+}
+
+void MirrorStatus::set_problem(std::string problem) {
+  const std::scoped_lock lock(mutex_);
+  problem_ = std::move(problem);
+}
+
+void MirrorStatus::print_notice(const std::string& text) {
+  const std::scoped_lock lock(mutex_);
+  if (notices_.insert(text).second) fmt::print(stderr, "vrlog: {}\n", text);
+}
+
+std::uint64_t MirrorStatus::get_copied_record_count() const {
+  const std::scoped_lock lock(mutex_);
+  return copied_record_count_;
+}
+
+Json MirrorStatus::make_report() const {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, std::int64_t> topic_lags;
+  std::int64_t total_lag = 0;
+  for (const auto& [id, progress] : partitions_) {
+    const std::int64_t lag = std::max<std::int64_t>(progress.source_end - progress.position, 0);
+    topic_lags[id.topic] += lag;
+    total_lag += lag;
+  }
+  // The source's end may be outdated while there is a problem.
+  return {{"copied_record_count", copied_record_count_},
+          {"group_count", groups_.size()},
+          {"lag", problem_.empty() ? Json(total_lag) : Json()},
+          {"topic_lags", problem_.empty() ? Json(topic_lags) : Json()},
+          {"problem", problem_.empty() ? Json() : Json(problem_)}};
+}
+
+void MirrorStatus::show_progress(const std::stop_token& stop, bool is_json) const {
+  ProgressLine line;
+  std::mutex timer_mutex;
+  std::unique_lock lock(timer_mutex);
+  std::condition_variable_any timer;
+  std::uint64_t previous_count = 0;
+  while (!timer.wait_for(lock, stop, 1s, [&] { return stop.stop_requested(); })) {
+    Json report = make_report();
+    const std::uint64_t count = report.at("copied_record_count");
+    const std::uint64_t rate = count - std::exchange(previous_count, count);
+    if (is_json) {
+      report["records_per_second"] = rate;
+      // A closed output does not stop the copy.
+      std::puts(report.dump(-1, ' ', false, Json::error_handler_t::replace).c_str());
+      std::fflush(stdout);
+    } else {
+      line.show_progress(
+          fmt::format("copied {} records, {}/s; {}", count, rate,
+                      report.at("lag").is_null()
+                          ? format_value(report.at("problem"))
+                          : fmt::format("lag {} records", format_value(report.at("lag")))));
+    }
+  }
+}
+
+}  // namespace vrlog::cli

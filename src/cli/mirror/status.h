@@ -1,0 +1,45 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <stop_token>
+
+#include "cli/mirror/partition_id.h"
+#include "cli/output.h"
+
+namespace vrlog::cli {
+
+// The progress of a mirror. Any thread may use it.
+class MirrorStatus {
+ public:
+  // position is the offset of the source below which the target has every record.
+  void record_copy(const PartitionId& id, std::int64_t position, std::size_t record_count);
+  void record_source_end(const PartitionId& id, std::int64_t end_offset);
+  void record_group(const std::string& group);
+  void remove_topic(const std::string& topic);
+  // An empty string means that there is none.
+  void set_problem(std::string problem);
+  // Prints each distinct text once.
+  void print_notice(const std::string& text);
+
+  std::uint64_t get_copied_record_count() const;
+  Json make_report() const;
+  // Shows the progress every second until stop is requested: as a line of JSON on standard output
+  // if is_json, and otherwise on standard error.
+  void show_progress(const std::stop_token& stop, bool is_json) const;
+
+ private:
+  struct PartitionProgress {
+    std::int64_t position = -1;
+    std::int64_t source_end = 0;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<PartitionId, PartitionProgress> partitions_;
+  std::uint64_t copied_record_count_ = 0;
+  std::set<std::string> groups_;
+  std::set<std::string> notices_;
+  std::string problem_ = "starting";
+};
+
+}  // namespace vrlog::cli

@@ -1,0 +1,135 @@
+#include "cli/mirror/target_cluster.h"
+
+#include "cli/kafka/coordinator.h"
+#include "kafka/protocol/fetch.h"
+#include "kafka/protocol/offsets.h"
+
+namespace vrlog::cli {
+
+Result<> check_append_result(const PartitionId& id,
+                             const protocol::ProducePartitionResponse& result) {
+  Result<> checked = check_kafka_error(result.error, "target: " + id.describe_partition());
+  if (checked) return {};
+  if (result.error_message) checked.error().message += ": " + *result.error_message;
+  if (result.error == protocol::kPolicyViolation) checked.error().code = ErrorCode::kUnavailable;
+  return checked;
+}
+
+Result<TargetCluster> TargetCluster::create_client(const Arguments& arguments) {
+  TargetCluster cluster;
+  cluster.client_ = TRY(KafkaClient::create_client(arguments));
+  for (const std::string& topic : arguments.get_texts("--topic"))
+    cluster.client_.expect_topic(topic);
+  cluster.is_renumbered_ = arguments.is_enabled("--renumber");
+  return cluster;
+}
+
+Result<std::string> TargetCluster::fetch_cluster_id() {
+  std::string cluster_id;
+  TRY(client_.run_with_retries([&]() -> Result<> {
+    cluster_id = TRY(client_.fetch_metadata({})).cluster_id.value_or("");
+    return {};
+  }));
+  return cluster_id;
+}
+
+Result<std::map<PartitionId, PartitionRange>> TargetCluster::list_ranges(const TopicSizes& topics) {
+  std::map<PartitionId, PartitionRange> ranges;
+  for (const auto& [topic, partition_count] : topics) {
+    TRY(client_.run_with_retries([&]() -> Result<> {
+      if (TRY(client_.get_partition_count(topic)) >= partition_count) return {};
+      return make_error(ErrorCode::kUnavailable, "topic {:?} lacks its new partitions", topic);
+    }));
+    const PartitionOffsets starts = TRY(client_.list_offsets(topic, protocol::kEarliestTimestamp));
+    const PartitionOffsets ends = TRY(client_.list_offsets(topic, protocol::kLatestTimestamp));
+    if (std::cmp_less(std::min(starts.size(), ends.size()), partition_count))
+      return make_error(ErrorCode::kUnavailable, "a node has stale metadata of topic {:?}", topic);
+    for (std::int32_t index = 0; index < partition_count; ++index)
+      ranges[{topic, index}] = {starts.at(index), ends.at(index)};
+  }
+  return ranges;
+}
+
+Result<std::int64_t> TargetCluster::fetch_end_offset(const PartitionId& id) {
+  return client_.find_end_offset(id.topic, id.index);
+}
+
+Result<RecordIdentity> TargetCluster::fetch_identity(const PartitionId& id, std::int64_t offset) {
+  const protocol::FetchRequest request{
+      .max_wait_ms = 1000,
+      .max_bytes = 1,
+      .topics = {{.name = id.topic, .partitions = {{.index = id.index, .fetch_offset = offset}}}}};
+  std::optional<RecordIdentity> identity;
+  TRY(client_.run_with_retries([&]() -> Result<> {
+    const auto response =
+        TRY(client_.call_broker(TRY(client_.find_leader(id.topic, id.index)), request));
+    TRY(check_kafka_error(response.error, "fetch"));
+    const auto& result = response.topics.at(0).partitions.at(0);
+    if (result.error == protocol::kOffsetOutOfRange) return {};
+    TRY(check_kafka_error(result.error, id.describe_partition()));
+    return partition::for_each_record(result.records, [&](const partition::Record& record) {
+      if (record.offset.value != offset) return;
+      identity = is_renumbered_ ? identify_renumbered_record(record) : identify_record(record);
+    });
+  }));
+  if (identity) return *identity;
+  return make_error(ErrorCode::kUnavailable, "{} of the target has no record at offset={}",
+                    id.describe_partition(), offset);
+}
+
+Result<TargetCluster::AppendResults> TargetCluster::append_records(
+    std::map<PartitionId, Buffer> records) {
+  AppendResults results;
+  TRY(client_.run_with_retries([&]() -> Result<> {
+    std::map<io::Address, protocol::ProduceRequest> requests;
+    for (const auto& [id, batches] : records) {
+      auto& topics = requests[TRY(client_.find_leader(id.topic, id.index))].topics;
+      if (topics.empty() || topics.back().name != id.topic) topics.push_back({.name = id.topic});
+      topics.back().partitions.push_back({id.index, batches});
+    }
+    Result<> attempt;
+    TRY(client_.call_brokers(
+        requests, [&](const std::string& topic, const auto& result) -> Result<> {
+          const PartitionId id{topic, result.index};
+          if (is_retriable(result.error)) {
+            attempt = check_kafka_error(result.error, "target: " + id.describe_partition());
+          } else {
+            results[id] = result;
+            records.erase(id);
+          }
+          return {};
+        }));
+    return attempt;
+  }));
+  return results;
+}
+
+Result<GroupCommits> TargetCluster::fetch_commits(const std::string& group) {
+  GroupCommits commits;
+  for (const auto& topic : TRY(fetch_group_offsets(client_, group))) {
+    for (const auto& entry : topic.partitions) {
+      if (entry.offset >= 0) commits[{topic.name, entry.index}] = {entry.offset, entry.metadata};
+    }
+  }
+  return commits;
+}
+
+Result<bool> TargetCluster::commit_offsets(const std::string& group, const GroupCommits& commits) {
+  protocol::OffsetCommitRequest request{.group_id = group};
+  for (const auto& [id, commit] : commits) {
+    if (request.topics.empty() || request.topics.back().name != id.topic)
+      request.topics.push_back({.name = id.topic});
+    request.topics.back().partitions.push_back(
+        {.index = id.index, .offset = commit.offset, .metadata = commit.metadata});
+  }
+  bool has_members = false;
+  if (commits.empty()) return true;
+  TRY(call_coordinator(client_, group, request, [&](const auto& response) {
+    const protocol::KafkaError error = find_partition_error(response);
+    has_members = error == protocol::kUnknownMemberId || error == protocol::kRebalanceInProgress;
+    return has_members ? protocol::kNoError : error;
+  }));
+  return !has_members;
+}
+
+}  // namespace vrlog::cli

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cli/kafka/client.h"
+#include "cli/mirror/partition_id.h"
+#include "cli/mirror/record_identity.h"
+#include "kafka/protocol/produce.h"
+
+namespace vrlog::cli {
+
+// The offsets [start, end) of a partition.
+struct PartitionRange {
+  std::int64_t start = 0;
+  std::int64_t end = 0;
+};
+
+// Returns kUnavailable if the partition is not a mirror target, which it may not have learned yet.
+Result<> check_append_result(const PartitionId& id,
+                             const protocol::ProducePartitionResponse& result);
+
+// The Kafka requests that a mirror sends to the target. Each method retries until --timeout.
+class TargetCluster {
+ public:
+  using AppendResults = std::map<PartitionId, protocol::ProducePartitionResponse>;
+
+  static Result<TargetCluster> create_client(const Arguments& arguments);
+
+  Result<std::string> fetch_cluster_id();
+  Result<std::map<PartitionId, PartitionRange>> list_ranges(const TopicSizes& topics);
+  Result<std::int64_t> fetch_end_offset(const PartitionId& id);
+  // Returns kUnavailable if the partition does not hold offset.
+  Result<RecordIdentity> fetch_identity(const PartitionId& id, std::int64_t offset);
+  // Sends mirrored records (partition/mirrored_batches.h). No result has a retriable error.
+  Result<AppendResults> append_records(std::map<PartitionId, Buffer> records);
+
+  Result<GroupCommits> fetch_commits(const std::string& group);
+  // Returns false if the group has members.
+  Result<bool> commit_offsets(const std::string& group, const GroupCommits& commits);
+
+ private:
+  KafkaClient client_;
+  bool is_renumbered_ = false;
+};
+
+}  // namespace vrlog::cli

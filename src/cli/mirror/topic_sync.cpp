@@ -1,0 +1,149 @@
+#include "cli/mirror/topic_sync.h"
+
+#include "control/topic_settings.h"
+
+namespace vrlog::cli {
+namespace {
+
+constexpr const char* kMinInSyncKey = "min.insync.replicas";
+
+}  // namespace
+
+Result<TopicSizes> TopicSynchronizer::sync_topics(bool is_verified) {
+  std::map<std::string, Json> targets = TRY(list_targets());
+  // No topic is created unless the source can serve all of them.
+  TopicSizes sizes;
+  std::map<std::string, Properties> settings;
+  for (const std::string& name : names_) {
+    sizes[name] = TRY(context_.source->fetch_partition_count(name));
+    settings[name] = TRY(fetch_settings(name));
+  }
+  if (known_targets_.empty()) TRY(check_distinct_clusters());
+  for (const auto& [name, partition_count] : sizes) {
+    if (!targets.contains(name))
+      targets[name] = TRY(create_target(name, partition_count, settings.at(name)));
+    if (targets.at(name).value("mirror_state", "") != "target") TRY(adopt_topic(targets.at(name)));
+    known_targets_.insert(name);
+    TRY(alter_target(targets.at(name), partition_count,
+                     is_verified ? settings.at(name) : Properties()));
+  }
+  return sizes;
+}
+
+Result<std::map<std::string, Json>> TopicSynchronizer::list_targets() {
+  const Json list = TRY(context_.admin.call_operation("topic.list"));
+  std::map<std::string, Json> targets;
+  for (const Json& topic : list.at("topics")) {
+    const std::string name = topic.at("name");
+    targets[name] = topic;
+    if (topic.value("mirror_state", "") != "promoted" || names_.erase(name) == 0) continue;
+    if (!context_.options.should_follow || (names_.empty() && known_targets_.empty())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "topic {:?} of the target is promoted; to copy into it again, stop its "
+                        "producers and run `vrlog topic demote {}`",
+                        name, name);
+    }
+    context_.status.remove_topic(name);
+    context_.status.print_notice(
+        fmt::format("topic {:?} is promoted, and is no longer copied", name));
+  }
+  return targets;
+}
+
+Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
+  Properties settings = context_.options.setting_overrides;
+  if (!context_.options.should_copy_settings) return settings;
+  auto source_settings = context_.source->fetch_settings(name);
+  if (!source_settings && source_settings.error().code == ErrorCode::kUnsupportedVersion) {
+    context_.status.print_notice("the source lacks DescribeConfigs, so no topic setting is copied");
+    return settings;
+  }
+  if (!source_settings) return tl::unexpected(source_settings.error());
+  const std::string policy = (*source_settings)["cleanup.policy"].value;
+  if (policy.find("compact") != std::string::npos && !context_.options.should_renumber) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "topic {:?} has cleanup.policy={:?} in the source, which leaves gaps between "
+                      "offsets; {}",
+                      name, policy, kRenumberAdvice);
+  }
+  // Kafka ignores the retention limits of such a topic.
+  if (policy == "compact") settings.insert({{"retention.ms", "-1"}, {"retention.bytes", "-1"}});
+  for (const auto& [key, setting] : *source_settings) {
+    if (const auto value = control::normalize_setting(key, setting.value)) {
+      settings.emplace(key, *value);
+    } else if (setting.is_explicit && !settings.contains(key)) {
+      context_.status.print_notice(fmt::format(
+          "topic {:?}: the unsupported setting {:?}={:?} is not copied", name, key, setting.value));
+    }
+  }
+  return settings;
+}
+
+Result<> TopicSynchronizer::check_distinct_clusters() {
+  const std::string cluster_id = TRY(context_.target.fetch_cluster_id());
+  if (cluster_id != context_.source->get_cluster_id()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "--from and --bootstrap both name cluster_id={:?}",
+                    cluster_id);
+}
+
+Result<Json> TopicSynchronizer::create_target(const std::string& name, std::int32_t partition_count,
+                                              Properties settings) {
+  if (known_targets_.contains(name))
+    return make_error(ErrorCode::kNotFound, "topic {:?} was deleted from the target", name);
+  // The limit of kMinInSyncKey depends on the replica count, which the target may choose.
+  std::erase_if(settings, [](const auto& setting) {
+    return setting.first == kMinInSyncKey ||
+           setting.second == control::get_setting({}, setting.first);
+  });
+  Json request{
+      {"name", name}, {"partitions", partition_count}, {"config", settings}, {"mirror", true}};
+  if (context_.options.replica_count) request["replicas"] = *context_.options.replica_count;
+  Result<Json> topic = context_.admin.call_operation("topic.create", request);
+  // Another mirror has created it since the listing.
+  if (!topic && topic.error().code == ErrorCode::kAlreadyExists)
+    topic.error().code = ErrorCode::kUnavailable;
+  return topic;
+}
+
+Result<> TopicSynchronizer::adopt_topic(const Json& topic) {
+  const std::string name = topic.at("name");
+  const TopicSizes sizes{{name, topic.at("partition_count").get<std::int32_t>()}};
+  for (const auto& [id, range] : TRY(context_.target.list_ranges(sizes))) {
+    if (range.end == 0) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "topic {:?} of the target is in use and is not a mirror target; delete it, or "
+        "run `vrlog topic demote {}` if the source continues its records",
+        name, name);
+  }
+  TRY(context_.admin.call_operation("topic.demote", {{"name", name}}));
+  return {};
+}
+
+Result<> TopicSynchronizer::alter_target(const Json& topic, std::int32_t partition_count,
+                                         Properties settings) {
+  const std::string name = topic.at("name");
+  const std::int32_t target_count = topic.at("partition_count");
+  if (target_count > partition_count) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "topic {:?} has partition_count={} in the source and {} in the target: it was "
+        "recreated, or is another topic",
+        name, partition_count, target_count);
+  }
+  if (settings.contains(kMinInSyncKey)) {
+    const int majority_size = (topic.at("replica_count").get<int>() / 2) + 1;
+    settings[kMinInSyncKey] =
+        std::to_string(std::min(std::stoi(settings[kMinInSyncKey]), majority_size));
+  }
+  const control::TopicSettings current = topic.at("config");
+  std::erase_if(settings, [&](const auto& setting) {
+    return setting.second == control::get_setting(current, setting.first);
+  });
+  if (settings.empty() && target_count == partition_count) return {};
+  TRY(context_.admin.call_operation(
+      "topic.alter", {{"name", name}, {"partitions", partition_count}, {"config", settings}}));
+  return {};
+}
+
+}  // namespace vrlog::cli

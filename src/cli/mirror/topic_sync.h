@@ -1,0 +1,34 @@
+#pragma once
+
+#include "cli/mirror/context.h"
+
+namespace vrlog::cli {
+
+// Gives each topic of the target the partitions and settings of the source.
+class TopicSynchronizer {
+ public:
+  explicit TopicSynchronizer(MirrorContext& context) : context_(context) {}
+
+  // Returns the topics that are still to be copied, which excludes the promoted ones. The settings
+  // of an existing topic change only if is_verified, which means that the source continues its
+  // records.
+  Result<TopicSizes> sync_topics(bool is_verified);
+
+ private:
+  // Stops copying the promoted topics, and returns the other topics of the target by name.
+  Result<std::map<std::string, Json>> list_targets();
+  Result<Properties> fetch_settings(const std::string& name);
+  Result<> check_distinct_clusters();
+  Result<Json> create_target(const std::string& name, std::int32_t partition_count,
+                             Properties settings);
+  // Makes a topic that has never held a record a mirror target.
+  Result<> adopt_topic(const Json& topic);
+  Result<> alter_target(const Json& topic, std::int32_t partition_count, Properties settings);
+
+  MirrorContext& context_;
+  std::set<std::string> names_ = context_.options.topics;
+  // The topics that this process has seen as mirror targets.
+  std::set<std::string> known_targets_;
+};
+
+}  // namespace vrlog::cli

@@ -1,0 +1,131 @@
+"""A one-broker Kafka source with logs that vrlog cannot have: gaps, and arbitrary start offsets."""
+
+import socketserver
+import struct
+import time
+from dataclasses import dataclass, field
+from typing import Any
+
+from kafka.protocol.admin import ApiVersionRequest, DescribeConfigsRequest, ListGroupsRequest
+from kafka.protocol.commit import GroupCoordinatorRequest, OffsetFetchRequest
+from kafka.protocol.fetch import FetchRequest
+from kafka.protocol.metadata import MetadataRequest
+from kafka.protocol.offset import OffsetRequest
+from kafka.protocol.produce import ProduceRequest
+from kafka.record.default_records import DefaultRecordBatchBuilder
+from kafka.record.util import calc_crc32c
+
+OFFSET_OUT_OF_RANGE, UNKNOWN_TOPIC, UNSUPPORTED_VERSION = 1, 3, 35
+EARLIEST_TIMESTAMP = -2
+CONTROL_BIT = 0x20
+PRODUCER_ID = 7
+
+
+@dataclass
+class MockLog:
+    start_offset: int = 0
+    # The end offset and the bytes of each batch.
+    batches: list[tuple[int, bytes]] = field(default_factory=list)
+    # The first offset and the end offset of each.
+    aborted_transactions: list[tuple[int, int]] = field(default_factory=list)
+
+    @property
+    def end_offset(self) -> int:
+        return max(self.batches[-1][0] if self.batches else 0, self.start_offset)
+
+    def append_values(self, values: list[bytes], offset_step: int = 1, key: bytes | None = None,
+                      is_transactional: bool = False, attributes: int = 0) -> None:
+        builder = DefaultRecordBatchBuilder(2, 0, is_transactional, PRODUCER_ID, 0, 0, 1 << 30)
+        for index, value in enumerate(values):
+            builder.append(index * offset_step, 1000 + index, key, value, [])
+        batch = builder.build()
+        struct.pack_into(">q", batch, 0, self.end_offset)
+        batch[22] |= attributes
+        struct.pack_into(">I", batch, 17, calc_crc32c(batch[21:]))
+        self.batches.append((self.end_offset + (len(values) - 1) * offset_step + 1, bytes(batch)))
+
+    def append_transaction(self, values: list[bytes], is_committed: bool) -> None:
+        if not is_committed:
+            self.aborted_transactions.append((self.end_offset, self.end_offset + len(values) + 1))
+        self.append_values(values, is_transactional=True)
+        self.append_values([struct.pack(">hi", 0, 0)], key=struct.pack(">hh", 0, is_committed),
+                           is_transactional=True, attributes=CONTROL_BIT)
+
+
+class MockKafka(socketserver.ThreadingTCPServer):
+    """Every topic has the same settings."""
+
+    allow_reuse_address = True
+    daemon_threads = True
+
+    def __init__(self, port: int) -> None:
+        super().__init__(("127.0.0.1", port), RequestHandler)
+        self.bootstrap = f"127.0.0.1:{port}"
+        self.broker = (1, "127.0.0.1", port)
+        self.topics: dict[str, list[MockLog]] = {}
+        self.settings: dict[str, str] = {}
+        # The committed offsets by group and partition index.
+        self.commits: dict[str, dict[int, int]] = {}
+        self.handlers: dict[Any, Any] = {
+            ApiVersionRequest[0]: lambda _: (0, [(request.API_KEY, 0, request.API_VERSION)
+                                                 for request in self.handlers]),
+            # librdkafka reads record batches only from a broker that could also store them.
+            ProduceRequest[3]: None,
+            MetadataRequest[1]: self.describe_topics,
+            OffsetRequest[1]: self.list_offsets,
+            FetchRequest[4]: self.fetch_batches,
+            DescribeConfigsRequest[0]: self.describe_settings,
+            ListGroupsRequest[0]: lambda _: (0, [(group, "consumer") for group in self.commits]),
+            GroupCoordinatorRequest[0]: lambda _: (0, *self.broker),
+            OffsetFetchRequest[1]: self.fetch_commits}
+
+    def describe_topics(self, request: Any) -> Any:
+        return [(*self.broker, None)], 1, [
+            (0 if name in self.topics else UNKNOWN_TOPIC, name, False,
+             [(0, index, 1, [1], [1]) for index in range(len(self.topics.get(name, [])))])
+            for name in (self.topics if request.topics is None else request.topics)]
+
+    def list_offsets(self, request: Any) -> Any:
+        def find_offset(log: MockLog, timestamp: int) -> int:
+            return log.start_offset if timestamp == EARLIEST_TIMESTAMP else log.end_offset
+
+        return [(name, [(index, 0, -1, find_offset(self.topics[name][index], timestamp))
+                        for index, timestamp in queries]) for name, queries in request.topics],
+
+    def fetch_batches(self, request: Any) -> Any:
+        def read_log(log: MockLog, offset: int) -> Any:
+            if not log.start_offset <= offset <= (end_offset := log.end_offset):
+                return OFFSET_OUT_OF_RANGE, -1, -1, [], b""
+            return (0, end_offset, end_offset,
+                    [(PRODUCER_ID, start) for start, end in log.aborted_transactions
+                     if end > offset],
+                    b"".join(batch for end, batch in log.batches if offset < end <= end_offset))
+
+        time.sleep(0.005)
+        return 0, [(name, [(index, *read_log(self.topics[name][index], offset))
+                           for index, offset, _ in queries]) for name, queries in request.topics]
+
+    def describe_settings(self, request: Any) -> Any:
+        entries = [(key, value, False, False, False) for key, value in self.settings.items()]
+        return 0, [(0, None, kind, name, entries) for kind, name, _ in request.resources]
+
+    def fetch_commits(self, request: Any) -> Any:
+        offsets = self.commits.get(request.consumer_group, {})
+        return [(name, [(index, offsets.get(index, -1), "note", 0) for index in indexes])
+                for name, indexes in request.topics],
+
+
+class RequestHandler(socketserver.StreamRequestHandler):
+    server: MockKafka
+
+    def handle(self) -> None:
+        while prefix := self.rfile.read(4):
+            frame = self.rfile.read(int.from_bytes(prefix, "big"))
+            key, version, correlation_id, client_id_size = struct.unpack_from(">hhih", frame)
+            request_type = next(known for known in self.server.handlers if known.API_KEY == key)
+            fields: Any = (UNSUPPORTED_VERSION, [])
+            if version == request_type.API_VERSION:
+                request = request_type.decode(frame[10 + client_id_size:])
+                fields = self.server.handlers[request_type](request)
+            body = request_type.RESPONSE_TYPE.SCHEMA.encode(fields)
+            self.wfile.write(struct.pack(">ii", 4 + len(body), correlation_id) + body)
