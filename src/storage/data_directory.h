@@ -32,6 +32,8 @@ struct RecoveredReplica {
   std::vector<format::Entry> entries;
   // The replica was fresh in the previous process, and the files hold all of its writes.
   bool is_fresh = false;
+  // The head is unknown, and a write that the last power loss tore does not explain that.
+  bool has_lost_writes = false;
   // An entry that an earlier process knew to be committed. The log need not contain it.
   format::EntryId known_commit;
 };

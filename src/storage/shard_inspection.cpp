@@ -15,8 +15,10 @@ bool is_valid_shard_record(const ShardRecord& record) {
          wal.durable_position % io::kBlockSize == 0 && wal.durable_position - wal.tail <= wal.size;
 }
 
-void mark_head_unknown(ReplicaImage& replica) {
-  replica.is_changed |= !std::exchange(replica.record->state.damage.is_head_unknown, true);
+void mark_head_unknown(ReplicaImage& replica, bool may_be_torn = false) {
+  const bool was_known = !std::exchange(replica.record->state.damage.is_head_unknown, true);
+  replica.is_changed |= was_known;
+  replica.is_only_torn = may_be_torn && (was_known || replica.is_only_torn);
 }
 
 void add_lost_head(ReplicaImage& replica, const format::LostEntry& head) {
@@ -196,10 +198,14 @@ class ShardInspector {
                             write.range.start, write.range.end,
                             is_declared_durable ? "damaged" : "torn or damaged",
                             write.lost_heads ? "known" : "unknown"));
+    const bool may_be_torn =
+        !is_declared_durable && write.range.end - write.range.start <=
+                                    WalGeometry{.size = image_.record.wal.size}.get_window_size();
     if (!write.lost_heads) {
       hit_probe<"storage.wal_damage_of_unknown_extent">();
       for (auto& [group, replica] : image_.replicas) {
-        if (find_replica(group, write.range.end - 1) != nullptr) mark_head_unknown(replica);
+        if (find_replica(group, write.range.end - 1) != nullptr)
+          mark_head_unknown(replica, may_be_torn);
       }
       return;
     }
@@ -213,7 +219,7 @@ class ShardInspector {
         add_lost_head(*replica, head.entry);
       } else {
         hit_probe<"storage.wal_undecidable_tail">();
-        mark_head_unknown(*replica);
+        mark_head_unknown(*replica, may_be_torn);
       }
     }
   }
@@ -225,6 +231,8 @@ class ShardInspector {
       add_finding(fmt::format("group={} has no durable record", group));
       return recovered;
     }
+    recovered.has_lost_writes =
+        replica.record->state.damage.is_head_unknown && !replica.is_only_torn;
     const format::CheckpointId& id = replica.record->state.checkpoint;
     const std::string path = get_replica_path(image_.path, group);
     const std::string checkpoint_name = get_checkpoint_name(id);

@@ -15,6 +15,8 @@ struct ReplicaImage {
   // The slot differs from this image.
   bool is_changed = false;
   bool has_directories = false;
+  // The head is unknown only because this boot found last writes that a power loss can have torn.
+  bool is_only_torn = false;
   FormatVersion checkpoint_version;
   std::vector<std::string> obsolete_files;
 };

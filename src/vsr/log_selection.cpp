@@ -17,6 +17,8 @@ bool has_quorum(const Vote& candidate, const std::vector<Vote>& votes,
   std::size_t fresh_count = 0;
   for (const Vote& vote : votes) {
     if (get_rank(vote) > get_rank(candidate)) continue;
+    // This log and an old disk can both lack an entry that only an absent member still has.
+    if (vote.message.is_recovering && vote.message.has_holes && !has_all_members) continue;
     ++vote_count;
     if (vote.message.is_recovering) continue;
     ++intact_count;

@@ -35,7 +35,7 @@ BOOST_DESCRIBE_ENUM(Candidacy, kIneligible, kFallback, kEligible)
 struct DoViewChange {
   format::EpochView log_view;
   format::EntryId head;
-  // The sender cannot read some entries up to head.
+  // The sender cannot read some entries up to head, or is recovering from more than a torn write.
   bool has_holes = false;
   bool is_recovering = false;
 

@@ -24,6 +24,7 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       group_(boot.durable.group),
       identity_(boot.durable.identity),
       is_new_(boot.is_new),
+      has_lost_writes_(boot.has_lost_writes),
       boot_id_(boot.boot_id),
       membership_(boot.durable.membership),
       format_version_(boot.durable.format_version),

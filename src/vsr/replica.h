@@ -363,6 +363,7 @@ class Replica {
   const GroupId group_;
   const format::Member identity_;
   const bool is_new_;
+  const bool has_lost_writes_;
   const std::uint64_t boot_id_;
   // now_ starts at zero and leaves out pauses of this process, which say nothing about a peer.
   MonotonicTime now_;

@@ -77,7 +77,7 @@ std::optional<DoViewChange> Replica::make_vote() const {
   }
   DoViewChange vote{.log_view = log_view_,
                     .head = log_.get_head(),
-                    .has_holes = has_holes(),
+                    .has_holes = has_holes() || (has_lost_writes_ && recovery_.is_head_unknown()),
                     .is_recovering = recovery_.is_recovering()};
   if (has_holes()) vote.head = (lost_head_ ? lost_head_ : recorded_head_)->head;
   return vote;

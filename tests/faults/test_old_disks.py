@@ -4,10 +4,11 @@ Node 1 has the old disk, node 2 is the only other holder of the last records, an
 """
 
 import os
+import random
 
 import pytest
 
-from faults import node_faults
+from faults import damage, node_faults
 from faults.backups import METHODS, Backup
 from faults.loop_disk import DISK_SIZE
 from faults.produce_connection import append_record
@@ -105,6 +106,25 @@ def test_peer_that_knows_a_later_boot_starts_no_view(start_fault_cluster):
     cluster.start_node(1)
     wait_until(lambda: "event=process_serving" in
                cluster.read_log(1).partition("event=process_restarting")[2], "the detection")
+    check_wait_for_node_2(cluster)
+
+
+@pytest.mark.parametrize("boot_count", [1, 2])
+def test_old_disk_and_damaged_wal_are_not_four_of_five(start_fault_cluster, boot_count):
+    cluster = start_fault_cluster(5, replica_count=5, checkpoint_interval="1h", **SETTINGS)
+    cluster.produce_lines("events", LINES[:1])
+    cluster.run_dev("kill", 3, 4)
+    with node_faults.pause_nodes(cluster, [1]):
+        backup = Backup(cluster.get_data_directory(1), "cp", is_running=True)
+    cluster.produce_lines("events", LINES[1:])
+    cluster.run_dev("kill", 1, 2, 5)
+    backup.restore_data()
+    clear_machine_memory(cluster, [1])
+    damage.damage_directory(cluster.get_data_directory(5), "wal_zeroed", random.Random(0))
+    for _ in range(boot_count):
+        with node_faults.kill_nodes(cluster, [5]):
+            pass
+    cluster.start_nodes([1, 3, 4])
     check_wait_for_node_2(cluster)
 
 

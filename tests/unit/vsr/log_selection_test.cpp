@@ -23,5 +23,18 @@ TEST(LogSelection, RecoveringVoteCannotOutvoteALogWithHoles) {
               testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
 }
 
+TEST(LogSelection, LogThatLostWritesIsNotTheFourthOfFive) {
+  format::Membership membership;
+  std::vector<Vote> votes;
+  for (const NodeId node : {kNode1, kNode2, kNode3, kNode4, kNode5}) {
+    membership.members.push_back({.node = node});
+    if (node != kNode5) votes.push_back({.node = node, .scope = VoteScope::kStrictQuorum});
+  }
+  votes.back() = {.node = kNode4, .message = {.is_recovering = true}};
+  EXPECT_THAT(select_logs(votes, membership), testing::SizeIs(1));
+  votes.back().message.has_holes = true;
+  EXPECT_THAT(select_logs(votes, membership), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace vrlog::vsr
