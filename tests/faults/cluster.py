@@ -86,7 +86,11 @@ class FaultCluster(Cluster):
     def is_recovered(self) -> bool:
         for node_id in self.node_ids:
             assert self.is_running(node_id), f"node {node_id}: {self.read_log(node_id)[-2000:]}"
-            status = self.call_node(node_id, "node.status")
+            try:
+                status = self.call_node(node_id, "node.status")
+            except ConnectionError:
+                # A node that learns of its disk's rollback restarts within its process.
+                return False
             if not status.get("is_ready") or any(
                     replica["role"] not in ("primary", "backup") or replica["is_damaged"]
                     for replica in status["replicas"]):

@@ -19,8 +19,10 @@ from typing import Any
 from faults import network, node_faults
 from faults.background import repeat_in_background
 from faults.backups import IN_PLACE_METHODS, METHODS, Backup
+from faults.checker import PartitionHistory, find_reused_offsets
 from faults.cluster import SETTINGS, FaultCluster, run_cluster
 from faults.data_loss import attest_if_awaited
+from faults.history import read_events
 from faults.release_changes import get_version
 from faults.topic_changes import TopicChanger
 from faults.workload import Workload
@@ -183,13 +185,16 @@ class Campaign:
 
 
 @contextlib.contextmanager
-def report_violations(workload: Workload) -> Iterator[None]:
+def report_reused_offsets(workload: Workload) -> Iterator[None]:
     """A fork can stop nodes before the final read, so a failure checks the partial history."""
     try:
         yield
     except (AssertionError, OSError):
         workload.kill_clients()
-        workload.check_history()
+        for partition in workload.partitions:
+            history = PartitionHistory(read_events(workload.history_path, partition))
+            violation = next(find_reused_offsets(history), None)
+            assert not violation, f"find_reused_offsets: {violation}"
         raise
 
 
@@ -202,7 +207,7 @@ def run_campaign(directory: Path, node_count: int = 3, replica_count: int = 3, s
         cluster.create_topic("events", 4, replica_count)
         if node_count > 3:
             cluster.create_topic("moving", 3)
-        with Workload(cluster, seed=seed) as workload, report_violations(workload):
+        with Workload(cluster, seed=seed) as workload, report_reused_offsets(workload):
             campaign = Campaign(cluster, workload, replica_count, seed)
             try:
                 yield campaign
