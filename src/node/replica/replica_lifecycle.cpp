@@ -291,6 +291,8 @@ void ReplicaSet::confirm_restore() {
 }
 
 void ReplicaSet::create_learner(GroupId group) {
+  // Heartbeats arrive while the node still verifies its identity.
+  if (!metadata_) return;
   const control::Assignment* assignment = metadata_->find_assignment(group);
   const NodeId node_id = context_.options.node_id;
   if (assignment == nullptr || !assignment->includes_node(node_id) || is_closing_) return;
