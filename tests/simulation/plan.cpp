@@ -26,7 +26,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.replica.offset_block_size = choose_value(random, {16, 256, 1 << 20});
   options.replica.max_pipeline_size = choose_value(random, {2 << 10, 8 << 20});
   options.replica.fetch_window_size = choose_value(random, {256, 4 << 10});
-  if (profile == Profile::kCrash && random.generate_bool(0.25))
+  if (profile != Profile::kRollback && random.generate_bool(0.25))
     options.replica.cold_start_quorum = vsr::ColdStartQuorum::kMajority;
 
   options.storage.wal_size = choose_value(random, {256 << 10, 512 << 10});
