@@ -3,21 +3,6 @@ rule_files: [../../packaging/alerts.yml]
 evaluation_interval: 5m
 
 tests:
-  - name: An upgrade is reported a week after the last node, until it is finalized.
-    interval: 5m
-    input_series:
-      - {series: 'vrlog_max_format_version{job="a",instance="1"}', values: 2x3000}
-      - {series: 'vrlog_max_format_version{job="a",instance="2"}', values: 1x287 2x2712}
-      - {series: 'vrlog_format_version{job="a",instance="1"}', values: 1x2700 2x299}
-    alert_rule_test:
-      - {eval_time: 7d12h, alertname: VrlogUpgradeNotFinalized, exp_alerts: []}
-      - eval_time: 9d
-        alertname: VrlogUpgradeNotFinalized
-        exp_alerts:
-          - exp_labels: {job: a, severity: warning}
-            exp_annotations: {summary: Every node has supported a newer format version for a week.}
-      - {eval_time: 10d, alertname: VrlogUpgradeNotFinalized, exp_alerts: []}
-
   - name: A cluster is down if its targets fail or vanish, or have never answered.
     interval: 1m
     input_series:
@@ -47,39 +32,39 @@ tests:
         eval_time: 20m
         exp_samples: [{labels: '{alertname="VrlogDiskSpaceLow",instance="ext4"}', value: 1}]
 
-  - name: No alert fires in the first, healthy hour. The faults that follow fire every other alert.
+  - name: No alert fires in the first, healthy hour. The faults that follow fire every other alert within a day.
     interval: 1m
     input_series:
-      - {series: vrlog_cluster_unavailable_groups, values: 0x60 1x11000}
-      - {series: vrlog_cluster_unhealthy_groups, values: 0x60 1x11000}
-      - {series: vrlog_cluster_digest_mismatches, values: 0x60 1x11000}
-      - {series: vrlog_cluster_nodes, values: 3x11061}
-      - {series: vrlog_cluster_live_nodes, values: 3x60 2x11000}
-      - {series: vrlog_cluster_roll_paused, values: 1x11061}
-      - {series: vrlog_cluster_permit_waiters, values: 0x60 2x11000}
-      - {series: vrlog_control_connected, values: 1x60 0x11000}
-      - {series: vrlog_disk_full, values: 0x60 1x11000}
-      - {series: 'vrlog_node_problem{fails_appends="true"}', values: 0x60 1x11000}
-      - {series: 'vrlog_node_problem{fails_appends="false"}', values: 0x60 1x11000}
-      - {series: vrlog_disk_size_bytes, values: 100x11061}
-      - {series: vrlog_disk_available_bytes, values: 16x60 14x11000}
-      - {series: 'vrlog_unproven_replicas{awaited_node="2"}', values: _x61 1x11000}
-      - {series: vrlog_forked_replicas, values: 0x60 1x11000}
-      - {series: vrlog_damaged_replicas, values: 0x60 1x11000}
-      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="0.01"}', values: 0+9x60 540x11000}
-      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="1"}', values: 0+9x11061}
-      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="+Inf"}', values: 0+9x11061}
-      - {series: 'vrlog_append_latency_seconds_bucket{le="0.01"}', values: 0+9x60 540x11000}
-      - {series: 'vrlog_append_latency_seconds_bucket{le="1"}', values: 0+9x11061}
-      - {series: 'vrlog_append_latency_seconds_bucket{le="+Inf"}', values: 0+9x11061}
-      - {series: 'vrlog_replicas{role="backup"}', values: 5x11061}
-      - {series: vrlog_view_changes_total, values: 0+1x60 60+10x11000}
-      - {series: vrlog_peer_refusals_total, values: 0x60 1+1x11000}
-      - {series: 'vrlog_build_info{build_id="a"}', values: 1x11061}
-      - {series: 'vrlog_build_info{build_id="b"}', values: _x61 1x11000}
-      - {series: vrlog_format_version, values: 1x11061}
-      - {series: vrlog_max_format_version, values: 1x60 2x11000}
-      - {series: vrlog_certificate_expiry_timestamp_seconds, values: 2600000x11061}
+      - {series: vrlog_cluster_unavailable_groups, values: 0x60 1x1600}
+      - {series: vrlog_cluster_unhealthy_groups, values: 0x60 1x1600}
+      - {series: vrlog_cluster_digest_mismatches, values: 0x60 1x1600}
+      - {series: vrlog_cluster_nodes, values: 3x1661}
+      - {series: vrlog_cluster_live_nodes, values: 3x60 2x1600}
+      - {series: vrlog_cluster_roll_paused, values: 1x1661}
+      - {series: vrlog_cluster_permit_waiters, values: 0x60 2x1600}
+      - {series: vrlog_control_connected, values: 1x60 0x1600}
+      - {series: vrlog_disk_full, values: 0x60 1x1600}
+      - {series: 'vrlog_node_problem{fails_appends="true"}', values: 0x60 1x1600}
+      - {series: 'vrlog_node_problem{fails_appends="false"}', values: 0x60 1x1600}
+      - {series: vrlog_disk_size_bytes, values: 100x1661}
+      - {series: vrlog_disk_available_bytes, values: 16x60 14x1600}
+      - {series: 'vrlog_unproven_replicas{awaited_node="2"}', values: _x61 1x1600}
+      - {series: vrlog_forked_replicas, values: 0x60 1x1600}
+      - {series: vrlog_damaged_replicas, values: 0x60 1x1600}
+      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="0.01"}', values: 0+9x60 540x1600}
+      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="1"}', values: 0+9x1661}
+      - {series: 'vrlog_wal_write_latency_seconds_bucket{le="+Inf"}', values: 0+9x1661}
+      - {series: 'vrlog_append_latency_seconds_bucket{le="0.01"}', values: 0+9x60 540x1600}
+      - {series: 'vrlog_append_latency_seconds_bucket{le="1"}', values: 0+9x1661}
+      - {series: 'vrlog_append_latency_seconds_bucket{le="+Inf"}', values: 0+9x1661}
+      - {series: 'vrlog_replicas{role="backup"}', values: 5x1661}
+      - {series: vrlog_view_changes_total, values: 0+1x60 60+10x1600}
+      - {series: vrlog_peer_refusals_total, values: 0x60 1+1x1600}
+      - {series: 'vrlog_build_info{build_id="a"}', values: 1x1661}
+      - {series: 'vrlog_build_info{build_id="b"}', values: _x61 1x1600}
+      - {series: vrlog_format_version, values: 1x1661}
+      - {series: vrlog_max_format_version, values: 1x60 2x1600}
+      - {series: vrlog_certificate_expiry_timestamp_seconds, values: 2600000x1661}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 7d6h, exp_samples: [{value: 20}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1d3h, exp_samples: [{value: 19}]}

@@ -42,7 +42,8 @@ def test_metrics_count_appends_and_have_bounded_labels(shared_cluster):
 
 def test_alert_rules_pass_their_unit_tests():
     run_command(PROMTOOL, "check", "rules", ALERT_RULES)
-    run_command(PROMTOOL, "test", "rules", SOURCE_DIRECTORY / "tests/integration/alerts_test.yml")
+    for name in ("alerts_test.yml", "upgrade_alert_test.yml"):
+        run_command(PROMTOOL, "test", "rules", SOURCE_DIRECTORY / "tests/integration" / name)
 
 
 def test_every_alert_has_its_metrics_and_a_runbook_entry(shared_cluster):
