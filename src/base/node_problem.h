@@ -28,6 +28,7 @@ enum class NodeProblem : std::uint8_t {
   kSetting = 132,
   kCertificateFile = 133,
   kProducerTable = 134,
+  kLowDiskSpace = 135,
 };
 
 inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, const char*>>({
@@ -45,6 +46,7 @@ inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, c
     {NodeProblem::kSetting, "setting"},
     {NodeProblem::kCertificateFile, "certificate_file"},
     {NodeProblem::kProducerTable, "producer_table"},
+    {NodeProblem::kLowDiskSpace, "low_disk_space"},
 });
 
 using NodeProblems = std::map<NodeProblem, std::string>;

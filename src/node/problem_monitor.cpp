@@ -20,9 +20,14 @@ ShardProblems list_shard_problems(Shard& shard) {
                            shard.get_server().get_statistics().refused_connection_count};
   if (shard.get_replicas() == nullptr) return result;
   const ReplicaContext& context = shard.get_replicas()->get_context();
-  if (context.store.is_disk_full())
+  if (context.store.is_disk_full()) {
     result.problems[NodeProblem::kDiskSpace] =
         "its disk is full: " + context.store.get_space_shortage();
+  } else if (context.store.is_disk_nearly_full()) {
+    result.problems[NodeProblem::kLowDiskSpace] =
+        "its disk is nearly full, so deleting its topics or shortening their retention cannot be "
+        "undone";
+  }
   if (context.store.has_write_older_than(context.loop.get_monotonic_time() - kMaxWriteDuration)) {
     result.problems[NodeProblem::kDiskStall] =
         fmt::format("a disk write has not completed within {} s", kMaxWriteDuration / 1s);

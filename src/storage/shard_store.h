@@ -84,6 +84,7 @@ class ShardStore {
   // While true, the host admits no client request for the group. append_entry still works.
   bool is_backlogged(GroupId group);
   bool is_disk_full() const { return space_.is_full(); }
+  bool is_disk_nearly_full() const { return space_.is_nearly_full(); }
   // Keeps is_disk_full current while segments grow.
   void report_segment_write(std::size_t size) { space_.report_write(size); }
   void report_no_space(const Error& error) { space_.report_no_space(error); }

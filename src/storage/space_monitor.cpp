@@ -22,13 +22,22 @@ struct SpaceMonitor::PollJob {
   Status operator()(io::Disk& disk) const {
     const Result<io::DiskSpace> space = disk.get_space(path);
     if (!space) return status;
-    std::string shortage = describe_shortage(*space, !status.shortage.empty());
+    io::DiskSpace half = *space;
+    half.available_bytes /= 2;
+    half.available_inodes /= 2;
+    Status result = update_reserve(disk, *space);
+    result.is_nearly_full = !describe_shortage(half, true).empty();
+    return result;
+  }
+
+  Status update_reserve(io::Disk& disk, const io::DiskSpace& space) const {
+    std::string shortage = describe_shortage(space, !status.shortage.empty());
     if (shortage.empty()) shortage = failure;
     if (!shortage.empty()) {
       if (status.shortage.empty()) release_reserve(disk, path, options.kept_reserve_size);
       return {.shortage = std::move(shortage)};
     }
-    if (status.has_reserve || !describe_shortage(*space, true).empty()) return status;
+    if (status.has_reserve || !describe_shortage(space, true).empty()) return status;
     const Result<> filled = fill_reserve(disk, path, options.reserve_file_size);
     if (filled || filled.error().code != ErrorCode::kNoSpace)
       return {.has_reserve = filled.has_value()};

@@ -13,6 +13,8 @@ class SpaceMonitor {
                std::uint32_t shard_count, Function<void(bool is_full)> on_change);
 
   bool is_full() const { return !status_.shortage.empty(); }
+  // Whether the disk has less than twice the bytes or inodes that end a shortage.
+  bool is_nearly_full() const { return status_.is_nearly_full; }
   // What the disk lacks, or an empty string.
   const std::string& get_shortage() const { return status_.shortage; }
   // Polls whenever the reported sizes add up to a small fraction of min_available_bytes.
@@ -26,6 +28,7 @@ class SpaceMonitor {
   struct Status {
     std::string shortage;
     bool has_reserve = false;
+    bool is_nearly_full = false;
   };
   struct PollJob;
 

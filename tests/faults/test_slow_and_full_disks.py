@@ -10,6 +10,7 @@ import pytest
 from faults import node_faults
 from faults.loop_disk import DISK_SIZE
 from faults.network import drop_packets
+from faults.problems import wait_for_warning
 from faults.produce_connection import KAFKA_STORAGE_ERROR, ProduceConnection, append_record
 from faults.workload import Workload
 from harness.commands import run_command, wait_until
@@ -121,6 +122,22 @@ def test_backups_that_the_log_has_filled_get_their_space_back(start_fault_cluste
     cluster.wait_until_recovered()
     cluster.produce_lines("other", ["line"])
     cluster.run_admin("cluster", "verify")
+
+
+def test_nearly_full_disk_ends_the_delays_before_appends_fail(start_fault_cluster):
+    cluster = start_fault_cluster(1, 1, 1, disk_size=DISK_SIZE)
+    cluster.create_topic("other", replica_count=1)
+    cluster.produce_lines("events", ["line"])
+    cluster.run_admin("topic", "delete", "other")
+    cluster.run_admin("topic", "alter", "events", "--config=retention.ms=1")
+    assert cluster.query_admin("topic", "list", "--deleted")["topics"]
+    directory = cluster.get_data_directory(1)
+    run_command("fallocate", "--length", shutil.disk_usage(directory).free - (40 << 20),
+                directory / "filler")
+    assert wait_for_warning(cluster, 1, "nearly full")["is_healthy"]
+    wait_until(lambda: not cluster.query_admin("topic", "list", "--deleted")["topics"], "the purge")
+    wait_until(lambda: not cluster.consume_lines("events"), "retention")
+    assert append_record(cluster, 1) == 0
 
 
 def test_nothing_is_acknowledged_while_a_majority_of_disks_is_stalled(start_fault_cluster):

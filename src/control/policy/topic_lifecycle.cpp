@@ -1,6 +1,7 @@
 #include "control/policy/topic_lifecycle.h"
 
 #include "base/log.h"
+#include "control/policy/health.h"
 #include "control/policy/topic_fencing.h"
 #include "control/text.h"
 
@@ -49,9 +50,15 @@ void advance_run_time(ClusterView& view) {
   }
 }
 
+bool is_disk_nearly_full(const ClusterView& view, NodeId node) {
+  const NodeObservation& observation = view.get_observation(node);
+  return observation.report.is_disk_full ||
+         observation.replica_problems.contains(get_problem_key(NodeProblem::kLowDiskSpace));
+}
+
 bool is_any_disk_full(const ClusterView& view) {
   return std::ranges::any_of(view.get_metadata().nodes, [&](const auto& node) {
-    return view.get_observation(node.first).report.is_disk_full;
+    return is_disk_nearly_full(view, node.first);
   });
 }
 
@@ -131,7 +138,7 @@ Result<> check_name_is_free(const ClusterView& view, const std::string& name,
 bool has_full_disk(const ClusterView& view, const Topic& topic) {
   return std::ranges::any_of(topic.partitions, [&](const auto& assignment) {
     return std::ranges::any_of(assignment->membership.members, [&](const format::Member& member) {
-      return view.get_observation(member.node).report.is_disk_full;
+      return is_disk_nearly_full(view, member.node);
     });
   });
 }

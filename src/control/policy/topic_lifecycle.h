@@ -14,7 +14,7 @@ std::vector<std::shared_ptr<const Topic>> list_deleted_topics(const ClusterMetad
 Result<> check_name_is_free(const ClusterView& view, const std::string& name,
                             TopicId exempt_topic = kControlTopic);
 
-// Whether a node that holds a replica of topic refuses appends for lack of space.
+// Whether a node that holds a replica of topic has a full or nearly full disk.
 bool has_full_disk(const ClusterView& view, const Topic& topic);
 
 // Hides topic from clients, if it is not deleted yet, and purges it after purge_delay.
