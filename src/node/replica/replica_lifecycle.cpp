@@ -55,6 +55,7 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
     vsr::BootState boot{.durable = *replica.state,
                         .entries = std::move(replica.entries),
                         .is_fresh = replica.is_fresh,
+                        .has_lost_writes = replica.has_lost_writes,
                         .known_commit = commit};
     if (marker) boot.fork = {.peer = marker->peer, .op = marker->op};
     TRY(open_replica(std::move(boot), replica.checkpoint));
@@ -291,6 +292,8 @@ void ReplicaSet::confirm_restore() {
 }
 
 void ReplicaSet::create_learner(GroupId group) {
+  // Heartbeats arrive while the node still verifies its identity.
+  if (!metadata_) return;
   const control::Assignment* assignment = metadata_->find_assignment(group);
   const NodeId node_id = context_.options.node_id;
   if (assignment == nullptr || !assignment->includes_node(node_id) || is_closing_) return;
