@@ -53,6 +53,7 @@ class Decoder {
     }
   }
 
+  bool has_failed() const { return error_.has_value(); }
   // Fails if any read failed or if input has trailing bytes.
   Result<> finish();
 

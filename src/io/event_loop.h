@@ -27,7 +27,8 @@ enum class DiskPriority : std::uint8_t {
   kRead,
   kBackground,
   kDecompression,
-  kWriteBack
+  kWriteBack,
+  kSnapshot
 };
 
 // Runs blocking jobs off the event loop, one at a time and in order. Different queues run

@@ -9,7 +9,7 @@ namespace vrlog::kafka {
 void register_schemas(format::Catalog& catalog) {
   catalog.add_type<Session>("kafka.Session");
   catalog.add_type<CoordinatorCommand>("kafka.CoordinatorCommand");
-  catalog.add_type<CoordinatorState>("kafka.CoordinatorState");
+  catalog.add_type<CoordinatorSnapshot>("kafka.CoordinatorState");
   catalog.add_type<CoordinatorRequest>("kafka.CoordinatorRequest");
   using Indexes = boost::mp11::mp_iota<std::variant_size<CoordinatorQuery>>;
   boost::mp11::mp_for_each<Indexes>([&](auto index) {

@@ -65,6 +65,8 @@ struct NodeOptions {
   Duration scrub_interval = 10min;
   // The replicas of a group compare state digests this often, if its log has grown.
   Duration digest_interval = 60s;
+  // A larger snapshot is encoded and decoded off the event loop. The simulator lowers it.
+  std::size_t max_inline_snapshot_size = 32 << 10;
 };
 
 }  // namespace vrlog::node

@@ -113,7 +113,7 @@ void AppendHandler::log_full_table() {
   if (now < next_warning_time_) return;
   next_warning_time_ = now + 1min;
   log_warning("event=producer_table_full group={} producer_count={} effect={:?}", context_.group,
-              context_.state.producers.get_size(),
+              context_.state.producers.get_rows().get_producer_count(),
               "new idempotent producers are refused until others have been idle for 15 minutes");
 }
 
@@ -212,7 +212,7 @@ void AppendHandler::propose_entry() {
 AppendReply AppendHandler::resolve_batch(BatchView batch) {
   ProducerTable& producers = context_.state.producers;
   const Offset start_offset = context_.state.log.get_low_watermark();
-  if (const ProducerBatch* original = producers.find_original(batch)) {
+  if (const std::optional<ProducerBatch> original = producers.find_original(batch)) {
     hit_probe<"partition.duplicate_batch">();
     return {.base_offset = original->base_offset,
             .append_time = original->append_time,

@@ -1,11 +1,13 @@
 #include "partition/partition.h"
 
+#include "base/checksum.h"
 #include "base/probe.h"
 #include "partition/append_handler.h"
 #include "partition/delete_handler.h"
 #include "partition/offset_handler.h"
 #include "partition/record_store.h"
 #include "partition/retention.h"
+#include "partition/snapshot.h"
 #include "vsr/protocol_entry.h"
 
 namespace vrlog::partition {
@@ -33,7 +35,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   PartitionStatistics get_statistics() const override {
     PartitionStatistics statistics = context_.statistics;
-    statistics.producer_count = context_.state.producers.get_size();
+    statistics.producer_count = context_.state.producers.get_rows().get_producer_count();
     statistics.is_producer_table_full = context_.state.producers.is_full();
     statistics.segment_count = segments_.get_segment_count();
     return statistics;
@@ -63,19 +65,32 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   Buffer save_snapshot(FormatVersion version) const override {
-    return format::encode_value(Snapshot{log_, context_.state.producers.save_producers()}, version);
+    return encode_snapshot(log_, context_.state.producers.get_rows(), version);
+  }
+
+  std::shared_ptr<const vsr::FrozenState> freeze_state() override {
+    return std::make_shared<FrozenPartition>(
+        StoredState{log_, context_.state.producers.freeze_rows()});
+  }
+
+  std::size_t estimate_snapshot_size(FormatVersion version) const override {
+    return estimate_producers_size(context_.state.producers.get_rows(), version);
+  }
+
+  std::optional<Checksum> find_incremental_digest(FormatVersion version) const override {
+    return compute_checksum(format::encode_value(log_, version),
+                            context_.state.producers.get_rows().get_checksum());
   }
 
   Result<> load_snapshot(const Buffer& bytes, FormatVersion version) override {
-    Snapshot snapshot = TRY(parse_snapshot(bytes, version));
-    if (snapshot.log.start_offset < log_.start_offset) {
-      segments_.lower_start(snapshot.log.start_offset);
-    }
-    log_ = std::move(snapshot.log);
-    context_.state.producers.load_producers(std::move(snapshot.producers));
-    segments_.adopt_range({log_.start_offset, log_.end_offset});
-    if (segments_.has_expired_segments()) context_.host.request_checkpoint();
-    return {};
+    return make_load_job({bytes}, version)().map([](Task adopt) { adopt(); });
+  }
+
+  LoadJob make_load_job(const std::vector<Buffer>& chain, FormatVersion version) override {
+    return [this, chain, version]() -> Result<Task> {
+      StoredState state = TRY(decode_snapshots(chain, version));
+      return Task([this, state = std::move(state)]() mutable { adopt_state(std::move(state)); });
+    };
   }
 
   void sync_records(Task on_synced) override {
@@ -155,6 +170,14 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
  private:
+  void adopt_state(StoredState state) {
+    if (state.log.start_offset < log_.start_offset) segments_.lower_start(state.log.start_offset);
+    log_ = std::move(state.log);
+    context_.state.producers.load_rows(std::move(state.producers));
+    segments_.adopt_range({log_.start_offset, log_.end_offset});
+    if (segments_.has_expired_segments()) context_.host.request_checkpoint();
+  }
+
   template <typename Body>
   void dispatch_request(auto& handler, const vsr::Request& request, Responder responder) const {
     const Result<Body> body = format::decode_value<Body>(request.body, request.version);
@@ -239,7 +262,7 @@ Buffer get_entry_batches(const format::Entry& entry) {
 }
 
 Result<vsr::OffsetRange> check_snapshot(const Buffer& snapshot, FormatVersion version) {
-  const LogState log = TRY(parse_snapshot(snapshot, version)).log;
+  const LogState log = TRY(decode_snapshots({snapshot}, version)).log;
   return vsr::OffsetRange{log.start_offset, log.end_offset};
 }
 

@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "format/decoder.h"
-
 namespace vrlog::partition {
 namespace {
 
@@ -91,22 +89,6 @@ Offset LogState::skip_to_timestamp(std::int64_t timestamp) const {
   return span == spans.begin() ? start_offset : std::prev(span)->end_offset;
 }
 
-Result<Snapshot> parse_snapshot(const Buffer& bytes, FormatVersion version) {
-  Snapshot snapshot = TRY(format::decode_value<Snapshot>(bytes, version));
-  const LogState& log = snapshot.log;
-  const Offset span_end = log.spans.empty() ? log.start_offset : log.spans.back().end_offset;
-  if (log.start_offset < Offset{0} || log.start_offset > log.end_offset ||
-      span_end != log.end_offset || log.layouts.empty() || log.epochs.empty()) {
-    return make_error(ErrorCode::kCorruption,
-                      "partition snapshot with start_offset={} end_offset={} is inconsistent",
-                      log.start_offset, log.end_offset);
-  }
-  for (const LayoutStart& start : log.layouts) {
-    TRY(storage::check_segment_layout(start.layout, "a partition checkpoint"));
-  }
-  return snapshot;
-}
-
 void PartitionState::start_epoch(LeaderEpoch epoch) {
   const EpochStart next{.epoch = epoch, .start_offset = log.end_offset};
   if (log.epochs.back().start_offset == log.end_offset) log.epochs.pop_back();
@@ -152,9 +134,14 @@ Result<> PartitionState::apply_command(const ExpireCommand& command) {
   TRY(log.advance_start(command.start_offset));
   log.log_time = command.log_time;
   log.last_expiry_time = command.log_time;
-  producers.expire_producers(command, [this](std::int64_t producer_id) {
-    log.expired_producers.add_producer(producer_id);
+  // Only the highest ID of each block matters.
+  std::optional<std::int64_t> last_id;
+  producers.expire_producers(command, [&](std::int64_t id) {
+    if (last_id && ExpiredProducers::get_block(*last_id) != ExpiredProducers::get_block(id))
+      log.expired_producers.add_producer(*last_id);
+    last_id = id;
   });
+  if (last_id) log.expired_producers.add_producer(*last_id);
   return {};
 }
 

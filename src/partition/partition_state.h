@@ -106,19 +106,6 @@ struct LogState {
   }
 };
 
-struct Snapshot {
-  LogState log;
-  std::vector<ProducerState> producers;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("log", self.log);
-    field("producers", self.producers);
-  }
-};
-
-// Decodes a snapshot and checks that it is consistent and that this build reads its layouts.
-Result<Snapshot> parse_snapshot(const Buffer& bytes, FormatVersion version);
-
 // The state that every replica derives from the committed entries.
 struct PartitionState {
   LogState log;

@@ -30,19 +30,12 @@ struct ProducerBatch {
   }
 };
 
-// A window of up to InlineBatchCount batches needs no allocation.
-template <std::size_t InlineBatchCount>
-struct BasicProducerState {
+struct ProducerState {
   std::int64_t producer_id = 0;
   std::int16_t epoch = 0;
   LogTime last_time;
   // The last batches of epoch, oldest first.
-  absl::InlinedVector<ProducerBatch, InlineBatchCount> window;
-
-  template <typename State>
-  State convert_to() const {
-    return {producer_id, epoch, last_time, {window.begin(), window.end()}};
-  }
+  absl::InlinedVector<ProducerBatch, kProducerWindowSize> window;
 
   static void visit_fields(auto& self, auto& field) {
     field("producer_id", self.producer_id);
@@ -51,8 +44,5 @@ struct BasicProducerState {
     field("window", self.window);
   }
 };
-
-using ProducerState = BasicProducerState<1>;
-using ActiveProducerState = BasicProducerState<kProducerWindowSize>;
 
 }  // namespace vrlog::partition

@@ -3,9 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
-#include <vector>
 
-#include "partition/idle_producers.h"
+#include "partition/producer_rows.h"
 #include "partition/record_batch.h"
 
 namespace vrlog::partition {
@@ -38,43 +37,38 @@ class ProducerTable {
     kDefer,
   };
 
-  std::size_t get_size() const { return slots_.size() + idle_.get_states().size(); }
-  // An active producer counts as a whole window.
+  const ProducerRows& get_rows() const { return rows_; }
+  ProducerRows freeze_rows() { return rows_.freeze_rows(); }
+  void load_rows(ProducerRows rows);
+
+  bool is_empty() const { return rows_.get_producer_count() == 0 && pending_.empty(); }
+  // A producer with a proposed or refused batch counts as a further window.
   std::size_t get_batch_count() const {
-    return (slots_.size() * kProducerWindowSize) + idle_.get_batch_count();
+    return rows_.get_batch_count() + (pending_.size() * kProducerWindowSize);
   }
   bool is_full() const { return get_batch_count() >= kMaxProducerBatchCount; }
   bool is_half_full() const { return get_batch_count() >= kMaxProducerBatchCount / 2; }
 
   void apply_batch(BatchView batch, LogTime log_time);
-  // Passes the ID of each producer that expires to on_expired, in no particular order.
+  // Passes the ID of each producer that expires to on_expired, in increasing order.
   void expire_producers(const ExpireCommand& command,
                         absl::FunctionRef<void(std::int64_t)> on_expired);
-  // The replicated state, ordered by producer ID.
-  std::vector<ProducerState> save_producers() const;
-  void load_producers(std::vector<ProducerState> producers);
 
   // Decides on a batch that the primary received. It is never kAppend unless can_append.
   Verdict admit_batch(BatchView batch, bool can_append);
   // Returns kAppend once the predecessors of batch have had timeout_ms to arrive, or else kRefuse.
   Verdict resume_producer(BatchView batch, LogTime log_time, std::int64_t timeout_ms);
-  const ProducerBatch* find_original(BatchView batch);
+  std::optional<ProducerBatch> find_original(BatchView batch) const;
   // Returns the error of a deferred batch that has no original.
   Status classify_error(BatchView batch, LogTime log_time);
   // Forgets the proposed and the refused batches.
   void discard_proposals();
 
  private:
-  struct Position {
-    std::int32_t epoch = 0;
-    std::int32_t sequence = 0;
+  using Position = ProducerPosition;
 
-    auto operator<=>(const Position&) const = default;
-  };
-
-  struct Slot {
-    // Its window is empty if the producer has no applied batch.
-    ActiveProducerState state;
+  // What only the primary knows about a producer.
+  struct Pending {
     std::uint32_t proposed_count = 0;
     // What follows the last proposed batch, if proposed_count is positive.
     Position proposed_end;
@@ -83,11 +77,7 @@ class ProducerTable {
     // When a batch first left a gap since then.
     std::optional<LogTime> gap_time;
 
-    bool is_known() const { return proposed_count > 0 || !state.window.empty(); }
-    // Returns the start of a known producer's next batch.
-    Position get_expected_position() const;
-    bool is_next_position(Position position) const;
-    bool is_later_position(Position position) const;
+    bool is_empty() const { return proposed_count == 0 && !refused && !gap_time; }
     void record_proposal(BatchView batch);
   };
 
@@ -95,20 +85,13 @@ class ProducerTable {
     return {.epoch = batch.get_producer_epoch(), .sequence = batch.get_base_sequence()};
   }
 
-  // The producers that are made active before all idle ones are moved to idle_.
-  static constexpr std::size_t kActivationLimit = 50'000;
+  // Returns the start of the producer's next batch, unless the producer is unknown.
+  std::optional<Position> find_expected_position(std::int64_t producer_id,
+                                                 const Pending& pending) const;
 
-  // Makes an idle producer active. Returns null for a producer that is not in the table.
-  Slot* find_slot(std::int64_t producer_id);
-  Slot& add_slot(std::int64_t producer_id);
-  void deactivate_producers();
-  // Keeps the unknown producers that were first refused at min_gap_time or later.
-  void erase_unknown_producers(LogTime min_gap_time);
-
-  // Which of these two holds a producer is not replicated.
-  absl::flat_hash_map<std::int64_t, Slot> slots_;
-  IdleProducers idle_;
-  std::size_t activation_count_ = 0;
+  ProducerRows rows_;
+  // Has only the producers with a proposed or refused batch, or a gap.
+  absl::flat_hash_map<std::int64_t, Pending> pending_;
 };
 
 }  // namespace vrlog::partition

@@ -43,7 +43,7 @@ std::int64_t get_max_segment_age_ms(const TopicConfig& config) {
 
 std::optional<ExpireCommand> plan_expiry(const PartitionState& state, const TopicConfig& config,
                                          LogTime now) {
-  if (state.log.spans.empty() && state.producers.get_size() == 0) return std::nullopt;
+  if (state.log.spans.empty() && state.producers.is_empty()) return std::nullopt;
   const bool is_half_full = state.producers.is_half_full();
   const ExpireCommand command{
       .log_time = now,

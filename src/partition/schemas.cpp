@@ -1,8 +1,8 @@
 #include "partition/schemas.h"
 
 #include "format/catalog.h"
-#include "partition/partition_state.h"
 #include "partition/requests.h"
+#include "partition/snapshot.h"
 #include "storage/segment/segment_index.h"
 
 namespace vrlog::partition {

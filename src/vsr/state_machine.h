@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "format/entry.h"
 #include "format/membership.h"
+#include "vsr/frozen_state.h"
 #include "vsr/request.h"
 
 // The contract between a replica's host and the application that the group replicates.
@@ -52,6 +53,8 @@ class StateMachineHost {
   virtual void resume_applying() {}
   // RecordStore::find_damaged_range has a range to report. It can be called inside load_snapshot.
   virtual void request_repair() {}
+  // Drops the reference on another thread, because object may take long to destroy.
+  virtual void release_in_background(std::shared_ptr<const void> object) { object.reset(); }
 };
 
 // The offsets [start, end).
@@ -131,9 +134,6 @@ class RecordStore {
   virtual RecordDigest get_scrub_digest() const = 0;
 };
 
-// Encoding this many bytes delays the event loop by well below a millisecond.
-inline constexpr std::size_t kMaxSmallSnapshotSize = 64 << 10;
-
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -145,18 +145,27 @@ class StateMachine {
   virtual bool is_backlogged() const { return false; }
 
   // Encodes the applied state. Replicas at the same op return equal bytes: their checksum is the
-  // state digest.
+  // state digest, unless find_incremental_digest applies.
   virtual Buffer save_snapshot(FormatVersion version) const = 0;
   // Replaces the applied state, at boot or after a state transfer has imported the records.
   virtual Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) = 0;
-  // A state machine whose state can be large returns jobs that do the same on another thread, and
-  // may outlive it. The host applies nothing during a job, and does not lead during a load. If
-  // make_save_job can return a job, make_load_job must always return one.
-  virtual Function<Buffer()> make_save_job(FormatVersion /*version*/) const { return nullptr; }
-  virtual Function<Result<>()> make_load_job(const Buffer& /*snapshot*/,
-                                             FormatVersion /*version*/) {
+
+  // A state machine whose state can be large overrides all of the next four functions.
+  // Returns a copy of the applied state, in a small fraction of the time of save_snapshot.
+  virtual std::shared_ptr<const FrozenState> freeze_state() { return nullptr; }
+  virtual std::size_t estimate_snapshot_size(FormatVersion /*version*/) const { return 0; }
+  // Returns the state digest of a version from kFirstIncrementalVersion on. It visits no row.
+  virtual std::optional<Checksum> find_incremental_digest(FormatVersion /*version*/) const {
+    return std::nullopt;
+  }
+  // Decodes on any thread, also after the state machine is gone. The task that it returns does the
+  // rest of load_snapshot.
+  using LoadJob = Function<Result<Task>()>;
+  // chain is a whole snapshot and then its deltas, oldest first.
+  virtual LoadJob make_load_job(const std::vector<Buffer>& /*chain*/, FormatVersion /*version*/) {
     return nullptr;
   }
+
   // Makes all records applied or imported so far durable. It precedes each checkpoint.
   virtual void sync_records(Task on_synced) { on_synced(); }
   // The checkpoint that followed the last sync_records is durable.

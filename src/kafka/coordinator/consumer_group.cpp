@@ -388,6 +388,25 @@ void ConsumerGroup::check_timeouts() {
   }
 }
 
+MonotonicTime ConsumerGroup::get_next_deadline() const {
+  if (record_.phase == GroupPhase::kPreparingRebalance) return MonotonicTime::min();
+  MonotonicTime deadline =
+      record_.phase == GroupPhase::kCompletingRebalance ? phase_deadline_ : MonotonicTime::max();
+  for (const auto& [member_id, expiry_time] : issued_member_ids_)
+    deadline = std::min(deadline, expiry_time);
+  for (const auto& [member_id, session] : sessions_) {
+    deadline = std::min(deadline, session.expiry_time);
+    if (session.is_sync_pending) deadline = std::min(deadline, phase_deadline_);
+  }
+  return deadline;
+}
+
+bool ConsumerGroup::has_requesters() const {
+  return std::ranges::any_of(sessions_, [](const auto& entry) {
+    return entry.second.join_requester || entry.second.sync_requester;
+  });
+}
+
 void ConsumerGroup::release_requesters() {
   for (auto& [member_id, session] : sessions_) {
     session.join_requester.send_failure(vsr::Outcome::kNotExecuted);

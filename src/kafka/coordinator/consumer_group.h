@@ -20,6 +20,9 @@ class ConsumerGroup {
   protocol::KafkaError remove_leaving_member(const protocol::LeavingMember& member);
   protocol::KafkaError admit_commit(const CommitQuery& query);
   void check_timeouts();
+  // Before this time check_timeouts does nothing, unless a member joins, syncs or leaves.
+  MonotonicTime get_next_deadline() const;
+  bool has_requesters() const;
   // Answers kNotExecuted to every waiting request.
   void release_requesters();
 

@@ -18,6 +18,10 @@ using namespace protocol;
 // Longer than the default retention of records.
 constexpr std::uint32_t kOffsetRetentionHours = 35 * 24;
 constexpr std::size_t kMaxGroupCount = 20'000;
+// These bound the work of a tick. The remaining groups wait for the next one.
+constexpr std::size_t kMaxActivationCount = 64;
+constexpr std::size_t kMaxTimeoutCheckCount = 512;
+constexpr std::size_t kMaxTimeoutChangeCount = 64;
 
 // From these lines an operator can restore the offsets with `vrlog group reset`.
 void log_deleted_offsets(const std::string& group_id, const OffsetMap& offsets) {
@@ -53,38 +57,44 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   Buffer save_snapshot(FormatVersion version) const override {
-    return format::encode_value(state_, version);
+    return state_.encode_snapshot(version, {});
+  }
+
+  std::shared_ptr<const vsr::FrozenState> freeze_state() override { return state_.freeze_state(); }
+
+  std::size_t estimate_snapshot_size(FormatVersion /*version*/) const override {
+    return state_.get_content_size();
+  }
+
+  std::optional<Checksum> find_incremental_digest(FormatVersion /*version*/) const override {
+    return state_.get_checksum();
   }
 
   Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) override {
-    return make_load_job(snapshot, version)();
+    return make_load_job({snapshot}, version)().map([](Task adopt) { adopt(); });
   }
 
-  Function<Buffer()> make_save_job(FormatVersion version) const override {
-    if (state_.content_size <= vsr::kMaxSmallSnapshotSize) return nullptr;
-    return [state = shared_state_, version] { return format::encode_value(*state, version); };
-  }
-
-  Function<Result<>()> make_load_job(const Buffer& snapshot, FormatVersion version) override {
-    return [state = shared_state_, snapshot, version]() -> Result<> {
-      *state = TRY(format::decode_value<CoordinatorState>(snapshot, version));
-      state->measure_content();
-      return {};
+  LoadJob make_load_job(const std::vector<Buffer>& chain, FormatVersion version) override {
+    return [this, chain, version]() -> Result<Task> {
+      CoordinatorState state = TRY(CoordinatorState::decode_snapshots(chain, version));
+      return Task([this, state = std::move(state)]() mutable { state_ = std::move(state); });
     };
   }
 
   void start_leading() override {
     fence_.start_leading();
     hour_end_time_ = clock_.get_monotonic_time() + 1h;
-    for (const auto& [group_id, group] : state_.groups) {
-      if (!group.record.members.empty()) get_group(group_id);
-    }
+    next_activation_id_.emplace();
+    activate_groups();
   }
 
   void stop_leading() override {
     changes_.clear();
     touched_groups_.clear();
-    for (auto& [group_id, group] : std::exchange(groups_, {})) group.release_requesters();
+    for (const std::string& group_id : std::exchange(groups_with_requesters_, {}))
+      groups_.at(group_id).release_requesters();
+    auto unused = std::pair(std::exchange(groups_, {}), std::exchange(checks_, {}));
+    host_.release_in_background(std::make_shared<decltype(unused)>(std::move(unused)));
     take_replies()(vsr::Outcome::kNotExecuted);
   }
 
@@ -114,19 +124,21 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_tick() override {
-    if ((groups_.empty() && state_.groups.empty()) || !host_.can_propose()) return;
-    for (auto& [group_id, group] : groups_) {
-      group.check_timeouts();
-      record_group_change(group_id, group);
+    if ((groups_.empty() && state_.get_group_count() == 0) || !host_.can_propose()) return;
+    const MonotonicTime now = clock_.get_monotonic_time();
+    activate_groups();
+    for (std::size_t count = 0; count < kMaxTimeoutCheckCount; ++count) {
+      if (checks_.empty() || checks_.begin()->first > now) break;
+      if (changes_.size() >= kMaxTimeoutChangeCount) break;
+      check_group(checks_.extract(checks_.begin()).value().second, now);
     }
-    if (const MonotonicTime now = clock_.get_monotonic_time(); now >= hour_end_time_) {
+    if (now >= hour_end_time_) {
       hour_end_time_ = now + 1h;
-      changes_.emplace_back(HourElapsed{kOffsetRetentionHours, list_deleted_topics()});
+      std::vector<TopicId> topics = state_.list_topics();
+      std::erase_if(topics, [this](TopicId topic) { return !is_topic_deleted_(topic); });
+      changes_.emplace_back(HourElapsed{kOffsetRetentionHours, std::move(topics)});
     }
     flush_requests();
-    std::erase_if(groups_, [this](const auto& entry) {
-      return entry.second.is_idle() && entry.second.last_proposal <= *finished_proposal_count_;
-    });
   }
 
  private:
@@ -136,34 +148,75 @@ class Coordinator final : public vsr::StateMachine {
   ActiveGroup& get_group(const std::string& group_id) {
     touched_groups_.insert(group_id);
     if (const auto active = groups_.find(group_id); active != groups_.end()) return active->second;
-    const auto stored = state_.groups.find(group_id);
-    GroupRecord record = stored == state_.groups.end() ? GroupRecord{} : stored->second.record;
-    return groups_.try_emplace(group_id, std::move(record), get_max_part_size(), clock_, replies_)
-        .first->second;
+    const GroupContent* stored = state_.find_group(group_id);
+    GroupRecord record = stored == nullptr ? GroupRecord{} : stored->record;
+    ActiveGroup& group =
+        groups_.try_emplace(group_id, std::move(record), get_max_part_size(), clock_, replies_)
+            .first->second;
+    schedule_check(group_id, clock_.get_monotonic_time());
+    return group;
+  }
+
+  // For the requests that can wait in the group, or bring its next deadline forward.
+  ActiveGroup& get_changing_group(const std::string& group_id) {
+    ActiveGroup& group = get_group(group_id);
+    groups_with_requesters_.insert(group_id);
+    schedule_check(group_id, std::min(group.check_time, clock_.get_monotonic_time()));
+    return group;
+  }
+
+  // Starts the session timeouts of groups whose members may never send a request to this primary.
+  void activate_groups() {
+    if (!next_activation_id_) return;
+    const std::vector<std::string> group_ids =
+        state_.list_groups_with_members(*next_activation_id_, kMaxActivationCount);
+    for (const std::string& group_id : group_ids) get_group(group_id);
+    next_activation_id_.reset();
+    if (group_ids.size() == kMaxActivationCount) next_activation_id_ = group_ids.back();
+  }
+
+  void schedule_check(const std::string& group_id, MonotonicTime time) {
+    checks_.erase({std::exchange(groups_.at(group_id).check_time, time), group_id});
+    checks_.emplace(time, group_id);
+  }
+
+  void check_group(const std::string& group_id, MonotonicTime now) {
+    ActiveGroup& group = groups_.at(group_id);
+    group.check_timeouts();
+    record_group_change(group_id, group);
+    touched_groups_.erase(group_id);
+    if (!group.has_requesters()) groups_with_requesters_.erase(group_id);
+    if (!group.is_idle()) {
+      schedule_check(group_id, std::max(group.get_next_deadline(), now + 1ns));
+    } else if (group.last_proposal > *finished_proposal_count_) {
+      schedule_check(group_id, now + 1ns);
+    } else {
+      groups_.erase(group_id);
+    }
   }
 
   KafkaError check_creation(const std::string& group_id) const {
-    if (state_.groups.contains(group_id)) return kNoError;
+    if (state_.find_group(group_id) != nullptr) return kNoError;
     if (host_.is_disk_full()) return kCoordinatorNotAvailable;
-    return state_.groups.size() < kMaxGroupCount ? kNoError : kPolicyViolation;
+    return state_.get_group_count() < kMaxGroupCount ? kNoError : kPolicyViolation;
   }
 
   void handle_query(const JoinQuery& query, Requester& requester) {
     KafkaError error = check_creation(query.group_id);
-    if (state_.content_size >= max_size_ && !state_.groups.contains(query.group_id)) {
+    if (state_.get_content_size() >= max_size_ && state_.find_group(query.group_id) == nullptr) {
       error = kPolicyViolation;
     }
     // The groups that exist can replace their members, within a further allowance.
-    if (state_.content_size >= 2 * max_size_) error = kPolicyViolation;
+    if (state_.get_content_size() >= 2 * max_size_) error = kPolicyViolation;
     if (error != kNoError)
       return replies_.add_response(requester, JoinGroupResponse{.error = error});
-    ConsumerGroup& group = get_group(query.group_id);
+    ConsumerGroup& group = get_changing_group(query.group_id);
     group.join_member(query, std::move(requester));
     group.set_join_version(query.new_member_id, fence_.assign_version());
   }
 
   void handle_query(const SyncGroupRequest& request, Requester& requester) {
-    get_group(request.group_id).sync_member(request, std::move(requester));
+    get_changing_group(request.group_id).sync_member(request, std::move(requester));
   }
 
   void handle_query(const HeartbeatRequest& request, Requester& requester) {
@@ -175,7 +228,7 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const LeaveGroupRequest& request, Requester& requester) {
-    ConsumerGroup& group = get_group(request.group_id);
+    ConsumerGroup& group = get_changing_group(request.group_id);
     LeaveGroupResponse response;
     if (request.members.empty()) response.error = group.remove_leaving_member({request.member_id});
     for (const LeavingMember& member : request.members) {
@@ -193,8 +246,10 @@ class Coordinator final : public vsr::StateMachine {
     if (format::get_encoded_size(query, version) > get_max_part_size()) {
       return kInvalidCommitOffsetSize;
     }
-    if (state_.content_size >= max_size_ && state_.adds_content(query)) return kPolicyViolation;
-    if (query.generation >= 0 && !state_.groups.contains(query.group_id)) return kIllegalGeneration;
+    if (state_.get_content_size() >= max_size_ && state_.adds_content(query))
+      return kPolicyViolation;
+    if (query.generation >= 0 && state_.find_group(query.group_id) == nullptr)
+      return kIllegalGeneration;
     KafkaError error = check_creation(query.group_id);
     if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
     if (error != kNoError) return error;
@@ -222,9 +277,8 @@ class Coordinator final : public vsr::StateMachine {
 
   void handle_query(OffsetsQuery& query, Requester& requester) {
     replies_.add_read(std::move(requester), [this, query = std::move(query)] {
-      const auto group = state_.groups.find(query.group_id);
-      if (group == state_.groups.end()) return OffsetsResponse{};
-      return OffsetsResponse{.offsets = group->second.offsets};
+      const GroupContent* group = state_.find_group(query.group_id);
+      return group == nullptr ? OffsetsResponse{} : OffsetsResponse{.offsets = group->offsets};
     });
   }
 
@@ -237,14 +291,14 @@ class Coordinator final : public vsr::StateMachine {
     DeletedGroup response;
     if (!get_group(query.group_id).get_record().members.empty()) {
       response.error = kNonEmptyGroup;
-    } else if (!state_.groups.contains(query.group_id)) {
+    } else if (state_.find_group(query.group_id) == nullptr) {
       response.error = kGroupIdNotFound;
     } else {
       // An unrecorded change must not recreate the group after its deletion.
       record_group_change(query.group_id, groups_.at(query.group_id));
       changes_.emplace_back(GroupDeleted{query.group_id});
-      log_deleted_offsets(query.group_id, state_.groups.at(query.group_id).offsets);
-      set_origins(query.group_id, state_.groups.at(query.group_id).offsets,
+      log_deleted_offsets(query.group_id, state_.find_group(query.group_id)->offsets);
+      set_origins(query.group_id, state_.find_group(query.group_id)->offsets,
                   {fence_.record_deletion()});
     }
     replies_.add_response(requester, response);
@@ -262,15 +316,6 @@ class Coordinator final : public vsr::StateMachine {
       });
       return response;
     });
-  }
-
-  std::vector<TopicId> list_deleted_topics() {
-    std::set<TopicId> topics;
-    for (const auto& [group_id, group] : state_.groups) {
-      for (const auto& [partition, offset] : group.offsets) topics.insert(partition.topic);
-    }
-    std::erase_if(topics, [this](TopicId topic) { return !is_topic_deleted_(topic); });
-    return {topics.begin(), topics.end()};
   }
 
   void record_group_change(const std::string& group_id, ActiveGroup& group) {
@@ -329,12 +374,17 @@ class Coordinator final : public vsr::StateMachine {
   vsr::StateMachineHost& host_;
   Function<bool(TopicId)> is_topic_deleted_;
   const std::size_t max_size_;
-  std::shared_ptr<CoordinatorState> shared_state_ = std::make_shared<CoordinatorState>();
-  CoordinatorState& state_ = *shared_state_;
+  CoordinatorState state_;
 
   // The remaining members are used only while leading.
   ReplyQueue replies_;
   std::map<std::string, ActiveGroup> groups_;
+  // Each of groups_ by its check_time.
+  std::set<std::pair<MonotonicTime, std::string>> checks_;
+  // Includes each of groups_ in which a request waits.
+  std::set<std::string> groups_with_requesters_;
+  // The groups with members and a lower ID are in groups_. Absent once all are.
+  std::optional<std::string> next_activation_id_;
   // The groups that requests have used since the last flush.
   std::set<std::string> touched_groups_;
   std::list<CoordinatorChange> changes_;

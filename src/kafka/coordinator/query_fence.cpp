@@ -7,7 +7,7 @@ namespace vrlog::kafka {
 std::vector<const OriginMap*> QueryFence::list_origin_maps(const std::string& group_id) const {
   std::vector<const OriginMap*> maps;
   if (groups_.contains(group_id)) maps.push_back(&groups_.at(group_id).origins);
-  if (state_.groups.contains(group_id)) maps.push_back(&state_.groups.at(group_id).origins);
+  if (const GroupContent* stored = state_.find_group(group_id)) maps.push_back(&stored->origins);
   return maps;
 }
 
@@ -24,7 +24,13 @@ bool QueryFence::replaces_origin(const CommitQuery& query, auto predicate) const
 CoordinatorVersion QueryFence::get_static_member_version(const std::string& group_id,
                                                          const auto& member) const {
   const auto group = groups_.find(group_id);
-  if (!member.member_id.empty() || !member.instance_id || group == groups_.end()) return {};
+  if (!member.member_id.empty() || !member.instance_id) return {};
+  if (group == groups_.end()) {
+    // A new primary has not activated every group yet.
+    const GroupContent* stored = state_.find_group(group_id);
+    const bool has_members = stored != nullptr && !stored->record.members.empty();
+    return has_members ? start_version_ : CoordinatorVersion{};
+  }
   return std::max(start_version_, group->second.get_join_version(*member.instance_id));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kafka/coordinator/consumer_group.h"
+#include "kafka/coordinator/coordinator_state.h"
 #include "vsr/state_machine.h"
 
 namespace vrlog::kafka {
@@ -11,8 +12,10 @@ struct ActiveGroup : ConsumerGroup {
 
   // The number of the proposal that holds the group's latest change.
   std::uint64_t last_proposal = 0;
-  // Replaces entries of StoredGroup::origins, which lacks the unapplied changes.
+  // Replaces entries of GroupContent::origins, which lacks the unapplied changes.
   OriginMap origins;
+  // When the coordinator next checks its timeouts.
+  MonotonicTime check_time;
 };
 
 // A query can reach the primary long after its client has abandoned it. This class assigns the

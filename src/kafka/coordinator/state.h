@@ -78,18 +78,25 @@ struct CommittedOffset {
 using OffsetMap = std::map<GroupId, CommittedOffset>;
 using OriginMap = std::map<GroupId, CommitOrigin>;
 
-struct StoredGroup {
+struct GroupContent {
   GroupRecord record;
   OffsetMap offsets;
   // Has the keys of offsets.
   OriginMap origins;
-  // The hours since the last change, counted while the group has no members.
-  std::uint32_t idle_hours = 0;
 
   static void visit_fields(auto& self, auto& field) {
     field("record", self.record);
     field("offsets", self.offsets);
     field("origins", self.origins);
+  }
+};
+
+struct StoredGroup : GroupContent {
+  // The hours since the last change, counted while the group has no members.
+  std::uint32_t idle_hours = 0;
+
+  static void visit_fields(auto& self, auto& field) {
+    GroupContent::visit_fields(self, field);
     field("idle_hours", self.idle_hours);
   }
 };
@@ -140,22 +147,8 @@ using CoordinatorChange = std::variant<GroupChanged, OffsetsCommitted, GroupDele
 // The body of an entry.
 using CoordinatorCommand = std::vector<CoordinatorChange>;
 
-struct CoordinatorState {
+struct CoordinatorSnapshot {
   std::map<std::string, StoredGroup> groups;
-  // The encoded size of the groups' records, offsets and origins. It is not stored.
-  std::size_t content_size = 0;
-
-  // Call it after decoding.
-  void measure_content();
-  void apply_change(GroupChanged change);
-  void apply_change(OffsetsCommitted change);
-  void apply_change(const GroupDeleted& change);
-  void apply_change(HourElapsed change);
-
-  // Returns whether commit adds a partition to its group, or longer metadata.
-  bool adds_content(const OffsetsCommitted& commit) const;
-  protocol::DescribedGroup describe_group(const std::string& group_id) const;
-  std::vector<protocol::ListedGroup> list_groups() const;
 
   static void visit_fields(auto& self, auto& field) { field("groups", self.groups); }
 };

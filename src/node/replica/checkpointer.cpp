@@ -6,9 +6,8 @@
 namespace vrlog::node {
 namespace {
 
-constexpr Duration kCheckpointSpacing = 13ms;
-// The delays of a shard with more replicas wrap around, to times between the earlier ones.
-constexpr Duration kMaxCheckpointDelay = 400ms;
+constexpr std::size_t kLargeSnapshotFactor = 16;
+constexpr Duration kPermitRetryInterval = 10ms;
 
 }  // namespace
 
@@ -40,7 +39,27 @@ bool Checkpointer::is_busy() const {
 void Checkpointer::handle_tick(MonotonicTime now) {
   if (now < next_checkpoint_time_) return;
   next_checkpoint_time_ = now + context_.options.checkpoint_interval;
-  if (std::exchange(has_new_command_, false)) request_checkpoint();
+  if (unsaved_command_size_ > 0 && !is_replay_cheaper()) request_checkpoint();
+}
+
+void Checkpointer::cancel_checkpoints() {
+  lifetime_.reset();
+  permit_timer_.reset();
+  large_checkpoint_permit_.reset();
+}
+
+std::size_t Checkpointer::estimate_snapshot_size() const {
+  return replica_.get_machine().estimate_snapshot_size(
+      replica_.get_protocol().get_applied_state().format_version);
+}
+
+bool Checkpointer::is_snapshot_large() const {
+  return estimate_snapshot_size() >
+         kLargeSnapshotFactor * context_.options.max_inline_snapshot_size;
+}
+
+bool Checkpointer::is_replay_cheaper() const {
+  return is_snapshot_large() && unsaved_command_size_ < estimate_snapshot_size();
 }
 
 void Checkpointer::request_checkpoint() {
@@ -57,43 +76,56 @@ void Checkpointer::rewrite_checkpoint() {
 void Checkpointer::schedule_checkpoint() {
   if (replica_.get_protocol().get_applied_id().op == started_op_) return;
   if (std::exchange(is_scheduled_, true)) return;
-  const MonotonicTime now = context_.loop.get_monotonic_time();
-  const MonotonicTime start_time = std::max(now, context_.next_scheduled_checkpoint_time);
-  context_.next_scheduled_checkpoint_time = start_time + kCheckpointSpacing;
   delay_timer_ = context_.loop.create_timer([this] {
     is_scheduled_ = false;
     request_checkpoint();
   });
-  delay_timer_->start_timer((start_time - now) % kMaxCheckpointDelay);
+  delay_timer_->start_timer(context_.snapshots.reserve_checkpoint_delay());
+}
+
+bool Checkpointer::acquire_permit() {
+  large_checkpoint_permit_ = context_.snapshots.acquire_large_checkpoint_permit();
+  if (large_checkpoint_permit_) return true;
+  if (!permit_timer_) permit_timer_ = context_.loop.create_timer([this] { start_checkpoint(); });
+  permit_timer_->start_timer(kPermitRetryInterval);
+  return false;
 }
 
 void Checkpointer::start_checkpoint() {
-  if (write_count_ > 0 || replica_.is_installing() || !std::exchange(is_requested_, false)) return;
-  if (!std::exchange(is_rewrite_requested_, false) &&
-      replica_.get_protocol().get_applied_id().op == started_op_)
+  if (write_count_ > 0 || replica_.is_installing() || !is_requested_) return;
+  if (!is_rewrite_requested_ && replica_.get_protocol().get_applied_id().op == started_op_) {
+    is_requested_ = false;
     return;
+  }
+  if (is_snapshot_large() && !acquire_permit()) return;
+  is_requested_ = is_rewrite_requested_ = false;
   start_interval(context_.options.checkpoint_interval / 4);
-  ++write_count_;
-  replica_.save_snapshot([this](const ReplicaSnapshot& snapshot, Checksum /*digest*/) {
-    --write_count_;
-    write_snapshot(snapshot, [this](format::CheckpointId id) {
-      replica_.send_event(
-          [&](vsr::Replica& protocol, MonotonicTime now) { protocol.record_checkpoint(id, now); });
-    });
-  });
+  vsr::StateMachine& machine = replica_.get_machine();
+  Draft draft{.snapshot = replica_.make_snapshot_header(),
+              .frozen = machine.freeze_state(),
+              .estimated_size = estimate_snapshot_size()};
+  if (!draft.frozen) {
+    draft.snapshot.machine_state =
+        machine.save_snapshot(draft.snapshot.protocol_state.format_version);
+  }
+  draft.on_written = [this](format::CheckpointId id) {
+    replica_.send_event(
+        [&](vsr::Replica& protocol, MonotonicTime now) { protocol.record_checkpoint(id, now); });
+  };
+  sync_draft(std::move(draft));
 }
 
 void Checkpointer::install_checkpoint(ReplicaSnapshot snapshot, Task on_installed) {
   is_installing_ = true;
-  write_snapshot(snapshot,
-                 [this, state = snapshot.protocol_state,
-                  on_installed = std::move(on_installed)](format::CheckpointId id) mutable {
-                   is_installing_ = false;
-                   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
-                     protocol.install_checkpoint(id, state, now);
-                   });
-                   on_installed();
-                 });
+  auto on_written = [this, state = snapshot.protocol_state,
+                     on_installed = std::move(on_installed)](format::CheckpointId id) mutable {
+    is_installing_ = false;
+    replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.install_checkpoint(id, state, now);
+    });
+    on_installed();
+  };
+  sync_draft({.snapshot = std::move(snapshot), .on_written = std::move(on_written)});
 }
 
 // A release that would ignore a fork marker must refuse the directory.
@@ -104,33 +136,55 @@ FormatVersion Checkpointer::choose_file_version(FormatVersion group_version) con
   return must_refuse_older ? std::max(group_version, kFirstForkAwareVersion) : group_version;
 }
 
-void Checkpointer::write_snapshot(const ReplicaSnapshot& snapshot,
-                                  Function<void(format::CheckpointId)> on_written) {
+void Checkpointer::sync_draft(Draft draft) {
   ++write_count_;
-  started_op_ = snapshot.entry.op;
+  draft.number = ++started_count_;
+  started_op_ = draft.snapshot.entry.op;
+  unsaved_command_size_ = 0;
   is_durability_pending_ = true;
-  auto finish = lifetime_->guard_callback(
-      [this, on_written = std::move(on_written)](format::CheckpointId id) mutable {
-        --write_count_;
-        on_written(id);
-        start_checkpoint();
-      });
-  const FormatVersion version = choose_file_version(snapshot.protocol_state.format_version);
-  CheckpointAnnex annex{.lineage = snapshot.lineage};
+  draft.file_version = choose_file_version(draft.snapshot.protocol_state.format_version);
+  CheckpointAnnex annex{.lineage = draft.snapshot.lineage};
   if (const vsr::RecordStore* records = replica_.get_machine().get_record_store()) {
     annex.record_files = records->list_files();
   }
-  auto write_file = [this, entry = snapshot.entry, end_offset = snapshot.end_offset,
-                     annex = format::encode_value(annex, version), version,
-                     finish = std::move(finish)](Buffer content) mutable {
-    context_.store.write_checkpoint(replica_.get_group(), entry, end_offset,
-                                    {std::move(content), version}, std::move(finish),
-                                    std::move(annex));
-  };
+  draft.annex = format::encode_value(annex, draft.file_version);
   replica_.get_machine().sync_records(lifetime_->guard_callback(
-      [this, snapshot, version, write_file = std::move(write_file)]() mutable {
-        replica_.get_snapshot_worker().encode_snapshot(snapshot, version, std::move(write_file));
-      }));
+      [this, draft = std::move(draft)]() mutable { encode_draft(std::move(draft)); }));
+}
+
+void Checkpointer::encode_draft(Draft draft) {
+  const std::size_t size = draft.estimated_size + draft.snapshot.machine_state.size();
+  auto encode = [snapshot = draft.snapshot, frozen = std::move(draft.frozen),
+                 version = draft.file_version]() mutable {
+    if (frozen)
+      snapshot.machine_state = frozen->encode_snapshot(snapshot.protocol_state.format_version, {});
+    return storage::VersionedContent{format::encode_value(snapshot, version), version};
+  };
+  draft.snapshot.machine_state = {};
+  replica_.get_snapshot_worker().run_job(
+      size, std::move(encode),
+      [this, draft = std::move(draft)](storage::VersionedContent content) mutable {
+        write_draft(std::move(draft), std::move(content));
+      });
+}
+
+void Checkpointer::write_draft(Draft draft, storage::VersionedContent content) {
+  // The installation of a peer's snapshot has started since, and may have reached the store.
+  if (draft.number != started_count_) return finish_draft();
+  context_.store.write_checkpoint(
+      replica_.get_group(), draft.snapshot.entry, draft.snapshot.end_offset, std::move(content),
+      lifetime_->guard_callback(
+          [this, on_written = std::move(draft.on_written)](format::CheckpointId id) mutable {
+            on_written(id);
+            finish_draft();
+          }),
+      std::move(draft.annex));
+}
+
+void Checkpointer::finish_draft() {
+  --write_count_;
+  large_checkpoint_permit_.reset();
+  start_checkpoint();
 }
 
 void Checkpointer::handle_state_durable() {

@@ -21,11 +21,14 @@ class Checkpointer {
   void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);
   // Writes a checkpoint even if no entry is unsaved, to replace its file.
   void rewrite_checkpoint();
-  void cancel_checkpoints() { lifetime_.reset(); }
+  void cancel_checkpoints();
 
   void handle_tick(MonotonicTime now);
   // Only a command is worth a periodic checkpoint. Other entries are few and quick to replay.
-  void record_applied_command() { has_new_command_ = true; }
+  void record_applied_command(std::size_t size) { unsaved_command_size_ += size; }
+  // Whether a checkpoint would write a large snapshot to save fewer bytes of entries. One that only
+  // shortens the next boot is then omitted.
+  bool is_replay_cheaper() const;
   void handle_state_durable();
 
   bool is_busy() const;
@@ -33,11 +36,30 @@ class Checkpointer {
   bool is_installing() const { return is_installing_; }
 
  private:
+  // A checkpoint on its way to the store.
+  struct Draft {
+    // Has no machine_state if frozen is to supply it.
+    ReplicaSnapshot snapshot;
+    std::shared_ptr<const vsr::FrozenState> frozen;
+    std::size_t estimated_size = 0;
+    Function<void(format::CheckpointId)> on_written;
+    // The value of started_count_.
+    std::uint64_t number = 0;
+    FormatVersion file_version;
+    Buffer annex;
+  };
+
+  std::size_t estimate_snapshot_size() const;
+  bool is_snapshot_large() const;
+  // If it returns false, start_checkpoint runs again later.
+  bool acquire_permit();
   void start_interval(Duration max_reduction);
   void start_checkpoint();
   FormatVersion choose_file_version(FormatVersion group_version) const;
-  void write_snapshot(const ReplicaSnapshot& snapshot,
-                      Function<void(format::CheckpointId)> on_written);
+  void sync_draft(Draft draft);
+  void encode_draft(Draft draft);
+  void write_draft(Draft draft, storage::VersionedContent content);
+  void finish_draft();
 
   ReplicaContext& context_;
   HostedReplica& replica_;
@@ -45,13 +67,17 @@ class Checkpointer {
   Op started_op_;
   MonotonicTime next_checkpoint_time_;
   std::uint32_t write_count_ = 0;
-  bool has_new_command_ = false;
+  std::size_t unsaved_command_size_ = 0;
+  // Counts the checkpoints that were started.
+  std::uint64_t started_count_ = 0;
+  Permit large_checkpoint_permit_;
   bool is_scheduled_ = false;
   bool is_requested_ = false;
   bool is_rewrite_requested_ = false;
   bool is_installing_ = false;
   bool is_durability_pending_ = false;
   std::unique_ptr<io::Timer> delay_timer_;
+  std::unique_ptr<io::Timer> permit_timer_;
   std::optional<Lifetime> lifetime_;
 };
 

@@ -116,8 +116,7 @@ void HostedReplica::write_entry(const format::Entry& entry) {
 }
 
 bool HostedReplica::is_applying_paused() const {
-  return transfer_ || is_suspended_ || snapshot_worker_.is_using_machine() ||
-         machine_->is_backlogged();
+  return transfer_ || is_suspended_ || snapshot_worker_.is_loading() || machine_->is_backlogged();
 }
 
 bool HostedReplica::should_defer_entries() {
@@ -166,7 +165,7 @@ ReplicaSnapshot HostedReplica::save_snapshot() const {
   return snapshot;
 }
 
-void HostedReplica::save_snapshot(SnapshotWorker::Callback on_done) {
+void HostedReplica::save_snapshot(Function<void(ReplicaSnapshot)> on_done) {
   snapshot_worker_.save_snapshot(*machine_, make_snapshot_header(), std::move(on_done));
 }
 
@@ -387,11 +386,13 @@ void HostedReplica::apply_entries() {
     }
     context_.store.mark_applied(*entry);
     if (entry->kind == format::EntryKind::kCommand) {
-      checkpointer_.record_applied_command();
+      checkpointer_.record_applied_command(entry->frame.size());
     } else if (entry->kind == format::EntryKind::kDigest) {
-      save_snapshot([this](const ReplicaSnapshot& snapshot, Checksum digest) {
-        replica_.report_digest({snapshot.entry.op, digest}, get_time());
-      });
+      snapshot_worker_.compute_latest_digest(*machine_, replica_.get_applied_state().format_version,
+                                             [this, op = entry->op](Checksum digest) {
+                                               replica_.report_digest({op, digest}, get_time());
+                                               activate_replica();
+                                             });
     } else if (entry->kind == format::EntryKind::kSetFormat) {
       format_change_op_ = entry->op;
       checkpointer_.schedule_checkpoint();

@@ -62,14 +62,17 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // Answers every request. The replica then does no more I/O, and can only be destroyed.
   void close_replica();
 
-  // Requires !is_installing(). on_done may run inside the call.
-  void save_snapshot(SnapshotWorker::Callback on_done);
+  // These require !is_installing(). on_done may run inside the call.
+  void save_snapshot(Function<void(ReplicaSnapshot)> on_done);
   // The same, but it blocks the event loop whatever the size.
   ReplicaSnapshot save_snapshot() const;
+  // Returns all but the machine_state.
+  ReplicaSnapshot make_snapshot_header() const;
   // While true, the state machine is ahead of the protocol.
   bool is_installing() const {
     return snapshot_worker_.is_loading() || checkpointer_.is_installing();
   }
+  SnapshotScheduler& get_snapshot_scheduler() { return context_.snapshots; }
   SnapshotWorker& get_snapshot_worker() { return snapshot_worker_; }
   // Raises this replica's share of the entry cache, for a peer that installs its snapshot.
   void pin_entry_cache(std::size_t snapshot_size);
@@ -133,9 +136,11 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void request_checkpoint() override { checkpointer_.request_checkpoint(); }
   void resume_applying() override { schedule_advance(); }
   void request_repair() override;
+  void release_in_background(std::shared_ptr<const void> object) override {
+    context_.snapshots.release_in_background(std::move(object));
+  }
 
   MonotonicTime get_time() const { return context_.loop.get_monotonic_time(); }
-  ReplicaSnapshot make_snapshot_header() const;
   void adopt_snapshot_header(const ReplicaSnapshot& snapshot);
   Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot, NodeId donor);
   bool may_descend_from_state(const ReplicaSnapshot& snapshot) const;
@@ -173,7 +178,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   storage::WitnessedReplica witnessed_;
   Checkpointer checkpointer_;
   std::unique_ptr<ForkMonitor> fork_monitor_ = std::make_unique<ForkMonitor>(context_, *this);
-  SnapshotWorker snapshot_worker_{context_.loop, [this] { schedule_advance(); }};
+  SnapshotWorker snapshot_worker_{context_};
   SnapshotSource snapshot_source_{context_.loop};
   // While it exists, no entry is applied.
   std::unique_ptr<StateTransfer> transfer_;

@@ -11,6 +11,8 @@ namespace {
 using control::DigestState;
 
 constexpr Duration kDigestRetryInterval = 1s;
+// A member encodes at least this many bytes a second. A retry makes it start again.
+constexpr std::uint64_t kMinDigestRate = 8 << 20;
 // Replaces a longer digest_interval while the members run different builds.
 constexpr Duration kMixedDigestInterval = 5s;
 
@@ -122,7 +124,7 @@ void PrimaryReconciler::rewrite_sole_state() {
   const std::optional<format::EpochView> view = protocol.get_leading_view();
   if (protocol.get_membership().members.size() == 1 && view && view->epoch > MembershipEpoch{} &&
       view->view == View{} && !std::exchange(has_rewritten_state_, true)) {
-    replica_.get_checkpointer().request_checkpoint();
+    replica_.get_checkpointer().rewrite_checkpoint();
   }
 }
 
@@ -171,17 +173,34 @@ void PrimaryReconciler::reconcile_digests(const control::ClusterMetadata& metada
     }
   }
 
+  propose_due_digest(progress, now);
+}
+
+void PrimaryReconciler::propose_due_digest(const Progress& progress, MonotonicTime now) {
+  const vsr::Replica& protocol = replica_.get_protocol();
+  const std::vector<format::Member>& members = protocol.get_membership().members;
   const Duration interval = has_mixed_builds_
                                 ? std::min(options_.digest_interval, kMixedDigestInterval)
                                 : options_.digest_interval;
+  const std::size_t size =
+      estimate_digest_size(replica_.get_machine(), protocol.get_format_version());
+  const Duration retry_interval =
+      kDigestRetryInterval + compute_transfer_time(size, kMinDigestRate);
   const bool is_due =
       digest_state_ != DigestState::kMatched
-          ? digest_op_ == Op{} || now - digest_time_ >= kDigestRetryInterval
+          ? digest_op_ == Op{} || now - digest_time_ >= retry_interval
           : protocol.get_applied_id().op > digest_op_ && now - digest_time_ >= interval;
   if (!is_due || count_members(progress, &vsr::ReplicaProgress::is_caught_up) < members.size() ||
       !replica_.can_propose()) {
+    // The times that pass while a member is absent must not all be used when it returns.
+    if (reserved_digest_time_ && now - *reserved_digest_time_ > kDigestRetryInterval)
+      reserved_digest_time_.reset();
     return;
   }
+  if (!reserved_digest_time_)
+    reserved_digest_time_ = replica_.get_snapshot_scheduler().reserve_digest_time(size);
+  if (now < *reserved_digest_time_) return;
+  reserved_digest_time_.reset();
   digest_time_ = now;
   replica_.send_event([&](vsr::Replica& replica, MonotonicTime time) {
     digest_op_ = replica.propose_entry(format::EntryKind::kDigest, {}, 0, time).op;

@@ -22,7 +22,7 @@ class PrimaryReconciler {
   std::optional<control::GroupReport> take_report(MonotonicTime now);
   // Whether reconcile_group waits for a short time to pass.
   bool has_running_timer() const {
-    return preferred_ready_since_ || isolated_since_ || removal_check_;
+    return preferred_ready_since_ || isolated_since_ || removal_check_ || reserved_digest_time_;
   }
   // The control group has forgotten the last report.
   void reset_report() { report_ = {}; }
@@ -38,6 +38,7 @@ class PrimaryReconciler {
   void reconcile_format(FormatVersion version);
   void reconcile_digests(const control::ClusterMetadata& metadata, const Progress& progress,
                          MonotonicTime now);
+  void propose_due_digest(const Progress& progress, MonotonicTime now);
   void reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
                          Duration delay, MonotonicTime now);
 
@@ -61,6 +62,8 @@ class PrimaryReconciler {
   // The last kDigest entry that was proposed with the present member_builds_, and when.
   Op digest_op_;
   MonotonicTime digest_time_;
+  // When the digest that is due may be proposed.
+  std::optional<MonotonicTime> reserved_digest_time_;
 };
 
 }  // namespace vrlog::node

@@ -2,6 +2,7 @@
 
 #include "node/options.h"
 #include "node/replica/replica_caller.h"
+#include "node/replica/snapshot_scheduler.h"
 #include "node/replica/transfer_limiter.h"
 #include "node/statistics.h"
 #include "storage/shard_store.h"
@@ -41,7 +42,7 @@ struct ReplicaContext {
   std::size_t max_command_size = 0;
   // Until this time, the topic settings count as confirmed by the control group.
   MonotonicTime settings_deadline = MonotonicTime::min();
-  MonotonicTime next_scheduled_checkpoint_time = MonotonicTime::min();
+  SnapshotScheduler snapshots{loop};
   // Set while the disk may be an old copy that the control group has not checked. Until this time,
   // only the control group's replica may lead.
   std::optional<MonotonicTime> disk_check_deadline;

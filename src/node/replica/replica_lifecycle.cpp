@@ -387,7 +387,9 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
           slot.reconciler_view.reset();
           slot.partition = nullptr;
           if (is_closing_) closed_logs_.push_back(slot.replica->take_log());
+          auto frozen = slot.replica->get_machine().freeze_state();
           slot.replica.reset();
+          context_.snapshots.release_in_background(std::move(frozen));
           on_closed();
           if (--closing_replica_count_ == 0 && on_replicas_closed_)
             std::exchange(on_replicas_closed_, nullptr)();

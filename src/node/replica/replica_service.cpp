@@ -45,18 +45,25 @@ void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback o
       });
 }
 
+// The peer also needs the entries that are applied while the snapshot is encoded.
+void save_snapshot_for_peer(HostedReplica& replica, Function<void(ReplicaSnapshot)> on_done) {
+  const FormatVersion version = replica.get_protocol().get_applied_state().format_version;
+  replica.pin_entry_cache(replica.get_machine().estimate_snapshot_size(version));
+  replica.save_snapshot(std::move(on_done));
+}
+
 void answer_call(HostedReplica& replica, const ReadSnapshot& /*call*/, CallCallback on_done) {
-  replica.save_snapshot([&replica, on_done = std::move(on_done)](const ReplicaSnapshot& snapshot,
-                                                                 Checksum /*digest*/) mutable {
-    replica.pin_entry_cache(snapshot.machine_state.size());
-    on_done(snapshot);
-  });
+  save_snapshot_for_peer(
+      replica, [&replica, on_done = std::move(on_done)](const ReplicaSnapshot& snapshot) mutable {
+        replica.pin_entry_cache(snapshot.machine_state.size());
+        on_done(snapshot);
+      });
 }
 
 void answer_call(HostedReplica& replica, ReadSnapshotPart call, CallCallback on_done) {
   if (call.snapshot_id == 0) {
-    return replica.save_snapshot([&replica, call, on_done = std::move(on_done)](
-                                     const ReplicaSnapshot& snapshot, Checksum /*digest*/) mutable {
+    return save_snapshot_for_peer(replica, [&replica, call, on_done = std::move(on_done)](
+                                               const ReplicaSnapshot& snapshot) mutable {
       call.snapshot_id = replica.get_snapshot_source().add_snapshot(snapshot);
       answer_call(replica, call, std::move(on_done));
     });
@@ -67,26 +74,23 @@ void answer_call(HostedReplica& replica, ReadSnapshotPart call, CallCallback on_
   on_done(to_call_result(std::move(reply)));
 }
 
-DescribeReplica::Reply describe_replica(const HostedReplica& replica,
-                                        const ReplicaSnapshot& snapshot, Checksum digest) {
+void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCallback on_done) {
+  const ReplicaSnapshot snapshot = replica.make_snapshot_header();
   const auto digests = replica.get_protocol().compare_digests();
   DescribeReplica::Reply reply{
       .identity = replica.get_protocol().get_durable_state().identity,
       .applied = snapshot.entry,
-      .state_digest = digest,
       .has_digest_mismatch = digests && !digests->mismatching_nodes.empty(),
       .origin = snapshot.origin};
   if (const vsr::RecordStore* records = replica.get_machine().get_record_store()) {
     reply.records = {records->get_stored_range().start, snapshot.end_offset};
   }
-  return reply;
-}
-
-void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCallback on_done) {
-  replica.save_snapshot([&replica, on_done = std::move(on_done)](const ReplicaSnapshot& snapshot,
-                                                                 Checksum digest) mutable {
-    on_done(describe_replica(replica, snapshot, digest));
-  });
+  replica.get_snapshot_worker().compute_digest(
+      replica.get_machine(), snapshot.protocol_state.format_version,
+      [reply, on_done = std::move(on_done)](Checksum digest) mutable {
+        reply.state_digest = digest;
+        on_done(reply);
+      });
 }
 
 void answer_call(HostedReplica& replica, const ChecksumRecords& call, CallCallback on_done) {

@@ -1,42 +1,57 @@
 #pragma once
 
-#include "io/event_loop.h"
 #include "node/replica/messages.h"
+#include "node/replica/replica_context.h"
 
 namespace vrlog::node {
 
-// Encodes and loads one replica's large snapshots off the event loop. On the loop, that would take
-// longer than failure_timeout, and depose every primary of the shard.
+// Encodes, hashes and loads one replica's large snapshots off the event loop. It works on frozen
+// copies, so the replica keeps applying entries, except during a load.
 class SnapshotWorker {
  public:
-  // Receives the snapshot and the checksum of its machine_state.
-  using Callback = Function<void(const ReplicaSnapshot&, Checksum)>;
+  explicit SnapshotWorker(ReplicaContext& context) : context_(context) {}
 
-  // on_idle runs after each job that has used the state machine.
-  SnapshotWorker(io::EventLoop& loop, Task on_idle)
-      : on_idle_(std::move(on_idle)),
-        queue_(loop.create_disk_queue(io::DiskPriority::kBackground)) {}
-
-  // In these three, on_done runs inside the call if the work is short.
+  // In all of these, on_done runs inside the call if the work is short.
   // Adds the machine_state to header.
-  void save_snapshot(const vsr::StateMachine& machine, ReplicaSnapshot header, Callback on_done);
+  void save_snapshot(vsr::StateMachine& machine, ReplicaSnapshot header,
+                     Function<void(ReplicaSnapshot)> on_done);
+  void compute_digest(vsr::StateMachine& machine, FormatVersion version,
+                      Function<void(Checksum)> on_done);
+  // The same, but the next call of this function or of load_snapshot drops on_done.
+  void compute_latest_digest(vsr::StateMachine& machine, FormatVersion version,
+                             Function<void(Checksum)> on_done);
   void load_snapshot(vsr::StateMachine& machine, const ReplicaSnapshot& snapshot,
                      Function<void(Result<>)> on_done);
-  void encode_snapshot(ReplicaSnapshot snapshot, FormatVersion version,
-                       Function<void(Buffer)> on_done);
+  // Calls on_done(work()). size is the number of bytes that work processes.
+  void run_job(std::size_t size, auto work, auto on_done) {
+    if (size <= context_.options.max_inline_snapshot_size) return on_done(work());
+    if (!queue_) queue_ = context_.loop.create_disk_queue(io::DiskPriority::kSnapshot);
+    // Moving work destroys its frozen copy on the worker thread.
+    queue_->submit_job(
+        [work = std::move(work)](io::Disk& /*disk*/) mutable {
+          auto owned_work = std::move(work);
+          return owned_work();
+        },
+        std::move(on_done));
+  }
 
   // While true, the state machine must apply no entry.
-  bool is_using_machine() const { return !waiters_.empty() || is_loading_; }
   bool is_loading() const { return is_loading_; }
   // Drops all callbacks. No further work may be requested.
   void cancel_jobs() { queue_.reset(); }
 
  private:
-  Task on_idle_;
-  // They share one job, because the state does not change until it ends.
-  std::vector<Callback> waiters_;
+  // Skips the work if request has expired by then.
+  void hash_state(vsr::StateMachine& machine, FormatVersion version,
+                  const std::weak_ptr<void>& request, Function<void(Checksum)> on_done);
+
+  ReplicaContext& context_;
+  std::shared_ptr<void> latest_digest_request_;
   bool is_loading_ = false;
   std::unique_ptr<io::DiskQueue> queue_;
 };
+
+// Returns the bytes that a state digest of machine must encode.
+std::size_t estimate_digest_size(const vsr::StateMachine& machine, FormatVersion version);
 
 }  // namespace vrlog::node

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/checksum.h"
+#include "base/varint.h"
 
 namespace vrlog::storage {
 namespace {
@@ -28,54 +29,6 @@ constexpr std::size_t kChecksumSize = 4;
 constexpr std::array<std::uint8_t, 3> kRecordPrefix{};
 constexpr std::array<std::uint8_t, 1> kNoRecordHeaders{};
 
-constexpr std::uint64_t encode_zigzag(std::uint64_t value) {
-  return (value << 1U) ^ -(value >> 63U);
-}
-constexpr std::uint64_t decode_zigzag(std::uint64_t value) { return (value >> 1U) ^ -(value & 1U); }
-constexpr std::size_t get_varint_size(std::uint64_t value) {
-  return (std::bit_width(value | 1U) + 6) / 7;
-}
-
-struct Writer {
-  std::uint8_t* position = nullptr;
-
-  void write_varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7U) *position++ = value | 0x80U;
-    *position++ = value;
-  }
-  void write_difference(std::uint64_t value, std::uint64_t base) {
-    write_varint(encode_zigzag(value - base));
-  }
-  void write_bytes(Bytes bytes) { position = std::copy_n(bytes.data(), bytes.size(), position); }
-};
-
-struct Reader {
-  Bytes rest;
-  bool has_failed = false;
-
-  // Accepts only the shortest encoding of a value, which is the one that Writer restores.
-  std::uint64_t read_varint() {
-    std::uint64_t value = 0;
-    for (std::size_t index = 0; index < std::min<std::size_t>(rest.size(), 10); ++index) {
-      const std::uint64_t byte = rest[index];
-      value |= (byte & 0x7fU) << (7 * index);
-      if (byte >= 0x80) continue;
-      has_failed |= index > 0 && (byte == 0 || (index == 9 && byte > 1));
-      rest = rest.subspan(index + 1);
-      return value;
-    }
-    has_failed = true;
-    return 0;
-  }
-  std::int64_t read_difference(std::uint64_t base) {
-    return static_cast<std::int64_t>(base + decode_zigzag(read_varint()));
-  }
-  Bytes read_bytes(std::uint64_t size) {
-    has_failed |= size > rest.size();
-    return has_failed ? Bytes() : std::exchange(rest, rest.subspan(size)).first(size);
-  }
-};
-
 // The bytes that follow the header. With kVerbatim, value holds all records.
 struct Payload {
   unsigned flags = 0;
@@ -88,7 +41,7 @@ struct Payload {
 
 Payload split_records(BatchView batch) {
   const Bytes records = batch.get_bytes().subspan(kBatchHeaderSize);
-  Reader reader{records};
+  VarintReader reader{records};
   const std::uint64_t record_size = decode_zigzag(reader.read_varint());
   if (batch.get_record_count() == 1 &&
       field::LastOffsetDelta::load(batch.get_bytes().data()) == 0 &&
@@ -119,7 +72,7 @@ void append_records(BufferBuilder& output, const Payload& payload) {
   const std::uint64_t value_length = encode_zigzag(payload.value.size());
   const std::size_t size = kRecordPrefix.size() + get_varint_size(key_length) + payload.key.size() +
                            get_varint_size(value_length) + payload.value.size() + headers.size();
-  Writer writer{output.extend(get_varint_size(encode_zigzag(size)) + size)};
+  VarintWriter writer{output.extend(get_varint_size(encode_zigzag(size)) + size)};
   writer.write_varint(encode_zigzag(size));
   writer.write_bytes(kRecordPrefix);
   writer.write_varint(key_length);
@@ -145,7 +98,7 @@ std::uint32_t predict_sequence(std::int64_t producer_id, const CompactContext& c
 // Writes everything but the checksum to header, and returns the header's size.
 std::size_t write_header(std::uint8_t* header, BatchView batch, const Payload& payload,
                          const CompactContext& context) {
-  Writer writer{header + kChecksumSize + 1};
+  VarintWriter writer{header + kChecksumSize + 1};
   unsigned flags = payload.flags;
   writer.write_varint(payload.get_size());
   if ((flags & kKey) != 0) writer.write_varint(payload.key.size());
@@ -186,7 +139,7 @@ std::size_t write_header(std::uint8_t* header, BatchView batch, const Payload& p
 }
 
 // Reads the varints that follow the sizes, and stores the fields that they determine in batch.
-void read_fields(Reader& reader, unsigned flags, const CompactContext& context,
+void read_fields(VarintReader& reader, unsigned flags, const CompactContext& context,
                  std::uint8_t* batch) {
   const auto read_or = [&](Flag flag, std::uint32_t predicted) {
     return static_cast<std::int32_t>((flags & flag) != 0 ? reader.read_varint() : predicted);
@@ -236,14 +189,14 @@ CompactContext make_compact_context(BatchView batch) {
   std::uint8_t* header = output.extend(kMaxCompactHeaderSize + payload.get_size());
   boost::endian::store_little_u32(
       header, field::Crc::load(batch.get_bytes().data()) ^ hash_location(batch, group));
-  Writer writer{header + write_header(header, batch, payload, context)};
+  VarintWriter writer{header + write_header(header, batch, payload, context)};
   for (const Bytes part : {payload.key, payload.record_headers, payload.value})
     writer.write_bytes(part);
   output.truncate(writer.position - output.data());
 }
 
 std::uint64_t read_compact_size_limit(Bytes stored) {
-  Reader reader{stored};
+  VarintReader reader{stored};
   reader.read_bytes(kChecksumSize + 1);
   return kMaxCompactHeaderSize + reader.read_varint();
 }
@@ -252,7 +205,7 @@ std::uint64_t read_compact_size_limit(Bytes stored) {
                                                   const CompactContext& context, GroupId group,
                                                   Offset offset) {
   if (stored.size() <= kChecksumSize) return 0;
-  Reader reader{stored.subspan(kChecksumSize + 1)};
+  VarintReader reader{stored.subspan(kChecksumSize + 1)};
   Payload payload{.flags = stored[kChecksumSize]};
   const std::uint64_t payload_size = reader.read_varint();
   const std::uint64_t key_size = (payload.flags & kKey) != 0 ? reader.read_varint() : 0;

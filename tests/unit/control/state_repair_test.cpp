@@ -2,7 +2,7 @@
 
 #include "node/replica/messages.h"
 #include "node_cluster.h"
-#include "partition/partition_state.h"
+#include "partition/snapshot.h"
 #include "storage/records.h"
 
 namespace vrlog::control {
@@ -21,7 +21,8 @@ void edit_checkpoint(TestNode& test_node, Function<void(partition::LogState&)> e
                     .value();
     if (file.group.topic != kFirstUserTopic) continue;
     auto replica = format::decode_value<node::ReplicaSnapshot>(file.content, kFormat1).value();
-    auto snapshot = partition::parse_snapshot(replica.machine_state, kFormat1).value();
+    auto snapshot =
+        format::decode_value<partition::Snapshot>(replica.machine_state, kFormat1).value();
     edit(snapshot.log);
     replica.machine_state = format::encode_value(snapshot, kFormat1);
     file.content = format::encode_value(replica, kFormat1);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "kafka/coordinator/coordinator_state.h"
 #include "kafka/coordinator/state.h"
 #include "test_broker.h"
 
@@ -111,6 +112,23 @@ TEST_F(Group, KeepsMembersAndOffsetsThroughFailover) {
   EXPECT_EQ(second.fetch_offset().leader_epoch, 3);
   EXPECT_EQ(second.fetch_offset().metadata, "note");
   EXPECT_EQ(describe_group().state, "Stable");
+}
+
+TEST_F(Group, ExpiresSilentMembersOfManyGroupsAfterFailover) {
+  // A new primary activates only some of the groups in each tick.
+  constexpr std::size_t kGroupCount = 150;
+  first.request.instance_id = "static";
+  first.request.session_timeout_ms = first.request.rebalance_timeout_ms = 200'000;
+  for (std::size_t index = 0; index < kGroupCount; ++index) {
+    first.request.group_id = fmt::format("group-{}", index);
+    ASSERT_EQ(first.call_broker(first.request).error, kNoError);
+  }
+  router.fail_over_coordinator();
+  const ListGroupsRequest request{.states = {"Empty"}};
+  world.run_for(199s);
+  EXPECT_EQ(outsider.call_broker(request).groups.size(), 0);
+  world.run_for(2s);
+  EXPECT_EQ(outsider.call_broker(request).groups.size(), kGroupCount);
 }
 
 TEST_F(Group, ContinuesWaitingJoinAfterTakeover) {
@@ -447,12 +465,12 @@ TEST(CoordinatorState, ExpiresOnlyGroupsThatStayIdle) {
   }
   state.apply_change(GroupChanged{"joined", {.members = {{"member", {}}}}});
   for (int hour = 0; hour <= 3; ++hour) {
-    EXPECT_EQ(state.groups.size(), 3);
+    EXPECT_EQ(state.get_group_count(), 3);
     state.apply_change(OffsetsCommitted{"committing"});
     state.apply_change(HourElapsed{.retention_hours = 3});
   }
-  EXPECT_EQ(state.groups.size(), 2);
-  EXPECT_FALSE(state.groups.contains("idle"));
+  EXPECT_EQ(state.get_group_count(), 2);
+  EXPECT_EQ(state.find_group("idle"), nullptr);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "partition/partition_state.h"
+#include "partition/snapshot.h"
 #include "test_replica.h"
 
 namespace vrlog::partition {
@@ -238,8 +238,9 @@ TEST_F(Append, ServesAndDeduplicatesManyShortLivedProducers) {
 TEST_F(Append, FullProducerTableRefusesNewProducersUntilSomeExpire) {
   for (int sequence = 0; sequence < 5; ++sequence)
     primary.append_batch(make_sequenced_batch(sequence, 1, 0, 0));
-  Snapshot snapshot =
-      parse_snapshot(primary.save_snapshot(), format::kSupportedVersions.max).value();
+  Snapshot snapshot = format::decode_value<Snapshot>(
+                          primary.partition->save_snapshot(format::kFormat1), format::kFormat1)
+                          .value();
   snapshot.producers.resize(kMaxProducerBatchCount / kProducerWindowSize, snapshot.producers[0]);
   for (std::int64_t id = 0; ProducerState & state : snapshot.producers) state.producer_id = id++;
   ASSERT_TRUE(primary.partition->load_snapshot(format::encode_value(snapshot, format::kFormat1),

@@ -1,6 +1,6 @@
 #include <list>
 
-#include "partition/partition_state.h"
+#include "partition/snapshot.h"
 #include "test_replica.h"
 
 namespace vrlog::partition {

@@ -1,0 +1,256 @@
+#include "kafka/coordinator/coordinator_state.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <ranges>
+
+#include "format/decoder.h"
+#include "format/encoder.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+// An Encoder output that holds a typical offset without an allocation.
+struct InlineOutput {
+  absl::InlinedVector<std::uint8_t, 256> content;
+
+  void append(Bytes bytes) { content.insert(content.end(), bytes.begin(), bytes.end()); }
+};
+
+}  // namespace
+
+// A field of a later version must be added to the digest in that version only.
+CoordinatorState::Summary CoordinatorState::summarize_values(const auto&... values) {
+  InlineOutput output;
+  format::Encoder encoder(output, vsr::kFirstIncrementalVersion);
+  (encoder.write_value(values), ...);
+  return {output.content.size(), compute_checksum(output.content).value};
+}
+
+CoordinatorState::Summary CoordinatorState::summarize_offset(const GroupContent& content,
+                                                             GroupId partition) {
+  const auto offset = content.offsets.find(partition);
+  if (offset == content.offsets.end()) return {};
+  return summarize_values(*offset, partition, content.origins.at(partition));
+}
+
+CoordinatorState::Summary CoordinatorState::summarize_row(const Row& row) {
+  // The lengths of the two maps, and idle_hours.
+  constexpr std::size_t kFixedSize = 3 * sizeof(std::uint32_t);
+  const Checksum seed{row.content_summary.checksum + row.idle_hours};
+  return {row.content_summary.size + kFixedSize, compute_checksum(to_bytes(row.key), seed).value};
+}
+
+Result<CoordinatorState> CoordinatorState::decode_snapshots(const std::vector<Buffer>& chain,
+                                                            FormatVersion version) {
+  CoordinatorState state;
+  // The newest version of each group is the only one that is stored.
+  for (auto bytes = chain.rbegin(); bytes != chain.rend(); ++bytes) {
+    CoordinatorSnapshot snapshot = TRY(format::decode_value<CoordinatorSnapshot>(*bytes, version));
+    while (!snapshot.groups.empty()) {
+      auto node = snapshot.groups.extract(snapshot.groups.begin());
+      if (state.find_group(node.key()) != nullptr) continue;
+      StoredGroup& group = node.mapped();
+      state.change_group(node.key(), [&](Row& row) {
+        set_record(row, std::move(group.record));
+        for (auto& [partition, offset] : group.offsets)
+          state.set_offset(row, partition, std::move(offset), group.origins[partition]);
+        row.idle_hours = group.idle_hours;
+      });
+    }
+  }
+  return state;
+}
+
+std::shared_ptr<const vsr::FrozenState> CoordinatorState::freeze_state() {
+  auto frozen = std::make_shared<CoordinatorState>();
+  frozen->table_ = table_.freeze_table();
+  return frozen;
+}
+
+Buffer CoordinatorState::encode_snapshot(FormatVersion version, vsr::StateGeneration parent) const {
+  const auto write_groups = [&](auto& output) {
+    format::Encoder encoder(output, version);
+    encoder.write_value(table_.count_rows(parent));
+    table_.visit_rows(parent, [&](const Chunk& /*chunk*/, const Row& row) {
+      encoder.write_value(row.key);
+      encoder.write_value(*row.content);
+      encoder.write_value(row.idle_hours);
+    });
+    const Result<> result = encoder.get_result();
+    CHECK(result, "{}", result.error().message);
+  };
+  format::ByteCounter counter;
+  write_groups(counter);
+  BufferBuilder output(counter.size);
+  write_groups(output);
+  return output.finish();
+}
+
+void CoordinatorState::change_group(const std::string& group_id,
+                                    absl::FunctionRef<void(Row&)> change) {
+  Row& row = table_.change_row(group_id).row;
+  const Summary old_summary = row.content ? summarize_row(row) : Summary{};
+  if (!row.content) {
+    row.content = std::make_shared<GroupContent>();
+    row.content_summary = summarize_values(row.content->record);
+  } else if (row.content_generation != row.generation) {
+    row.content = std::make_shared<GroupContent>(*row.content);
+  }
+  row.content_generation = row.generation;
+  change(row);
+  row.has_members = !row.content->record.members.empty();
+  row.has_offsets = !row.content->offsets.empty();
+  total_.replace_part(old_summary, summarize_row(row));
+}
+
+void CoordinatorState::set_record(Row& row, GroupRecord record) {
+  row.content_summary.replace_part(summarize_values(row.content->record), summarize_values(record));
+  row.content->record = std::move(record);
+}
+
+void CoordinatorState::set_offset(Row& row, GroupId partition, CommittedOffset offset,
+                                  const CommitOrigin& origin) {
+  GroupContent& content = *row.content;
+  const Summary old_summary = summarize_offset(content, partition);
+  if (content.offsets.insert_or_assign(partition, std::move(offset)).second)
+    ++offset_counts_[partition.topic];
+  content.origins[partition] = origin;
+  row.content_summary.replace_part(old_summary, summarize_offset(content, partition));
+}
+
+void CoordinatorState::decrement_offset_count(TopicId topic) {
+  if (--offset_counts_.at(topic) == 0) offset_counts_.erase(topic);
+}
+
+void CoordinatorState::erase_offsets(Row& row, absl::FunctionRef<bool(TopicId)> should_erase) {
+  GroupContent& content = *row.content;
+  std::erase_if(content.offsets, [&](const auto& entry) {
+    const GroupId partition = entry.first;
+    if (!should_erase(partition.topic)) return false;
+    row.content_summary.replace_part(summarize_offset(content, partition), {});
+    content.origins.erase(partition);
+    decrement_offset_count(partition.topic);
+    return true;
+  });
+}
+
+void CoordinatorState::erase_topics(const std::vector<TopicId>& topics) {
+  if (topics.empty()) return;
+  const auto is_listed = [&](TopicId topic) { return std::ranges::binary_search(topics, topic); };
+  std::vector<std::string> group_ids;
+  table_.visit_rows({}, [&](const Chunk& /*chunk*/, const Row& row) {
+    if (std::ranges::any_of(std::views::keys(row.content->offsets), is_listed, &GroupId::topic))
+      group_ids.push_back(row.key);
+  });
+  for (const std::string& group_id : group_ids)
+    change_group(group_id, [&](Row& row) { erase_offsets(row, is_listed); });
+}
+
+void CoordinatorState::erase_groups(auto may_match, auto should_erase) {
+  table_.erase_rows(may_match, [&](const Chunk& /*chunk*/, const Row& row) {
+    if (!should_erase(row)) return false;
+    total_.replace_part(summarize_row(row), {});
+    for (const auto& [partition, offset] : row.content->offsets)
+      decrement_offset_count(partition.topic);
+    return true;
+  });
+}
+
+void CoordinatorState::apply_change(GroupChanged change) {
+  change_group(change.group_id, [&](Row& row) {
+    set_record(row, std::move(change.record));
+    row.idle_hours = 0;
+  });
+}
+
+void CoordinatorState::apply_change(OffsetsCommitted change) {
+  change_group(change.group_id, [&](Row& row) {
+    for (auto& [partition, offset] : change.offsets)
+      set_offset(row, partition, std::move(offset), change.origin);
+    row.idle_hours = 0;
+  });
+}
+
+void CoordinatorState::apply_change(const GroupDeleted& change) {
+  const Chunk* owner = table_.find_row(change.group_id).chunk;
+  erase_groups([&](const Chunk& chunk) { return &chunk == owner; },
+               [&](const Row& row) { return row.key == change.group_id; });
+}
+
+void CoordinatorState::apply_change(const HourElapsed& change) {
+  erase_topics(change.deleted_topics);
+  table_.update_rows([this](Row& row) {
+    if (row.has_members) return false;
+    const Summary old_summary = summarize_row(row);
+    ++row.idle_hours;
+    total_.replace_part(old_summary, summarize_row(row));
+    return true;
+  });
+  erase_groups([](const Chunk& /*chunk*/) { return true; },
+               [&](const Row& row) {
+                 return row.idle_hours > (row.has_offsets ? change.retention_hours : 1);
+               });
+}
+
+const GroupContent* CoordinatorState::find_group(const std::string& group_id) const {
+  const Row* row = table_.find_row(group_id).row;
+  return row != nullptr ? row->content.get() : nullptr;
+}
+
+std::vector<std::string> CoordinatorState::list_groups_with_members(const std::string& first_id,
+                                                                    std::size_t max_count) const {
+  std::vector<std::string> group_ids;
+  table_.visit_rows_from(first_id, [&](const Row& row) {
+    if (row.has_members) group_ids.push_back(row.key);
+    return group_ids.size() < max_count;
+  });
+  return group_ids;
+}
+
+std::vector<TopicId> CoordinatorState::list_topics() const {
+  const auto topics = std::views::keys(offset_counts_);
+  return {topics.begin(), topics.end()};
+}
+
+bool CoordinatorState::adds_content(const OffsetsCommitted& commit) const {
+  const GroupContent* group = find_group(commit.group_id);
+  return group == nullptr || std::ranges::any_of(commit.offsets, [&](const auto& entry) {
+           const auto stored = group->offsets.find(entry.first);
+           return stored == group->offsets.end() ||
+                  entry.second.metadata.size() > stored->second.metadata.size();
+         });
+}
+
+DescribedGroup CoordinatorState::describe_group(const std::string& group_id) const {
+  const GroupContent* group = find_group(group_id);
+  if (group == nullptr) return {.group_id = group_id, .state = "Dead"};
+  const GroupRecord& record = group->record;
+  const bool is_stable = record.phase == GroupPhase::kStable;
+  DescribedGroup result{.group_id = group_id,
+                        .state = get_phase_name(record.phase),
+                        .protocol_type = record.protocol_type,
+                        .protocol_name = is_stable ? record.protocol_name : ""};
+  for (const auto& [member_id, member] : record.members) {
+    result.members.push_back({member_id, member.instance_id, member.client_id, member.client_host});
+    const Buffer* metadata = member.find_metadata(record.protocol_name);
+    if (!is_stable || metadata == nullptr) continue;
+    result.members.back().metadata = *metadata;
+    result.members.back().assignment = member.assignment;
+  }
+  return result;
+}
+
+std::vector<ListedGroup> CoordinatorState::list_groups() const {
+  std::vector<ListedGroup> result;
+  result.reserve(get_group_count());
+  table_.visit_rows({}, [&](const Chunk& /*chunk*/, const Row& row) {
+    const GroupRecord& record = row.content->record;
+    result.push_back({row.key, record.protocol_type, get_phase_name(record.phase)});
+  });
+  return result;
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/result.h"
+#include "kafka/coordinator/state.h"
+#include "vsr/chunked_table.h"
+
+namespace vrlog::kafka {
+
+// The applied state of one coordinator partition. Frozen copies share each group until it changes.
+class CoordinatorState final : public vsr::FrozenState {
+ public:
+  // chain is a whole CoordinatorSnapshot and then its deltas.
+  static Result<CoordinatorState> decode_snapshots(const std::vector<Buffer>& chain,
+                                                   FormatVersion version);
+  std::shared_ptr<const vsr::FrozenState> freeze_state();
+  vsr::StateGeneration get_generation() const override { return table_.get_generation(); }
+  bool can_encode_delta(vsr::StateGeneration parent) const override {
+    return !table_.has_removal_after(parent);
+  }
+  Buffer encode_snapshot(FormatVersion version, vsr::StateGeneration parent) const override;
+
+  void apply_change(GroupChanged change);
+  void apply_change(OffsetsCommitted change);
+  void apply_change(const GroupDeleted& change);
+  void apply_change(const HourElapsed& change);
+
+  std::size_t get_group_count() const { return table_.get_row_count(); }
+  // The encoded size of the groups' records, offsets and origins.
+  std::size_t get_content_size() const { return total_.size; }
+  // The sum of the groups' checksums.
+  Checksum get_checksum() const { return Checksum{total_.checksum}; }
+  // The result is valid until the next change, or null.
+  const GroupContent* find_group(const std::string& group_id) const;
+  // Returns up to max_count IDs of groups with members, in order, from first_id on.
+  std::vector<std::string> list_groups_with_members(const std::string& first_id,
+                                                    std::size_t max_count) const;
+  // The topics that have a committed offset, in order.
+  std::vector<TopicId> list_topics() const;
+  // Returns whether commit adds a partition to its group, or longer metadata.
+  bool adds_content(const OffsetsCommitted& commit) const;
+  protocol::DescribedGroup describe_group(const std::string& group_id) const;
+  std::vector<protocol::ListedGroup> list_groups() const;
+
+ private:
+  // The sums of the encoded sizes and of the checksums of some parts of the state, modulo 2^64.
+  struct Summary {
+    std::size_t size = 0;
+    std::uint64_t checksum = 0;
+
+    void replace_part(Summary old_part, Summary new_part) {
+      size += new_part.size - old_part.size;
+      checksum += new_part.checksum - old_part.checksum;
+    }
+  };
+
+  struct Row {
+    // The group ID.
+    std::string key;
+    vsr::StateGeneration generation;
+    // The generation that created content. Only that one may change it.
+    vsr::StateGeneration content_generation;
+    std::shared_ptr<GroupContent> content;
+    // The parts are the record, and each offset with its partition and origin.
+    Summary content_summary;
+    std::uint32_t idle_hours = 0;
+    // These let a scan of all rows avoid a cache miss for each content.
+    bool has_members = false;
+    bool has_offsets = false;
+  };
+
+  struct Chunk {
+    std::vector<Row> rows;
+
+    Chunk() = default;
+    Chunk(const Chunk& /*source*/, std::vector<Row> source_rows) : rows(std::move(source_rows)) {}
+  };
+
+  static Summary summarize_values(const auto&... values);
+  static Summary summarize_offset(const GroupContent& content, GroupId partition);
+  static Summary summarize_row(const Row& row);
+  // Calls change(row) with content that no frozen copy shares. It creates the group if needed.
+  void change_group(const std::string& group_id, absl::FunctionRef<void(Row&)> change);
+  static void set_record(Row& row, GroupRecord record);
+  void set_offset(Row& row, GroupId partition, CommittedOffset offset, const CommitOrigin& origin);
+  void erase_offsets(Row& row, absl::FunctionRef<bool(TopicId)> should_erase);
+  void erase_topics(const std::vector<TopicId>& topics);
+  void erase_groups(auto may_match, auto should_erase);
+  void decrement_offset_count(TopicId topic);
+
+  vsr::ChunkedTable<Chunk> table_;
+  // A frozen copy has neither of these.
+  Summary total_;
+  std::map<TopicId, std::size_t> offset_counts_;
+};
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,208 @@
+#include "partition/producer_rows.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/checksum.h"
+#include "base/varint.h"
+
+namespace vrlog::partition {
+namespace {
+
+constexpr std::size_t kMaxWindowSize = kProducerWindowSize * 4 * kMaxVarintSize;
+// The append_time of a batch that has its producer's timestamps.
+constexpr std::int64_t kNoAppendTime = -1;
+
+using WindowBytes = std::array<std::uint8_t, kMaxWindowSize>;
+
+void write_batch(VarintWriter& writer, const ProducerBatch& batch) {
+  writer.write_varint(static_cast<std::uint32_t>(batch.base_sequence));
+  writer.write_varint(static_cast<std::uint32_t>(batch.record_count));
+  writer.write_varint(batch.base_offset.value);
+  writer.write_difference(batch.append_time, kNoAppendTime);
+}
+
+ProducerBatch read_batch(VarintReader& reader) {
+  return {.base_sequence = static_cast<std::int32_t>(reader.read_varint()),
+          .record_count = static_cast<std::int32_t>(reader.read_varint()),
+          .base_offset = Offset{static_cast<std::int64_t>(reader.read_varint())},
+          .append_time = reader.read_difference(kNoAppendTime)};
+}
+
+std::int32_t get_next_sequence(const ProducerBatch& batch) {
+  return advance_sequence(batch.base_sequence, batch.record_count);
+}
+
+Result<> check_batch_count(std::int64_t producer_id, std::size_t batch_count) {
+  if (batch_count >= 1 && batch_count <= kProducerWindowSize) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "producer_id={} has batch_count={}, which is outside [1, {}]", producer_id,
+                    batch_count, kProducerWindowSize);
+}
+
+}  // namespace
+
+ProducerRows::Chunk::Chunk(const Chunk& source, std::vector<Row> source_rows)
+    : rows(std::move(source_rows)) {
+  copy_windows(source.windows);
+  for (const Row& row : rows) min_time = std::min(min_time, row.last_time);
+}
+
+void ProducerRows::Chunk::copy_windows(const std::vector<std::uint8_t>& source) {
+  std::size_t size = 0;
+  for (const Row& row : rows) size += row.window_size;
+  std::vector<std::uint8_t> copy;
+  copy.reserve(size + (size / 8) + kMaxWindowSize);
+  copy.resize(size);
+  std::uint16_t position = 0;
+  for (Row& row : rows) {
+    std::copy_n(source.data() + std::exchange(row.window_position, position), row.window_size,
+                copy.data() + position);
+    position += row.window_size;
+  }
+  windows = std::move(copy);
+}
+
+void ProducerRows::Chunk::set_window(Row& row, Bytes window) {
+  if (window.size() > row.window_size) {
+    row.window_size = 0;
+    if (windows.size() + window.size() > windows.capacity()) copy_windows(windows);
+    row.window_position = windows.size();
+    windows.resize(windows.size() + window.size());
+  }
+  row.window_size = window.size();
+  std::ranges::copy(window, windows.data() + row.window_position);
+}
+
+std::uint64_t ProducerRows::Chunk::compute_row_checksum(const Row& row) const {
+  std::array<std::uint8_t, 16> header{};
+  boost::endian::store_little_s64(header.data(), row.key);
+  boost::endian::store_little_s64(header.data() + 8, row.last_time.value);
+  const Checksum epoch{static_cast<std::uint16_t>(row.epoch)};
+  return compute_checksum(get_window(row), compute_checksum(header, epoch)).value;
+}
+
+ProducerRows ProducerRows::freeze_rows() {
+  ProducerRows frozen;
+  frozen.table_ = table_.freeze_table();
+  frozen.batch_count_ = batch_count_;
+  frozen.checksum_sum_ = checksum_sum_;
+  return frozen;
+}
+
+ProducerState ProducerRows::unpack_row(const Chunk& chunk, const Row& row) {
+  ProducerState state{.producer_id = row.key, .epoch = row.epoch, .last_time = row.last_time};
+  VarintReader reader{chunk.get_window(row)};
+  while (state.window.size() < row.batch_count) state.window.push_back(read_batch(reader));
+  return state;
+}
+
+std::optional<ProducerState> ProducerRows::find_producer(std::int64_t producer_id) const {
+  const auto [chunk, row] = table_.find_row(producer_id);
+  if (row == nullptr) return std::nullopt;
+  return unpack_row(*chunk, *row);
+}
+
+std::optional<ProducerPosition> ProducerRows::find_next_position(std::int64_t producer_id) const {
+  const Row* row = table_.find_row(producer_id).row;
+  if (row == nullptr) return std::nullopt;
+  return ProducerPosition{row->epoch, row->next_sequence};
+}
+
+void ProducerRows::write_row(Table::WritableRow target, const Row& values, Bytes window) {
+  auto [chunk, row, is_new] = target;
+  if (!is_new) checksum_sum_ -= chunk.compute_row_checksum(row);
+  batch_count_ = batch_count_ - row.batch_count + values.batch_count;
+  row.last_time = values.last_time;
+  row.next_sequence = values.next_sequence;
+  row.epoch = values.epoch;
+  row.batch_count = values.batch_count;
+  chunk.set_window(row, window);
+  chunk.min_time = std::min(chunk.min_time, row.last_time);
+  checksum_sum_ += chunk.compute_row_checksum(row);
+}
+
+void ProducerRows::add_batch(std::int64_t producer_id, std::int16_t epoch,
+                             const ProducerBatch& batch, LogTime log_time) {
+  const Table::WritableRow target = table_.change_row(producer_id);
+  Row values{.last_time = log_time,
+             .next_sequence = get_next_sequence(batch),
+             .epoch = epoch,
+             .batch_count = 1};
+  WindowBytes window;
+  VarintWriter writer{window.data()};
+  if (target.row.epoch == epoch) {
+    VarintReader kept{target.chunk.get_window(target.row)};
+    if (target.row.batch_count == kProducerWindowSize) read_batch(kept);
+    values.batch_count = std::min<std::size_t>(target.row.batch_count + 1, kProducerWindowSize);
+    writer.write_bytes(kept.rest);
+  }
+  write_batch(writer, batch);
+  write_row(target, values, {window.data(), writer.position});
+}
+
+Result<> ProducerRows::store_producer(const ProducerState& state) {
+  TRY(check_batch_count(state.producer_id, state.window.size()));
+  WindowBytes window;
+  VarintWriter writer{window.data()};
+  for (const ProducerBatch& batch : state.window) write_batch(writer, batch);
+  write_row(table_.change_row(state.producer_id),
+            {.last_time = state.last_time,
+             .next_sequence = get_next_sequence(state.window.back()),
+             .epoch = state.epoch,
+             .batch_count = static_cast<std::uint8_t>(state.window.size())},
+            {window.data(), writer.position});
+  return {};
+}
+
+void ProducerRows::expire_producers(LogTime min_time,
+                                    absl::FunctionRef<void(std::int64_t)> on_expired) {
+  table_.erase_rows([&](const Chunk& chunk) { return chunk.min_time < min_time; },
+                    [&](const Chunk& chunk, const Row& row) {
+                      if (row.last_time >= min_time) return false;
+                      batch_count_ -= row.batch_count;
+                      checksum_sum_ -= chunk.compute_row_checksum(row);
+                      on_expired(row.key);
+                      return true;
+                    });
+}
+
+void ProducerRows::visit_producers(vsr::StateGeneration generation,
+                                   absl::FunctionRef<void(const ProducerState&)> visit) const {
+  table_.visit_rows(generation,
+                    [&](const Chunk& chunk, const Row& row) { visit(unpack_row(chunk, row)); });
+}
+
+void ProducerRows::pack_producers(vsr::StateGeneration generation, BufferBuilder& output) const {
+  std::int64_t previous_id = 0;
+  table_.visit_rows(generation, [&](const Chunk& chunk, const Row& row) {
+    VarintWriter writer{output.extend((4 * kMaxVarintSize) + row.window_size)};
+    writer.write_difference(row.key, std::exchange(previous_id, row.key));
+    writer.write_varint(row.last_time.value);
+    writer.write_varint(static_cast<std::uint16_t>(row.epoch));
+    writer.write_varint(row.batch_count);
+    writer.write_bytes(chunk.get_window(row));
+    output.truncate(writer.position - output.data());
+  });
+}
+
+Result<> ProducerRows::unpack_producers(Bytes packed) {
+  Row values;
+  for (VarintReader reader{packed}; !reader.rest.empty();) {
+    values.key = reader.read_difference(values.key);
+    values.last_time = LogTime{static_cast<std::int64_t>(reader.read_varint())};
+    values.epoch = static_cast<std::int16_t>(reader.read_varint());
+    const std::uint64_t batch_count = reader.read_varint();
+    TRY(check_batch_count(values.key, batch_count));
+    const std::uint8_t* window_start = reader.rest.data();
+    for (values.batch_count = 0; values.batch_count < batch_count; ++values.batch_count)
+      values.next_sequence = get_next_sequence(read_batch(reader));
+    const Bytes window(window_start, reader.rest.data());
+    if (reader.has_failed) {
+      return make_error(ErrorCode::kCorruption, "producer_id={} has an invalid varint", values.key);
+    }
+    write_row(table_.change_row(values.key), values, window);
+  }
+  return {};
+}
+
+}  // namespace vrlog::partition

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "base/result.h"
+#include "partition/producer_state.h"
+#include "vsr/chunked_table.h"
+
+namespace vrlog::partition {
+
+// Where a batch stands in its producer's order.
+struct ProducerPosition {
+  std::int32_t epoch = 0;
+  std::int32_t sequence = 0;
+
+  auto operator<=>(const ProducerPosition&) const = default;
+};
+
+// The replicated state of a partition's producers, in about 90 bytes each. A window is stored as
+// varints, which are also its form in a packed snapshot and in the digest; see docs/formats.md.
+class ProducerRows {
+ public:
+  // The result must not be changed.
+  ProducerRows freeze_rows();
+  vsr::StateGeneration get_generation() const { return table_.get_generation(); }
+  bool has_removal_after(vsr::StateGeneration generation) const {
+    return table_.has_removal_after(generation);
+  }
+
+  std::size_t get_producer_count() const { return table_.get_row_count(); }
+  std::size_t get_batch_count() const { return batch_count_; }
+  // The sum of the rows' checksums.
+  Checksum get_checksum() const { return Checksum{checksum_sum_}; }
+
+  std::optional<ProducerState> find_producer(std::int64_t producer_id) const;
+  // Returns what follows the producer's last batch.
+  std::optional<ProducerPosition> find_next_position(std::int64_t producer_id) const;
+
+  void add_batch(std::int64_t producer_id, std::int16_t epoch, const ProducerBatch& batch,
+                 LogTime log_time);
+  // Inserts or replaces a producer. Fails unless it has 1 to kProducerWindowSize batches.
+  Result<> store_producer(const ProducerState& state);
+  // Removes the producers whose last_time is below min_time, and passes their IDs to on_expired, in
+  // increasing order.
+  void expire_producers(LogTime min_time, absl::FunctionRef<void(std::int64_t)> on_expired);
+
+  // These three cover the producers that changed after generation, in the order of their IDs.
+  std::uint32_t count_producers(vsr::StateGeneration generation) const {
+    return table_.count_rows(generation);
+  }
+  void visit_producers(vsr::StateGeneration generation,
+                       absl::FunctionRef<void(const ProducerState&)> visit) const;
+  void pack_producers(vsr::StateGeneration generation, BufferBuilder& output) const;
+  // Inserts or replaces the producers in the output of pack_producers.
+  Result<> unpack_producers(Bytes packed);
+
+ private:
+  struct Row {
+    // The producer ID.
+    std::int64_t key = 0;
+    LogTime last_time;
+    vsr::StateGeneration generation;
+    std::int32_t next_sequence = 0;
+    std::int16_t epoch = 0;
+    // The row's bytes in Chunk::windows.
+    std::uint16_t window_position = 0;
+    std::uint8_t window_size = 0;
+    std::uint8_t batch_count = 0;
+  };
+
+  struct Chunk {
+    std::vector<Row> rows;
+    // A window that grows moves to the end, and leaves a gap until the capacity is used up.
+    std::vector<std::uint8_t> windows;
+    // No last_time is lower.
+    LogTime min_time{INT64_MAX};
+
+    Chunk() = default;
+    Chunk(const Chunk& source, std::vector<Row> source_rows);
+
+    Bytes get_window(const Row& row) const {
+      return Bytes(windows).subspan(row.window_position, row.window_size);
+    }
+    void set_window(Row& row, Bytes window);
+    // Takes the windows of rows from source, without gaps.
+    void copy_windows(const std::vector<std::uint8_t>& source);
+    std::uint64_t compute_row_checksum(const Row& row) const;
+  };
+
+  using Table = vsr::ChunkedTable<Chunk>;
+
+  // Takes last_time, next_sequence, epoch and batch_count from values.
+  void write_row(Table::WritableRow target, const Row& values, Bytes window);
+  static ProducerState unpack_row(const Chunk& chunk, const Row& row);
+
+  Table table_;
+  std::size_t batch_count_ = 0;
+  std::uint64_t checksum_sum_ = 0;
+};
+
+}  // namespace vrlog::partition

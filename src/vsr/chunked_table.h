@@ -1,0 +1,179 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "vsr/frozen_state.h"
+
+namespace vrlog::vsr {
+
+// A sorted table whose frozen copies share its chunks. The first change of a chunk in a generation
+// copies it, so no thread writes what another one reads.
+//
+// Chunk has a member `std::vector<Row> rows`, and a constructor (source, rows) that builds a chunk
+// from some rows of source. Row has the members `key` and `StateGeneration generation`.
+template <typename Chunk>
+class ChunkedTable {
+ public:
+  using Row = typename decltype(Chunk::rows)::value_type;
+  using Key = decltype(Row::key);
+
+  struct ReadableRow {
+    const Chunk* chunk = nullptr;
+    const Row* row = nullptr;
+  };
+
+  // Valid until the next change of the table.
+  struct WritableRow {
+    Chunk& chunk;
+    Row& row;
+    bool is_new = false;
+  };
+
+  ChunkedTable() = default;
+  ChunkedTable(ChunkedTable&&) noexcept = default;
+  ChunkedTable& operator=(ChunkedTable&&) noexcept = default;
+
+  // The result must not be changed.
+  ChunkedTable freeze_table() {
+    ChunkedTable frozen(*this);
+    ++generation_;
+    return frozen;
+  }
+
+  std::size_t get_row_count() const { return row_count_; }
+  StateGeneration get_generation() const { return generation_; }
+  bool has_removal_after(StateGeneration generation) const {
+    return removal_generation_ > generation;
+  }
+
+  // Returns null pointers if no row has key.
+  ReadableRow find_row(const Key& key) const {
+    if (links_.empty()) return {};
+    const Chunk& chunk = *links_[find_link_index(key)].chunk;
+    const auto row = std::ranges::lower_bound(chunk.rows, key, {}, &Row::key);
+    return row != chunk.rows.end() && row->key == key ? ReadableRow{&chunk, &*row} : ReadableRow{};
+  }
+
+  // Inserts the row if it is absent, and marks it as changed.
+  WritableRow change_row(const Key& key) {
+    if (links_.empty()) links_.push_back({key, generation_, std::make_shared<Chunk>()});
+    std::size_t index = find_link_index(key);
+    if (links_[index].chunk->rows.size() >= kMaxChunkRowCount) {
+      split_chunk(index, key);
+      index = find_link_index(key);
+    }
+    Chunk& chunk = make_writable(links_[index]);
+    std::vector<Row>& rows = chunk.rows;
+    auto row = std::ranges::lower_bound(rows, key, {}, &Row::key);
+    const bool is_new = row == rows.end() || row->key != key;
+    if (is_new) {
+      const std::ptrdiff_t row_index = row - rows.begin();
+      if (rows.size() == rows.capacity()) rows.reserve(rows.size() + 1 + (rows.size() / 4));
+      row = rows.insert(rows.begin() + row_index, Row{.key = key});
+      ++row_count_;
+    }
+    row->generation = generation_;
+    return {chunk, *row, is_new};
+  }
+
+  // Calls update(row) for every row, and marks it as changed if that returns true.
+  void update_rows(auto update) {
+    for (Link& link : links_) {
+      for (Row& row : make_writable(link).rows) {
+        if (update(row)) row.generation = generation_;
+      }
+    }
+  }
+
+  // Calls should_erase(chunk, row) once for each row of the chunks that satisfy may_match(chunk).
+  void erase_rows(auto may_match, auto should_erase) {
+    std::vector<const Row*> kept;
+    for (Link& link : links_) {
+      const Chunk& chunk = *link.chunk;
+      if (!may_match(chunk)) continue;
+      kept.clear();
+      for (const Row& row : chunk.rows) {
+        if (!should_erase(chunk, row)) kept.push_back(&row);
+      }
+      if (kept.size() == chunk.rows.size()) continue;
+      row_count_ -= chunk.rows.size() - kept.size();
+      link.generation = removal_generation_ = generation_;
+      std::vector<Row> rows;
+      rows.reserve(kept.size());
+      for (const Row* row : kept) rows.push_back(*row);
+      link.chunk = rows.empty() ? nullptr : std::make_shared<Chunk>(chunk, std::move(rows));
+    }
+    std::erase_if(links_, [](const Link& link) { return link.chunk == nullptr; });
+  }
+
+  // Calls visit(chunk, row) in key order, for the rows that changed after generation.
+  void visit_rows(StateGeneration generation, auto visit) const {
+    for (const Link& link : links_) {
+      if (link.generation <= generation) continue;
+      for (const Row& row : link.chunk->rows) {
+        if (row.generation > generation) visit(std::as_const(*link.chunk), row);
+      }
+    }
+  }
+
+  // Calls visit(row) in key order, from first_key on, until it returns false.
+  void visit_rows_from(const Key& first_key, auto visit) const {
+    if (links_.empty()) return;
+    for (std::size_t index = find_link_index(first_key); index < links_.size(); ++index) {
+      for (const Row& row : links_[index].chunk->rows) {
+        if (row.key >= first_key && !visit(row)) return;
+      }
+    }
+  }
+
+  std::uint32_t count_rows(StateGeneration generation) const {
+    std::uint32_t count = 0;
+    visit_rows(generation, [&](const Chunk& /*chunk*/, const Row& /*row*/) { ++count; });
+    return count;
+  }
+
+ private:
+  static constexpr std::size_t kMaxChunkRowCount = 128;
+
+  struct Link {
+    // The lowest key that belongs to the chunk. The first link takes all lower keys too.
+    Key min_key;
+    // The generation that created chunk. Only that one may change it.
+    StateGeneration generation;
+    std::shared_ptr<Chunk> chunk;
+  };
+
+  ChunkedTable(const ChunkedTable&) = default;
+
+  std::size_t find_link_index(const Key& key) const {
+    const auto second = std::next(links_.begin());
+    return std::ranges::upper_bound(second, links_.end(), key, {}, &Link::min_key) - second;
+  }
+
+  Chunk& make_writable(Link& link) {
+    if (std::exchange(link.generation, generation_) != generation_)
+      link.chunk = std::make_shared<Chunk>(*link.chunk, link.chunk->rows);
+    return *link.chunk;
+  }
+
+  // Keys that arrive in increasing order leave chunks that are nearly full.
+  void split_chunk(std::size_t index, const Key& next_key) {
+    const std::shared_ptr<Chunk> source = std::move(links_[index].chunk);
+    const std::vector<Row>& rows = source->rows;
+    const auto middle = rows.end() - (std::ssize(rows) / (next_key > rows.back().key ? 8 : 2));
+    links_[index].generation = generation_;
+    links_[index].chunk = std::make_shared<Chunk>(*source, std::vector(rows.begin(), middle));
+    links_.insert(links_.begin() + static_cast<std::ptrdiff_t>(index + 1),
+                  {middle->key, generation_,
+                   std::make_shared<Chunk>(*source, std::vector(middle, rows.end()))});
+  }
+
+  std::vector<Link> links_;
+  std::size_t row_count_ = 0;
+  StateGeneration generation_{1};
+  StateGeneration removal_generation_;
+};
+
+}  // namespace vrlog::vsr
