@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from suite import (cases, command_cases, connections, disruption_cases, lookup_cases,
-                   release_cases, stock_clients, storage_cases, view_cases)
+                   release_cases, state_cases, stock_clients, storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -40,6 +40,12 @@ CASES = {
     "roll": Case(disruption_cases.measure_roll),
     "concurrent-roll": Case(disruption_cases.measure_concurrent_roll),
     "format-change": Case(release_cases.measure_format_changes),
+    "producers": Case(state_cases.measure_producers),
+    "dense-producers": Case(state_cases.measure_dense_producers),
+    "mixed-producers": Case(state_cases.measure_mixed_producers),
+    "state-writes": Case(state_cases.measure_state_writes),
+    "groups": Case(state_cases.measure_groups),
+    "mixed-groups": Case(state_cases.measure_mixed_groups),
     "sigterm": Case(disruption_cases.measure_sigterm),
     "sigkill": Case(disruption_cases.measure_sigkill),
     "pause": Case(disruption_cases.measure_pause),
