@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "io/network.h"
+#include "kafka/bootstrap_client.h"
 #include "kafka/security/account.h"
 
 namespace vrlog::kafka {
@@ -126,6 +127,8 @@ class Backend {
   // client is redirected to describe_partition(group).leader. Called for each append.
   // can_follow_hint is set for a producer that moves without a Metadata request.
   virtual bool should_serve(GroupId group, bool can_follow_hint) = 0;
+  // Calls Server::expect_bootstrap_client on every shard and frontend of this node.
+  virtual void announce_bootstrap_client(const BootstrapClient& client) = 0;
   // Returns the partition count of kConsumerGroupTopic, which never changes. While the topic does
   // not exist, it returns 0 and starts to create it.
   virtual std::uint32_t get_coordinator_partition_count() = 0;

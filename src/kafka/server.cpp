@@ -74,6 +74,16 @@ class ShardServer final : public Server, public ConnectionOwner {
     context_.loop.defer_task(lifetime_.guard_callback([this] { check_export_done(); }));
   }
 
+  void move_clients(std::set<NodeId> avoided_nodes, bool should_shed) override {
+    const MonotonicTime now = context_.loop.get_monotonic_time();
+    context_.migration.set_avoided_nodes(std::move(avoided_nodes), now);
+    context_.migration.set_shedding(should_shed, now);
+  }
+
+  void expect_bootstrap_client(BootstrapClient client) override {
+    context_.migration.expect_bootstrap_client(std::move(client));
+  }
+
   const ServerStatistics& get_statistics() const override { return context_.statistics; }
 
   void schedule_timeout_check(std::uint64_t connection_id) override {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/histogram.h"
 #include "io/event_loop.h"
@@ -46,6 +47,8 @@ struct ServerStatistics {
   std::uint64_t appended_byte_count = 0;
   std::uint64_t refused_batch_count = 0;
   std::uint64_t fetched_byte_count = 0;
+  // Requests that were refused so that their clients would leave a node.
+  std::uint64_t hint_count = 0;
   // From the dispatch of a batch to its acknowledgement.
   LatencyHistogram append_latency;
 };
@@ -66,6 +69,10 @@ class Server {
   virtual void export_connections(ExportCallback on_connection, Task on_done) = 0;
   // Continues an exported connection. It is closed if session does not decode.
   virtual void import_connection(std::unique_ptr<io::Socket> socket, const Buffer& session) = 0;
+
+  // Makes clients leave avoided_nodes and, if should_shed, this node, as far as that is harmless.
+  virtual void move_clients(std::set<NodeId> avoided_nodes, bool should_shed) = 0;
+  virtual void expect_bootstrap_client(BootstrapClient client) = 0;
 
   virtual const ServerStatistics& get_statistics() const = 0;
 };

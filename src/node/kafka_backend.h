@@ -46,6 +46,9 @@ class KafkaBackend final : public kafka::Backend {
   bool was_peer_down_since(MonotonicTime time) const override;
   kafka::PartitionInfo describe_partition(GroupId group) override;
   bool should_serve(GroupId group, bool can_follow_hint) override;
+  void announce_bootstrap_client(const kafka::BootstrapClient& client) override {
+    node_.announce_bootstrap_client(client);
+  }
   std::uint32_t get_coordinator_partition_count() override;
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,

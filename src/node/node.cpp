@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "node/client_balancer.h"
+#include "node/client_migration.h"
 #include "node/cluster_verifier.h"
 #include "node/condition_waiter.h"
 #include "node/deletion_confirmer.h"
@@ -103,6 +104,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     }
     problem_monitor_.emplace(all_shards_, environment_, *agent_);
     readiness_.emplace(shards_, *problem_monitor_);
+    client_migration_.emplace(options_, identity_.process_id, all_shards_);
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
     if (agent_->check_identity_verified()) {
@@ -308,6 +310,20 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     });
   }
 
+  void set_shedding_clients(bool should_shed) override {
+    loop_.post_task([=, this] { client_migration_->set_shedding_clients(should_shed); });
+  }
+
+  void set_avoided_nodes(std::set<NodeId> nodes) override {
+    loop_.post_task(
+        [this, nodes = std::move(nodes)] { client_migration_->set_avoided_nodes(nodes); });
+  }
+
+  void announce_bootstrap_client(const kafka::BootstrapClient& client) override {
+    all_shards_.post_to_all(
+        [client](Shard& shard) { shard.get_server().expect_bootstrap_client(client); });
+  }
+
   void report_disk_rollback(std::string reason) override {
     loop_.post_task([this, reason = std::move(reason)] { handle_disk_rollback(reason); });
   }
@@ -419,6 +435,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::unique_ptr<io::Listener> client_listener_;
   Function<void(ExportedConnection)> on_exported_;
   std::optional<ClientBalancer> balancer_;
+  std::optional<ClientMigration> client_migration_;
   std::size_t client_count_ = 0;
   bool is_rolled_back_ = false;
 };

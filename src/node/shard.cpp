@@ -175,17 +175,27 @@ std::vector<NodeId> Shard::list_replica_peers() const {
   return nodes;
 }
 
-void Shard::check_peers(Task on_done) {
-  // In a larger cluster, only the nodes that share a group with this shard are checked.
+std::vector<NodeId> Shard::list_checked_peers() const {
   constexpr std::size_t kMaxFullyCheckedNodeCount = 16;
   const auto all_nodes = std::views::keys(view_.metadata->nodes);
   std::vector<NodeId> nodes = all_nodes.size() <= kMaxFullyCheckedNodeCount
                                   ? std::vector(all_nodes.begin(), all_nodes.end())
                                   : list_replica_peers();
+  std::erase(nodes, options_.node_id);
+  return nodes;
+}
+
+void Shard::check_peers(Task on_done) {
+  std::vector<NodeId> nodes = list_checked_peers();
   std::erase_if(nodes, [this](NodeId node) {
-    return node == options_.node_id || backend_.is_unavailable(node);
+    return backend_.is_unavailable(node) || avoided_nodes_.contains(node);
   });
   router_.get_liveness_checker().check_nodes(nodes, std::move(on_done));
+}
+
+void Shard::move_clients(std::set<NodeId> avoided_nodes, bool should_shed) {
+  avoided_nodes_ = std::move(avoided_nodes);
+  server_->move_clients(avoided_nodes_, should_shed);
 }
 
 void Shard::apply_down_nodes(std::set<NodeId> down_nodes) {
@@ -248,6 +258,7 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
 
 void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   if (position_.index == 0) node_.get_agent().handle_disconnected(disconnection);
+  if (disconnection.was_reset) silence_detector_.record_reset(disconnection.node);
   if (disconnection.lane == net::Lane::kRequest) {
     if (disconnection.was_reset && router_.get_liveness_checker().is_probing(disconnection.node))
       record_reset(disconnection);
@@ -267,6 +278,7 @@ void Shard::handle_requester_closed(net::ConnectionId connection) {
 }
 
 Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame& frame) {
+  silence_detector_.record_frame(source.peer.node_id, source.lane == net::Lane::kReplication);
   // An emptied node whose seeds are gone finds its cluster through the peers of its old replicas.
   if (position_.index == 0 && view_.metadata->nodes.empty())
     node_.get_agent().handle_connected(source.peer);
@@ -304,6 +316,7 @@ void Shard::handle_message(const net::FrameSource& source, ForwardedRequests mes
 }
 
 void Shard::handle_message(const net::FrameSource& source, ForwardedReplies message) {
+  silence_detector_.record_frame(source.peer.node_id, true);
   exchange_.handle_forwarded_replies(source.peer.node_id, std::move(message));
 }
 

@@ -8,6 +8,7 @@
 #include "node/replica/replica_set.h"
 #include "node/replica/scrubber.h"
 #include "node/routing/router.h"
+#include "node/silence_detector.h"
 
 namespace vrlog::node {
 
@@ -30,6 +31,8 @@ class Shard final : net::PeerHost, RequestHandler {
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   void apply_leaders(const std::vector<control::LeaderInfo>& changes);
   void apply_down_nodes(std::set<NodeId> down_nodes);
+  // See kafka::Server.
+  void move_clients(std::set<NodeId> avoided_nodes, bool should_shed);
   void set_format_level(FormatVersion level);
 
   // Returns null on a frontend, and once the storage is released.
@@ -42,9 +45,13 @@ class Shard final : net::PeerHost, RequestHandler {
   ReplicaCaller& get_caller() { return caller_; }
   KafkaBackend& get_backend() { return backend_; }
   kafka::Server& get_server() { return *server_; }
+  // Only that of shard 0 watches any node.
+  SilenceDetector& get_silence_detector() { return silence_detector_; }
   ShardStatistics get_statistics() const;
   // Returns the nodes that this shard has a replication connection to.
   std::vector<NodeId> list_replica_peers() const;
+  // Returns all other nodes of a small cluster, or else list_replica_peers().
+  std::vector<NodeId> list_checked_peers() const;
   // The limit of this shard's own WAL. A frontend has none, and is given that of a shard.
   std::size_t get_max_command_size() const { return max_command_size_; }
   void set_max_command_size(std::size_t size) { max_command_size_ = size; }
@@ -103,6 +110,8 @@ class Shard final : net::PeerHost, RequestHandler {
   io::EventLoop& loop_;
   NodeServices& node_;
   ClusterView view_;
+  std::set<NodeId> avoided_nodes_;
+  SilenceDetector silence_detector_{options_.tick_interval, options_.replica.failure_timeout};
   std::size_t max_command_size_ = 0;
   std::unique_ptr<net::PeerNetwork> network_;
   PeerSender peers_;

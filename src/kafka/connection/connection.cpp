@@ -112,6 +112,7 @@ Result<> Connection::start_request(Buffer bytes) {
   RequestFrame frame = session_.sasl.expects_bare_token
                            ? RequestFrame{{}, std::move(bytes)}
                            : TRY(parse_request_frame(std::move(bytes)));
+  if (!session_.sasl.expects_bare_token) hints_.record_request(frame.correlation_id);
   if (frame.api_key == ProduceRequest::kApi.key && is_authenticated() &&
       !session_.sasl.expects_bare_token) {
     TRY(check_version(ProduceRequest::kApi, frame));
@@ -140,6 +141,7 @@ void Connection::finish_call(const Buffer& header, const std::vector<Buffer>& bo
   pipeline_.write_chunk(header);
   for (const Buffer& chunk : body) pipeline_.write_chunk(chunk);
   call_.reset();
+  if (hints_.get_close_time()) schedule_timeout_check();
   if (context_.is_output_budget_low() && !stream_->poll_writable()) {
     if (!has_unread_output()) output_queued_since_ = context_.loop.get_monotonic_time();
     is_awaiting_room_ = true;
@@ -278,6 +280,10 @@ std::string_view Connection::find_expired_timeout(bool is_output_stalled) const 
 
 void Connection::check_timeouts() {
   is_timeout_check_scheduled_ = false;
+  if (const std::optional<MonotonicTime> close_time = hints_.get_close_time()) {
+    is_closing_ |= *close_time <= context_.loop.get_monotonic_time();
+    if (!is_closing_) schedule_timeout_check();
+  }
   update_state();
   if (!stream_ || is_removal_scheduled_) return;
   if (const std::string_view reason = find_expired_timeout(detect_output_stall());

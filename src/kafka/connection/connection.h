@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/lifetime.h"
+#include "kafka/connection/client_hints.h"
 #include "kafka/connection/response_pipeline.h"
 
 namespace vrlog::kafka {
@@ -39,6 +40,7 @@ class Connection final : public io::StreamHandler {
   bool has_peer_closed() const { return stream_->has_peer_closed(); }
   Session& get_session() { return session_; }
   FetchWaits& get_fetch_waits();
+  ClientHints& get_hints() { return hints_; }
   bool is_authenticated() const;
   MonotonicTime get_accept_time() const { return accept_time_; }
   // Records a Metadata response, and returns the time of the previous one.
@@ -110,6 +112,7 @@ class Connection final : public io::StreamHandler {
   MonotonicTime incomplete_since_;
   MonotonicTime output_queued_since_;
   std::optional<MonotonicTime> metadata_time_;
+  ClientHints hints_{context_, accept_time_};
 
   bool has_new_output_ = false;
   // A Call ended while the output budget was low, and the socket has had no room since then.

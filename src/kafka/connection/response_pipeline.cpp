@@ -142,6 +142,10 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
     batch = identify_batch(access.get_group(result.index), partition::BatchView(records));
     result.error = session_.refusals.admit_batch(batch);
   }
+  if (result.error == kNoError && connection_.get_hints().should_refuse_batch(
+                                      batch.group, batch.producer_id >= 0 && request.acks != 0)) {
+    result.error = kNotLeaderOrFollower;
+  }
   if (result.error == kNoError) {
     const bool can_follow_hint = version >= 10;
     if (!connection_.is_closing() && context_.backend.should_serve(batch.group, can_follow_hint)) {
@@ -152,7 +156,8 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
     result.error = kNotLeaderOrFollower;
   }
   result.error = record_result(batch, result.error, request.acks != 0);
-  if (result.error == kNotLeaderOrFollower) {
+  // With a leader hint, librdkafka would move one partition and request no Metadata.
+  if (result.error == kNotLeaderOrFollower && !connection_.get_hints().is_refresh_expected()) {
     result.current_leader =
         context_.add_leader_hint(batch.group, context_.produce_response.node_endpoints);
   }

@@ -8,6 +8,7 @@
 #include "base/topic_name.h"
 #include "kafka/connection/frame_allocator.h"
 #include "kafka/connection/metadata_barrier.h"
+#include "kafka/connection/migration_policy.h"
 #include "kafka/protocol/produce.h"
 #include "kafka/security/password_checker.h"
 #include "kafka/server.h"
@@ -93,6 +94,7 @@ class ServerContext {
   Backend& backend;
   ServerStatistics statistics;
   MetadataBarrier metadata_barrier{backend};
+  MigrationPolicy migration{options.node_id};
   PasswordChecker password_checker{loop};
   FrameAllocator frame_allocator;
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.

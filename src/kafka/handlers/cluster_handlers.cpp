@@ -4,6 +4,7 @@
 #include "kafka/handlers/authorized_operations.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
+#include "kafka/handlers/metadata_hints.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -22,6 +23,12 @@ constexpr ApiVersion kKafkajsMetadataVersion = 6;
 constexpr std::int8_t kBrokerEndpoint = 1;
 constexpr std::int8_t kControllerEndpoint = 2;
 
+// What a Metadata response depends on besides its request and its user.
+struct ClientState {
+  bool is_polling = false;
+  MetadataHint hint = MetadataHint::kUnchanged;
+};
+
 std::string format_cluster_id(const Backend& backend) {
   return fmt::format("{:016x}", backend.get_cluster_id());
 }
@@ -32,7 +39,7 @@ std::vector<std::int32_t> to_broker_ids(const std::vector<NodeId>& nodes) {
   return ids;
 }
 
-MetadataTopic describe_topic(const Call& call, const TopicInfo& topic, bool is_polling) {
+MetadataTopic describe_topic(const Call& call, const TopicInfo& topic, ClientState client) {
   ServerContext& context = call.context;
   MetadataTopic result{.name = topic.name, .topic_id = context.make_topic_uuid(topic.id)};
   for (std::uint32_t index = 0; index < topic.partition_count; ++index) {
@@ -46,8 +53,11 @@ MetadataTopic describe_topic(const Call& call, const TopicInfo& topic, bool is_p
       if (call.frame.version != kKafkajsMetadataVersion) entry.error = kLeaderNotAvailable;
     } else {
       // This node forwards for a client that is probably waiting to reconnect to the leader.
-      const bool should_forward = is_polling && partition.was_leader_down;
-      entry.leader_id = (should_forward ? context.options.node_id : partition.leader).value;
+      const bool should_forward = client.is_polling && partition.was_leader_down;
+      const NodeId leader = client.hint == MetadataHint::kUnchanged
+                                ? partition.leader
+                                : context.migration.choose_leader(partition);
+      entry.leader_id = (should_forward ? context.options.node_id : leader).value;
       entry.leader_epoch = partition.leader_epoch.value;
     }
   }
@@ -72,7 +82,7 @@ bool names_missing_topic(const Call& call, const std::vector<MetadataRequestTopi
 
 std::vector<MetadataTopic> describe_named_topics(const Call& call,
                                                  const std::vector<MetadataRequestTopic>& queries,
-                                                 bool is_polling) {
+                                                 ClientState client) {
   std::vector<MetadataTopic> topics;
   // Repeating a name must not multiply the size of the response.
   std::set<TopicId> described_topics;
@@ -88,13 +98,14 @@ std::vector<MetadataTopic> describe_named_topics(const Call& call,
       if (call.has_stale_metadata && is_retriable(error)) error = kLeaderNotAvailable;
       topics.push_back({.error = error, .name = query.name, .topic_id = query.topic_id});
     } else if (described_topics.insert(access.topic->id).second) {
-      topics.push_back(describe_topic(call, *access.topic, is_polling));
+      topics.push_back(describe_topic(call, *access.topic, client));
     }
   }
   return topics;
 }
 
-MetadataResponse build_metadata(const Call& call, const MetadataRequest& request, bool is_polling) {
+MetadataResponse build_metadata(const Call& call, const MetadataRequest& request,
+                                ClientState client) {
   const Backend& backend = call.context.backend;
   // Every node accepts admin requests, so each names itself as the controller.
   MetadataResponse response{.cluster_id = format_cluster_id(backend)};
@@ -103,11 +114,11 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
     response.brokers.push_back(to_protocol_broker(broker));
   }
   if (!lists_all_topics(call, request)) {
-    response.topics = describe_named_topics(call, *request.topics, is_polling);
+    response.topics = describe_named_topics(call, *request.topics, client);
   } else {
     for (const TopicInfo* topic : backend.list_topics()) {
       if (!call.has_right(Right::kDescribe, ResourceKind::kTopic, topic->name)) continue;
-      response.topics.push_back(describe_topic(call, *topic, is_polling));
+      response.topics.push_back(describe_topic(call, *topic, client));
     }
   }
   if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;
@@ -117,6 +128,7 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
           get_authorized_operations(call, ResourceKind::kTopic, topic.name);
     }
   }
+  apply_metadata_hint(call.context, client.hint, response);
   return response;
 }
 
@@ -132,24 +144,36 @@ bool is_polling_interval(const Call& call, Duration interval) {
 void send_metadata(const CallPointer& call, const MetadataRequest& request) {
   const MonotonicTime now = call->context.loop.get_monotonic_time();
   const Duration interval = now - call->get_connection().exchange_metadata_time(now).value_or(now);
-  const bool is_polling = is_polling_interval(*call, interval);
   const RequestFrame& frame = call->frame;
-  std::string key = fmt::format("{} {} {} {} {}{}", frame.version, is_polling,
+  Connection& connection = call->get_connection();
+  const MetadataHint hint = connection.get_hints().choose_metadata_hint(frame.version, [&] {
+    return BootstrapClient{connection.get_remote_address().host, std::string(frame.client_id),
+                           frame.correlation_id};
+  });
+  const ClientState client{is_polling_interval(*call, interval), hint};
+  std::string key = fmt::format("{} {} {} {} {} {} {}{}", frame.version, client.is_polling,
+                                static_cast<int>(hint), call->context.migration.get_generation(),
                                 call->has_stale_metadata, call->user_name.size(), call->user_name,
                                 to_string_view(frame.bytes).substr(frame.header_size));
   call->send_body<MetadataRequest>(call->context.get_cached_body(std::move(key), [&] {
-    return call->encode_body<MetadataRequest>(build_metadata(*call, request, is_polling));
+    return call->encode_body<MetadataRequest>(build_metadata(*call, request, client));
   }));
 }
 
 }  // namespace
 
-void handle_request(const CallPointer& call, const ApiVersionsRequest& /*request*/) {
+void handle_request(const CallPointer& call, const ApiVersionsRequest& request) {
+  call->get_connection().get_hints().record_software(request.software_name);
   ApiVersionsResponse response;
   for_each_request_type([&]<typename Request>(std::type_identity<Request>) {
     constexpr Api kApi = Request::kApi;
     response.apis.push_back({kApi.key, kApi.min_version, kApi.max_version});
   });
+  // A rollback passes the connection to a release that lacks this version.
+  if (call->context.backend.get_format_floor() < FormatVersion{5}) {
+    std::ranges::find(response.apis, MetadataRequest::kApi.key, &SupportedApi::api_key)
+        ->max_version = kRebootstrapMetadataVersion - 1;
+  }
   call->send_response<ApiVersionsRequest>(response);
 }
 

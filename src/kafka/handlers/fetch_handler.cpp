@@ -99,7 +99,11 @@ class FetchOperation final : public FetchWaits::Listener,
     results.reserve(topic.partitions.size());
     for (const FetchPartition& query : topic.partitions) {
       const GroupId group = access.get_group(query.index);
-      if (const KafkaError error = context_.check_serving(access, query.index); error != kNoError) {
+      KafkaError error = context_.check_serving(access, query.index);
+      if (error == kNoError && call_->get_connection().get_hints().should_refuse_fetch(group)) {
+        error = kNotLeaderOrFollower;
+      }
+      if (error != kNoError) {
         results.push_back({.index = query.index});
         set_error(group, error, results.back());
         continue;
@@ -121,7 +125,8 @@ class FetchOperation final : public FetchWaits::Listener,
     // Clients that use versions below 6 do not know kStorageError.
     if (error == kStorageError && call_->frame.version < 6) error = kNotLeaderOrFollower;
     result.error = error;
-    if (error == kNotLeaderOrFollower) {
+    if (error == kNotLeaderOrFollower &&
+        !call_->get_connection().get_hints().is_refresh_expected()) {
       result.current_leader = context_.add_leader_hint(group, response_.node_endpoints);
     }
     should_stop_waiting_ = true;

@@ -107,9 +107,9 @@ void find_coordinator(const CallPointer& call, const std::string& group_id, int 
   const auto partition = locate_group(*call, Right::kDescribe, group_id);
   FindCoordinatorResponse response{.error =
                                        partition ? kCoordinatorNotAvailable : partition.error()};
-  if (const auto leader = partition
-                              ? backend.find_broker(backend.describe_partition(*partition).leader)
-                              : std::nullopt) {
+  if (const auto leader = partition ? backend.find_broker(call->context.migration.choose_leader(
+                                          backend.describe_partition(*partition)))
+                                    : std::nullopt) {
     const Broker broker = to_protocol_broker(*leader);
     response = {.node_id = broker.node_id, .host = broker.host, .port = broker.port};
   }
@@ -213,6 +213,13 @@ void handle_request(const CallPointer& call, const SyncGroupRequest& request) {
 }
 
 void handle_request(const CallPointer& call, const HeartbeatRequest& request) {
+  if (call->context.migration.get_shedding_time()) {
+    const auto partition = locate_group(*call, Right::kRead, request.group_id);
+    if (!partition) return call->send_response<HeartbeatRequest>({.error = partition.error()});
+    if (call->get_connection().get_hints().should_refuse_heartbeat(*partition)) {
+      return call->send_response<HeartbeatRequest>({.error = kNotCoordinator});
+    }
+  }
   relay_member_request<HeartbeatRequest>(call, request);
 }
 

@@ -70,7 +70,8 @@ using KafkaError = StrongInteger<struct KafkaErrorTag, std::int16_t>;
   ERROR(InvalidRecord, 87, false)                      \
   ERROR(UnknownTopicId, 100, true)                     \
   ERROR(MismatchedEndpointType, 114, false)            \
-  ERROR(UnsupportedEndpointType, 115, false)
+  ERROR(UnsupportedEndpointType, 115, false)           \
+  ERROR(RebootstrapRequired, 129, false)
 
 #define VRLOG_DECLARE_ERROR(name, code, is_retriable) inline constexpr KafkaError k##name{code};
 VRLOG_KAFKA_ERRORS(VRLOG_DECLARE_ERROR)

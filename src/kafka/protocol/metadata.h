@@ -90,6 +90,7 @@ struct MetadataResponse {
   std::int32_t controller_id = -1;
   std::vector<MetadataTopic> topics;
   std::int32_t authorized_operations = INT32_MIN;
+  KafkaError error;
 
   static void visit_fields(auto& self, auto& field) {
     field("throttle_time_ms", self.throttle_time_ms, since(3));
@@ -98,6 +99,7 @@ struct MetadataResponse {
     field("controller_id", self.controller_id, since(1));
     field("topics", self.topics);
     field("authorized_operations", self.authorized_operations, between(8, 10));
+    field("error", self.error, since(13));
   }
 };
 
@@ -115,7 +117,7 @@ struct MetadataRequest {
   static constexpr Api kApi{.name = "Metadata",
                             .key = 3,
                             .min_version = 0,
-                            .max_version = 12,
+                            .max_version = 13,
                             .first_flexible_version = 9};
   using Response = MetadataResponse;
 

@@ -18,6 +18,8 @@ void add_client_metrics(MetricSet& set, const kafka::ServerStatistics& kafka,
   set.add_counter("appended_batches", "Batches acknowledged.", kafka.appended_batch_count);
   set.add_counter("appended_bytes", "Bytes acknowledged.", kafka.appended_byte_count);
   set.add_counter("refused_batches", "Batches answered with an error.", kafka.refused_batch_count);
+  set.add_counter("client_hints", "Requests refused to move a client off a node.",
+                  kafka.hint_count);
   set.add_counter("fetched_bytes", "Record bytes sent to consumers.", kafka.fetched_byte_count);
   set.add_counter("client_requests", "Kafka requests.", kafka.request_count);
   set.add_gauge("client_connections", "Open Kafka connections.", kafka.connection_count);

@@ -20,8 +20,12 @@ void LivenessChecker::check_nodes(const std::vector<NodeId>& nodes, Task on_done
   start_round();
 }
 
+void LivenessChecker::send_keepalive_probe(NodeId node) {
+  exchange_.send_request(node, {.id = kIdPrefix, .group = kAbsentGroup});
+}
+
 void LivenessChecker::handle_reply(std::uint64_t reply_id) {
-  if (reply_id < kIdPrefix) return;
+  if (reply_id <= kIdPrefix) return;
   const NodeId node(static_cast<std::uint32_t>(reply_id));
   answer_times_[node] = clock_.get_monotonic_time();
   finish_probe(node);

@@ -18,6 +18,9 @@ class LivenessChecker {
   // may run inside the call.
   void check_nodes(const std::vector<NodeId>& nodes, Task on_done);
 
+  // Makes node send a frame. Unlike a probe of check_nodes, it is not tracked.
+  void send_keepalive_probe(NodeId node);
+
   bool is_probing(NodeId node) const { return probed_nodes_.contains(node); }
   // Returns MonotonicTime::min() if node has answered no probe.
   MonotonicTime get_answer_time(NodeId node) const;

@@ -56,7 +56,7 @@ class FakeBackend : public Backend {
   }
 
   PartitionInfo describe_partition(GroupId group) override {
-    return {NodeId(should_serve(group, true) ? 1 : 2),
+    return {NodeId(should_serve(group, true) && !forwarded_groups.contains(group) ? 1 : 2),
             LeaderEpoch(3),
             {NodeId(1), NodeId(2)},
             {NodeId(1)}};
@@ -64,6 +64,9 @@ class FakeBackend : public Backend {
 
   bool should_serve(GroupId group, bool /*can_follow_hint*/) override {
     return !redirected_groups.contains(group);
+  }
+  void announce_bootstrap_client(const BootstrapClient& client) override {
+    bootstrap_clients.push_back(client);
   }
   std::uint32_t get_coordinator_partition_count() override { return coordinator_partition_count; }
 
@@ -84,7 +87,10 @@ class FakeBackend : public Backend {
   std::uint64_t generation = 1;
   std::uint32_t coordinator_partition_count = 1;
   std::vector<TopicInfo> topics{{kFirstUserTopic, kTopic, kPartitionCount}};
+  // Node 2 leads both.
   std::set<GroupId> redirected_groups;
+  std::set<GroupId> forwarded_groups;
+  std::vector<BootstrapClient> bootstrap_clients;
   std::vector<TopicChange> changes;
   Result<ChangedTopic> change_result;
   // Topics that another node has acknowledged, and that this one learns in sync_metadata.

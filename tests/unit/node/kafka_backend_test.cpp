@@ -14,6 +14,9 @@ struct UnusedServices : NodeServices {
   void stop_node(const Error& /*error*/) override {}
   void report_disk_rollback(std::string /*reason*/) override {}
   void open_request_lanes(std::vector<NodeId> /*nodes*/, Task /*on_done*/) override {}
+  void set_shedding_clients(bool /*should_shed*/) override {}
+  void set_avoided_nodes(std::set<NodeId> /*nodes*/) override {}
+  void announce_bootstrap_client(const kafka::BootstrapClient& /*client*/) override {}
 };
 
 TEST(KafkaBackend, NamesLastSuccessorWhileLeaderHasJustExited) {

@@ -1,0 +1,123 @@
+#include "kafka/connection/client_hints.h"
+
+#include "base/probe.h"
+
+namespace vrlog::kafka {
+namespace {
+
+// The client can ask any node for Metadata, so the others must have noticed the failure too.
+constexpr Duration kAvoidanceDelay = 200ms;
+// librdkafka's default socket.timeout.ms, after which it has left a silent node by itself.
+constexpr Duration kAvoidancePeriod = 60s;
+// Above the clients' retry back-off, so that the retry of a refused request is not refused.
+constexpr Duration kMinSheddingInterval = 500ms;
+constexpr Duration kLeaderCheckInterval = 50ms;
+// How long after a hint a Metadata request counts as its effect.
+constexpr Duration kHintLifetime = 5s;
+constexpr Duration kFirstConnectionLifetime = 1s;
+
+}  // namespace
+
+void ClientHints::record_software(std::string_view software_name) {
+  software_ = software_name.empty() ? Software::kUnnamed : Software::kOther;
+  if (software_name == "apache-kafka-java") software_ = Software::kJava;
+}
+
+// A takeover does not pass on the software name. Other clients count on each connection by itself.
+bool ClientHints::is_java() const {
+  return software_ == Software::kJava || (software_ == Software::kUnknown && has_correlation_gap_);
+}
+
+// kafkajs, which sends no software name, rejoins its group after any error.
+bool ClientHints::can_refuse_consumer() const {
+  return context_.migration.is_active() && software_ != Software::kUnnamed &&
+         role_ != Role::kOtherProducer;
+}
+
+bool ClientHints::should_refuse_fetch(GroupId group) {
+  role_ = std::max(role_, Role::kConsumer);
+  return can_refuse_consumer() && take_hint(group);
+}
+
+bool ClientHints::should_refuse_heartbeat(GroupId group) {
+  return can_refuse_consumer() && take_shedding_hint(group);
+}
+
+bool ClientHints::is_refresh_expected() const {
+  return context_.get_coarse_time() < hint_time_ + kMinSheddingInterval;
+}
+
+void ClientHints::record_hint(Duration shedding_interval) {
+  ++context_.statistics.hint_count;
+  hint_time_ = context_.get_coarse_time();
+  next_shedding_time_ = hint_time_ + shedding_interval;
+}
+
+bool ClientHints::take_hint(GroupId group) {
+  const std::optional<MonotonicTime> avoidance_time = context_.migration.get_avoidance_time();
+  const MonotonicTime now = context_.get_coarse_time();
+  if (!avoidance_time || std::max(accept_time_, refusal_time_) > *avoidance_time ||
+      now < *avoidance_time + kAvoidanceDelay || now > *avoidance_time + kAvoidancePeriod) {
+    return take_shedding_hint(group);
+  }
+  hit_probe<"kafka.avoidance_hint">();
+  refusal_time_ = now;
+  record_hint(kMinSheddingInterval);
+  return true;
+}
+
+bool ClientHints::take_shedding_hint(GroupId group) {
+  const std::optional<MonotonicTime> shedding_time = context_.migration.get_shedding_time();
+  const MonotonicTime now = context_.get_coarse_time();
+  if (!shedding_time || now < next_shedding_time_) return false;
+  const NodeId leader = context_.backend.describe_partition(group).leader;
+  if (leader == NodeId{} || leader == context_.options.node_id) {
+    next_shedding_time_ = now + kLeaderCheckInterval;
+    return false;
+  }
+  hit_probe<"kafka.shedding_hint">();
+  // A client that cannot leave is refused less and less often.
+  const Duration elapsed = now - std::max(*shedding_time, accept_time_);
+  record_hint(std::max(kMinSheddingInterval, elapsed / 2));
+  return true;
+}
+
+MetadataHint ClientHints::choose_metadata_hint(
+    protocol::ApiVersion version, absl::FunctionRef<BootstrapClient()> identify_client) {
+  const bool can_rebootstrap = is_java() && version >= kRebootstrapMetadataVersion;
+  if (can_rebootstrap && is_first_connection_) {
+    close_time_ = context_.get_coarse_time() + kFirstConnectionLifetime;
+  }
+  const std::optional<MonotonicTime> avoidance_time = context_.migration.get_avoidance_time();
+  // A closed connection or a new leader could fail, duplicate or reorder its requests.
+  if (!avoidance_time || role_ == Role::kOtherProducer) return MetadataHint::kUnchanged;
+  if (role_ == Role::kConsumer) return MetadataHint::kOmitBrokers;
+  if (can_rebootstrap) return choose_java_hint(identify_client);
+  if (is_java() || accept_time_ > *avoidance_time) return MetadataHint::kOmitBrokers;
+  return role_ == Role::kUnknown ? MetadataHint::kReplaceLeaders : MetadataHint::kChangeAddresses;
+}
+
+MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client) {
+  const MonotonicTime avoidance_time = context_.migration.get_avoidance_time().value();
+  const MonotonicTime now = context_.get_coarse_time();
+  if (role_ == Role::kUnknown && context_.migration.take_bootstrap_client(identify_client())) {
+    // While it is open, kOpenBootstrapConnection from other nodes costs only a Metadata request.
+    close_time_ = now + 2 * kHintLifetime;
+    return MetadataHint::kSelectConnections;
+  }
+  if (std::exchange(is_rebootstrap_pending_, false) && now < repetition_time_ + kHintLifetime) {
+    return MetadataHint::kRebootstrap;
+  }
+  if (accept_time_ > avoidance_time || repetition_time_ >= avoidance_time ||
+      now > std::max(avoidance_time, refusal_time_) + kHintLifetime) {
+    return MetadataHint::kOmitBrokers;
+  }
+  repetition_time_ = now;
+  // Only a connection that has carried batches shows whether the producer is idempotent.
+  if (role_ == Role::kUnknown) return MetadataHint::kRepeatElsewhere;
+  is_rebootstrap_pending_ = true;
+  context_.backend.announce_bootstrap_client(identify_client());
+  return MetadataHint::kOpenBootstrapConnection;
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,89 @@
+#pragma once
+
+#include "kafka/connection/server_context.h"
+
+namespace vrlog::kafka {
+
+// It can carry REBOOTSTRAP_REQUIRED (KIP-1102).
+inline constexpr protocol::ApiVersion kRebootstrapMetadataVersion = 13;
+
+// How a Metadata response treats the avoided nodes. All but kUnchanged replace them as leaders.
+enum class MetadataHint : std::uint8_t {
+  kUnchanged,
+  kReplaceLeaders,
+  kOmitBrokers,
+  // They get another node's address, on which librdkafka closes its connections to them.
+  kChangeAddresses,
+  // Java repeats the request on another connection.
+  kRepeatElsewhere,
+  // The three steps that make a Java producer close its connections to them. It connects to this
+  // node as to its first bootstrap server; lists only this node and them; and bootstraps again.
+  kOpenBootstrapConnection,
+  kSelectConnections,
+  kRebootstrap,
+};
+
+// Decides how one connection's client is moved off the nodes of the MigrationPolicy. A client
+// requests Metadata only after an error, so one request is refused if that is harmless to it.
+class ClientHints {
+ public:
+  ClientHints(ServerContext& context, MonotonicTime accept_time)
+      : context_(context), accept_time_(accept_time) {}
+
+  void record_request(std::int32_t correlation_id) {
+    if (!last_correlation_id_) is_first_connection_ = correlation_id == 0;
+    has_correlation_gap_ |= last_correlation_id_ && correlation_id > *last_correlation_id_ + 1;
+    last_correlation_id_ = correlation_id;
+  }
+  // software_name is empty below ApiVersions 3.
+  void record_software(std::string_view software_name);
+
+  // Each returns whether to answer with a retriable error, and not to execute the request.
+  bool should_refuse_batch(GroupId group, bool is_idempotent) {
+    role_ = std::max(role_, is_idempotent ? Role::kIdempotentProducer : Role::kOtherProducer);
+    return context_.migration.is_active() && role_ == Role::kIdempotentProducer && take_hint(group);
+  }
+  bool should_refuse_fetch(GroupId group);
+  bool should_refuse_heartbeat(GroupId group);
+  // Whether one of them has just returned true.
+  bool is_refresh_expected() const;
+
+  MetadataHint choose_metadata_hint(protocol::ApiVersion version,
+                                    absl::FunctionRef<BootstrapClient()> identify_client);
+
+  // When to close a bootstrap connection, which Java would reuse even if this node were silent.
+  std::optional<MonotonicTime> get_close_time() const {
+    return role_ == Role::kUnknown ? close_time_ : std::nullopt;
+  }
+
+ private:
+  // A connection that has several roles counts as the last of them.
+  enum class Role : std::uint8_t { kUnknown, kConsumer, kIdempotentProducer, kOtherProducer };
+  // kUnknown: the connection was imported, or has sent no ApiVersions request.
+  enum class Software : std::uint8_t { kUnknown, kUnnamed, kJava, kOther };
+
+  bool is_java() const;
+  bool can_refuse_consumer() const;
+  bool take_hint(GroupId group);
+  void record_hint(Duration shedding_interval);
+  bool take_shedding_hint(GroupId group);
+  MetadataHint choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client);
+
+  ServerContext& context_;
+  MonotonicTime accept_time_;
+  // Of the latest refusal for an avoided node, and the latest response that asked Java to repeat.
+  MonotonicTime refusal_time_ = MonotonicTime::min();
+  MonotonicTime repetition_time_ = MonotonicTime::min();
+  // Of the latest refusal for any reason.
+  MonotonicTime hint_time_ = MonotonicTime::min();
+  MonotonicTime next_shedding_time_ = MonotonicTime::min();
+  std::optional<MonotonicTime> close_time_;
+  std::optional<std::int64_t> last_correlation_id_;
+  Role role_ = Role::kUnknown;
+  Software software_ = Software::kUnknown;
+  bool is_first_connection_ = false;
+  bool has_correlation_gap_ = false;
+  bool is_rebootstrap_pending_ = false;
+};
+
+}  // namespace vrlog::kafka

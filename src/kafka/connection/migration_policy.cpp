@@ -1,0 +1,59 @@
+#include "kafka/connection/migration_policy.h"
+
+#include <algorithm>
+
+namespace vrlog::kafka {
+namespace {
+
+// Only ApiVersions requests and one Metadata request separate the two correlation IDs.
+constexpr std::int64_t kMaxCorrelationIdGap = 16;
+
+}  // namespace
+
+void MigrationPolicy::set_avoided_nodes(std::set<NodeId> nodes, MonotonicTime now) {
+  nodes.erase(local_node_);
+  if (nodes == avoided_nodes_) return;
+  if (nodes.empty() || !std::ranges::includes(avoided_nodes_, nodes)) {
+    avoidance_time_ = nodes.empty() ? std::nullopt : std::optional(now);
+    // A connection adds at most one entry for each avoidance_time_.
+    bootstrap_clients_.clear();
+  }
+  avoided_nodes_ = std::move(nodes);
+  ++generation_;
+}
+
+void MigrationPolicy::set_shedding(bool is_shedding, MonotonicTime now) {
+  shedding_time_ = is_shedding ? std::optional(shedding_time_.value_or(now)) : std::nullopt;
+}
+
+NodeId MigrationPolicy::choose_leader(const PartitionInfo& partition) const {
+  if (!avoided_nodes_.contains(partition.leader)) return partition.leader;
+  // The next member is usually the next primary.
+  std::vector<NodeId> successors = partition.replicas;
+  std::ranges::rotate(successors, std::ranges::find(successors, partition.leader));
+  std::erase_if(successors, [&](NodeId node) {
+    return avoided_nodes_.contains(node) ||
+           std::ranges::count(partition.offline_replicas, node) > 0;
+  });
+  // If only the link to the leader has failed, any replica but this one can forward.
+  if (successors.size() > 1) std::erase(successors, local_node_);
+  return successors.empty() ? partition.leader : successors.front();
+}
+
+void MigrationPolicy::expect_bootstrap_client(BootstrapClient client) {
+  if (avoidance_time_) bootstrap_clients_.insert(std::move(client));
+}
+
+bool MigrationPolicy::take_bootstrap_client(const BootstrapClient& request) {
+  const auto successor = bootstrap_clients_.lower_bound(request);
+  if (successor == bootstrap_clients_.begin()) return false;
+  const auto client = std::prev(successor);
+  if (client->host != request.host || client->client_id != request.client_id ||
+      request.correlation_id > client->correlation_id + kMaxCorrelationIdGap) {
+    return false;
+  }
+  bootstrap_clients_.erase(client);
+  return true;
+}
+
+}  // namespace vrlog::kafka

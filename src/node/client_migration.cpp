@@ -1,0 +1,73 @@
+#include "node/client_migration.h"
+
+#include "base/log.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr std::uint64_t kTicksPerSelection = 4;
+
+}  // namespace
+
+ClientMigration::ClientMigration(const NodeOptions& options, net::ProcessId process_id,
+                                 const ShardSet& shards)
+    : options_(options), process_id_(process_id), shards_(shards) {
+  timer_->start_timer(options_.tick_interval);
+}
+
+void ClientMigration::handle_tick() {
+  // A process that has released its storage hears no heartbeats.
+  if (first_shard_.get_replicas() == nullptr) return;
+  timer_->start_timer(options_.tick_interval);
+  if (tick_count_++ % kTicksPerSelection == 0) select_watched_nodes();
+  const bool has_control_primary =
+      first_shard_.get_backend().get_metadata_state() == kafka::MetadataState::kCurrent;
+  const std::vector<NodeId> idle_nodes = first_shard_.get_silence_detector().handle_tick(
+      has_control_primary ? &first_shard_.get_view().down_nodes : nullptr);
+  for (const NodeId node : idle_nodes) {
+    first_shard_.get_router().get_liveness_checker().send_keepalive_probe(node);
+  }
+  publish_state();
+}
+
+void ClientMigration::select_watched_nodes() {
+  SilenceDetector& detector = first_shard_.get_silence_detector();
+  const ClusterView& view = first_shard_.get_view();
+  std::set<NodeId> nodes = detector.get_silent_nodes();
+  for (const NodeId node : first_shard_.list_checked_peers()) {
+    detector.watch_peer(node);
+    nodes.insert(node);
+  }
+  // The first report names nodes that failed before this process had clients.
+  const bool is_booting =
+      shards_.loop.get_monotonic_time() < boot_time_ + 2 * options_.control.session_timeout;
+  for (const NodeId node : view.down_nodes) {
+    // A node with a restart permit is reported as down while its successor boots.
+    const control::NodeInfo* info = view.metadata->find_node(node);
+    detector.watch_down_node(node, !is_booting && info != nullptr && !info->permit);
+    nodes.insert(node);
+  }
+  std::erase_if(nodes, [&](NodeId node) {
+    const control::NodeInfo* info = view.metadata->find_node(node);
+    return info == nullptr || info->state == control::NodeState::kDecommissioned;
+  });
+  detector.retain_nodes(nodes);
+}
+
+void ClientMigration::publish_state() {
+  std::set<NodeId> nodes = first_shard_.get_silence_detector().get_silent_nodes();
+  nodes.insert(requested_nodes_.begin(), requested_nodes_.end());
+  const control::NodeInfo* info = first_shard_.get_view().metadata->find_node(options_.node_id);
+  const bool should_shed =
+      is_shedding_requested_ ||
+      (info != nullptr && info->process_id == process_id_ && !info->can_lead());
+  if (nodes == avoided_nodes_ && should_shed == is_shedding_) return;
+  log_info("event=client_migration avoided_nodes=[{}] is_shedding={}",
+           fmt::format("{}", fmt::join(nodes, ",")), should_shed);
+  avoided_nodes_ = nodes;
+  is_shedding_ = should_shed;
+  shards_.post_to_all(
+      [nodes, should_shed](Shard& shard) { shard.move_clients(nodes, should_shed); });
+}
+
+}  // namespace vrlog::node

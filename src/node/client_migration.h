@@ -1,0 +1,36 @@
+#pragma once
+
+#include "node/shard_set.h"
+
+namespace vrlog::node {
+
+// Tells every kafka::Server of a node which nodes its clients should leave: silent peers, and this
+// node once it is drained. It runs on shard 0.
+class ClientMigration {
+ public:
+  ClientMigration(const NodeOptions& options, net::ProcessId process_id, const ShardSet& shards);
+
+  // See NodeServices.
+  void set_shedding_clients(bool should_shed) { is_shedding_requested_ = should_shed; }
+  void set_avoided_nodes(std::set<NodeId> nodes) { requested_nodes_ = std::move(nodes); }
+
+ private:
+  void handle_tick();
+  void select_watched_nodes();
+  void publish_state();
+
+  const NodeOptions& options_;
+  net::ProcessId process_id_;
+  const ShardSet& shards_;
+  Shard& first_shard_ = *shards_.shards.front();
+  std::unique_ptr<io::Timer> timer_ = shards_.loop.create_timer([this] { handle_tick(); });
+  MonotonicTime boot_time_ = shards_.loop.get_monotonic_time();
+  std::uint64_t tick_count_ = 0;
+  std::set<NodeId> requested_nodes_;
+  bool is_shedding_requested_ = false;
+  // As the servers have them.
+  std::set<NodeId> avoided_nodes_;
+  bool is_shedding_ = false;
+};
+
+}  // namespace vrlog::node

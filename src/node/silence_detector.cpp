@@ -1,0 +1,53 @@
+#include "node/silence_detector.h"
+
+namespace vrlog::node {
+namespace {
+
+// Covers a failover of the control group and two of its session timeouts.
+constexpr Duration kControlReportTimeout = 10s;
+constexpr Duration kStoppedNodeProbeInterval = 1s;
+
+}  // namespace
+
+void SilenceDetector::retain_nodes(const std::set<NodeId>& nodes) {
+  absl::erase_if(peers_, [&](const auto& peer) { return !nodes.contains(peer.first); });
+  std::erase_if(silent_nodes_, [&](NodeId node) { return !nodes.contains(node); });
+}
+
+void SilenceDetector::record_reset(NodeId node) {
+  if (const auto found = peers_.find(node); found != peers_.end()) found->second.is_serving = false;
+}
+
+// A node that is itself cut off must not attract the clients of the others.
+bool SilenceDetector::has_responsive_majority() const {
+  std::int64_t margin = 1;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.is_regular && peer.is_serving)
+      margin += peer.idle_time < failure_timeout_ / 2 ? 1 : -1;
+  }
+  return margin > 0;
+}
+
+std::vector<NodeId> SilenceDetector::handle_tick(const std::set<NodeId>* down_nodes) {
+  const bool has_majority = has_responsive_majority();
+  std::vector<NodeId> probed_nodes;
+  for (auto& [node, peer] : peers_) {
+    // Only this node's link to the peer has failed.
+    const bool is_reported_up = peer.idle_time > failure_timeout_ + kControlReportTimeout &&
+                                down_nodes != nullptr && !down_nodes->contains(node);
+    if (peer.idle_time < failure_timeout_ || is_reported_up) {
+      silent_nodes_.erase(node);
+    } else if (peer.is_serving && has_majority) {
+      silent_nodes_.insert(node);
+    }
+    const bool should_probe =
+        peer.is_serving
+            ? peer.idle_time >= failure_timeout_ / 4
+            : peer.is_regular && peer.idle_time % kStoppedNodeProbeInterval < tick_interval_;
+    if (should_probe) probed_nodes.push_back(node);
+    peer.idle_time += tick_interval_;
+  }
+  return probed_nodes;
+}
+
+}  // namespace vrlog::node
