@@ -18,14 +18,24 @@ constexpr Duration kFirstConnectionLifetime = 1s;
 
 }  // namespace
 
-void ClientHints::record_software(std::string_view software_name) {
-  software_ = software_name.empty() ? Software::kUnnamed : Software::kOther;
-  if (software_name == "apache-kafka-java") software_ = Software::kJava;
+void ClientHints::record_software(std::string_view name, std::string_view version) {
+  software_ = name.empty() ? Software::kUnnamed : Software::kOther;
+  if (name != "apache-kafka-java") return;
+  const bool is_legacy = version.starts_with("2.") || version.starts_with("3.") ||
+                         !is_rebootstrap_enabled(context_.backend);
+  software_ = is_legacy ? Software::kLegacyJava : Software::kJava;
 }
 
 // A takeover does not pass on the software name. Other clients count on each connection by itself.
 bool ClientHints::is_java() const {
-  return software_ == Software::kJava || (software_ == Software::kUnknown && has_correlation_gap_);
+  return software_ == Software::kJava || software_ == Software::kLegacyJava ||
+         (software_ == Software::kUnknown && has_correlation_gap_);
+}
+
+// Nothing but a rebootstrap makes a Java producer give up its unanswered requests.
+bool ClientHints::can_leave_avoided_nodes() const {
+  return role_ == Role::kConsumer || !is_java() ||
+         (software_ != Software::kLegacyJava && is_rebootstrap_enabled(context_.backend));
 }
 
 // kafkajs, which sends no software name, rejoins its group after any error.
@@ -57,7 +67,8 @@ bool ClientHints::take_hint(GroupId group) {
   const std::optional<MonotonicTime> avoidance_time = context_.migration.get_avoidance_time();
   const MonotonicTime now = context_.get_coarse_time();
   if (!avoidance_time || std::max(accept_time_, refusal_time_) > *avoidance_time ||
-      now < *avoidance_time + kAvoidanceDelay || now > *avoidance_time + kAvoidancePeriod) {
+      now < *avoidance_time + kAvoidanceDelay || now > *avoidance_time + kAvoidancePeriod ||
+      !can_leave_avoided_nodes()) {
     return take_shedding_hint(group);
   }
   hit_probe<"kafka.avoidance_hint">();

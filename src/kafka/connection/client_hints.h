@@ -7,6 +7,11 @@ namespace vrlog::kafka {
 // It can carry REBOOTSTRAP_REQUIRED (KIP-1102).
 inline constexpr protocol::ApiVersion kRebootstrapMetadataVersion = 13;
 
+// Below format 5, a rollback could pass the connection to a release that lacks that version.
+inline bool is_rebootstrap_enabled(const Backend& backend) {
+  return backend.get_format_floor() >= FormatVersion{5};
+}
+
 // How a Metadata response treats the avoided nodes. All but kUnchanged replace them as leaders.
 enum class MetadataHint : std::uint8_t {
   kUnchanged,
@@ -35,8 +40,8 @@ class ClientHints {
     has_correlation_gap_ |= last_correlation_id_ && correlation_id > *last_correlation_id_ + 1;
     last_correlation_id_ = correlation_id;
   }
-  // software_name is empty below ApiVersions 3.
-  void record_software(std::string_view software_name);
+  // Both are empty below ApiVersions 3.
+  void record_software(std::string_view name, std::string_view version);
 
   // Each returns whether to answer with a retriable error, and not to execute the request.
   bool should_refuse_batch(GroupId group, bool is_idempotent) {
@@ -60,9 +65,11 @@ class ClientHints {
   // A connection that has several roles counts as the last of them.
   enum class Role : std::uint8_t { kUnknown, kConsumer, kIdempotentProducer, kOtherProducer };
   // kUnknown: the connection was imported, or has sent no ApiVersions request.
-  enum class Software : std::uint8_t { kUnknown, kUnnamed, kJava, kOther };
+  // kLegacyJava: it has not negotiated kRebootstrapMetadataVersion.
+  enum class Software : std::uint8_t { kUnknown, kUnnamed, kJava, kLegacyJava, kOther };
 
   bool is_java() const;
+  bool can_leave_avoided_nodes() const;
   bool can_refuse_consumer() const;
   bool take_hint(GroupId group);
   void record_hint(Duration shedding_interval);

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "kafka/connection/connection.h"
+#include "kafka/connection/duplicate_search.h"
 #include "partition/producer_table.h"
 #include "partition/record_batch.h"
 #include "partition/requests.h"
@@ -14,6 +15,7 @@ using namespace protocol;
 constexpr std::size_t kMaxPendingAppendCount = 8192;
 constexpr std::size_t kMaxPendingBatchSize = std::size_t{16} << 20U;
 constexpr std::size_t kMaxRefusalCount = 16384;
+constexpr std::uint32_t kMaxDuplicateSearchCount = 32;
 // An idle connection keeps its queues only up to this capacity.
 constexpr std::size_t kIdleAppendCapacity = 16;
 constexpr std::size_t kIdleResponseSize = 1024;
@@ -178,7 +180,7 @@ void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& bat
   if (partition::is_mirrored(request.body) && !partition::is_skip_batch(request.body)) [[unlikely]]
     appends_.back().batch.record_count = static_cast<std::int32_t>(request.offset_count);
   const auto on_reply = [this, append_number](const vsr::Reply& reply) {
-    complete_append(append_number, reply);
+    handle_append_reply(append_number, reply);
   };
   if (batch.producer_id >= 0)
     return context_.router.submit_request(batch.group, std::move(request), on_reply);
@@ -200,12 +202,32 @@ void ResponsePipeline::encode_response(const RequestFrame& frame, std::size_t fi
   if (appends_.empty()) send_complete_responses();
 }
 
-void ResponsePipeline::complete_append(std::uint64_t append_number, const vsr::Reply& reply) {
+void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vsr::Reply& reply) {
+  partition::AppendReply result;
+  const KafkaError error = parse_append_reply(reply, result);
+  if (error == kOutOfOrderSequenceNumber) return search_for_original(append_number);
+  complete_append(append_number, error, result);
+}
+
+[[gnu::noinline]] void ResponsePipeline::search_for_original(std::uint64_t append_number) {
+  if (context_.duplicate_search_count == kMaxDuplicateSearchCount) {
+    return complete_append(append_number, kRequestTimedOut, {});
+  }
+  ++context_.duplicate_search_count;
+  const auto on_done = [this, append_number](const partition::AppendReply& result) {
+    --context_.duplicate_search_count;
+    const KafkaError error(static_cast<std::int16_t>(result.status));
+    complete_append(append_number, is_retriable(error) ? kRequestTimedOut : error, result);
+  };
+  find_original_batch(context_.router, appends_[append_number - first_append_number_].batch,
+                      on_done);
+}
+
+void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError error,
+                                       const partition::AppendReply& result) {
   PendingAppend& append = appends_[append_number - first_append_number_];
   const bool has_response = append.result_position != 0;
-  partition::AppendReply result;
-  const KafkaError error =
-      record_result(append.batch, parse_append_reply(reply, result), has_response);
+  error = record_result(append.batch, error, has_response);
   if (has_response) {
     overwrite_result(responses_.data() + (append.result_position - base_position_), append.version,
                      error, result);

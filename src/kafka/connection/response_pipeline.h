@@ -5,6 +5,7 @@
 #include "kafka/connection/batch_validator.h"
 #include "kafka/connection/session.h"
 #include "kafka/protocol/frame.h"
+#include "partition/requests.h"
 
 namespace vrlog::kafka {
 
@@ -57,7 +58,10 @@ class ResponsePipeline {
                       Buffer records, protocol::ProducePartitionResponse& result);
   void submit_batch(protocol::ApiVersion version, const BatchIdentity& batch, Buffer records);
   void encode_response(const protocol::RequestFrame& frame, std::size_t first_append_index);
-  void complete_append(std::uint64_t append_number, const vsr::Reply& reply);
+  void handle_append_reply(std::uint64_t append_number, const vsr::Reply& reply);
+  void search_for_original(std::uint64_t append_number);
+  void complete_append(std::uint64_t append_number, protocol::KafkaError error,
+                       const partition::AppendReply& result);
   // Applies the ordering rules to the result of batch, and returns the error to send.
   protocol::KafkaError record_result(const BatchIdentity& batch, protocol::KafkaError error,
                                      bool has_response);

@@ -163,14 +163,14 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
 }  // namespace
 
 void handle_request(const CallPointer& call, const ApiVersionsRequest& request) {
-  call->get_connection().get_hints().record_software(request.software_name);
+  call->get_connection().get_hints().record_software(request.software_name,
+                                                     request.software_version);
   ApiVersionsResponse response;
   for_each_request_type([&]<typename Request>(std::type_identity<Request>) {
     constexpr Api kApi = Request::kApi;
     response.apis.push_back({kApi.key, kApi.min_version, kApi.max_version});
   });
-  // A rollback passes the connection to a release that lacks this version.
-  if (call->context.backend.get_format_floor() < FormatVersion{5}) {
+  if (!is_rebootstrap_enabled(call->context.backend)) {
     std::ranges::find(response.apis, MetadataRequest::kApi.key, &SupportedApi::api_key)
         ->max_version = kRebootstrapMetadataVersion - 1;
   }

@@ -34,6 +34,17 @@ TEST_F(Produce, ReturnsOffsetsAtEveryVersion) {
   }
 }
 
+TEST_F(Produce, ReturnsOffsetOfDuplicateThatIsOlderThanTheWindow) {
+  for (std::int32_t sequence = 0; sequence < 3000; ++sequence)
+    append_batch(make_idempotent(sequence));
+  for (const std::int32_t sequence : {0, 1975, 1976, 2994}) {
+    const ProducePartitionResponse result = append_batch(make_idempotent(sequence));
+    EXPECT_EQ(result.error, kNoError);
+    EXPECT_EQ(result.base_offset, sequence);
+  }
+  EXPECT_EQ(client.get_end_offset(0), 3000);
+}
+
 TEST_F(Produce, OverlapsCommitsAndAnswersInOrder) {
   router.held_groups = {get_partition(0)};
   client.send_request(make_produce(0, "held"));
