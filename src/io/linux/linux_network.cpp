@@ -131,6 +131,13 @@ Result<std::unique_ptr<Listener>> LinuxNetwork::listen_on(const Address& address
   Descriptor socket = TRY(options_.listeners ? options_.listeners->open_listener(address)
                                              : ListenerTable().open_listener(address));
   if (kind == StreamKind::kClient) set_client_socket_options(socket);
+  if (kind == StreamKind::kClient && options_.listeners) {
+    on_accept = [table = options_.listeners,
+                 on_accept = std::move(on_accept)](std::unique_ptr<Socket> accepted) mutable {
+      table->count_client();
+      on_accept(std::move(accepted));
+    };
+  }
   auto listener = std::make_unique<LinuxListener>(loop_, poller_, std::move(socket), kind,
                                                   get_tls_context(kind), std::move(on_accept));
   TRY(listener->start_accepting());

@@ -31,6 +31,12 @@ Result<Descriptor> ListenerTable::open_listener(const Address& address) {
                         "listening socket");
 }
 
+void ListenerTable::set_port_reuse(const Address& address, bool is_enabled) {
+  const std::lock_guard lock(mutex_);
+  const auto found = sockets_.find(address);
+  if (found != sockets_.end()) io::set_port_reuse(found->second, is_enabled);
+}
+
 void ListenerTable::inherit_listener(const Address& address, Descriptor socket) {
   const std::lock_guard lock(mutex_);
   inherited_sockets_[address] = std::move(socket);

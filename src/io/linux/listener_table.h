@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -15,6 +16,9 @@ class ListenerTable {
   // Returns a duplicate of the non-blocking socket for address, and binds it first if necessary.
   Result<Descriptor> open_listener(const Address& address);
 
+  // Sets SO_REUSEPORT on the socket for address, if that is open.
+  void set_port_reuse(const Address& address, bool is_enabled);
+
   // Offers a predecessor's socket to a later open_listener.
   void inherit_listener(const Address& address, Descriptor socket);
   // Closes the inherited sockets that open_listener was not asked for.
@@ -23,7 +27,12 @@ class ListenerTable {
 
   std::vector<Address> get_addresses() const;
 
+  // Counts the connections that were accepted as StreamKind::kClient.
+  void count_client() { ++client_count_; }
+  std::uint64_t get_client_count() const { return client_count_; }
+
  private:
+  std::atomic<std::uint64_t> client_count_ = 0;
   mutable std::mutex mutex_;
   std::map<Address, Descriptor> sockets_;
   std::map<Address, Descriptor> inherited_sockets_;

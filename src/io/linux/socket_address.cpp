@@ -61,4 +61,9 @@ Result<Descriptor> open_tcp_socket(const SocketAddress& address) {
   return socket;
 }
 
+void set_port_reuse(const Descriptor& socket, bool is_enabled) {
+  const int value = static_cast<int>(is_enabled);
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEPORT, &value, sizeof(value));
+}
+
 }  // namespace vrlog::io

@@ -29,4 +29,6 @@ Address get_peer_address(int descriptor);
 // Returns a non-blocking socket without Nagle's algorithm. Accepted sockets inherit its options.
 Result<Descriptor> open_tcp_socket(const SocketAddress& address);
 
+void set_port_reuse(const Descriptor& socket, bool is_enabled);
+
 }  // namespace vrlog::io

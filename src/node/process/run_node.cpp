@@ -4,6 +4,7 @@
 
 #include "base/log_output.h"
 #include "base/memory.h"
+#include "io/linux/client_endpoints.h"
 #include "node/config/stored_settings.h"
 #include "node/process/environment.h"
 #include "node/process/node_process.h"
@@ -87,6 +88,10 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
 
   NodeProcess process{signals, NodeRuntime(source, std::move(config))};
   TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));
+  const NodeOptions& options = process.runtime.get_config().options;
+  const io::ClientEndpoints client_endpoints(options.data_directory + "/client-endpoints",
+                                             process.runtime.get_listeners(),
+                                             options.kafka_listen_address, !predecessor);
   predecessor.reset();
   return serve_until_stopped(process);
 }
