@@ -4,7 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from suite import (cases, command_cases, connections, disruption_cases, lookup_cases,
-                   release_cases, state_cases, stock_clients, storage_cases, view_cases)
+                   release_cases, state_cases, stock_clients, stock_faults, storage_cases,
+                   view_cases)
 from suite.experiment import Experiment
 
 
@@ -56,6 +57,11 @@ CASES = {
     "rack-loss": Case(disruption_cases.measure_rack_loss),
     "new-view": Case(view_cases.measure_new_view),
     "silent-failure": Case(view_cases.measure_silent_failures),
+    "power-off": Case(stock_faults.measure_power_off),
+    "freeze": Case(stock_faults.measure_freeze),
+    "rack-isolation": Case(stock_faults.measure_rack_isolation),
+    "site-power-loss": Case(stock_faults.measure_site_power_loss),
+    "drain": Case(stock_faults.measure_drain),
     "stability": Case(view_cases.measure_stability),
     "slow-disk": Case(storage_cases.measure_slow_disk),
     "boot": Case(storage_cases.measure_boot),

@@ -5,6 +5,7 @@ import ctypes
 import functools
 import os
 from collections.abc import Iterator
+from typing import BinaryIO
 
 from harness.commands import run_command
 
@@ -27,15 +28,29 @@ def enter_mount_namespace() -> None:
 
 
 @contextlib.contextmanager
-def enter_network_namespace() -> Iterator[None]:
-    """Moves the calling thread, and the processes that it starts, to a new namespace."""
+def restore_network_namespace() -> Iterator[None]:
     with open(NETWORK_NAMESPACE_PATH, "rb") as previous_namespace:
-        call_libc("unshare", CLONE_NEWNET)
         try:
-            run_command("ip", "link", "set", "lo", "up")
             yield
         finally:
             call_libc("setns", previous_namespace.fileno(), CLONE_NEWNET)
+
+
+@contextlib.contextmanager
+def enter_network_namespace() -> Iterator[None]:
+    """Moves the calling thread, and the processes that it starts, to a new namespace."""
+    with restore_network_namespace():
+        call_libc("unshare", CLONE_NEWNET)
+        run_command("ip", "link", "set", "lo", "up")
+        yield
+
+
+@contextlib.contextmanager
+def join_network_namespace(namespace_file: BinaryIO) -> Iterator[None]:
+    """namespace_file was opened from NETWORK_NAMESPACE_PATH inside that namespace."""
+    with restore_network_namespace():
+        call_libc("setns", namespace_file.fileno(), CLONE_NEWNET)
+        yield
 
 
 def has_private_network() -> bool:
