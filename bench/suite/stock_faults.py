@@ -129,9 +129,10 @@ def measure_site_power_loss(experiment: Experiment) -> None:
     """Stock clients after all nodes had no power for 2 s."""
     def are_partitions_served() -> bool:
         topics = {load.library.name for load in run.loads}
-        return PARTITION_COUNT * len(topics) <= sum(
-            replica["topic"] in topics and replica["role"] == "primary" for node_id in node_ids
-            for replica in run.cluster.call_node(node_id, "node.status").get("replicas", []))
+        return PARTITION_COUNT * len(topics) == len({
+            (replica["topic"], replica["partition"]) for node_id in node_ids
+            for replica in run.cluster.call_node(node_id, "node.status").get("replicas", [])
+            if replica["topic"] in topics and replica["role"] == "primary"})
 
     node_ids = list(range(1, NODE_COUNT + 1))
     with run_stock_clients(experiment, node_ids) as run:

@@ -43,7 +43,7 @@ def write_sample(file: BinaryIO, error: Any, message: Any) -> None:
 
 def produce_records(config: dict[str, str], topic: str, rate: int, file: BinaryIO,
                     input_reader: threading.Thread) -> None:
-    producer = Producer({**config, "on_delivery": lambda *result: write_sample(file, *result)})
+    producer = Producer(config, on_delivery=functools.partial(write_sample, file))
     producer_id = random.getrandbits(31)
     for scheduled_time in itertools.count(time.monotonic_ns(), 10**9 // rate):
         while time.monotonic_ns() < scheduled_time:

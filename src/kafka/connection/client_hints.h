@@ -36,7 +36,7 @@ class ClientHints {
       : context_(context), accept_time_(accept_time) {}
 
   void record_request(std::int32_t correlation_id) {
-    if (!last_correlation_id_) is_first_connection_ = correlation_id == 0;
+    is_first_connection_ |= correlation_id == 0;
     has_correlation_gap_ |= last_correlation_id_ && correlation_id > *last_correlation_id_ + 1;
     last_correlation_id_ = correlation_id;
   }

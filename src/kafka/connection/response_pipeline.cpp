@@ -206,6 +206,10 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
   partition::AppendReply result;
   const KafkaError error = parse_append_reply(reply, result);
   if (error == kOutOfOrderSequenceNumber) return search_for_original(append_number);
+  if (error != kNoError && reply.outcome == vsr::Outcome::kCompleted) {
+    const BatchIdentity& batch = appends_[append_number - first_append_number_].batch;
+    if (batch.producer_id < 0) context_.router.cancel_resubmissions(batch.group);
+  }
   complete_append(append_number, error, result);
 }
 
@@ -239,8 +243,6 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
     statistics.appended_record_count += append.batch.record_count;
     statistics.appended_byte_count += append.batch_size;
     statistics.append_latency.record_latency(context_.get_coarse_time() - append.dispatch_time);
-  } else if (append.batch.producer_id < 0 && reply.outcome == vsr::Outcome::kCompleted) {
-    context_.router.cancel_resubmissions(append.batch.group);
   }
   statistics.pending_append_size -= append.batch_size;
   pending_batch_size_ -= append.batch_size;
