@@ -1,10 +1,9 @@
-#include <future>
 #include <thread>
 
 #include "cli/admin_command.h"
 #include "cli/commands.h"
+#include "cli/mirror/copier_pool.h"
 #include "cli/mirror/group_sync.h"
-#include "cli/mirror/record_copier.h"
 #include "cli/mirror/topic_sync.h"
 
 namespace vrlog::cli {
@@ -37,33 +36,29 @@ class Mirror {
     const TopicSizes topics = TRY(topics_.sync_topics(/*is_verified=*/false));
     is_finished_ = topics.empty();
     if (is_finished_) return {};
-    CopyPositions positions = TRY(find_copy_positions(context_, topics));
-    RecordCopier copier(context_.options, context_.status, unconnected_target_,
-                        std::move(positions));
-    TRY(copier.start_reading());
+    CopierPool copiers;
+    TRY(copiers.start_copiers(context_, unconnected_target_,
+                              TRY(find_copy_positions(context_, topics))));
     context_.status.set_problem("");
-    if (context_.options.should_follow) return follow_source(copier, topics);
+    if (context_.options.should_follow) return follow_source(copiers, topics);
     if (TRY(topics_.sync_topics(/*is_verified=*/true)) != topics) return {};
-    TRY(copier.copy_records({}));
+    for (bool is_complete = false; !is_complete;)
+      is_complete = TRY(copiers.wait_for_completion(1h));
     TRY(groups_.sync_groups(topics));
     is_finished_ = true;
     return {};
   }
 
   // Returns once the set of partitions has changed, or with an error.
-  Result<> follow_source(RecordCopier& copier, const TopicSizes& topics) {
+  Result<> follow_source(CopierPool& copiers, const TopicSizes& topics) {
     has_followed_ = true;
-    std::packaged_task<Result<>(std::stop_token)> task(
-        [&](const std::stop_token& stop) { return copier.copy_records(stop); });
-    std::future<Result<>> copy_result = task.get_future();
-    const std::jthread thread(std::move(task));
-    do {
+    while (true) {
       const Result<bool> is_unchanged = sync_metadata(topics);
       if (is_unchanged && !*is_unchanged) return {};
       context_.status.set_problem(
           is_unchanged ? "" : TRY(describe_transient_error(is_unchanged.error())));
-    } while (copy_result.wait_for(context_.options.sync_interval) == std::future_status::timeout);
-    return copy_result.get();
+      TRY(copiers.wait_for_completion(context_.options.sync_interval));
+    }
   }
 
   // Returns whether topics are still the partitions to copy.

@@ -100,6 +100,10 @@ std::vector<Option> make_mirror_options() {
        .description = "The codec of the copied batches: none, gzip, snappy, lz4 or zstd.",
        .placeholder = "CODEC",
        .default_value = "none"},
+      {.name = "--threads",
+       .description = "The number of threads that share the partitions.",
+       .type = ValueType::kPositive,
+       .default_value = "4"},
       {.name = "--sync-interval",
        .description = "How often --follow copies settings and committed offsets.",
        .type = ValueType::kDuration,
@@ -123,6 +127,7 @@ Result<MirrorOptions> parse_mirror_options(const Arguments& arguments) {
                         .should_copy_groups = !arguments.is_enabled("--skip-groups"),
                         .sync_interval = arguments.get_duration("--sync-interval"),
                         .timeout = arguments.get_duration("--timeout")};
+  options.thread_count = arguments.get_integer("--threads");
   options.source_properties = TRY(parse_source_properties(arguments));
   options.compression = TRY(parse_compression(arguments.get_text("--compression")));
   if (arguments.has_value("--replicas"))

@@ -20,6 +20,7 @@ struct MirrorOptions {
   Properties setting_overrides;
   std::optional<std::int64_t> replica_count;
   partition::Compression compression{};
+  std::size_t thread_count = 1;
   bool should_follow = false;
   bool should_renumber = false;
   bool should_copy_settings = true;

@@ -1,5 +1,7 @@
 #include "cli/mirror/record_copier.h"
 
+#include <future>
+
 #include "cli/mirror/batch_packer.h"
 
 namespace vrlog::cli {
@@ -25,9 +27,12 @@ Result<> RecordCopier::start_reading() {
 }
 
 Result<> RecordCopier::copy_records(const std::stop_token& stop) {
+  const auto read_chunks = [this] { return reader_->read_chunks(100ms); };
+  std::future<Result<SourceChunks>> next_chunks;
   while (!stop.stop_requested()) {
     if (is_complete()) return verify_all_anchors();
-    SourceChunks chunks = TRY(reader_->read_chunks(100ms));
+    SourceChunks chunks = TRY(next_chunks.valid() ? next_chunks.get() : read_chunks());
+    if (reader_->has_backlog()) next_chunks = std::async(std::launch::async, read_chunks);
     for (const auto& [id, chunk] : chunks) {
       status_.record_source_end(id, reader_->get_high_watermark(id));
       if (!options_.should_renumber) TRY(check_no_gap(id, chunk));
@@ -76,7 +81,7 @@ Result<> RecordCopier::verify_due_anchors(const SourceChunks& chunks) {
     if (now - last_time < kVerificationInterval) continue;
     last_time = now;
     auto& [selected_id, position] =
-        *std::ranges::min_element(positions_.find({id.topic, 0}),
+        *std::ranges::min_element(positions_.lower_bound({id.topic, 0}),
                                   positions_.upper_bound({id.topic, INT32_MAX}), {}, get_rank);
     if (position.anchor) anchors[selected_id] = *position.anchor;
     position.verification_time = now;

@@ -37,7 +37,8 @@ void SourceReader::stop_partition(const PartitionId& id) {
 }
 
 Result<SourceChunks> SourceReader::read_chunks(Duration timeout) {
-  arena_.release();
+  arena_index_ ^= 1U;
+  arenas_[arena_index_].release();
   byte_count_ = 0;
   last_partition_ = {};
   const int message_count = rdkafka::rd_kafka_consume_callback_queue(
@@ -110,8 +111,8 @@ void SourceReader::handle_message(const rd_kafka_message_t& message) {
 std::optional<std::string_view> SourceReader::copy_bytes(const void* data, std::size_t size) {
   if (data == nullptr) return std::nullopt;
   byte_count_ += size;
-  return std::string_view(static_cast<char*>(std::memcpy(arena_.allocate(size, 1), data, size)),
-                          size);
+  return std::string_view(
+      static_cast<char*>(std::memcpy(arenas_[arena_index_].allocate(size, 1), data, size)), size);
 }
 
 }  // namespace vrlog::cli

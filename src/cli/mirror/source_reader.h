@@ -30,10 +30,12 @@ class SourceReader {
   SourceClient& get_client() { return *client_; }
   Result<> start_partition(const PartitionId& id, std::int64_t offset);
   void stop_partition(const PartitionId& id);
-  // Waits up to timeout for any partition. The records' bytes are valid until the next call.
+  // Waits up to timeout for any partition. The records' bytes stay valid during the next call.
   // Discard the reader after an error, because librdkafka may have skipped records.
   Result<SourceChunks> read_chunks(Duration timeout);
-  // Returns the high watermark of the last fetch, or a negative value.
+  // Whether the last call read enough that the next one should overlap the append.
+  bool has_backlog() const { return byte_count_ >= std::size_t{512} << 10U; }
+  // Returns the high watermark of the last fetch, or a negative value. Any thread may call it.
   std::int64_t get_high_watermark(const PartitionId& id) const;
 
  private:
@@ -45,8 +47,10 @@ class SourceReader {
   // The offset that each started partition delivers next.
   OffsetMap positions_;
 
+  std::array<std::pmr::monotonic_buffer_resource, 2> arenas_;
+
   // The state of one read_chunks.
-  std::pmr::monotonic_buffer_resource arena_;
+  std::size_t arena_index_ = 0;
   std::size_t byte_count_ = 0;
   SourceChunks chunks_;
   Result<> result_;

@@ -1,33 +1,15 @@
 """Crashes of each party, competing mirrors, and sources that no longer match their copy."""
 
-import contextlib
 import random
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from faults.background import repeat_in_background
 from harness.commands import wait_until
 from harness.mock_kafka import MockLog
 from mirroring import (TOPIC, Follower, get_refusal, make_lines, read_values, run_mirror,
                        wait_for_copy)
-
-
-@contextlib.contextmanager
-def repeat_in_background(action):
-    def repeat_action():
-        while not stop.wait(0.02):
-            action()
-
-    stop = threading.Event()
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(repeat_action)
-        try:
-            yield
-        finally:
-            stop.set()
-        future.result()
 
 
 def count_records(cluster):
@@ -43,7 +25,7 @@ def test_two_mirrors_survive_crashes_of_every_party(source, cluster):
     source.create_topic(TOPIC, 4, 1)
     with (Follower(source, cluster) as steady_follower,
           repeat_in_background(lambda: source.produce_lines(
-              TOPIC, make_lines(time.monotonic(), 20), "--partition", random.randrange(4)))):
+              TOPIC, make_lines(time.monotonic(), 20), "--partition", random.randrange(4)), 0.02)):
         for victim, node_ids in ((cluster, [1]), (source, [1]), (cluster, [1, 2, 3])):
             with Follower(source, cluster) as follower:
                 wait_for_more_records(cluster)
@@ -65,7 +47,8 @@ def test_renumbering_mirrors_duplicate_nothing(kafka, target):
         values.extend(batch := [b"%d" % (len(values) + index) for index in range(7)])
         log.append_values(batch, offset_step=3)
 
-    with Follower(kafka, target, "--renumber") as follower, repeat_in_background(append_values):
+    with (Follower(kafka, target, "--renumber") as follower,
+          repeat_in_background(append_values, 0.02)):
         for _ in range(3):
             with Follower(kafka, target, "--renumber") as competitor:
                 competitor.wait_for_report(lambda report: report["copied_record_count"] > 0)

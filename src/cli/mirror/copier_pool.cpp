@@ -1,0 +1,36 @@
+#include "cli/mirror/copier_pool.h"
+
+namespace vrlog::cli {
+
+Result<> CopierPool::start_copiers(MirrorContext& context, const TargetCluster& target,
+                                   const CopyPositions& positions) {
+  std::vector<CopyPositions> shares(std::min(context.options.thread_count, positions.size()));
+  for (std::size_t index = 0; const auto& entry : positions)
+    shares[index++ % shares.size()].insert(entry);
+  for (CopyPositions& share : shares) {
+    TRY(copiers_.emplace_back(context.options, context.status, target, std::move(share))
+            .start_reading());
+  }
+  for (RecordCopier& copier : copiers_)
+    threads_.emplace_back(
+        [this, &copier](const std::stop_token& stop) { run_copier(copier, stop); });
+  return {};
+}
+
+void CopierPool::run_copier(RecordCopier& copier, const std::stop_token& stop) {
+  Result<> result = copier.copy_records(stop);
+  const std::scoped_lock lock(mutex_);
+  if (result_) result_ = std::move(result);
+  ++finished_count_;
+  has_changed_.notify_one();
+}
+
+Result<bool> CopierPool::wait_for_completion(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  const bool is_complete = has_changed_.wait_for(
+      lock, timeout, [this] { return !result_ || finished_count_ == copiers_.size(); });
+  TRY(result_);
+  return is_complete;
+}
+
+}  // namespace vrlog::cli
