@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from suite import (cases, command_cases, connections, disruption_cases, lookup_cases,
+from suite import (cases, command_cases, connections, disruption_cases, lookup_cases, mirror_cases,
                    release_cases, state_cases, stock_clients, stock_faults, storage_cases,
                    view_cases)
 from suite.experiment import Experiment
@@ -71,5 +71,7 @@ CASES = {
     "deletion": Case(storage_cases.measure_deletion),
     "catch-up": Case(storage_cases.measure_catch_up),
     "metadata": Case(lookup_cases.measure_metadata),
+    "mirror": Case(mirror_cases.measure_mirror_throughput),
+    "mirror-lag": Case(mirror_cases.measure_mirror_lag),
     "commands": Case(command_cases.measure_commands),
 }
