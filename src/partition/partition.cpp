@@ -24,6 +24,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
                  .segments = storage::SegmentLog(group, std::move(directory), cache, *this)} {}
 
   Result<> open_segments() override { return segments_.open_segments(); }
+  void set_carried_runs(std::vector<storage::RecordRun> runs) override {
+    segments_.set_carried_runs(std::move(runs));
+  }
   void close_segments(Task on_closed) override { segments_.close_segments(std::move(on_closed)); }
   void set_config(const TopicConfig& config) override { context_.config = config; }
   vsr::OffsetRange get_offset_range() const override {
@@ -96,6 +99,16 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   void sync_records(Task on_synced) override {
     checkpoint_start_offset_ = log_.start_offset;
     segments_.sync_batches(std::move(on_synced));
+  }
+
+  std::optional<vsr::CarriedChunk> carry_records(vsr::OffsetRange carried, Offset end) override {
+    const auto records = segments_.carry_batches({carried.start, carried.end}, end);
+    if (!records) return std::nullopt;
+    checkpoint_start_offset_ = log_.start_offset;
+    const storage::RecordRun& run = records->run;
+    return vsr::CarriedChunk{
+        records->keeps_pinned_runs,
+        {.range = {run.start, run.end}, .bytes = run.batches, .layout = run.segment_layout}};
   }
 
   void handle_checkpoint_durable() override {
@@ -174,7 +187,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (state.log.start_offset < log_.start_offset) segments_.lower_start(state.log.start_offset);
     log_ = std::move(state.log);
     context_.state.producers.load_rows(std::move(state.producers));
-    segments_.adopt_range({log_.start_offset, log_.end_offset});
+    const Result<> adopted = segments_.adopt_checkpoint({log_.start_offset, log_.end_offset});
+    if (!adopted) return handle_segment_error(adopted.error());
     if (segments_.has_expired_segments()) context_.host.request_checkpoint();
   }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "partition/topic_config.h"
+#include "storage/checkpoint_format.h"
 #include "storage/segment/segment_cache.h"
 #include "vsr/state_machine.h"
 
@@ -26,6 +27,8 @@ class Partition : public vsr::StateMachine {
   // Lists the segment files of a replica that existed before. It blocks, reads no file and changes
   // nothing. Call it first, before load_snapshot. A new replica does not need it.
   virtual Result<> open_segments() = 0;
+  // Precedes the load_snapshot of a boot, with the runs of that checkpoint.
+  virtual void set_carried_runs(std::vector<storage::RecordRun> runs) = 0;
   // Starts no more writes, and reports when those in flight have ended. Call it before the
   // directory is removed or passed to another process.
   virtual void close_segments(Task on_closed) = 0;

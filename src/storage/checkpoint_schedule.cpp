@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <map>
 
 namespace vrlog::storage {
 namespace {
@@ -21,16 +20,16 @@ struct Batch {
 std::vector<Batch> make_batches(std::span<const ActiveGroup> groups) {
   // A power of two keeps the boundaries when the group count changes.
   const std::size_t slot_count = std::bit_floor(std::max(groups.size() / kMinBatchCount, 1UL));
-  std::map<std::size_t, Batch> batches_by_index;
+  std::vector<Batch> batches;
+  std::size_t batch_index = SIZE_MAX;
   for (const ActiveGroup& active : groups) {
     if (active.is_checkpoint_requested) continue;
-    Batch& batch = batches_by_index[active.slot_index / slot_count];
-    batch.position = std::min(batch.position, active.position);
-    batch.groups.push_back(active.group);
+    const std::size_t index = active.slot_index >> std::countr_zero(slot_count);
+    if (std::exchange(batch_index, index) != index)
+      batches.emplace_back().groups.reserve(slot_count);
+    batches.back().position = std::min(batches.back().position, active.position);
+    batches.back().groups.push_back(active.group);
   }
-  std::vector<Batch> batches;
-  batches.reserve(batches_by_index.size());
-  for (auto& [index, batch] : batches_by_index) batches.push_back(std::move(batch));
   std::ranges::sort(batches);
   return batches;
 }

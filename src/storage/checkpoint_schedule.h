@@ -33,7 +33,8 @@ struct CheckpointLimits {
   std::int64_t needed_concurrency = 1;
 };
 
-// Returns the due groups that have no requested checkpoint, oldest first.
+// Returns the due groups that have no requested checkpoint, oldest first. groups is ordered by
+// slot_index.
 std::vector<GroupId> select_due_groups(std::span<const ActiveGroup> groups,
                                        const CheckpointLimits& limits);
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "storage/checkpoint_format.h"
 #include "storage/options.h"
-#include "storage/records.h"
 
 // Boot. Both phases block:
 //
@@ -23,9 +23,9 @@ struct RecoveredReplica {
   // Includes the damage that this boot found. Absent if the durable record is lost: the replica
   // then needs create_replica with a new incarnation, and must never be founded again.
   std::optional<format::DurableState> state;
-  // The file that state->checkpoint names. Absent for the initial state, and if it is lost.
-  std::optional<VersionedContent> checkpoint;
-  // The checkpoint file or the replica's directory is missing or damaged. The replica needs a state
+  // What state->checkpoint names. Absent for the initial state, and if it is lost.
+  std::optional<RecoveredCheckpoint> checkpoint;
+  // The checkpoint's file, root or a link is missing or damaged. The replica needs a state
   // transfer, or create_replica with a new incarnation.
   bool is_checkpoint_lost = false;
   // The valid entries above the checkpoint in WAL order, with duplicates and abandoned branches.

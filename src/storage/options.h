@@ -21,6 +21,9 @@ struct StorageOptions {
   std::uint64_t min_overlapping_write_size = 128 << 10;
   // From this many groups with applied entries in the WAL, their checkpoints share state writes.
   std::size_t min_batching_group_count = 256;
+  // From this many replicas in a shard, checkpoints carry the records of slow partitions. Fewer
+  // replicas can sync their segments at each checkpoint without delaying the WAL.
+  std::size_t min_carrying_replica_count = 128;
   // An idle shard declares its last write durable after one to two times this delay.
   Duration marker_delay = 50ms;
   // The disk is full while fewer bytes than this are available.

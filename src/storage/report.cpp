@@ -13,6 +13,30 @@ json dump_content(const VersionedContent& content) {
   return {{"format_version", content.version.value}, {"size", content.content.size()}};
 }
 
+json dump_checkpoint(const RecoveredCheckpoint& checkpoint) {
+  json result = dump_content(checkpoint);
+  result["is_in_log"] = checkpoint.annex.has_value();
+  result["predecessor_sizes"] = result["carried_runs"] = json::array();
+  for (const Buffer& link : checkpoint.predecessors)
+    result["predecessor_sizes"].push_back(link.size());
+  for (const RecordRun& run : checkpoint.runs) {
+    result["carried_runs"].push_back({{"start_offset", run.start.value},
+                                      {"end_offset", run.end.value},
+                                      {"size", run.batches.size()}});
+  }
+  return result;
+}
+
+json dump_log_files(const ShardImage& image) {
+  json files = json::array();
+  for (const auto& [number, file] : image.log_files) {
+    files.push_back({{"path", get_log_file_path(image.path, number)},
+                     {"size", file->size},
+                     {"live_size", file->live_size}});
+  }
+  return files;
+}
+
 json dump_entry(const format::Entry& entry) {
   format::EntryContent content = entry;
   content.body = {};
@@ -27,7 +51,7 @@ json dump_replica(const RecoveredReplica& replica) {
   for (const format::Entry& entry : replica.entries) entries.push_back(dump_entry(entry));
   return {{"group", dump_json(replica.group)},
           {"state", dump_json(replica.state)},
-          {"checkpoint", replica.checkpoint ? dump_content(*replica.checkpoint) : json()},
+          {"checkpoint", replica.checkpoint ? dump_checkpoint(*replica.checkpoint) : json()},
           {"is_checkpoint_lost", replica.is_checkpoint_lost},
           {"entries", std::move(entries)}};
 }
@@ -41,6 +65,7 @@ json dump_shard(const RecoveredShard& shard) {
   return {{"path", shard.image->path},
           {"record", dump_json(shard.image->record)},
           {"wal_head", shard.wal_position},
+          {"checkpoint_log", dump_log_files(*shard.image)},
           {"replicas", std::move(replicas)}};
 }
 

@@ -1,5 +1,6 @@
 // The read-only phase of a shard's boot.
 #include "base/probe.h"
+#include "storage/checkpoint_log_scan.h"
 #include "storage/shard_recovery.h"
 
 namespace vrlog::storage {
@@ -53,6 +54,8 @@ class ShardInspector {
         if (replica.record) mark_head_unknown(replica);
       }
     }
+    TRY(log_scan_.read_files(disk_, image_.path, get_versions()));
+    image_.log_files = log_scan_.get_files();
     for (auto& [group, replica] : image_.replicas) {
       if (!replica.is_removed) shard_.replicas.push_back(TRY(read_replica(group, replica)));
     }
@@ -229,6 +232,7 @@ class ShardInspector {
     if (!replica.record) {
       hit_probe<"storage.replica_record_lost">();
       add_finding(fmt::format("group={} has no durable record", group));
+      replica.orphaned_parts = log_scan_.retain_all_parts(group);
       return recovered;
     }
     recovered.has_lost_writes =
@@ -244,36 +248,57 @@ class ShardInspector {
       }
     }
     if (id == format::CheckpointId{}) return recovered;
-    Result<VersionedContent> checkpoint = read_checkpoint(path + '/' + checkpoint_name, group, id);
+    replica.checkpoint = {.id = id, .is_written = true};
+    Result<RecoveredCheckpoint> checkpoint =
+        log_scan_.has_checkpoint(group, id)
+            ? log_scan_.open_checkpoint(group, replica.checkpoint)
+            : read_checkpoint(path + '/' + checkpoint_name, group, id);
     if (checkpoint) {
-      replica.checkpoint_version = checkpoint->version;
+      replica.checkpoint.version = checkpoint->version;
+      replica.is_directory_synced = replica.has_directories && replica.checkpoint.needs_directory();
+      report_damaged_runs(group, *checkpoint);
       recovered.checkpoint = *std::move(checkpoint);
     } else if (!is_damage(checkpoint.error())) {
       return tl::make_unexpected(checkpoint.error());
+    } else if (const std::optional<Error>& error = log_scan_.get_version_error()) {
+      return tl::make_unexpected(*error);
     } else {
       hit_probe<"storage.checkpoint_lost">();
-      add_finding(
-          fmt::format("group={} lost its checkpoint: {}", group, checkpoint.error().message));
+      replica.orphaned_parts = log_scan_.retain_all_parts(group);
+      const bool lacks_root = replica.record->state.format_version >= kFirstCheckpointLogVersion &&
+                              !log_scan_.has_checkpoint(group, id);
+      add_finding(fmt::format("group={} lost its checkpoint: {}{}", group,
+                              lacks_root ? "the checkpoint log has no intact root; " : "",
+                              checkpoint.error().message));
       recovered.is_checkpoint_lost = true;
     }
     return recovered;
   }
 
-  Result<VersionedContent> read_checkpoint(const std::string& path, GroupId group,
-                                           const format::CheckpointId& id) {
+  void report_damaged_runs(GroupId group, const RecoveredCheckpoint& checkpoint) {
+    for (const RecordRun& run : checkpoint.runs) {
+      if (!run.batches.empty()) continue;
+      add_finding(fmt::format("offsets [{}, {}) of group={} are damaged in the checkpoint log",
+                              run.start, run.end, group));
+    }
+  }
+
+  Result<RecoveredCheckpoint> read_checkpoint(const std::string& path, GroupId group,
+                                              const format::CheckpointId& id) {
     const format::Frame frame = TRY(read_frame_file(disk_, path, get_versions()));
     CheckpointFile file = TRY(format::decode_frame<CheckpointFile>(frame));
     if (file.group != group || file.id != id) {
       return make_error(ErrorCode::kCorruption, "file={} holds op={} of group={}", path,
                         file.id.entry.op, file.group);
     }
-    return VersionedContent{std::move(file.content), frame.envelope.version};
+    return RecoveredCheckpoint{{std::move(file.content), frame.envelope.version}};
   }
 
   io::Disk& disk_;
   DataDirectory& directory_;
   RecoveredShard& shard_;
   ShardImage& image_;
+  CheckpointLogScan log_scan_;
 };
 
 }  // namespace

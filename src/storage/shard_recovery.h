@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/checkpoint_log_file.h"
 #include "storage/data_directory.h"
 #include "storage/record_table.h"
 #include "storage/wal_scanner.h"
@@ -17,7 +18,10 @@ struct ReplicaImage {
   bool has_directories = false;
   // The head is unknown only because this boot found last writes that a power loss can have torn.
   bool is_only_torn = false;
-  FormatVersion checkpoint_version;
+  // An earlier process has made the names of the directories durable.
+  bool is_directory_synced = false;
+  StoredCheckpoint checkpoint;
+  std::vector<SharedPart> orphaned_parts;
   std::vector<std::string> obsolete_files;
 };
 
@@ -36,6 +40,7 @@ struct ShardImage {
   // The slots without two equal copies.
   std::vector<std::uint32_t> lost_slots;
 
+  LogFiles log_files;
   WalScan scan;
   std::shared_ptr<io::File> wal_file;
   // The tail is unknown, so the ring is formatted again.

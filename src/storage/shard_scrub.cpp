@@ -1,9 +1,8 @@
-// Verifying a running shard's files, which only a boot would otherwise read. Memory holds all of
-// their content, so a repair needs no peer.
+// Verifying a running shard's WAL, which only a boot would otherwise read. Memory holds all of
+// its content, so a repair needs no peer.
 #include "base/log.h"
 #include "base/probe.h"
 #include "storage/aligned_buffer.h"
-#include "storage/replica_files.h"
 #include "storage/shard_store.h"
 
 namespace vrlog::storage {
@@ -28,10 +27,10 @@ std::optional<WalPosition> find_damaged_sector(io::Disk& disk, const std::string
 }  // namespace
 
 void ShardStore::scrub_wal(std::size_t max_size, Function<void(std::size_t)> on_done) {
-  const WalGeometry geometry = wal_.get_geometry();
-  if (scrub_range_.end == 0) scrub_range_.end = wal_.get_durable_position();
-  const WalPosition start = std::max(scrub_range_.start, wal_.get_tail());
-  if (start >= scrub_range_.end || is_closing_) {
+  const WalGeometry geometry = context_.wal.get_geometry();
+  if (scrub_range_.end == 0) scrub_range_.end = context_.wal.get_durable_position();
+  const WalPosition start = std::max(scrub_range_.start, context_.wal.get_tail());
+  if (start >= scrub_range_.end || context_.is_closing) {
     scrub_range_ = {};
     return on_done(0);
   }
@@ -40,12 +39,12 @@ void ShardStore::scrub_wal(std::size_t max_size, Function<void(std::size_t)> on_
                 scrub_range_.end - start, geometry.size - (start % geometry.size)});
   scrub_range_.start = start + size;
   scrub_queue_->submit_job(
-      [path = get_wal_path(path_), geometry, start, size](io::Disk& disk) {
+      [path = get_wal_path(context_.path), geometry, start, size](io::Disk& disk) {
         return find_damaged_sector(disk, path, geometry, {.start = start, .end = start + size});
       },
       [this, size, on_done = std::move(on_done)](std::optional<WalPosition> position) mutable {
         // A sector behind the tail may have been reused during the read.
-        if (position >= wal_.get_tail() && !is_closing_) repair_wal(*position);
+        if (position >= context_.wal.get_tail() && !context_.is_closing) repair_wal(*position);
         on_done(size);
       });
 }
@@ -53,32 +52,11 @@ void ShardStore::scrub_wal(std::size_t max_size, Function<void(std::size_t)> on_
 // No block that holds entries is rewritten in place, so the tail moves past the damage instead.
 void ShardStore::repair_wal(WalPosition damaged_position) {
   hit_probe<"storage.wal_damage_scrubbed">();
-  ++statistics_.damaged_file_count;
-  log_warning("event=file_damaged path={:?} wal_position={}", get_wal_path(path_),
+  ++context_.statistics.damaged_file_count;
+  log_warning("event=file_damaged path={:?} wal_position={}", get_wal_path(context_.path),
               damaged_position);
-  scrub_range_.start = wal_.get_head();
-  purges_.push_back({std::nullopt, wal_.get_head(), [](const Result<>& /*result*/) {}});
-  schedule_reclaim();
-}
-
-void ShardStore::scrub_checkpoint(GroupId group, Function<void(bool)> on_done) {
-  const format::CheckpointId id = get_live_slot(group).live->durable.checkpoint;
-  if (id == format::CheckpointId{}) return on_done(true);
-  const auto is_intact = std::make_shared<bool>();
-  submit_replica_work(
-      group,
-      [id, is_intact](io::Disk& disk, const std::string& path) {
-        *is_intact = is_checkpoint_intact(disk, path, id).value_or(true);
-        return Result<>();
-      },
-      [this, group, id, is_intact, on_done = std::move(on_done)]() mutable {
-        if (!*is_intact) {
-          ++statistics_.damaged_file_count;
-          log_warning("event=file_damaged path={:?}",
-                      get_replica_directory(group) + '/' + get_checkpoint_name(id));
-        }
-        on_done(*is_intact);
-      });
+  scrub_range_.start = context_.wal.get_head();
+  reclaimer_.purge_wal([] {});
 }
 
 }  // namespace vrlog::storage

@@ -72,6 +72,15 @@ Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
   return {};
 }
 
+// The previous process may have ended before the sync of its last batch, whose copies of moved
+// parts are now the ones in use.
+Result<> sync_last_log_file(io::Disk& disk, const ShardImage& image) {
+  if (image.log_files.empty()) return {};
+  const std::string path = get_log_file_path(image.path, image.log_files.rbegin()->first);
+  const std::unique_ptr<io::File> file = TRY(disk.open_file(path, {.is_writable = true}));
+  return file->sync_data();
+}
+
 Result<> prepare_replica_directories(io::Disk& disk, ShardImage& image) {
   for (auto& [group, replica] : image.replicas) {
     const std::string path = get_replica_path(image.path, group);
@@ -109,6 +118,7 @@ Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard) {
   // The damage is durable in the replicas' records before any evidence of it is overwritten.
   TRY(write_replica_records(image));
   TRY(prepare_wal(loop, image));
+  TRY(sync_last_log_file(disk, image));
   TRY(prepare_replica_directories(disk, image));
   image.table->convert_slots(image.record.slot_count, image.format_level);
   TRY(write_shard_record(image, WalPhase::kOpen));

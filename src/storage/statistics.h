@@ -19,6 +19,9 @@ struct StorageStatistics {
   // Each batch writes the four copies of any number of records.
   std::uint64_t record_batch_count = 0;
   std::uint64_t checkpoint_count = 0;
+  // Each batch of the checkpoint log is one sync.
+  std::uint64_t checkpoint_batch_count = 0;
+  std::uint64_t checkpoint_log_written_bytes = 0;
   // The checkpoints, record files and WAL ranges in which the scrubber has found damage.
   std::uint64_t damaged_file_count = 0;
   LatencyHistogram wal_write_latency;

@@ -134,6 +134,13 @@ class RecordStore {
   virtual RecordDigest get_scrub_digest() const = 0;
 };
 
+struct CarriedChunk {
+  // The checkpoint also needs the records that its predecessor carried.
+  bool is_continuation = false;
+  // It can be empty.
+  RecordChunk chunk;
+};
+
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
@@ -168,7 +175,12 @@ class StateMachine {
 
   // Makes all records applied or imported so far durable. It precedes each checkpoint.
   virtual void sync_records(Task on_synced) { on_synced(); }
-  // The checkpoint that followed the last sync_records is durable.
+  // Replaces sync_records if it returns the unsynced records below end, which the checkpoint must
+  // then store. carried is what the previous checkpoint stored in this way.
+  virtual std::optional<CarriedChunk> carry_records(OffsetRange /*carried*/, Offset /*end*/) {
+    return std::nullopt;
+  }
+  // The checkpoint that followed the last of these calls is durable.
   virtual void handle_checkpoint_durable() {}
   // Names the feature in use, proposals included, that a build of the older version cannot hold,
   // and how to stop using it. Returns an empty string if there is none.

@@ -34,6 +34,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.storage.max_wal_writes_in_flight = choose_value(random, {1, 2, 4});
   options.storage.min_overlapping_write_size = 0;
   if (options.storage.max_wal_writes_in_flight == 2) options.storage.min_batching_group_count = 2;
+  if (options.storage.max_wal_writes_in_flight > 1) options.storage.min_carrying_replica_count = 1;
   options.storage.min_available_bytes = 1 << 20;
   options.storage.reserve_file_size = 64 << 10;
 

@@ -11,9 +11,9 @@ constexpr Duration kPermitRetryInterval = 10ms;
 
 }  // namespace
 
-storage::VersionedContent encode_checkpoint(const ReplicaSnapshot& snapshot) {
+storage::RecoveredCheckpoint encode_checkpoint(const ReplicaSnapshot& snapshot) {
   const FormatVersion version = snapshot.protocol_state.format_version;
-  return {.content = format::encode_value(snapshot, version), .version = version};
+  return {{.content = format::encode_value(snapshot, version), .version = version}};
 }
 
 Checkpointer::Checkpointer(ReplicaContext& context, HostedReplica& replica)
@@ -40,6 +40,10 @@ void Checkpointer::handle_tick(MonotonicTime now) {
   if (now < next_checkpoint_time_) return;
   next_checkpoint_time_ = now + context_.options.checkpoint_interval;
   if (unsaved_command_size_ > 0 && !is_replay_cheaper()) request_checkpoint();
+  // The records of idle partitions would otherwise accumulate in the log, which each boot reads.
+  if (unsaved_command_size_ == 0 && lifetime_ &&
+      context_.store.has_carried_records(replica_.get_group()))
+    rewrite_checkpoint();
 }
 
 void Checkpointer::cancel_checkpoints() {
@@ -73,6 +77,11 @@ void Checkpointer::rewrite_checkpoint() {
   request_checkpoint();
 }
 
+void Checkpointer::write_standalone_checkpoint() {
+  is_standalone_requested_ = true;
+  rewrite_checkpoint();
+}
+
 void Checkpointer::schedule_checkpoint() {
   if (replica_.get_protocol().get_applied_id().op == started_op_) return;
   if (std::exchange(is_scheduled_, true)) return;
@@ -98,12 +107,14 @@ void Checkpointer::start_checkpoint() {
     return;
   }
   if (is_snapshot_large() && !acquire_permit()) return;
-  is_requested_ = is_rewrite_requested_ = false;
+  is_requested_ = false;
   start_interval(context_.options.checkpoint_interval / 4);
   vsr::StateMachine& machine = replica_.get_machine();
   Draft draft{.snapshot = replica_.make_snapshot_header(),
               .frozen = machine.freeze_state(),
-              .estimated_size = estimate_snapshot_size()};
+              .estimated_size = estimate_snapshot_size(),
+              .may_carry_records = !std::exchange(is_rewrite_requested_, false),
+              .options = {.is_standalone = std::exchange(is_standalone_requested_, false)}};
   if (!draft.frozen) {
     draft.snapshot.machine_state =
         machine.save_snapshot(draft.snapshot.protocol_state.format_version);
@@ -140,6 +151,7 @@ void Checkpointer::sync_draft(Draft draft) {
   ++write_count_;
   draft.number = ++started_count_;
   started_op_ = draft.snapshot.entry.op;
+  written_id_.reset();
   unsaved_command_size_ = 0;
   is_durability_pending_ = true;
   draft.file_version = choose_file_version(draft.snapshot.protocol_state.format_version);
@@ -147,9 +159,28 @@ void Checkpointer::sync_draft(Draft draft) {
   if (const vsr::RecordStore* records = replica_.get_machine().get_record_store()) {
     annex.record_files = records->list_files();
   }
-  draft.annex = format::encode_value(annex, draft.file_version);
+  draft.options.annex = format::encode_value(annex, draft.file_version);
+  // The directory of a stopped replica can become an archive, or be deleted with its fork marker.
+  draft.options.is_standalone |= replica_.get_protocol().get_fork().has_value();
+  draft.options.carried = carry_records(draft);
+  if (draft.options.carried) return encode_draft(std::move(draft));
   replica_.get_machine().sync_records(lifetime_->guard_callback(
       [this, draft = std::move(draft)]() mutable { encode_draft(std::move(draft)); }));
+}
+
+std::optional<storage::CarriedRecords> Checkpointer::carry_records(const Draft& draft) {
+  if (!draft.may_carry_records || draft.options.is_standalone) return std::nullopt;
+  const auto pinned = context_.store.pin_carried_records(replica_.get_group(), draft.file_version);
+  if (!pinned) return std::nullopt;
+  const std::optional<vsr::CarriedChunk> carried = replica_.get_machine().carry_records(
+      {pinned->first, pinned->second}, draft.snapshot.end_offset);
+  if (!carried) {
+    context_.store.unpin_carried_records(replica_.get_group());
+    return std::nullopt;
+  }
+  const vsr::RecordChunk& chunk = carried->chunk;
+  return storage::CarriedRecords{carried->is_continuation,
+                                 {chunk.range.start, chunk.range.end, chunk.layout, chunk.bytes}};
 }
 
 void Checkpointer::encode_draft(Draft draft) {
@@ -174,11 +205,13 @@ void Checkpointer::write_draft(Draft draft, storage::VersionedContent content) {
   context_.store.write_checkpoint(
       replica_.get_group(), draft.snapshot.entry, draft.snapshot.end_offset, std::move(content),
       lifetime_->guard_callback(
-          [this, on_written = std::move(draft.on_written)](format::CheckpointId id) mutable {
+          [this, number = draft.number,
+           on_written = std::move(draft.on_written)](format::CheckpointId id) mutable {
+            if (number == started_count_) written_id_ = id;
             on_written(id);
             finish_draft();
           }),
-      std::move(draft.annex));
+      std::move(draft.options));
 }
 
 void Checkpointer::finish_draft() {
@@ -188,9 +221,9 @@ void Checkpointer::finish_draft() {
 }
 
 void Checkpointer::handle_state_durable() {
-  const Op durable_op = replica_.get_protocol().get_durable_state().checkpoint.entry.op;
-  if (durable_op == started_op_ && std::exchange(is_durability_pending_, false)) {
-    log_debug("event=checkpoint_durable group={} op={}", replica_.get_group(), durable_op);
+  const format::CheckpointId& durable = replica_.get_protocol().get_durable_state().checkpoint;
+  if (durable == written_id_ && std::exchange(is_durability_pending_, false)) {
+    log_debug("event=checkpoint_durable group={} op={}", replica_.get_group(), started_op_);
     replica_.get_machine().handle_checkpoint_durable();
   }
 }

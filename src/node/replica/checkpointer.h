@@ -5,8 +5,8 @@
 
 namespace vrlog::node {
 
-// Takes one replica's checkpoints: snapshot, sync the records, write the file, and name it in the
-// durable record.
+// Takes one replica's checkpoints: snapshot, sync or carry the records, write it, and name it in
+// the durable record.
 class Checkpointer {
  public:
   Checkpointer(ReplicaContext& context, HostedReplica& replica);
@@ -19,8 +19,10 @@ class Checkpointer {
   void schedule_checkpoint();
   // Makes a peer's snapshot, which the state machine has loaded, the protocol's applied state.
   void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);
-  // Writes a checkpoint even if no entry is unsaved, to replace its file.
+  // Writes a checkpoint even if no entry is unsaved, to replace its bytes. It carries no records.
   void rewrite_checkpoint();
+  // The same, as a file in the replica's directory.
+  void write_standalone_checkpoint();
   void cancel_checkpoints();
 
   void handle_tick(MonotonicTime now);
@@ -46,7 +48,8 @@ class Checkpointer {
     // The value of started_count_.
     std::uint64_t number = 0;
     FormatVersion file_version;
-    Buffer annex;
+    bool may_carry_records = false;
+    storage::CheckpointOptions options;
   };
 
   std::size_t estimate_snapshot_size() const;
@@ -57,6 +60,7 @@ class Checkpointer {
   void start_checkpoint();
   FormatVersion choose_file_version(FormatVersion group_version) const;
   void sync_draft(Draft draft);
+  std::optional<storage::CarriedRecords> carry_records(const Draft& draft);
   void encode_draft(Draft draft);
   void write_draft(Draft draft, storage::VersionedContent content);
   void finish_draft();
@@ -65,6 +69,8 @@ class Checkpointer {
   HostedReplica& replica_;
   // The op of the last checkpoint that was started.
   Op started_op_;
+  // Its id, once it is written. A rewrite has the op of its predecessor, and can have another id.
+  std::optional<format::CheckpointId> written_id_;
   MonotonicTime next_checkpoint_time_;
   std::uint32_t write_count_ = 0;
   std::size_t unsaved_command_size_ = 0;
@@ -74,6 +80,7 @@ class Checkpointer {
   bool is_scheduled_ = false;
   bool is_requested_ = false;
   bool is_rewrite_requested_ = false;
+  bool is_standalone_requested_ = false;
   bool is_installing_ = false;
   bool is_durability_pending_ = false;
   std::unique_ptr<io::Timer> delay_timer_;
@@ -81,6 +88,6 @@ class Checkpointer {
   std::optional<Lifetime> lifetime_;
 };
 
-storage::VersionedContent encode_checkpoint(const ReplicaSnapshot& snapshot);
+storage::RecoveredCheckpoint encode_checkpoint(const ReplicaSnapshot& snapshot);
 
 }  // namespace vrlog::node

@@ -34,14 +34,17 @@ HostedReplica::HostedReplica(ReplicaContext& context, vsr::BootState boot)
 
 Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
     ReplicaContext& context, vsr::BootState boot,
-    const std::optional<storage::VersionedContent>& checkpoint, MachineFactory create_machine) {
+    const std::optional<storage::RecoveredCheckpoint>& checkpoint, MachineFactory create_machine) {
   ReplicaSnapshot snapshot;
   CheckpointAnnex annex;
   if (checkpoint) {
     snapshot = TRY(format::decode_value<ReplicaSnapshot>(checkpoint->content, checkpoint->version));
-    const Buffer bytes = storage::read_checkpoint_annex(
-        context.loop.get_disk(), context.store.get_replica_directory(boot.durable.group),
-        boot.durable.checkpoint);
+    const Buffer bytes =
+        checkpoint->annex
+            ? *checkpoint->annex
+            : storage::read_checkpoint_annex(
+                  context.loop.get_disk(), context.store.get_replica_directory(boot.durable.group),
+                  boot.durable.checkpoint);
     annex = format::decode_value<CheckpointAnnex>(bytes, checkpoint->version).value_or(annex);
     snapshot.lineage = annex.lineage;
   }

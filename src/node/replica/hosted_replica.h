@@ -29,7 +29,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // checkpoint is the file that boot.durable names, if any. It supplies boot.applied.
   static Result<std::unique_ptr<HostedReplica>> open_replica(
       ReplicaContext& context, vsr::BootState boot,
-      const std::optional<storage::VersionedContent>& checkpoint, MachineFactory create_machine);
+      const std::optional<storage::RecoveredCheckpoint>& checkpoint, MachineFactory create_machine);
 
   // Passes an event to the protocol as event(replica, now), and acts on its consequences.
   void send_event(auto event) {

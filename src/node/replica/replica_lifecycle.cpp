@@ -27,12 +27,15 @@ format::EntryId choose_known_commit(const storage::RecoveredReplica& replica,
   return is_valid ? std::max(hint, replica.known_commit) : replica.known_commit;
 }
 
-// Returns true once the durable checkpoint holds every applied entry. Each call advances one step.
-bool checkpoint_applied_entries(HostedReplica& replica) {
+// Returns true once the replica's own directory holds a durable checkpoint of every applied entry.
+// Each call advances one step.
+bool checkpoint_applied_entries(const storage::ShardStore& store, HostedReplica& replica) {
   if (replica.get_checkpointer().is_busy()) return false;
   const vsr::Replica& protocol = replica.get_protocol();
-  if (protocol.get_durable_state().checkpoint.entry == protocol.get_applied_id()) return true;
-  replica.get_checkpointer().request_checkpoint();
+  if (protocol.get_durable_state().checkpoint.entry == protocol.get_applied_id() &&
+      !store.is_checkpoint_in_log(replica.get_group()))
+    return true;
+  replica.get_checkpointer().write_standalone_checkpoint();
   return false;
 }
 
@@ -64,7 +67,7 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
 }
 
 Result<> ReplicaSet::open_replica(vsr::BootState boot,
-                                  const std::optional<storage::VersionedContent>& checkpoint) {
+                                  const std::optional<storage::RecoveredCheckpoint>& checkpoint) {
   const GroupId group = boot.durable.group;
   const bool has_segments = !boot.is_new || checkpoint;
   Slot& slot = slots_[group];
@@ -82,6 +85,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
     auto partition = partition::create_partition(group, store_.get_segment_directory(group), host,
                                                  segment_cache_, max_tick_interval);
     if (has_segments) TRY(partition->open_segments());
+    if (checkpoint) partition->set_carried_runs(checkpoint->runs);
     slot.partition = partition.get();
     return partition;
   };
@@ -310,10 +314,10 @@ void ReplicaSet::reincarnate_replica(HostedReplica& replica) {
   const vsr::Replica& protocol = replica.get_protocol();
   const NodeId primary = protocol.get_membership().get_primary(protocol.get_view().view).node;
   const bool is_verified = replica.get_fork_monitor().may_discard_log(primary);
-  if (!checkpoint_applied_entries(replica) || !is_verified) return;
+  if (!checkpoint_applied_entries(store_, replica) || !is_verified) return;
   const format::DurableState& previous = protocol.get_durable_state();
   hit_probe<"node.replica_reincarnated">();
-  std::optional<storage::VersionedContent> checkpoint;
+  std::optional<storage::RecoveredCheckpoint> checkpoint;
   if (previous.checkpoint.entry.op > Op{}) checkpoint = encode_checkpoint(replica.save_snapshot());
   const format::DurableState state =
       vsr::make_reincarnated_state(previous, Incarnation{context_.loop.generate_random()});
@@ -322,7 +326,7 @@ void ReplicaSet::reincarnate_replica(HostedReplica& replica) {
 
 // Renames a stopped replica's directory, and refills the replica. Each call advances one step.
 void ReplicaSet::archive_replica(HostedReplica& replica) {
-  if (!checkpoint_applied_entries(replica)) return;
+  if (!checkpoint_applied_entries(store_, replica)) return;
   const GroupId group = replica.get_group();
   format::EntryId head = replica.get_protocol().get_applied_id();
   BufferBuilder frames;
@@ -343,7 +347,7 @@ void ReplicaSet::archive_replica(HostedReplica& replica) {
 }
 
 void ReplicaSet::create_replica(const format::DurableState& state,
-                                std::optional<storage::VersionedContent> checkpoint) {
+                                std::optional<storage::RecoveredCheckpoint> checkpoint) {
   if (is_closing_) return;
   slots_[state.group].state = SlotState::kChanging;
   // A learner has a new incarnation, which cannot have acted before.

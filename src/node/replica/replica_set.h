@@ -156,7 +156,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
 
   // replica_lifecycle.cpp
   Result<> open_replica(vsr::BootState boot,
-                        const std::optional<storage::VersionedContent>& checkpoint);
+                        const std::optional<storage::RecoveredCheckpoint>& checkpoint);
   void start_replica(Slot& slot);
   void reconcile_replica(GroupId group);
   void create_assigned_replica(GroupId group, const control::Assignment& assignment);
@@ -170,7 +170,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void reincarnate_replica(HostedReplica& replica);
   void archive_replica(HostedReplica& replica);
   void create_replica(const format::DurableState& state,
-                      std::optional<storage::VersionedContent> checkpoint = {});
+                      std::optional<storage::RecoveredCheckpoint> checkpoint = {});
   void close_replica(GroupId group, Task on_closed);
   void remove_replica(GroupId group);
 

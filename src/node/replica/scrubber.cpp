@@ -20,6 +20,7 @@ std::shared_ptr<void> Scrubber::make_continuation() {
 
 void Scrubber::scrub_chunk() {
   if (step_ == Step::kWal) return scrub_wal();
+  if (step_ == Step::kCheckpointLog) return scrub_checkpoint_log();
   for (; !remaining_groups_.empty(); finish_group()) {
     HostedReplica* replica = replicas_.find_replica(remaining_groups_.back());
     if (replica == nullptr) continue;
@@ -43,10 +44,18 @@ void Scrubber::scrub_wal() {
     // A random start covers every group even if the node restarts more often than a pass ends.
     const std::size_t start = context_.loop.generate_random() % (remaining_groups_.size() + 1);
     std::ranges::rotate(remaining_groups_, remaining_groups_.begin() + start);
-    step_ = Step::kCheckpoint;
+    step_ = Step::kCheckpointLog;
   };
   context_.store.scrub_wal(context_.options.transfer_chunk_size,
                            lifetime_.guard_callback(std::move(on_done)));
+}
+
+void Scrubber::scrub_checkpoint_log() {
+  auto on_done = [this, continuation = make_continuation()](std::size_t size) {
+    chunk_size_ = size;
+    if (size == 0) step_ = Step::kCheckpoint;
+  };
+  context_.store.scrub_checkpoint_log(lifetime_.guard_callback(std::move(on_done)));
 }
 
 void Scrubber::scrub_checkpoint(HostedReplica& replica) {

@@ -13,10 +13,11 @@ class Scrubber {
 
  private:
   // A pass verifies the WAL and the durable records, and then each group's checkpoint and segments.
-  enum class Step : std::uint8_t { kWal, kCheckpoint, kSegments };
+  enum class Step : std::uint8_t { kWal, kCheckpointLog, kCheckpoint, kSegments };
 
   void scrub_chunk();
   void scrub_wal();
+  void scrub_checkpoint_log();
   void scrub_checkpoint(HostedReplica& replica);
   void scrub_segments(HostedReplica& replica, vsr::RecordStore& records);
   void finish_group();

@@ -87,7 +87,8 @@ void SegmentCache::start_timer() {
 
 void SegmentCache::handle_timer() {
   is_timer_running_ = false;
-  for (int count = 0; count < kMaxWritersPerInterval && !waiting_writers_.empty(); ++count) {
+  const int max_count = defers_small_writes_ ? 0 : kMaxWritersPerInterval;
+  for (int count = 0; count < max_count && !waiting_writers_.empty(); ++count) {
     schedule_write(waiting_writers_.front(), true);
   }
   start_writes();

@@ -136,6 +136,10 @@ class SegmentCache {
   // Calls the due writers in order, as permits become free. Any other writer becomes due by
   // write_interval or by write pressure.
   void schedule_write(WriteTrigger& writer, bool is_due);
+  // Checkpoints carry unwritten batches, and each write costs the next one a sync. From this call
+  // on, only write pressure starts a write below write_size, for the log that has waited longest.
+  void defer_small_writes() { defers_small_writes_ = true; }
+  bool defers_small_writes() const { return defers_small_writes_; }
   // Evicts blocks and starts writes as the sizes require.
   void enforce_limits();
   // Returns the right to keep one file open, or null.
@@ -161,6 +165,7 @@ class SegmentCache {
   PermitPool file_permits_;
   std::unique_ptr<io::Timer> timer_;
   bool is_timer_running_ = false;
+  bool defers_small_writes_ = false;
 };
 
 }  // namespace vrlog::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/checkpoint_format.h"
 #include "storage/segment/segment_reader.h"
 
 namespace vrlog::storage {
@@ -32,12 +33,17 @@ class SegmentLog {
   // Lists the directory, blocking. The log then ends where its last file starts, because only a
   // checkpoint can tell how much of that file is durable.
   Result<> open_segments();
+  // Takes the runs of the checkpoint that remove_unlisted_segments and adopt_checkpoint receive.
+  void set_carried_runs(std::vector<RecordRun> runs) { boot_runs_ = std::move(runs); }
   // Includes the start, at which a repair may begin a segment.
   std::vector<Offset> list_base_offsets() const;
   // Precedes adopt_range. Removes the other segments between the first of base_offsets and end.
   void remove_unlisted_segments(const std::vector<Offset>& base_offsets, Offset end);
   // Declares that the files should hold range, as a checkpoint says. What they lack is damage.
   void adopt_range(OffsetInterval range);
+  // The same, but at boot the carried runs replace whatever the files hold from their start on. It
+  // blocks if a run is damaged.
+  Result<> adopt_checkpoint(OffsetInterval range);
   // Starts no more writes or deletions, and reports when those in flight have ended.
   void close_segments(Task on_closed);
 
@@ -62,6 +68,10 @@ class SegmentLog {
   void seal_segment() { table_.seal_segment(); }
   void write_batches(Task on_written) { writer_.write_batches(std::move(on_written)); }
   void sync_batches(Task on_synced) { writer_.sync_batches(std::move(on_synced)); }
+  // Returns what a checkpoint at end must carry instead of a sync, if its predecessor has carried
+  // the offsets in carried. Returns nullopt unless the unsynced batches are few, unwritten and in
+  // one segment, so the write buffer bounds what a shard carries.
+  std::optional<CarriedRecords> carry_batches(OffsetInterval carried, Offset end);
 
   // Reads the batch that contains offset, and its successors up to max_size bytes in all or up to
   // damage. Returns kNotFound outside the range, and kCorruption if the first batch is damaged.
@@ -107,6 +117,7 @@ class SegmentLog {
   Result<> finish_repair(Offset segment_base, OffsetInterval range, const RepairResult& result);
   // Starts a segment at the log's start, with all of its offsets damaged.
   void replace_first_segment();
+  Result<> write_runs_to_files(std::span<const RecordRun> runs);
 
   SegmentCache& cache_;
   SegmentListener& listener_;
@@ -124,6 +135,8 @@ class SegmentLog {
   std::vector<Offset> missing_base_offsets_;
   // The offsets of the expiry markers on disk, in increasing order.
   std::vector<Offset> expiry_markers_;
+  // From set_carried_runs until adopt_checkpoint.
+  std::vector<RecordRun> boot_runs_;
   Offset scrub_offset_;
   std::pair<OffsetInterval, Checksum> scrub_digest_;
   mutable bool has_reported_backlog_ = false;

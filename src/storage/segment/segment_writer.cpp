@@ -76,7 +76,7 @@ SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, Tai
       trigger_([this](Permit permit) { start_job(std::move(permit)); }) {}
 
 void SegmentWriter::schedule_write() {
-  if (cache_.has_write_pressure()) due_end_ = table_.get_end();
+  if (cache_.has_write_pressure() && !cache_.defers_small_writes()) due_end_ = table_.get_end();
   if (const std::size_t size = tail_.get_unwritten_size(); size > 0 && !is_busy_) {
     due_end_ = std::max(due_end_, table_.get_last_base_offset());
     cache_.schedule_write(trigger_,

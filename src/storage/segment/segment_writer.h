@@ -27,6 +27,7 @@ class SegmentWriter {
 
   // The files hold the log up to this offset.
   Offset get_written_end() const { return written_end_; }
+  Offset get_synced_end() const { return synced_end_; }
   bool is_out_of_space() const { return retry_timer_ != nullptr; }
 
   // Call it after batches are added to the tail.
@@ -39,6 +40,8 @@ class SegmentWriter {
   void discard_below(Offset offset);
   // Gives up the batches from offset on. The next write removes the files of names first.
   void discard_from(Offset offset, const std::vector<SegmentName>& names);
+  // The caller removes those files instead. No job may be in flight.
+  std::vector<SegmentName> take_discarded_names() { return std::exchange(discarded_names_, {}); }
   // Runs task once the job in flight has ended.
   void wait_for_job(Task task);
   void stop_writing() { is_stopped_ = true; }

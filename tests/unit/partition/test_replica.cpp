@@ -37,6 +37,7 @@ void TestReplica::reopen_partition() {
   partition = create_partition(kGroup, kDirectory, host, *cache, max_tick_interval);
   partition->set_config(config);
   ASSERT_TRUE(partition->open_segments());
+  partition->set_carried_runs(carried_runs);
   ASSERT_TRUE(checkpoint.empty() ||
               partition->load_snapshot(checkpoint, format::kSupportedVersions.max));
 }
@@ -90,10 +91,25 @@ void TestReplica::fail_proposals(vsr::Outcome outcome) {
   }
 }
 
+bool TestReplica::carry_records() {
+  vsr::OffsetRange range;
+  if (!carried_runs.empty()) range = {carried_runs.front().start, carried_runs.back().end};
+  const auto carried = partition->carry_records(range, partition->get_offset_range().end);
+  if (!carried) return false;
+  if (!carried->is_continuation) carried_runs.clear();
+  const vsr::RecordChunk& chunk = carried->chunk;
+  if (!chunk.bytes.empty())
+    carried_runs.push_back({chunk.range.start, chunk.range.end, chunk.layout, chunk.bytes});
+  return true;
+}
+
 bool TestReplica::write_checkpoint() {
   const auto is_synced = std::make_shared<bool>();
-  partition->sync_records([is_synced] { *is_synced = true; });
-  if (!world.run_until([&] { return *is_synced; }, 5s)) return false;
+  if (!should_carry_records || !carry_records()) {
+    partition->sync_records([is_synced] { *is_synced = true; });
+    if (!world.run_until([&] { return *is_synced; }, 5s)) return false;
+    carried_runs.clear();
+  }
   checkpoint = save_snapshot();
   checkpoint_entry_count = entries.size();
   host.is_checkpoint_requested = false;

@@ -51,6 +51,8 @@ class TestReplica {
   void copy_entries_from(const TestReplica& primary);
   void commit_proposals();
   void fail_proposals(vsr::Outcome outcome);
+  // Returns false if the partition must sync its records instead.
+  bool carry_records();
   // Returns false if the records do not become durable.
   bool write_checkpoint();
   // Advances time, and commits what the following tick proposes.
@@ -129,6 +131,8 @@ class TestReplica {
   std::size_t checkpoint_entry_count = 0;
   std::size_t reported_write_size = 0;
   Buffer checkpoint;
+  bool should_carry_records = false;
+  std::vector<storage::RecordRun> carried_runs;
   ManualHost host;
   std::unique_ptr<storage::SegmentCache> cache;
   std::unique_ptr<Partition> partition;

@@ -56,13 +56,18 @@ void resume_workload(TestNode& node) {
   }
 }
 
-class CrashTest : public testing::TestWithParam<PowerLossMode> {
+class CrashTest : public testing::TestWithParam<std::tuple<PowerLossMode, int>> {
  protected:
+  static void configure_node(TestNode& node) {
+    node.machine.get_options().power_loss_mode = std::get<PowerLossMode>(GetParam());
+    node.version = FormatVersion(std::get<int>(GetParam()));
+  }
+
   // Only a tear inside a sector can be mistaken for damage.
   static void verify_boot(const TestNode& node) {
     EXPECT_FALSE(node.directory.is_restored);
     verify_promises(node.directory.shards[0], node.expected,
-                    GetParam() == PowerLossMode::kTearBytes);
+                    std::get<PowerLossMode>(GetParam()) == PowerLossMode::kTearBytes);
   }
 };
 
@@ -71,7 +76,7 @@ TEST_P(CrashTest, KeepsPromisesAfterPowerLossAtEveryMutation) {
   for (std::uint64_t count = 0; has_crashed && !HasFailure(); ++count) {
     SCOPED_TRACE(fmt::format("mutation_count={}", count));
     TestNode node;
-    node.machine.get_options().power_loss_mode = GetParam();
+    configure_node(node);
     node.machine.inject_fault_after(count, DiskFault::kPowerLoss);
     if (node.boot_node()) {
       run_workload(node, 7, 400);
@@ -95,7 +100,7 @@ TEST_P(CrashTest, KeepsPromisesAcrossRepeatedCrashesDuringBoot) {
     TestNode node(seed);
     environment::Random& random = node.world.get_random();
     node.options.storage.max_wal_writes_in_flight = 1 + (seed % 4);
-    node.machine.get_options().power_loss_mode = GetParam();
+    configure_node(node);
     const auto choose_fault = [&] {
       return random.generate_bool(0.3) ? DiskFault::kKill : DiskFault::kPowerLoss;
     };
@@ -117,16 +122,19 @@ TEST_P(CrashTest, KeepsPromisesAcrossRepeatedCrashesDuringBoot) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, CrashTest,
-                         testing::Values(PowerLossMode::kDropAll, PowerLossMode::kTearSectors,
-                                         PowerLossMode::kTearBytes));
+                         testing::Combine(testing::Values(PowerLossMode::kDropAll,
+                                                          PowerLossMode::kTearSectors,
+                                                          PowerLossMode::kTearBytes),
+                                          testing::Values(1, 5)));
 
-class CorruptionTest : public testing::TestWithParam<bool> {};
+class CorruptionTest : public testing::TestWithParam<std::tuple<bool, int>> {};
 
 TEST_P(CorruptionTest, ReportsEveryLossAfterDamageToAnySectorOrBlock) {
   TestNode node;
+  node.version = FormatVersion(std::get<int>(GetParam()));
   node.restart_node();
   run_workload(node, 11, 400);
-  if (GetParam()) node.close_store();
+  if (std::get<bool>(GetParam())) node.close_store();
   node.machine.kill_processes();
   environment::FileSystem& files = node.get_files();
   const environment::DiskImage image = files.capture_image();
@@ -153,7 +161,8 @@ TEST_P(CorruptionTest, ReportsEveryLossAfterDamageToAnySectorOrBlock) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(IsClosed, CorruptionTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsClosed, CorruptionTest,
+                         testing::Combine(testing::Bool(), testing::Values(1, 5)));
 
 }  // namespace
 }  // namespace vrlog::storage

@@ -6,6 +6,10 @@ Buffer make_checkpoint_content(format::EntryId entry) {
   return format::encode_value(entry, format::kFormat1);
 }
 
+Buffer make_run_content(const RecordRun& run) {
+  return Buffer::copy_from(to_bytes(fmt::format("records [{}, {})", run.start, run.end)));
+}
+
 TestHost::TestHost(io::EventLoop& loop, DataDirectory& directory, ExpectedReplicas& expected)
     : loop_(loop),
       expected_(expected),
@@ -85,12 +89,31 @@ void TestHost::start_checkpoint(GroupId group) {
   if (replica.applied == Op{}) return;
   const format::EntryId entry = expected_[group].log[replica.applied.value - 1].get_id();
   ++replica.pending_write_count;
-  store_.write_checkpoint(group, entry, {}, {make_checkpoint_content(entry), version},
-                          [this, group, &replica](format::CheckpointId id) {
-                            --replica.pending_write_count;
-                            replica.state.checkpoint = id;
-                            write_state(group);
-                          });
+  CheckpointOptions options = make_checkpoint_options(replica);
+  const Offset end_offset(version < kFirstCheckpointLogVersion ? 0 : entry.op.value);
+  store_.write_checkpoint(
+      group, entry, end_offset, {make_checkpoint_content(entry), version},
+      [this, group, &replica](format::CheckpointId id) {
+        --replica.pending_write_count;
+        replica.state.checkpoint = id;
+        write_state(group);
+      },
+      std::move(options));
+}
+
+// Each entry stands for one record. Most checkpoints of the log are deltas, and carry a run.
+CheckpointOptions TestHost::make_checkpoint_options(const Replica& replica) {
+  const GroupId group = replica.state.group;
+  const format::CheckpointId& parent = replica.state.checkpoint;
+  CheckpointOptions options;
+  if (replica.applied.value % 5 == 0 || replica.applied == parent.entry.op) return options;
+  if (store_.can_extend_checkpoint(group, parent, version)) options.parent = parent;
+  if (const auto carried = store_.pin_carried_records(group, version)) {
+    RecordRun run{.start = carried->second, .end = Offset(replica.applied.value)};
+    if (run.start < run.end) run.batches = make_run_content(run);
+    options.carried = CarriedRecords{.keeps_pinned_runs = true, .run = run};
+  }
+  return options;
 }
 
 void TestHost::write_state(GroupId group) {

@@ -55,6 +55,7 @@ class TestHost final : public ShardListener {
     Op op;
   };
 
+  CheckpointOptions make_checkpoint_options(const Replica& replica);
   void write_state(GroupId group);
   void forget_replica(GroupId group);
 
@@ -75,5 +76,6 @@ class TestHost final : public ShardListener {
 
 // The checkpoint content that TestHost writes.
 Buffer make_checkpoint_content(format::EntryId entry);
+Buffer make_run_content(const RecordRun& run);
 
 }  // namespace vrlog::storage

@@ -5,6 +5,22 @@
 namespace vrlog::storage {
 namespace {
 
+void verify_chain(const RecoveredCheckpoint& checkpoint, const ExpectedReplica& expected,
+                  bool is_damage_allowed) {
+  Op previous_op;
+  for (const Buffer& link : checkpoint.predecessors) {
+    const auto entry = format::decode_value<format::EntryId>(link, format::kFormat1).value();
+    EXPECT_LT(std::exchange(previous_op, entry.op), entry.op);
+    EXPECT_EQ(entry, expected.log.at(entry.op.value - 1).get_id());
+  }
+  Offset end;
+  for (const RecordRun& run : checkpoint.runs) {
+    EXPECT_EQ(run.start, std::exchange(end, run.end));
+    if (is_damage_allowed && run.batches.empty()) continue;
+    EXPECT_EQ(run.batches, make_run_content(run));
+  }
+}
+
 void verify_replica(const RecoveredReplica& replica, const ExpectedReplica& expected) {
   const format::DurableState& state = *replica.state;
   EXPECT_GE(state.view, expected.durable_view);
@@ -42,6 +58,8 @@ void verify_promises(const RecoveredShard& shard, const ExpectedReplicas& expect
     EXPECT_TRUE(is_damage_allowed ||
                 (!replica->is_checkpoint_lost && replica->state->damage == format::LogDamage{}));
     verify_replica(*replica, expected_replica);
+    if (replica->checkpoint)
+      verify_chain(*replica->checkpoint, expected_replica, is_damage_allowed);
   }
 }
 
@@ -53,6 +71,7 @@ TestNode::TestNode(std::uint64_t seed) : world(seed), machine(world.add_machine(
                      .min_overlapping_write_size = 0,
                      .min_available_bytes = 0,
                      .reserve_file_size = 0};
+  options.storage.min_carrying_replica_count = 1;
   get_files().create_directories(options.path);
 }
 
@@ -65,6 +84,7 @@ Result<> TestNode::boot_node() {
   directory = TRY(inspect_directory(loop.get_disk(), options));
   TRY(start_directory(loop, directory));
   host = std::make_unique<TestHost>(loop, directory, expected);
+  host->version = version;
   return {};
 }
 

@@ -42,6 +42,8 @@ class TestNode {
   environment::Machine& machine;
   environment::Process* process = nullptr;
   DirectoryOptions options;
+  // The initial TestHost::version of each boot.
+  FormatVersion version = format::kFormat1;
   ExpectedReplicas expected;
   DataDirectory directory;
   std::unique_ptr<TestHost> host;

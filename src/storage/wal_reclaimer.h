@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "storage/replica_catalog.h"
+
+namespace vrlog::storage {
+
+// Frees WAL space. An old entry is covered by a checkpoint if it is applied, and is written again
+// otherwise. The tail then moves past it.
+//
+// A pass visits only the replicas that have had unapplied entries since the previous pass, and a
+// compact table of the groups that have applied entries in the WAL.
+class WalReclaimer {
+ public:
+  // on_blocked receives each replica with entries that wait for space in the full ring.
+  WalReclaimer(StoreContext& context, ReplicaCatalog& catalog,
+               Function<void(ReplicaSlot&)> on_blocked);
+
+  // Precedes each entry that is added to the slot's WalIndex or queued for it.
+  void track_replica(ReplicaSlot& slot) {
+    if (!std::exchange(slot.live->is_tracked, true)) tracked_slots_.push_back(&slot);
+  }
+  void forget_replica(const ReplicaSlot& slot);
+  void handle_checkpoint_durable(const ReplicaSlot& slot);
+  void handle_wal_progress() {
+    if (is_awaited() || has_head_advanced()) schedule_reclaim();
+  }
+  void schedule_reclaim();
+  // Reports once the tail has passed all present writes.
+  void purge_wal(Task on_done);
+
+  // Whether a write or a purge waits for the tail.
+  bool is_awaited() const { return context_.wal.is_full() || !purges_.empty(); }
+  // Whether the work that follows a checkpoint can wait for that of other groups.
+  bool can_batch_checkpoints() const { return has_many_active_groups_ && !needs_space_now(); }
+  WalPosition find_oldest_position() const;
+
+ private:
+  // A group with applied entries in the WAL, or with a recent checkpoint request.
+  struct AppliedGroup {
+    GroupId group;
+    // Of its oldest applied entry.
+    WalPosition position = kNoWalPosition;
+    // The head of the WAL at the last request.
+    WalPosition request_head = 0;
+    bool is_checkpoint_requested = false;
+    bool uses_checkpoint_files = false;
+  };
+
+  void reclaim_space();
+  void update_applied_group(const ReplicaSlot& slot);
+  void visit_tracked_slots();
+  void relocate_entries(WalPosition limit);
+  // Requests the checkpoints that select_due_groups chooses.
+  void request_checkpoints(WalPosition needed_position);
+  void request_checkpoint(GroupId group);
+  // Whether the head is far enough from last_reclaim_head_ for further checkpoints to be due.
+  bool has_head_advanced() const;
+  bool needs_space_now() const;
+  void advance_tail();
+  void finish_purges();
+
+  StoreContext& context_;
+  ReplicaCatalog& catalog_;
+  Function<void(ReplicaSlot&)> on_blocked_;
+  // Invariant: any other replica has no unapplied or queued entry, and its AppliedGroup is current.
+  std::vector<ReplicaSlot*> tracked_slots_;
+  // By slot index.
+  absl::btree_map<std::uint32_t, AppliedGroup> applied_groups_;
+  // Each task runs when the tail reaches the position.
+  std::deque<std::pair<WalPosition, Task>> purges_;
+  WalPosition last_reclaim_head_ = 0;
+  bool is_tail_advancing_ = false;
+  bool has_many_active_groups_ = false;
+  bool is_reclaim_scheduled_ = false;
+  std::unique_ptr<io::Timer> reclaim_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::storage
