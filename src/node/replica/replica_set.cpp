@@ -76,8 +76,6 @@ void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat
     replica->handle_heartbeat(sender, heartbeat);
     return;
   }
-  // A heartbeat can arrive between the opening of the replicas and the first apply_metadata.
-  if (!metadata_) return;
   const auto slot = slots_.find(heartbeat.group);
   const auto* start_view = heartbeat.find_message<vsr::StartView>();
   if (slot != slots_.end() && slot->second.state == SlotState::kUnusable && start_view != nullptr &&

@@ -97,6 +97,24 @@ TEST_F(LifecycleScenario, ReplicaThatLostItsCheckpointAndItsMembershipBecomesALe
   EXPECT_EQ(cluster.find_replica(4).at("end_offset"), 1);
 }
 
+TEST_F(LifecycleScenario, UnusableReplicaHearsItsGroupBeforeTheNodeAppliesMetadata) {
+  create_topic();
+  append_record();
+  cluster.stop_node(4);
+  for (const std::string& path : get_files(4).list_files()) {
+    if (absl::StrContains(path, "/checkpoint-")) get_files(4).remove_tree(path);
+  }
+  // A rebooted node applies no metadata while it probes its own address for a clone.
+  cluster.get_node(4).machine.power_off();
+  cluster.set_partitioned(4, 4, true);
+  cluster.get_node(4).start_process();
+  append_record();
+  world.run_for(3s);
+  world.get_fabric().heal_partitions();
+  cluster.wait_until_healthy();
+  EXPECT_EQ(cluster.find_replica(4).at("end_offset"), 2);
+}
+
 TEST_F(LifecycleScenario, LearnerOutlivesARetargetedMoveWhoseEntryIsPending) {
   create_topic();
   for (const int node : {3, 4}) cluster.get_node(node).machine.stall_disk(20s);
