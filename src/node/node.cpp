@@ -11,6 +11,7 @@
 #include "node/fork_resolution.h"
 #include "node/format_levels.h"
 #include "node/freshness/attestation.h"
+#include "node/freshness/process_id.h"
 #include "node/load_meter.h"
 #include "node/node_status.h"
 #include "node/preflight_peers.h"
@@ -63,14 +64,16 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   Result<> start_shards(const std::vector<io::EventLoop*>& loops,
                         storage::DataDirectory& directory) {
-    identity_ = {.cluster_id = directory.node.cluster_id,
-                 .node_id = options_.node_id,
-                 .disk_id = directory.node.disk_id,
-                 .process_id = net::ProcessId{loop_.generate_random()},
-                 .advertised_address = options_.peer_advertised_address,
-                 .build_version = options_.build_version,
-                 .build_id = options_.build_id,
-                 .format_support = directory.options.support};
+    identity_ = {
+        .cluster_id = directory.node.cluster_id,
+        .node_id = options_.node_id,
+        .disk_id = directory.node.disk_id,
+        .process_id = make_process_id(find_node_file(directory, control::kMetadataFileName),
+                                      options_.format_versions, loop_.generate_random()),
+        .advertised_address = options_.peer_advertised_address,
+        .build_version = options_.build_version,
+        .build_id = options_.build_id,
+        .format_support = directory.options.support};
     store_.emplace(loop_, directory, [this](const Error& error) { stop_node(error); });
     store_->start_scrubbing(options_.scrub_interval);
 

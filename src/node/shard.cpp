@@ -333,8 +333,7 @@ void Shard::handle_message(const net::FrameSource& /*source*/, ReplicaCallReply 
 }
 
 void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle& message) {
-  if (!storage_ ||
-      !storage_->heartbeats.check_wal_position(source.peer, message, *view_.metadata->lineage))
+  if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message, *view_.metadata))
     return;
   storage_->replicas.record_message(source.peer.node_id);
   // Old metadata may name no node that is still in the cluster.
@@ -357,7 +356,7 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
 void Shard::handle_message(const net::FrameSource& source, const RollbackNotice& message) {
   if (message.process_id != identity_.process_id) return;
   node_.report_disk_rollback(
-      fmt::format("node {} saw WAL position={} on shard {}, or a later disk ID",
+      fmt::format("node {} saw WAL position={} on shard {}, or a later disk of this node",
                   source.peer.node_id, message.witnessed_position, message.shard_index));
 }
 

@@ -82,8 +82,15 @@ bool MetadataCache::must_write_first(const MetadataDelta& delta) const {
     return entry.first == kControlGroup || previous == nullptr || previous->includes_node(node) ||
            entry.second.includes_node(node);
   };
-  return delta.can_delete_topics() || delta.formats || !delta.topics.empty() ||
-         !delta.users.empty() || std::ranges::any_of(delta.assignments, is_relevant);
+  // Peers tell a disk that has moved from its original by these registrations.
+  const auto is_own_or_moved = [&](const NodeInfo& info) {
+    const NodeInfo* previous = latest_.find_node(info.id);
+    return previous != nullptr && (info.id == node ? info.process_id != previous->process_id
+                                                   : info.peer_address != previous->peer_address);
+  };
+  return std::ranges::any_of(delta.nodes, is_own_or_moved) || delta.can_delete_topics() ||
+         delta.formats || !delta.topics.empty() || !delta.users.empty() ||
+         std::ranges::any_of(delta.assignments, is_relevant);
 }
 
 void MetadataCache::write_file() {

@@ -1,6 +1,7 @@
 #include "node/replica/heartbeat_exchange.h"
 
 #include "base/probe.h"
+#include "node/freshness/process_id.h"
 
 namespace vrlog::node {
 
@@ -25,13 +26,13 @@ void HeartbeatExchange::send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_
 
 bool HeartbeatExchange::check_wal_position(const net::PeerIdentity& sender,
                                            const HeartbeatBundle& bundle,
-                                           const control::Lineage& lineage) {
+                                           const control::ClusterMetadata& metadata) {
   WitnessedPosition& witnessed = positions_[{sender.node_id, bundle.shard_index}];
   // The bundles of one process arrive in order. Their position decreases only if its machine has
   // resumed from a snapshot that includes memory.
   const storage::WalPosition position =
       witnessed.process_id == sender.process_id ? bundle.wal_position : bundle.boot_wal_position;
-  if (lineage.is_disk_retired(sender.disk_id) ||
+  if (metadata.lineage->is_disk_retired(sender.disk_id) || is_superseded_copy(sender, metadata) ||
       (witnessed.disk_id == sender.disk_id && position < witnessed.position)) {
     hit_probe<"node.rollback_witnessed">();
     peers_.send_message(sender.node_id, net::Lane::kReplication,

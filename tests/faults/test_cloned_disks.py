@@ -1,0 +1,74 @@
+"""A block-level copy of node 1's disk boots on another machine."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from faults import node_faults
+from faults.backups import copy_image
+from faults.cluster import FaultCluster
+from faults.data_loss import REFUSED_STATUS
+from faults.loop_disk import DISK_SIZE, LoopDisk
+from faults.produce_connection import append_record
+from harness.commands import VRLOG, run_command, wait_until
+from harness.ports import reserve_ports
+
+
+@pytest.fixture
+def cluster(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, digest_interval=None,
+                                  request_hold_timeout="2s")
+    cluster.produce_lines("events", ["first"])
+    return cluster
+
+
+@contextlib.contextmanager
+def clone_node_1(cluster):
+    """Yields a directory with that node alone, stopped and on other ports."""
+    with reserve_ports(100) as base_port:
+        clone = FaultCluster(cluster.directory.with_name("clone"), base_port)
+        disk = LoopDisk(clone.get_data_directory(1), DISK_SIZE)
+        with cluster.disks[1].block_writes():
+            copy_image(disk, cluster.disks[1].image_path, disk.image_path)
+        config = (cluster.get_node_directory(1) / "node.toml").read_text()
+        for index in range(3):
+            config = config.replace(f'address = "127.0.0.1:{cluster.base_port + index}"',
+                                    f'address = "127.0.0.1:{base_port + index}"')
+        (clone.get_node_directory(1) / "node.toml").write_text(config)
+        shutil.copy(cluster.directory / "layout.json", clone.directory)
+        try:
+            yield clone
+        finally:
+            clone.run_dev("kill", 1)
+            disk.unmount()
+            disk.image_path.unlink()
+
+
+def test_clone_of_a_running_node_exits(cluster):
+    with clone_node_1(cluster) as clone:
+        run_command(VRLOG, "node", "start", "--config", clone.get_node_directory(1) / "node.toml",
+                    expected_status=REFUSED_STATUS, timeout=60)
+    cluster.wait_until_recovered()
+    cluster.produce_lines("events", ["second"])
+    assert cluster.consume_lines("events") == ["first", "second"]
+
+
+@pytest.mark.parametrize("outage", [node_faults.pause_nodes, node_faults.kill_nodes])
+def test_replaced_original_forms_no_majority_with_a_lagging_member(cluster, outage):
+    with outage(cluster, [1]), clone_node_1(cluster) as clone:
+        clone.start_node(1)
+        wait_until(lambda: "event=control_session_started" in clone.read_log(1), "a registration")
+        wait_until(lambda: cluster.call_node(2, "cluster.status").get("is_healthy"), "recovery")
+        version = clone.call_node(1, "node.status")["metadata_version"]
+        wait_until(lambda: cluster.call_node(3, "node.status")["metadata_version"] >= version,
+                   "the registration on node 3")
+        cluster.run_dev("kill", 3)
+        wait_until(lambda: append_record(cluster, 2, b"second") == 0, "an acknowledgement")
+        cluster.run_dev("kill", 2)
+    cluster.start_node(3)
+    assert append_record(cluster, 3) != 0
+    wait_until(lambda: "event=disk_id_replaced" in cluster.read_log(1), "the detection")
+    cluster.start_node(2)
+    cluster.wait_until_recovered()
+    assert "second" in cluster.consume_lines("events")
