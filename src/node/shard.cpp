@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "node/freshness/process_id.h"
 #include "node/loop_callback.h"
 #include "node/replica/replica_service.h"
 #include "node/sharding.h"
@@ -275,6 +276,8 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
     return node_.get_agent().handle_frame(source, frame);
   }
   if (family == format::FrameFamily::kVsr) {
+    // A vote can precede the sender's first HeartbeatBundle, which gets a RollbackNotice.
+    if (is_disk_replaced(source.peer, *view_.metadata)) return {};
     const GroupId group = TRY(vsr::peek_group(frame));
     run_on_home_shard(group, [sender = source.peer.node_id, group, frame](Shard& home) {
       home.handle_protocol_frame(sender, group, frame);

@@ -68,7 +68,19 @@ def test_replaced_original_forms_no_majority_with_a_lagging_member(cluster, outa
         cluster.run_dev("kill", 2)
     cluster.start_node(3)
     assert append_record(cluster, 3) != 0
-    wait_until(lambda: "event=disk_id_replaced" in cluster.read_log(1), "the detection")
+    wait_until(lambda: "event=process_restarting" in cluster.read_log(1), "the detection")
     cluster.start_node(2)
     cluster.wait_until_recovered()
     assert "second" in cluster.consume_lines("events")
+
+
+def test_node_that_changes_its_address_is_not_taken_for_a_copy(cluster):
+    config_path = cluster.get_node_directory(1) / "node.toml"
+    config = config_path.read_text()
+    for port in (cluster.base_port + 50, cluster.base_port + 51, cluster.base_port + 1):
+        with node_faults.kill_nodes(cluster, [1]):
+            config_path.write_text(config.replace(f'address = "{cluster.get_peer_address(1)}"',
+                                                  f'address = "127.0.0.1:{port}"'))
+        cluster.wait_until_recovered()
+        wait_until(lambda: cluster.call_node(1, "node.status")["is_registered"], "a registration")
+    assert "event=process_restarting" not in cluster.read_log(1)

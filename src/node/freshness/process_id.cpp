@@ -14,19 +14,18 @@ constexpr FormatVersion kFirstStructuredVersion{4};
 net::ProcessId make_process_id(const Buffer& metadata_file, format::VersionRange versions,
                                std::uint64_t random_value) {
   const auto file = control::parse_node_file<control::MetadataFile>(metadata_file, versions);
-  // 0 stands for an unknown version.
-  const std::uint64_t version =
-      file && file->snapshot.version.value <= UINT32_MAX ? file->snapshot.version.value : 0;
+  const std::uint64_t version = file ? file->snapshot.version.value : 0;
   return net::ProcessId{(version << kRandomBitCount) | (random_value >> kRandomBitCount)};
 }
 
-bool is_superseded_copy(const net::PeerIdentity& peer, const control::ClusterMetadata& metadata) {
+bool is_disk_replaced(const net::PeerIdentity& peer, const control::ClusterMetadata& metadata) {
   const control::NodeInfo* registered = metadata.find_node(peer.node_id);
+  if (registered != nullptr && registered->process_id == peer.process_id) return false;
+  if (metadata.lineage->is_disk_retired(peer.disk_id)) return true;
   const std::uint64_t boot_version = peer.process_id.value >> kRandomBitCount;
-  return registered != nullptr && registered->process_id != peer.process_id &&
-         registered->disk_id == peer.disk_id &&
+  return registered != nullptr && registered->disk_id == peer.disk_id &&
          registered->peer_address != peer.advertised_address &&
-         peer.format_support.versions.max >= kFirstStructuredVersion && boot_version != 0 &&
+         peer.format_support.versions.max >= kFirstStructuredVersion &&
          boot_version < registered->registration_version.value;
 }
 

@@ -10,8 +10,8 @@ namespace vrlog::node {
 net::ProcessId make_process_id(const Buffer& metadata_file, format::VersionRange versions,
                                std::uint64_t random_value);
 
-// Whether the disk ID of peer has been registered at another address, by a process that the disk of
-// peer did not know at boot.
-bool is_superseded_copy(const net::PeerIdentity& peer, const control::ClusterMetadata& metadata);
+// Whether the disk ID of peer is retired, or has been registered at another address by a process
+// that the disk of peer did not know at boot.
+bool is_disk_replaced(const net::PeerIdentity& peer, const control::ClusterMetadata& metadata);
 
 }  // namespace vrlog::node

@@ -32,7 +32,7 @@ bool HeartbeatExchange::check_wal_position(const net::PeerIdentity& sender,
   // resumed from a snapshot that includes memory.
   const storage::WalPosition position =
       witnessed.process_id == sender.process_id ? bundle.wal_position : bundle.boot_wal_position;
-  if (metadata.lineage->is_disk_retired(sender.disk_id) || is_superseded_copy(sender, metadata) ||
+  if (is_disk_replaced(sender, metadata) ||
       (witnessed.disk_id == sender.disk_id && position < witnessed.position)) {
     hit_probe<"node.rollback_witnessed">();
     peers_.send_message(sender.node_id, net::Lane::kReplication,
