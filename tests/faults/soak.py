@@ -127,17 +127,20 @@ class FaultInjector:
         data_loss.damage_node(self.cluster, node_id, kind, random.Random(self.generator.random()))
 
     def restore_node(self) -> None:
-        """Restores a node's previous backup, if it has one. Otherwise takes a backup."""
-        node_id = self.generator.choice(RESTARTABLE_NODE_IDS)
-        if path := data_loss.find_backup(self.cluster, node_id):
+        """Backs up one node, and restores another from the previous call's backup."""
+        new_backup_id = self.generator.choice(RESTARTABLE_NODE_IDS)
+        paths = {node_id: path for node_id in RESTARTABLE_NODE_IDS
+                 if (path := data_loss.find_backup(self.cluster, node_id))}
+        if new_backup_id not in paths:
+            method = self.backup_generator.choice(METHODS)
+            self.log_fault("backup", new_backup_id, method)
+            data_loss.back_up_node(self.cluster, new_backup_id, method)
+            self.cluster.wait_until_recovered()
+        for node_id, path in paths.items():
             is_rebooted = self.backup_generator.random() < 0.7
             self.log_fault("restore", node_id, path.name, f"{is_rebooted=}")
             self.data_loss_node_id = node_id
             data_loss.restore_node(self.cluster, node_id, is_rebooted)
-        else:
-            method = self.backup_generator.choice(METHODS)
-            self.log_fault("backup", node_id, method)
-            data_loss.back_up_node(self.cluster, node_id, method)
 
     def change_membership(self) -> None:
         """Only starts the change, so that the next faults interrupt it."""
