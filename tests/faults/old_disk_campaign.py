@@ -23,7 +23,6 @@ from faults.checker import PartitionHistory, find_reused_offsets
 from faults.cluster import SETTINGS, FaultCluster, run_cluster
 from faults.data_loss import attest_if_awaited
 from faults.history import read_events
-from faults.release_changes import get_version
 from faults.topic_changes import TopicChanger
 from faults.workload import Workload
 from harness.commands import VRLOG, run_command, wait_until
@@ -87,7 +86,6 @@ class Campaign:
         self.replica_count = replica_count
         self.generator = random.Random(f"{seed}:moves")
         self.topics = TopicChanger(cluster, seed)
-        self.can_purge_topics = get_version(cluster.get_running_binary(1)) >= (1, 3, 0)
         self.backups: dict[int, Backup] = {}
         self.counts: Counter[str] = Counter()
 
@@ -99,10 +97,6 @@ class Campaign:
             links = network.make_links(node_ids, set(self.cluster.node_ids) - set(node_ids))
             return network.drop_packets(self.cluster, network.add_reverse_links(links))
         return PROCESS_OUTAGES[name](self.cluster, node_ids)
-
-    def change_topic(self) -> None:
-        if self.can_purge_topics:
-            self.topics.change_topic()
 
     def start_moves(self, scenario: Scenario, move_time: str) -> None:
         if scenario.move_time != move_time:
@@ -149,7 +143,7 @@ class Campaign:
         backup = self.take_backup(scenario)
         self.cluster.wait_until_recovered()
         self.start_moves(scenario, "after_backup")
-        with (repeat_in_background(self.change_topic, 0.5),
+        with (repeat_in_background(self.topics.change_topic, 0.5),
               contextlib.ExitStack() as lagging_outage):
             lagging_outage.enter_context(
                 self.inject_outage(scenario.lagging_outage, scenario.lagging_ids))

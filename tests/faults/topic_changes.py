@@ -29,9 +29,12 @@ class TopicChanger:
         else:
             name = self.generator.choice(sorted(self.existing_names))
             operation, arguments = "topic.delete", {"purge": True}
+        node_id = self.generator.choice(self.cluster.node_ids)
         try:
-            error = self.cluster.call_node(self.generator.choice(self.cluster.node_ids), operation,
-                                           name=name, **arguments).get("error")
+            error = self.cluster.call_node(node_id, operation, name=name, **arguments).get("error")
+            # A control primary before 1.3.0 always purges.
+            if error and 'argument "purge" is unknown' in error["message"]:
+                error = self.cluster.call_node(node_id, operation, name=name).get("error")
         except ConnectionRefusedError:
             return
         except (OSError, http.client.HTTPException):
