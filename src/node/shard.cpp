@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "node/freshness/process_id.h"
 #include "node/loop_callback.h"
 #include "node/replica/replica_service.h"
 #include "node/sharding.h"
@@ -287,6 +288,8 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
     return node_.get_agent().handle_frame(source, frame);
   }
   if (family == format::FrameFamily::kVsr) {
+    // A vote can precede the sender's first HeartbeatBundle, which gets a RollbackNotice.
+    if (is_disk_replaced(source.peer, *view_.metadata)) return {};
     const GroupId group = TRY(vsr::peek_group(frame));
     run_on_home_shard(group, [sender = source.peer.node_id, group, frame](Shard& home) {
       home.handle_protocol_frame(sender, group, frame);
@@ -346,8 +349,7 @@ void Shard::handle_message(const net::FrameSource& /*source*/, ReplicaCallReply 
 }
 
 void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle& message) {
-  if (!storage_ ||
-      !storage_->heartbeats.check_wal_position(source.peer, message, *view_.metadata->lineage))
+  if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message, *view_.metadata))
     return;
   storage_->replicas.record_message(source.peer.node_id);
   // Old metadata may name no node that is still in the cluster.
@@ -370,7 +372,7 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
 void Shard::handle_message(const net::FrameSource& source, const RollbackNotice& message) {
   if (message.process_id != identity_.process_id) return;
   node_.report_disk_rollback(
-      fmt::format("node {} saw WAL position={} on shard {}, or a later disk ID",
+      fmt::format("node {} saw WAL position={} on shard {}, or a later disk of this node",
                   source.peer.node_id, message.witnessed_position, message.shard_index));
 }
 
