@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from suite import (cases, command_cases, connections, disruption_cases, lookup_cases, mirror_cases,
-                   release_cases, state_cases, stock_clients, stock_faults, storage_cases,
-                   view_cases)
+from suite import (active_partitions, cases, command_cases, connections, disruption_cases,
+                   lookup_cases, mirror_cases, release_cases, state_cases, stock_clients,
+                   stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -38,6 +38,7 @@ CASES = {
     "space": Case(cases.measure_disk_space),
     "sizes": Case(cases.measure_record_sizes),
     "partitions": Case(cases.measure_partition_counts),
+    "active-partitions": Case(active_partitions.measure_active_partitions),
     "roll": Case(disruption_cases.measure_roll),
     "concurrent-roll": Case(disruption_cases.measure_concurrent_roll),
     "format-change": Case(release_cases.measure_format_changes),

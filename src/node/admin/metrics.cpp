@@ -95,9 +95,14 @@ void add_storage_metrics(MetricSet& set, const storage::StorageStatistics& stora
   set.add_gauge("wal_used_bytes", "WAL bytes that are in use.", storage.wal_used_bytes);
   set.add_counter("durable_record_writes", "Durable records written.", storage.state_write_count);
   set.add_counter("checkpoints", "Checkpoints written.", storage.checkpoint_count);
+  set.add_counter("checkpoint_log_syncs", "Batches written to the checkpoint log.",
+                  storage.checkpoint_batch_count);
+  set.add_counter("checkpoint_log_written_bytes", "Bytes written to the checkpoint log.",
+                  storage.checkpoint_log_written_bytes);
   set.add_counter("damaged_files", "Damaged checkpoints, record files and WAL ranges found.",
                   storage.damaged_file_count);
   set.add_counter("segment_written_bytes", "Bytes written to segments.", segments.written_bytes);
+  set.add_counter("segment_syncs", "Syncs of segment files.", segments.sync_count);
   set.add_counter("segment_read_bytes", "Bytes read from segment files.", segments.file_read_bytes);
   set.add_counter("deleted_segments", "Segments deleted.", segments.deleted_segment_count);
   set.add_counter("scrubbed_bytes", "Bytes that the scrubber verified.", segments.scrubbed_bytes);
