@@ -1,4 +1,4 @@
-"""Gives a cluster the state of many producers and groups, through one connection to each node."""
+"""Gives a cluster the state of many producers and groups, without a client for each."""
 
 import socket
 import struct
@@ -17,7 +17,7 @@ from suite.metadata_clients import encode_request
 from suite.processes import BenchmarkError
 
 STATE_TOPIC = "state"
-PIPELINE_DEPTH = 100
+SEEDING_CONNECTIONS_PER_NODE = 200
 RETRY_TIMEOUT_S = 60
 
 
@@ -34,7 +34,7 @@ class StateTraffic(ABC):
         self.request_count = 0
 
     @abstractmethod
-    def make_request(self, client_index: int, round_index: int) -> bytes:
+    def make_request(self, round_index: int, client_index: int) -> bytes:
         """Returns a frame that may be sent repeatedly."""
 
     @abstractmethod
@@ -42,31 +42,29 @@ class StateTraffic(ABC):
         """response includes the correlation ID."""
 
     @contextmanager
-    def open_connections(self) -> Iterator[list[socket.socket]]:
+    def open_connections(self, count_per_node: int = 1) -> Iterator[list[socket.socket]]:
         with ExitStack() as cleanup:
             yield [cleanup.enter_context(open_connection(self.cluster.get_client_port(node_id)))
-                   for node_id in self.cluster.node_ids]
+                   for node_id in self.cluster.node_ids for _ in range(count_per_node)]
 
-    def send_requests(self, connections: list[socket.socket], count: int) -> None:
-        """Returns when all of the next count requests have succeeded."""
-        connection = connections[self.request_count // count % len(connections)]
-        requests = [self.make_request(index % self.client_count, index // self.client_count)
-                    for index in range(self.request_count, self.request_count + count)]
-        self.request_count += count
+    def send_requests(self, connections: list[socket.socket]) -> None:
+        """Sends one more request on each connection, and returns when all have succeeded."""
+        calls = [(connection, self.make_request(*divmod(index, self.client_count)))
+                 for index, connection in enumerate(connections, self.request_count)]
+        self.request_count += len(calls)
         deadline = time.monotonic() + RETRY_TIMEOUT_S
-        while requests:
-            if time.monotonic() > deadline:
-                raise BenchmarkError(f"{len(requests)} requests failed for {RETRY_TIMEOUT_S} s")
-            connection.sendall(b"".join(requests))
-            requests = [request for request in requests
-                        if self.has_error(read_response(connection))]
-            if requests:
-                time.sleep(0.1)
+        while time.monotonic() < deadline:
+            for connection, request in calls:
+                connection.sendall(request)
+            if not (calls := [call for call in calls if self.has_error(read_response(call[0]))]):
+                return
+            time.sleep(0.1)
+        raise BenchmarkError(f"{len(calls)} requests failed for {RETRY_TIMEOUT_S} s")
 
     def run_rounds(self, round_count: int) -> None:
-        with self.open_connections() as connections:
-            for _ in range(0, round_count * self.client_count, PIPELINE_DEPTH):
-                self.send_requests(connections, PIPELINE_DEPTH)
+        with self.open_connections(SEEDING_CONNECTIONS_PER_NODE) as connections:
+            while self.request_count < round_count * self.client_count:
+                self.send_requests(connections[:self.client_count])
 
     @contextmanager
     def run_in_background(self, requests_per_second: float) -> Iterator[None]:
@@ -76,7 +74,7 @@ class StateTraffic(ABC):
             with self.open_connections() as connections:
                 send_time = time.monotonic()
                 while not stop.wait(send_time - time.monotonic()):
-                    self.send_requests(connections, 1)
+                    self.send_requests([connections[self.request_count % len(connections)]])
                     send_time += 1 / requests_per_second
 
         with ThreadPoolExecutor(1) as executor:
@@ -99,7 +97,7 @@ class ProducerTraffic(StateTraffic):
             ">i", partition_count)
         self.indexes = [struct.pack(">i", index) for index in range(partition_count)]
 
-    def make_request(self, client_index: int, round_index: int) -> bytes:
+    def make_request(self, round_index: int, client_index: int) -> bytes:
         builder = DefaultRecordBatchBuilder(
             magic=2, compression_type=0, is_transactional=False, producer_id=client_index,
             producer_epoch=0, base_sequence=round_index, batch_size=1 << 20)
@@ -119,7 +117,7 @@ class GroupTraffic(StateTraffic):
 
     PARTITION_COUNT = 8
 
-    def make_request(self, client_index: int, round_index: int) -> bytes:
+    def make_request(self, round_index: int, client_index: int) -> bytes:
         offsets = b"".join(struct.pack(">iqh", index, round_index, 0)
                            for index in range(self.PARTITION_COUNT))
         group_id = encode_string(f"consumer-group-{client_index}")

@@ -59,7 +59,7 @@ void Shard::release_storage(Task on_released) {
   if (storage_) {
     storage_->replicas.close_replicas(
         bind_to_loop(loop_, [this, on_released = std::move(on_released)]() mutable {
-          released_logs_ = storage_->replicas.take_closed_logs();
+          released_objects_ = storage_->replicas.take_closed_objects();
           storage_.reset();
           on_released();
         }));

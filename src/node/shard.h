@@ -123,9 +123,8 @@ class Shard final : net::PeerHost, RequestHandler {
   // Null on a frontend, and after release_storage.
   std::unique_ptr<Storage> storage_;
   bool is_released_ = false;
-  // Freeing a full entry cache would stall the clients of a released shard for tens of
-  // milliseconds.
-  std::list<vsr::Log> released_logs_;
+  // Freeing entry caches and replicated state would stall the clients of a released shard.
+  std::vector<std::shared_ptr<const void>> released_objects_;
   KafkaBackend backend_;
   std::unique_ptr<kafka::Server> server_;
 };

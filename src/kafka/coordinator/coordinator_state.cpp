@@ -1,6 +1,6 @@
 #include "kafka/coordinator/coordinator_state.h"
 
-#include <absl/container/inlined_vector.h>
+#include <absl/container/fixed_array.h>
 
 #include <ranges>
 
@@ -12,21 +12,23 @@ namespace {
 
 using namespace protocol;
 
-// An Encoder output that holds a typical offset without an allocation.
-struct InlineOutput {
-  absl::InlinedVector<std::uint8_t, 256> content;
+// An Encoder output to memory that has room for it.
+struct UncheckedOutput {
+  std::uint8_t* position = nullptr;
 
-  void append(Bytes bytes) { content.insert(content.end(), bytes.begin(), bytes.end()); }
+  void append(Bytes bytes) { position = std::copy_n(bytes.data(), bytes.size(), position); }
 };
 
 }  // namespace
 
 // A field of a later version must be added to the digest in that version only.
 CoordinatorState::Summary CoordinatorState::summarize_values(const auto&... values) {
-  InlineOutput output;
-  format::Encoder encoder(output, vsr::kFirstIncrementalVersion);
+  constexpr FormatVersion kVersion = vsr::kFirstIncrementalVersion;
+  absl::FixedArray<std::uint8_t> bytes((format::get_encoded_size(values, kVersion) + ...));
+  UncheckedOutput output{bytes.data()};
+  format::Encoder encoder(output, kVersion);
   (encoder.write_value(values), ...);
-  return {output.content.size(), compute_checksum(output.content).value};
+  return {bytes.size(), compute_checksum(bytes).value};
 }
 
 CoordinatorState::Summary CoordinatorState::summarize_offset(const GroupContent& content,
@@ -53,10 +55,14 @@ Result<CoordinatorState> CoordinatorState::decode_snapshots(const std::vector<Bu
       auto node = snapshot.groups.extract(snapshot.groups.begin());
       if (state.find_group(node.key()) != nullptr) continue;
       StoredGroup& group = node.mapped();
+      if (!std::ranges::equal(std::views::keys(group.offsets), std::views::keys(group.origins))) {
+        return make_error(ErrorCode::kCorruption,
+                          "the offsets and origins of group_id={:?} name different partitions",
+                          node.key());
+      }
       state.change_group(node.key(), [&](Row& row) {
         set_record(row, std::move(group.record));
-        for (auto& [partition, offset] : group.offsets)
-          state.set_offset(row, partition, std::move(offset), group.origins[partition]);
+        state.load_offsets(row, std::move(group.offsets), std::move(group.origins));
         row.idle_hours = group.idle_hours;
       });
     }
@@ -121,13 +127,22 @@ void CoordinatorState::set_offset(Row& row, GroupId partition, CommittedOffset o
   row.content_summary.replace_part(old_summary, summarize_offset(content, partition));
 }
 
+void CoordinatorState::load_offsets(Row& row, OffsetMap offsets, OriginMap origins) {
+  for (auto origin = origins.begin(); const auto& offset : offsets) {
+    row.content_summary.replace_part({}, summarize_values(offset, *origin++));
+    ++offset_counts_[offset.first.topic];
+  }
+  row.content->offsets = std::move(offsets);
+  row.content->origins = std::move(origins);
+}
+
 void CoordinatorState::decrement_offset_count(TopicId topic) {
   if (--offset_counts_.at(topic) == 0) offset_counts_.erase(topic);
 }
 
 void CoordinatorState::erase_offsets(Row& row, absl::FunctionRef<bool(TopicId)> should_erase) {
   GroupContent& content = *row.content;
-  std::erase_if(content.offsets, [&](const auto& entry) {
+  absl::erase_if(content.offsets, [&](const auto& entry) {
     const GroupId partition = entry.first;
     if (!should_erase(partition.topic)) return false;
     row.content_summary.replace_part(summarize_offset(content, partition), {});

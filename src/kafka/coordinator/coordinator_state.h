@@ -84,6 +84,8 @@ class CoordinatorState final : public vsr::FrozenState {
   void change_group(const std::string& group_id, absl::FunctionRef<void(Row&)> change);
   static void set_record(Row& row, GroupRecord record);
   void set_offset(Row& row, GroupId partition, CommittedOffset offset, const CommitOrigin& origin);
+  // The row has no offset yet.
+  void load_offsets(Row& row, OffsetMap offsets, OriginMap origins);
   void erase_offsets(Row& row, absl::FunctionRef<bool(TopicId)> should_erase);
   void erase_topics(const std::vector<TopicId>& topics);
   void erase_groups(auto may_match, auto should_erase);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <variant>
 
@@ -75,8 +77,8 @@ struct CommittedOffset {
 };
 
 // The key has the topic's ID, so a recreated topic starts with no committed offsets.
-using OffsetMap = std::map<GroupId, CommittedOffset>;
-using OriginMap = std::map<GroupId, CommitOrigin>;
+using OffsetMap = absl::btree_map<GroupId, CommittedOffset>;
+using OriginMap = absl::btree_map<GroupId, CommitOrigin>;
 
 struct GroupContent {
   GroupRecord record;

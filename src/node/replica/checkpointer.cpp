@@ -1,12 +1,15 @@
 #include "node/replica/checkpointer.h"
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "node/replica/hosted_replica.h"
 
 namespace vrlog::node {
 namespace {
 
+// These are relative to NodeOptions::max_inline_snapshot_size.
 constexpr std::size_t kLargeSnapshotFactor = 16;
+constexpr std::size_t kMinChainedSnapshotDivisor = 8;
 constexpr Duration kPermitRetryInterval = 10ms;
 
 }  // namespace
@@ -42,8 +45,10 @@ void Checkpointer::handle_tick(MonotonicTime now) {
   if (unsaved_command_size_ > 0 && !is_replay_cheaper()) request_checkpoint();
   // The records of idle partitions would otherwise accumulate in the log, which each boot reads.
   if (unsaved_command_size_ == 0 && lifetime_ &&
-      context_.store.has_carried_records(replica_.get_group()))
-    rewrite_checkpoint();
+      context_.store.has_carried_records(replica_.get_group())) {
+    is_rewrite_requested_ = true;
+    request_checkpoint();
+  }
 }
 
 void Checkpointer::cancel_checkpoints() {
@@ -62,8 +67,23 @@ bool Checkpointer::is_snapshot_large() const {
          kLargeSnapshotFactor * context_.options.max_inline_snapshot_size;
 }
 
+void Checkpointer::continue_chain(CheckpointChain chain) {
+  chain_ = chain;
+  chain_.id = replica_.get_protocol().get_durable_state().checkpoint;
+}
+
+bool Checkpointer::can_extend_chain() const {
+  const FormatVersion version = replica_.get_protocol().get_applied_state().format_version;
+  return version >= vsr::kFirstIncrementalVersion &&
+         chain_.should_extend(estimate_snapshot_size()) &&
+         estimate_snapshot_size() >
+             context_.options.max_inline_snapshot_size / kMinChainedSnapshotDivisor &&
+         context_.store.can_extend_checkpoint(replica_.get_group(), chain_.id, version);
+}
+
 bool Checkpointer::is_replay_cheaper() const {
-  return is_snapshot_large() && unsaved_command_size_ < estimate_snapshot_size();
+  return is_snapshot_large() && !can_extend_chain() &&
+         unsaved_command_size_ < estimate_snapshot_size();
 }
 
 void Checkpointer::request_checkpoint() {
@@ -73,7 +93,7 @@ void Checkpointer::request_checkpoint() {
 }
 
 void Checkpointer::rewrite_checkpoint() {
-  is_rewrite_requested_ = true;
+  is_rewrite_requested_ = is_base_requested_ = true;
   request_checkpoint();
 }
 
@@ -115,6 +135,12 @@ void Checkpointer::start_checkpoint() {
               .estimated_size = estimate_snapshot_size(),
               .may_carry_records = !std::exchange(is_rewrite_requested_, false),
               .options = {.is_standalone = std::exchange(is_standalone_requested_, false)}};
+  if (!std::exchange(is_base_requested_, false) && draft.frozen && can_extend_chain() &&
+      !replica_.get_protocol().get_fork() && draft.frozen->can_encode_delta(chain_.generation)) {
+    hit_probe<"node.checkpoint_delta_started">();
+    draft.chain = chain_;
+    draft.options.parent = chain_.id;
+  }
   if (!draft.frozen) {
     draft.snapshot.machine_state =
         machine.save_snapshot(draft.snapshot.protocol_state.format_version);
@@ -136,7 +162,9 @@ void Checkpointer::install_checkpoint(ReplicaSnapshot snapshot, Task on_installe
     });
     on_installed();
   };
-  sync_draft({.snapshot = std::move(snapshot), .on_written = std::move(on_written)});
+  sync_draft({.snapshot = std::move(snapshot),
+              .frozen = replica_.get_machine().freeze_state(),
+              .on_written = std::move(on_written)});
 }
 
 // A release that would ignore a fork marker must refuse the directory.
@@ -185,33 +213,50 @@ std::optional<storage::CarriedRecords> Checkpointer::carry_records(const Draft& 
 
 void Checkpointer::encode_draft(Draft draft) {
   const std::size_t size = draft.estimated_size + draft.snapshot.machine_state.size();
-  auto encode = [snapshot = draft.snapshot, frozen = std::move(draft.frozen),
+  auto encode = [snapshot = draft.snapshot, frozen = draft.frozen, parent = draft.chain.generation,
                  version = draft.file_version]() mutable {
-    if (frozen)
-      snapshot.machine_state = frozen->encode_snapshot(snapshot.protocol_state.format_version, {});
-    return storage::VersionedContent{format::encode_value(snapshot, version), version};
+    if (frozen && snapshot.machine_state.empty())
+      snapshot.machine_state =
+          frozen->encode_snapshot(snapshot.protocol_state.format_version, parent);
+    const Buffer content = format::encode_value(snapshot, version);
+    return std::pair(content, storage::compute_content_checksum(content, version));
   };
   draft.snapshot.machine_state = {};
   replica_.get_snapshot_worker().run_job(
       size, std::move(encode),
-      [this, draft = std::move(draft)](storage::VersionedContent content) mutable {
-        write_draft(std::move(draft), std::move(content));
+      [this, draft = std::move(draft)](std::pair<Buffer, Checksum> encoded) mutable {
+        draft.options.content_checksum = encoded.second;
+        write_draft(std::move(draft), std::move(encoded.first));
       });
 }
 
-void Checkpointer::write_draft(Draft draft, storage::VersionedContent content) {
+void Checkpointer::write_draft(Draft draft, Buffer content) {
   // The installation of a peer's snapshot has started since, and may have reached the store.
   if (draft.number != started_count_) return finish_draft();
-  context_.store.write_checkpoint(
-      replica_.get_group(), draft.snapshot.entry, draft.snapshot.end_offset, std::move(content),
-      lifetime_->guard_callback(
-          [this, number = draft.number,
-           on_written = std::move(draft.on_written)](format::CheckpointId id) mutable {
-            if (number == started_count_) written_id_ = id;
-            on_written(id);
-            finish_draft();
-          }),
-      std::move(draft.options));
+  const GroupId group = replica_.get_group();
+  // The scrubber may have found damage in the chain since.
+  if (draft.options.parent &&
+      !context_.store.can_extend_checkpoint(group, *draft.options.parent, draft.file_version)) {
+    draft.chain = {};
+    draft.options.parent.reset();
+    return encode_draft(std::move(draft));
+  }
+  draft.chain.add_link(content.size());
+  if (draft.frozen) draft.chain.generation = draft.frozen->get_generation();
+  if (is_snapshot_large()) context_.snapshots.release_in_background(std::move(draft.frozen));
+  auto on_durable = [this, number = draft.number, chain = draft.chain,
+                     on_written = std::move(draft.on_written)](format::CheckpointId id) mutable {
+    if (number == started_count_) {
+      written_id_ = chain.id = id;
+      chain_ = chain;
+    }
+    on_written(id);
+    finish_draft();
+  };
+  context_.store.write_checkpoint(group, draft.snapshot.entry, draft.snapshot.end_offset,
+                                  {std::move(content), draft.file_version},
+                                  lifetime_->guard_callback(std::move(on_durable)),
+                                  std::move(draft.options));
 }
 
 void Checkpointer::finish_draft() {

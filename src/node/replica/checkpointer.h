@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/lifetime.h"
+#include "node/replica/checkpoint_chain.h"
 #include "node/replica/replica_context.h"
 
 namespace vrlog::node {
@@ -19,11 +20,14 @@ class Checkpointer {
   void schedule_checkpoint();
   // Makes a peer's snapshot, which the state machine has loaded, the protocol's applied state.
   void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);
-  // Writes a checkpoint even if no entry is unsaved, to replace its bytes. It carries no records.
+  // Writes a checkpoint even if no entry is unsaved, to replace its bytes. It is a base, and
+  // carries no records.
   void rewrite_checkpoint();
   // The same, as a file in the replica's directory.
   void write_standalone_checkpoint();
   void cancel_checkpoints();
+  // Lets the first checkpoint be a delta of the one that the replica has booted from.
+  void continue_chain(CheckpointChain chain);
 
   void handle_tick(MonotonicTime now);
   // Only a command is worth a periodic checkpoint. Other entries are few and quick to replay.
@@ -43,6 +47,8 @@ class Checkpointer {
     // Has no machine_state if frozen is to supply it.
     ReplicaSnapshot snapshot;
     std::shared_ptr<const vsr::FrozenState> frozen;
+    // The chain that the checkpoint extends, or an empty one for a base.
+    CheckpointChain chain;
     std::size_t estimated_size = 0;
     Function<void(format::CheckpointId)> on_written;
     // The value of started_count_.
@@ -54,6 +60,7 @@ class Checkpointer {
 
   std::size_t estimate_snapshot_size() const;
   bool is_snapshot_large() const;
+  bool can_extend_chain() const;
   // If it returns false, start_checkpoint runs again later.
   bool acquire_permit();
   void start_interval(Duration max_reduction);
@@ -62,7 +69,7 @@ class Checkpointer {
   void sync_draft(Draft draft);
   std::optional<storage::CarriedRecords> carry_records(const Draft& draft);
   void encode_draft(Draft draft);
-  void write_draft(Draft draft, storage::VersionedContent content);
+  void write_draft(Draft draft, Buffer content);
   void finish_draft();
 
   ReplicaContext& context_;
@@ -71,6 +78,7 @@ class Checkpointer {
   Op started_op_;
   // Its id, once it is written. A rewrite has the op of its predecessor, and can have another id.
   std::optional<format::CheckpointId> written_id_;
+  CheckpointChain chain_;
   MonotonicTime next_checkpoint_time_;
   std::uint32_t write_count_ = 0;
   std::size_t unsaved_command_size_ = 0;
@@ -80,6 +88,7 @@ class Checkpointer {
   bool is_scheduled_ = false;
   bool is_requested_ = false;
   bool is_rewrite_requested_ = false;
+  bool is_base_requested_ = false;
   bool is_standalone_requested_ = false;
   bool is_installing_ = false;
   bool is_durability_pending_ = false;

@@ -57,8 +57,8 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
   }
   if (checkpoint) {
     hosted->adopt_snapshot_header(snapshot);
-    TRY(hosted->machine_->load_snapshot(snapshot.machine_state,
-                                        snapshot.protocol_state.format_version));
+    hosted->checkpointer_.continue_chain(
+        TRY(load_checkpoint(*hosted->machine_, *checkpoint, snapshot)));
   }
   return hosted;
 }

@@ -390,10 +390,13 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
           slot.reconciler.reset();
           slot.reconciler_view.reset();
           slot.partition = nullptr;
-          if (is_closing_) closed_logs_.push_back(slot.replica->take_log());
           auto frozen = slot.replica->get_machine().freeze_state();
+          if (is_closing_) {
+            closed_objects_.push_back(std::make_shared<vsr::Log>(slot.replica->take_log()));
+            closed_objects_.push_back(frozen);
+          }
           slot.replica.reset();
-          context_.snapshots.release_in_background(std::move(frozen));
+          if (!is_closing_) context_.snapshots.release_in_background(std::move(frozen));
           on_closed();
           if (--closing_replica_count_ == 0 && on_replicas_closed_)
             std::exchange(on_replicas_closed_, nullptr)();
@@ -417,6 +420,11 @@ void ReplicaSet::remove_replica(GroupId group) {
       reconcile_replica(group);
     });
   });
+}
+
+std::vector<std::shared_ptr<const void>> ReplicaSet::take_closed_objects() {
+  closed_objects_.emplace_back(context_.snapshots.take_release_queue());
+  return std::move(closed_objects_);
 }
 
 void ReplicaSet::close_replicas(Task on_closed) {

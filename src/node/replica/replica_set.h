@@ -50,7 +50,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void confirm_restore();
   // Closes every replica and the store. The set can then only be destroyed.
   void close_replicas(Task on_closed);
-  std::list<vsr::Log> take_closed_logs() { return std::move(closed_logs_); }
+  // Follows close_replicas. Returns what would take long to destroy.
+  std::vector<std::shared_ptr<const void>> take_closed_objects();
 
   // Returns a running replica, or null.
   HostedReplica* find_replica(GroupId group) const {
@@ -199,8 +200,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::map<GroupId, std::string> reported_problems_;
   // The counters of replicas that no longer exist.
   ReplicaTotals closed_totals_;
-  // A vector would copy the logs when it grows.
-  std::list<vsr::Log> closed_logs_;
+  std::vector<std::shared_ptr<const void>> closed_objects_;
   // The replicas whose segment jobs may still run, and the task that waits for all of them.
   std::size_t closing_replica_count_ = 0;
   Task on_replicas_closed_;

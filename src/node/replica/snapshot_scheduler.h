@@ -20,6 +20,8 @@ class SnapshotScheduler {
   Permit acquire_large_checkpoint_permit() const;
   // See vsr::StateMachineHost.
   void release_in_background(std::shared_ptr<const void> object);
+  // The queue destroys its waiting objects on the thread that destroys it. Call nothing afterwards.
+  std::unique_ptr<io::DiskQueue> take_release_queue() { return std::move(release_queue_); }
 
  private:
   io::EventLoop& loop_;

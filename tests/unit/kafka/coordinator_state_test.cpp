@@ -39,8 +39,8 @@ class CoordinatorModel : public testing::Test {
     const auto is_deleted = [&](const auto& entry) { return entry.first.topic == deleted_topic; };
     for (auto& [group_id, group] : expected.groups) {
       group.idle_hours += group.record.members.empty();
-      std::erase_if(group.offsets, is_deleted);
-      std::erase_if(group.origins, is_deleted);
+      absl::erase_if(group.offsets, is_deleted);
+      absl::erase_if(group.origins, is_deleted);
     }
     std::erase_if(expected.groups, [](const auto& entry) {
       return entry.second.idle_hours > (entry.second.offsets.empty() ? 1 : 2);
