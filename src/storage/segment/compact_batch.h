@@ -13,6 +13,8 @@ struct CompactContext {
   std::uint32_t next_sequence = 0;
   LeaderEpoch leader_epoch;
 
+  std::uint32_t get_next_sequence(std::int64_t /*producer_id*/) const { return next_sequence; }
+
   static void visit_fields(auto& self, auto& field) {
     field("timestamp", self.timestamp);
     field("producer_id", self.producer_id);
