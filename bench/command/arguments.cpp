@@ -52,6 +52,11 @@ Result<std::vector<WeightedSize>> parse_sizes(const std::string& text) {
   return sizes;
 }
 
+Result<PayloadKind> parse_payload(const std::string& text) {
+  if (list_payload_kinds().contains(text)) return list_payload_kinds().at(text);
+  return make_error(ErrorCode::kInvalidArgument, "{:?} is not random, json or binary", text);
+}
+
 Result<PartitionFilter> parse_partitions(const std::string& text) {
   std::set<std::uint32_t> partitions;
   for (const auto& [first_text, last_text] : split_pairs(text, '-')) {
@@ -196,10 +201,16 @@ void add_load_options(CLI::App& command, RunOptions& run) {
                   "Records that are scheduled and sent together");
   group.add_count("--max-batch", producers.max_batch_record_count, 1, kMaxCount,
                   "Merge a partition's backlog into requests of up to this many records");
+  auto* sizes =
+      group
+          .add_parsed("--record-size", producers.record_sizes, parse_sizes, "SIZE[:WEIGHT],...",
+                      "Value sizes from 20 bytes, such as 100:90,4KiB:10")
+          ->default_str("100");
   group
-      .add_parsed("--record-size", producers.record_sizes, parse_sizes, "SIZE[:WEIGHT],...",
-                  "Value sizes from 20 bytes, such as 100:90,4KiB:10")
-      ->default_str("100");
+      .add_parsed("--payload", producers.payload, parse_payload, "random|json|binary",
+                  "What follows the 20 bytes that identify a record: random bytes or telemetry")
+      ->default_str("random")
+      ->excludes(sizes);
   auto* keys = group.add_count(
       "--keys", producers.key_count, 0, 10 * kMaxCount,
       "Distinct keys, which choose the partitions; 0 means no keys and even partitions");

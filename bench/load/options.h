@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "bench/history/partition_filter.h"
+#include "bench/load/telemetry.h"
 #include "io/network.h"
 
 // `vrlog-bench run --help` describes the fields.
@@ -51,6 +52,7 @@ struct ProducerOptions {
   std::uint32_t max_in_flight = 5;
   std::uint32_t batch_record_count = 1;
   std::uint32_t max_batch_record_count = 1;
+  PayloadKind payload = PayloadKind::kRandom;
   std::vector<WeightedSize> record_sizes = {{.size = 100}};
   // 0 means records without keys, spread evenly over the partitions.
   std::uint32_t key_count = 0;

@@ -10,7 +10,9 @@ namespace vrlog::bench {
 namespace {
 
 constexpr std::size_t kKeySize = 8;
-constexpr std::size_t kRandomPositionCount = 1U << 16U;
+// So many that the records of one compressed block seldom share bytes.
+constexpr std::size_t kRandomPositionCount = 1U << 20U;
+constexpr std::size_t kEventCount = 1U << 16U;
 
 }  // namespace
 
@@ -22,6 +24,10 @@ RecordFactory::RecordFactory(const ProducerOptions& options, RandomEngine& rando
   }
   random_bytes_.resize(kRandomPositionCount + max_value_size_);
   std::ranges::generate(random_bytes_, std::ref(random));
+  while (options.payload != PayloadKind::kRandom && events_.size() < kEventCount) {
+    events_.push_back(generate_value(options.payload, std::ssize(events_), random));
+    max_value_size_ = std::max(max_value_size_, kMinRecordSize + events_.back().size());
+  }
 }
 
 RecordFactory::Content RecordFactory::build_record(const RecordIdentity& identity,
@@ -30,14 +36,19 @@ RecordFactory::Content RecordFactory::build_record(const RecordIdentity& identit
       std::bit_cast<std::array<std::uint8_t, 8>>(std::array{identity.partition, identity.sequence});
   const std::uint64_t hash = compute_checksum(position, Checksum(identity.producer)).value;
   auto size = sizes_.begin();
-  for (auto rank = (hash >> 16U) % total_weight_; rank >= size->weight; ++size)
+  for (auto rank = (hash >> 20U) % total_weight_; rank >= size->weight; ++size)
     rank -= size->weight;
 
-  const MutableBytes bytes(output.extend(key_size_ + size->size), key_size_ + size->size);
+  const Bytes payload =
+      events_.empty()
+          ? Bytes(random_bytes_).subspan(hash % kRandomPositionCount, size->size - kMinRecordSize)
+          : to_bytes(events_[hash % kEventCount]);
+  const std::size_t total_size = key_size_ + kMinRecordSize + payload.size();
+  const MutableBytes bytes(output.extend(total_size), total_size);
   if (key_size_ != 0)
     fmt::format_to(reinterpret_cast<char*>(bytes.data()), FMT_COMPILE("{:08x}"), key);
   const MutableBytes value = bytes.subspan(key_size_);
-  std::copy_n(&random_bytes_[hash % kRandomPositionCount], value.size(), value.data());
+  std::ranges::copy(payload, value.data() + kMinRecordSize);
   write_record_header(identity, bytes.first(key_size_), value);
   return {bytes.first(key_size_), value};
 }

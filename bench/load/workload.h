@@ -38,6 +38,8 @@ class RecordFactory {
   std::size_t key_size_;
   std::size_t max_value_size_ = 0;
   std::vector<std::uint8_t> random_bytes_;
+  // Empty for PayloadKind::kRandom.
+  std::vector<std::string> events_;
 };
 
 // Generates the scheduled times of one thread's appends, relative to the start of the load.

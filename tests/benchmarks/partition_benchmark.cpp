@@ -6,8 +6,10 @@
 #include <CLI/CLI.hpp>
 
 #include <filesystem>
+#include <fstream>
 #include <random>
 
+#include "../../bench/load/telemetry.h"
 #include "../unit/partition/manual_host.h"
 #include "base/log.h"
 #include "io/linux/linux_event_loop.h"
@@ -21,6 +23,9 @@ namespace {
 
 struct Options {
   std::string directory;
+  std::string value_file;
+  bench::PayloadKind payload = bench::PayloadKind::kJson;
+  std::int64_t batches_per_sync = INT64_MAX;
   std::int64_t batch_count = 5'000'000;
   std::int64_t records_per_batch = 1;
   std::int64_t batches_per_entry = 16;
@@ -43,21 +48,19 @@ class Benchmark {
 
   // The primary's figure includes applying the entries and decoding the replies.
   void measure_appends() {
-    const std::string value(100, 'x');
-    const Buffer prototype = build_batch(
-        std::vector<Record>(options_.records_per_batch, {.value = value}), {.producer_epoch = 0});
     host_.propose_format(FormatVersion(options_.format_version));
     apply_proposals();
     partition_->start_leading();
     const double thread_start = read_clock(CLOCK_THREAD_CPUTIME_ID);
     const double process_start = read_clock(CLOCK_PROCESS_CPUTIME_ID);
     for (std::int64_t index = 0; index < options_.batch_count;) {
-      const std::int64_t count = std::min<std::int64_t>(options_.batch_count - index, 256);
-      submit_batches(build_batches(prototype, index, count), index);
+      const std::int64_t count =
+          std::min<std::int64_t>({options_.batch_count - index, options_.batches_per_sync, 256});
+      submit_batches(build_batches(index, count), index);
       apply_proposals();
       index += count;
       run_loop([&](Task done) { loop_->post_task(std::move(done)); });
-      if (partition_->is_backlogged()) sync_records();
+      if (partition_->is_backlogged() || index % options_.batches_per_sync < count) sync_records();
     }
     sync_records();
     const double thread_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - thread_start;
@@ -65,9 +68,10 @@ class Benchmark {
     const double scale = 1e9 / options_.batch_count;
     fmt::print("append CPU, ns a batch: primary {:.0f}, backup {:.0f}, disk workers {:.0f}\n",
                (thread_time - build_time_) * scale, apply_time_ * scale, worker_time * scale);
-    std::uint64_t file_bytes = 0;
-    for (const auto& file : list_files()) file_bytes += file.file_size();
-    fmt::print("file bytes / batch bytes: {:.4f}\n", 1.0 * file_bytes / get_size());
+    for (const auto& file : list_files()) file_size_ += file.file_size();
+    fmt::print("file bytes / batch bytes: {:.4f}, / value bytes: {:.4f}, mean value size: {}\n",
+               1.0 * file_size_ / get_size(), 1.0 * file_size_ / value_size_,
+               value_size_ / last_entry_.end_offset.value);
   }
 
   void measure_boot() {
@@ -102,14 +106,20 @@ class Benchmark {
 
   void measure_replay(bool is_cold) {
     if (is_cold) drop_cached_pages();
+    const double cpu_start = read_clock(CLOCK_PROCESS_CPUTIME_ID);
     const double start = read_clock();
     for (Offset offset; offset < last_entry_.end_offset;) {
       const Buffer batches = run_query(FetchRequest{offset}).data;
       CHECK(BatchView(batches).get_base_offset() == offset);
-      offset += batches.size() / BatchView(batches).get_size() * options_.records_per_batch;
+      for (Bytes rest = batches; !rest.empty();)
+        offset = storage::take_batch(rest).value().get_end_offset();
     }
-    fmt::print("{} replay: {:.0f} MB/s\n", is_cold ? "cold" : "warm",
-               get_size() / (read_clock() - start) / 1e6);
+    const double microseconds = (read_clock() - start) * 1e6;
+    fmt::print(
+        "{} replay: {:.0f} MB/s, {:.2f} M records/s, CPU {:.0f} ns a record\n",
+        is_cold ? "cold" : "warm", get_size() / microseconds,
+        last_entry_.end_offset.value / microseconds,
+        (read_clock(CLOCK_PROCESS_CPUTIME_ID) - cpu_start) * 1e9 / last_entry_.end_offset.value);
   }
 
   void measure_disk(std::size_t read_size) const {
@@ -122,7 +132,7 @@ class Benchmark {
         position += read_size;
     }
     fmt::print("direct {} MiB reads of the same files: {:.0f} MB/s\n", read_size >> 20U,
-               get_size() / (read_clock() - start) / 1e6);
+               file_size_ / (read_clock() - start) / 1e6);
   }
 
   void measure_deletion() {
@@ -181,17 +191,32 @@ class Benchmark {
     return result;
   }
 
+  std::string generate_value(std::int64_t index) {
+    if (options_.value_file.empty()) return bench::generate_value(options_.payload, index, random_);
+    std::string line;
+    CHECK(!std::getline(value_file_, line).fail(), "{} has too few lines", options_.value_file);
+    return line;
+  }
+
   // The timestamp of each batch is its index.
-  std::vector<Buffer> build_batches(const Buffer& prototype, std::int64_t first_index,
-                                    std::int64_t count) {
+  std::vector<Buffer> build_batches(std::int64_t first_index, std::int64_t count) {
     const double start = read_clock(CLOCK_THREAD_CPUTIME_ID);
     std::vector<Buffer> batches;
     for (std::int64_t index = first_index; index < first_index + count; ++index) {
+      std::vector<std::string> values(options_.records_per_batch);
+      std::vector<Record> records;
+      for (std::string& value : values) {
+        value = generate_value(index);
+        value_size_ += value.size();
+        records.push_back({.value = value});
+      }
+      const Buffer prototype = build_batch(records, {.producer_epoch = 0});
+      const std::size_t producer = random_() % next_sequences_.size();
       BufferBuilder batch(prototype.size());
       batch.append(prototype);
-      batch_field::ProducerId::store(batch.data(), index % options_.producer_count);
-      batch_field::BaseSequence::store(
-          batch.data(), index / options_.producer_count * options_.records_per_batch);
+      batch_field::ProducerId::store(batch.data(), static_cast<std::int64_t>(producer));
+      batch_field::BaseSequence::store(batch.data(), next_sequences_[producer]);
+      next_sequences_[producer] += static_cast<std::int32_t>(records.size());
       stamp_append_time(batch, index);
       batches.push_back(batch.finish());
     }
@@ -231,6 +256,10 @@ class Benchmark {
   std::unique_ptr<Partition> partition_;
   format::Entry last_entry_;
   std::mt19937_64 random_{loop_->generate_random()};
+  std::ifstream value_file_{options_.value_file};
+  std::vector<std::int32_t> next_sequences_ = std::vector<std::int32_t>(options_.producer_count);
+  std::uint64_t value_size_ = 0;
+  std::uint64_t file_size_ = 0;
   double build_time_ = 0;
   double apply_time_ = 0;
 };
@@ -259,9 +288,14 @@ int main(int argument_count, char** arguments) {
   app.add_option("directory", options.directory, "Created, and removed at the end")
       ->required()
       ->check(CLI::NonexistentPath);
+  app.add_option("--payload", options.payload, "The kind of generated values; the default is json")
+      ->transform(CLI::CheckedTransformer(vrlog::bench::list_payload_kinds()));
+  app.add_option("--values", options.value_file, "Takes a value from each line of a file instead")
+      ->check(CLI::ExistingFile);
   for (const auto& [name, value] : {std::pair{"--batches", &options.batch_count},
                                     {"--records-per-batch", &options.records_per_batch},
                                     {"--batches-per-entry", &options.batches_per_entry},
+                                    {"--batches-per-sync", &options.batches_per_sync},
                                     {"--producers", &options.producer_count},
                                     {"--format-version", &options.format_version},
                                     {"--segment-bytes", &options.segment_bytes}}) {
