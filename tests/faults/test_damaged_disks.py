@@ -11,6 +11,7 @@ from faults.backups import Backup
 from faults.produce_connection import append_record
 from faults.workload import Workload
 from harness.commands import wait_until
+from harness.filler import make_filler_bytes
 from harness.reboot import clear_machine_memory
 
 KINDS = list(damage.DAMAGE_KINDS)
@@ -192,7 +193,7 @@ def test_verify_reports_no_difference_where_damage_ends_a_read(start_fault_clust
     cluster = start_fault_cluster(partition_count=1, config={"segment.bytes": "64MiB"},
                                   scrub_interval="1d")
     for index in range(220):
-        assert append_record(cluster, 1, b"value %d;" % index + bytes(100_000)) == 0
+        assert append_record(cluster, 1, b"value %d;" % index + make_filler_bytes(100_000)) == 0
     with node_faults.stop_nodes(cluster, [3]):
         path, = cluster.get_data_directory(3).glob(damage.SEGMENTS)
         damage.overwrite_bytes(path, path.read_bytes().index(b"value 169;"), b"damage")

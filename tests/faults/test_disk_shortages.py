@@ -10,10 +10,11 @@ from faults.loop_disk import DISK_SIZE, EXT4
 from faults.problems import wait_for_outage
 from faults.produce_connection import KAFKA_STORAGE_ERROR, ProduceConnection, append_record
 from harness.commands import run_command, wait_until
+from harness.filler import make_filler_bytes, make_filler_lines
 
 # The smallest size that mkfs.xfs accepts.
 COPY_ON_WRITE_DISK_SIZE = 300 << 20
-LINES = [f"{index:01000}" for index in range(4000)]
+LINES = make_filler_lines(4000, 1000)
 
 
 def use_all_inodes(directory):
@@ -133,8 +134,8 @@ def test_file_size_limit_counts_as_a_full_disk(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1, {"segment.bytes": "1GiB"}, wal_size="2MiB")
     resource.prlimit(cluster.get_pid(1), resource.RLIMIT_FSIZE, (3 << 20, resource.RLIM_INFINITY))
     errors = []
-    wait_until(lambda: errors.append(append_record(cluster, 1, b"a" * 200_000)) or errors[-1],
-               "a refusal")
+    wait_until(lambda: errors.append(append_record(cluster, 1, make_filler_bytes(200_000)))
+               or errors[-1], "a refusal")
     assert errors[-1] == KAFKA_STORAGE_ERROR
     wait_for_outage(cluster, 1, "File too large")
     resource.prlimit(cluster.get_pid(1), resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)

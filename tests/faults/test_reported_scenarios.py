@@ -12,6 +12,7 @@ from faults.produce_connection import ProduceConnection
 from faults.workload import Workload
 from harness.admin_http import send_request
 from harness.commands import VRLOG, wait_until
+from harness.filler import make_filler_lines
 
 
 def append_batch(cluster, node_id, sequence):
@@ -101,7 +102,7 @@ def test_damaged_minority_that_is_made_to_lead_loses_nothing(start_fault_cluster
 
 def test_boot_reads_no_retained_data_and_survives_interruptions(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, shard_count=1)
-    lines = [f"{index:01000}" for index in range(100_000)]
+    lines = make_filler_lines(100_000, 1000)
     cluster.produce_lines("events", lines)
     cluster.run_admin("cluster", "verify")
     cluster.run_dev("kill", *cluster.node_ids)
@@ -129,7 +130,7 @@ def test_returning_node_is_throttled_blocks_restarts_and_regains_its_primaries(s
     with Workload(cluster) as workload:
         cluster.create_topic("backlog", 3)
         cluster.run_dev("kill", 3)
-        cluster.produce_lines("backlog", ["x" * 1024] * 20_000)
+        cluster.produce_lines("backlog", make_filler_lines(20_000, 1024))
         start_time = time.monotonic()
         cluster.start_node(3)
 

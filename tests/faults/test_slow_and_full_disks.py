@@ -14,6 +14,7 @@ from faults.problems import wait_for_warning
 from faults.produce_connection import KAFKA_STORAGE_ERROR, ProduceConnection, append_record
 from faults.workload import Workload
 from harness.commands import run_command, wait_until
+from harness.filler import make_filler_bytes, make_filler_lines
 
 
 def get_min_free_space(cluster):
@@ -46,7 +47,7 @@ def test_majority_serves_while_the_primary_has_a_disk_fault(start_fault_cluster,
 
 def test_full_disks_allow_boot_reads_and_retention(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE)
-    lines = [f"{index:01000}" for index in range(60_000)]
+    lines = make_filler_lines(60_000, 1000)
     cluster.produce_lines("events", lines)
 
     with node_faults.fill_disks(cluster, cluster.node_ids):
@@ -109,7 +110,7 @@ def test_backups_that_the_log_has_filled_get_their_space_back(start_fault_cluste
                     directory / "filler")
     # Without a refusal, this is twice the free space of the backups.
     for _ in range(140):
-        if append_record(cluster, 1, bytes(1_000_000)) != 0:
+        if append_record(cluster, 1, make_filler_bytes(1_000_000)) != 0:
             time.sleep(0.02)
         assert get_min_free_space(cluster) > 1 << 20
     wait_until(lambda: list_full_nodes(cluster) == full_node_ids, "full disks")
@@ -170,7 +171,8 @@ def test_state_transfer_leaves_space_on_a_disk_that_is_too_small(start_fault_clu
         run_command("fallocate", "--length", shutil.disk_usage(directory).free - (40 << 20),
                     directory / "filler")
         for _ in range(60):
-            wait_until(lambda: append_record(cluster, 1, bytes(1_000_000)) == 0, "an append")
+            wait_until(lambda: append_record(cluster, 1, make_filler_bytes(1_000_000)) == 0,
+                       "an append")
     wait_until(lambda: "the disk is full" in cluster.read_log(3), "a refused import")
     assert shutil.disk_usage(directory).free > 1 << 20
     assert "No space left on device" not in cluster.read_log(3)

@@ -8,8 +8,9 @@ import kafka
 import pytest
 
 from harness.commands import VRLOG, run_command, wait_until
+from harness.filler import make_filler_lines
 
-LINES = [f"record {index:0100}" for index in range(50_000)]
+LINES = make_filler_lines(50_000, 107)
 
 
 def list_segments(cluster, node_id):

@@ -6,6 +6,7 @@ import kafka
 
 from harness.admin_http import send_request
 from harness.commands import run_command, wait_until
+from harness.filler import make_filler_lines
 
 LINES = list("abcde")
 
@@ -83,7 +84,7 @@ def test_group_reset_prints_the_offsets_that_it_replaces(shared_cluster):
 def test_node_is_ready_only_after_its_refill(start_cluster):
     cluster = start_cluster(transfer_rate="2MiB", entry_cache_size="64KiB")
     cluster.create_topic("events", 2)
-    cluster.produce_lines("events", [f"{index:01000}" for index in range(8000)])
+    cluster.produce_lines("events", make_filler_lines(8000, 1000))
     cluster.wipe_node(3)
     cluster.run_dev("start", 3)
     wait_until(lambda: send_request(cluster.get_admin_address(3), "GET", "/health/ready")[0] == 200,

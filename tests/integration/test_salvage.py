@@ -1,8 +1,9 @@
 """`vrlog partition salvage` for a partition that has lost its majority."""
 
 from harness.commands import run_command, wait_until
+from harness.filler import make_filler_lines
 
-LINES = [f"record {index:0100}" for index in range(20_000)]
+LINES = make_filler_lines(20_000, 107)
 
 
 def describe_partition(cluster):

@@ -29,8 +29,10 @@ class LifecycleScenario : public testing::Test {
   }
 
   protocol::ProducePartitionResponse append_record(std::size_t size = 10, int node = 1) {
-    const std::string value(size, 'x');
-    const partition::Record record{.value = value};
+    // A transfer would copy compressible values in a fraction of their size.
+    std::vector<std::uint8_t> value(size);
+    value_random.fill_bytes(value);
+    const partition::Record record{.value = to_string_view(value)};
     kafka::TestConnection connection(world, client_loop,
                                      cluster.get_node(node).options.kafka_advertised_address);
     return kafka::get_first_partition(connection.call_broker(protocol::ProduceRequest{
@@ -49,6 +51,7 @@ class LifecycleScenario : public testing::Test {
                        .transfer_chunk_size = 4096,
                        .transfer_rate = 32 << 10}};
   environment::World& world = cluster.world;
+  environment::Random value_random{1};
   io::EventLoop& client_loop = world.add_machine("client").start_process().get_loop();
 };
 
