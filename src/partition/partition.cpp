@@ -242,6 +242,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     context_.host.report_fatal_error(error);
   }
   void handle_backlog_change() override { context_.host.resume_applying(); }
+  Offset get_applied_end() const override { return log_.end_offset; }
   void handle_damage() override { context_.host.request_repair(); }
 
   Context context_;

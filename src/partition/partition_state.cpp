@@ -70,9 +70,9 @@ std::string LogState::find_revert_blocker(FormatVersion version) const {
   for (auto start = layouts.rbegin(); start != layouts.rend(); ++start) {
     if (version < storage::get_first_reading_version(start->layout)) {
       return fmt::format(
-          "compact segments below offset={}; wait until retention has removed them, or delete the "
+          "{} segments below offset={}; wait until retention has removed them, or delete the "
           "records below that offset",
-          layout_end);
+          start->layout == storage::kBlockLayout ? "compressed" : "compact", layout_end);
     }
     layout_end = start->start_offset;
   }
@@ -97,8 +97,10 @@ void PartitionState::start_epoch(LeaderEpoch epoch) {
 
 void PartitionState::select_layout(FormatVersion version) {
   constexpr FormatVersion kFirstCompactVersion{3};
-  const auto layout =
-      version >= kFirstCompactVersion ? storage::kCompactLayout : storage::kSegmentLayout1;
+  constexpr FormatVersion kFirstCompressedVersion{6};
+  storage::SegmentLayout layout = storage::kSegmentLayout1;
+  if (version >= kFirstCompactVersion) layout = storage::kCompactLayout;
+  if (version >= kFirstCompressedVersion) layout = storage::kBlockLayout;
   if (log.layouts.back().layout == layout) return;
   if (std::max(log.layouts.back().start_offset, log.start_offset) == log.end_offset)
     log.layouts.pop_back();

@@ -9,8 +9,21 @@ vsr::OffsetRange to_range(storage::OffsetInterval interval) {
   return {.start = interval.start, .end = interval.end};
 }
 
-Result<> check_chunk(const vsr::RecordChunk& chunk) {
-  const vsr::OffsetRange range = to_range(TRY(storage::check_batch_sequence(chunk.bytes)));
+bool holds_blocks(Bytes bytes) { return storage::parse_block_header(bytes).has_value(); }
+
+vsr::OffsetRange get_block_range(Bytes blocks) {
+  const std::vector<storage::BlockHeader> headers = storage::list_blocks(blocks);
+  return {.start = headers.front().start, .end = headers.back().end};
+}
+
+Result<vsr::OffsetRange> check_sequence(Bytes bytes, GroupId group) {
+  if (!holds_blocks(bytes)) return storage::check_batch_sequence(bytes).map(to_range);
+  TRY(storage::check_block_sequence(bytes, group));
+  return get_block_range(bytes);
+}
+
+Result<> check_chunk(const vsr::RecordChunk& chunk, GroupId group) {
+  const vsr::OffsetRange range = TRY(check_sequence(chunk.bytes, group));
   if (range == chunk.range) return {};
   return make_error(ErrorCode::kInvalidArgument, "chunk of offsets [{}, {}) holds [{}, {})",
                     chunk.range.start, chunk.range.end, range.start, range.end);
@@ -57,6 +70,25 @@ void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
   segments_.read_batches(start, max_size, make_chunk_callback(start, std::move(on_done)));
 }
 
+void SegmentRecordStore::export_chunk(Offset start, std::size_t max_size,
+                                      Function<void(Result<vsr::RecordChunk>)> on_done) {
+  const LogState& log = context_.state.log;
+  // Only the replicated layout shows that the receiver reads blocks.
+  if (start < log.start_offset || start >= log.end_offset ||
+      log.find_layout_and_end(start).first != storage::kBlockLayout) {
+    return read_chunk(start, max_size, std::move(on_done));
+  }
+  auto on_read = [this, start, max_size, layout_end = log.find_layout_and_end(start).second,
+                  on_done = std::move(on_done)](const Result<Buffer>& bytes) mutable {
+    if (!bytes || !holds_blocks(*bytes))
+      return make_chunk_callback(start, std::move(on_done))(bytes);
+    const vsr::RecordChunk chunk{get_block_range(*bytes), *bytes, storage::kBlockLayout.value};
+    if (chunk.range.end > layout_end) return read_chunk(start, max_size, std::move(on_done));
+    defer_callback(std::move(on_done))(chunk);
+  };
+  segments_.read_blocks(start, max_size, std::move(on_read));
+}
+
 void SegmentRecordStore::verify_chunk(vsr::OffsetRange range, std::size_t max_size,
                                       Function<void(Result<vsr::RecordChunk>)> on_done) {
   segments_.verify_batches({range.start, range.end}, max_size,
@@ -74,20 +106,29 @@ storage::SegmentLog::ReadCallback SegmentRecordStore::make_chunk_callback(
 }
 
 void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
+  if (holds_blocks(chunk.bytes) && !segments_.can_append_blocks() && !segments_.is_out_of_space()) {
+    return segments_.write_batches([this, chunk, on_done = std::move(on_done)]() mutable {
+      import_chunk(std::move(chunk), std::move(on_done));
+    });
+  }
   on_done = defer_callback(std::move(on_done));
-  const Result<> result = check_chunk(chunk).and_then([&]() -> Result<> {
-    const storage::SegmentLayout layout{chunk.layout};
-    TRY(storage::check_segment_layout(layout, "a peer's segment"));
-    if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
-    if (context_.is_disk_full()) {
-      return make_error(ErrorCode::kNoSpace,
-                        "cannot import offset={} of group={}: the disk is full", chunk.range.start,
-                        context_.group);
-    }
-    return segments_.append_batches(chunk.bytes, layout, get_max_segment_size(context_.config));
-  });
-  if (!result) return on_done(result);
+  if (const Result<> result = append_chunk(chunk); !result) return on_done(result);
   segments_.write_batches([on_done = std::move(on_done)]() mutable { on_done({}); });
+}
+
+Result<> SegmentRecordStore::append_chunk(const vsr::RecordChunk& chunk) {
+  TRY(check_chunk(chunk, context_.group));
+  const storage::SegmentLayout layout{chunk.layout};
+  TRY(storage::check_segment_layout(layout, "a peer's segment"));
+  if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
+  const bool has_blocks = holds_blocks(chunk.bytes);
+  if (context_.is_disk_full() || (has_blocks && !segments_.can_append_blocks())) {
+    return make_error(ErrorCode::kNoSpace, "cannot import offset={} of group={}: the disk is full",
+                      chunk.range.start, context_.group);
+  }
+  const std::uint64_t max_segment_size = get_max_segment_size(context_.config);
+  return has_blocks ? segments_.append_blocks(chunk.bytes, max_segment_size)
+                    : segments_.append_batches(chunk.bytes, layout, max_segment_size);
 }
 
 void SegmentRecordStore::discard_records(Offset start) {
@@ -106,12 +147,15 @@ std::optional<vsr::OffsetRange> SegmentRecordStore::find_damaged_range(Offset st
 
 void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
   on_done = defer_callback(std::move(on_done));
-  if (const Result<> result = check_chunk(chunk); !result) return on_done(result);
-  segments_.repair_batches(std::move(chunk.bytes),
-                           [this, on_done = std::move(on_done)](const Result<>& result) mutable {
-                             fetch_handler_.retry_fetches();
-                             on_done(result);
-                           });
+  if (const Result<> result = check_chunk(chunk, context_.group); !result) return on_done(result);
+  auto on_repaired = [this, on_done = std::move(on_done)](const Result<>& result) mutable {
+    fetch_handler_.retry_fetches();
+    on_done(result);
+  };
+  if (holds_blocks(chunk.bytes)) {
+    return segments_.repair_from_blocks(std::move(chunk.bytes), std::move(on_repaired));
+  }
+  segments_.repair_batches(std::move(chunk.bytes), std::move(on_repaired));
 }
 
 void SegmentRecordStore::scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) {

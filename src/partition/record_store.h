@@ -14,6 +14,8 @@ class SegmentRecordStore final : public vsr::RecordStore {
   std::uint64_t get_stored_size() const override;
   void read_chunk(Offset start, std::size_t max_size,
                   Function<void(Result<vsr::RecordChunk>)> on_done) override;
+  void export_chunk(Offset start, std::size_t max_size,
+                    Function<void(Result<vsr::RecordChunk>)> on_done) override;
   void verify_chunk(vsr::OffsetRange range, std::size_t max_size,
                     Function<void(Result<vsr::RecordChunk>)> on_done) override;
   void import_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
@@ -29,6 +31,7 @@ class SegmentRecordStore final : public vsr::RecordStore {
   vsr::RecordDigest get_scrub_digest() const override;
 
  private:
+  Result<> append_chunk(const vsr::RecordChunk& chunk);
   storage::SegmentLog::ReadCallback make_chunk_callback(
       Offset start, Function<void(Result<vsr::RecordChunk>)> on_done);
   // Returns a callback that runs on_done at the end of the iteration that calls it.

@@ -1,1 +1,1 @@
-vrlog_add_library(storage vrlog_format vrlog_io)
+vrlog_add_library(storage vrlog_format vrlog_io third_party::compression)

@@ -70,7 +70,8 @@ struct OffsetRange {
   }
 };
 
-// Committed records in a form that is equal on all replicas, whatever their files look like.
+// Committed records as batches, which are equal on all replicas. A chunk of layout 3 from
+// export_chunk can hold the sender's compressed blocks instead, whose marker starts no batch.
 struct RecordChunk {
   OffsetRange range;
   Buffer bytes;
@@ -104,8 +105,11 @@ class RecordStore {
   // bytes. Returns kNotFound outside the stored range and kCorruption inside a damaged range.
   virtual void read_chunk(Offset start, std::size_t max_size,
                           Function<void(Result<RecordChunk>)> on_done) = 0;
-  // The same from range.start, but written batches come from the device and not from a cache. It
-  // may stop at range.end.
+  // The same for a peer's import_chunk or repair_chunk. The bytes may be compressed.
+  virtual void export_chunk(Offset start, std::size_t max_size,
+                            Function<void(Result<RecordChunk>)> on_done) = 0;
+  // Like read_chunk from range.start, but written batches come from the device and not from a
+  // cache. It may stop at range.end.
   virtual void verify_chunk(OffsetRange range, std::size_t max_size,
                             Function<void(Result<RecordChunk>)> on_done) = 0;
   // Appends a peer's chunk. If it starts beyond the stored range, the peer's committed retention

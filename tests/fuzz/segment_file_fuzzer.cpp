@@ -58,5 +58,6 @@ void run_input(Bytes input, storage::SegmentLayout layout) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   vrlog::run_input({data, size}, vrlog::storage::kSegmentLayout1);
   vrlog::run_input({data, size}, vrlog::storage::kCompactLayout);
+  vrlog::run_input({data, size}, vrlog::storage::kBlockLayout);
   return 0;
 }

@@ -2,8 +2,26 @@
 
 #include "base/log.h"
 #include "plan.h"
+#include "storage/segment/block_file.h"
 
 namespace vrlog::simulation {
+namespace {
+
+std::optional<storage::LocatedBlock> find_block(Bytes file, std::string_view text,
+                                                Offset min_offset) {
+  bool is_text_found = false;
+  for (Bytes rest = file; const auto header = storage::parse_block_header(rest);) {
+    BufferBuilder batches;
+    if (header->size > rest.size() || !storage::expand_block(batches, rest)) break;
+    is_text_found |= to_string_view(batches).find(text) != std::string::npos;
+    if (is_text_found && header->start >= min_offset)
+      return storage::LocatedBlock{*header, file.size() - rest.size()};
+    rest = rest.subspan(header->size);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 environment::FileSystem& UnreliableDisk::begin_damage(std::string_view kind,
                                                       std::string_view path) {
@@ -51,13 +69,22 @@ void UnreliableDisk::damage_file() {
   } while (files.has_path(path) && position < files.get_file_size(path));
 }
 
-void UnreliableDisk::damage_record(std::string_view text) {
+std::optional<Offset> UnreliableDisk::damage_record(std::string_view text, Offset min_offset) {
+  std::optional<Offset> end;
   environment::FileSystem& files = begin_damage("record", text);
   for (const std::string& path : files.list_files()) {
     if (path.find("/segments/") == std::string::npos) continue;
+    if (path.ends_with(".3.segment")) {
+      if (const auto block = find_block(files.read_file(path), text, min_offset)) {
+        files.flip_bit(path, block->position + (block->header.size / 2));
+        end = std::max(end.value_or(min_offset), block->header.end);
+      }
+      continue;
+    }
     const std::size_t position = to_string_view(files.read_file(path)).find(text);
     if (position != std::string::npos) files.flip_bit(path, position);
   }
+  return end;
 }
 
 void UnreliableDisk::misplace_write() {

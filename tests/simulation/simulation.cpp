@@ -181,16 +181,18 @@ class Simulation {
     });
   }
 
-  // Each node loses a different batch of one partition.
+  // Each node loses a different batch of one partition, or a block with other offsets.
   void damage_every_replica() {
     world_.run_for(plan_.node.segments.write_interval);
     const History& history = random_.choose_element(histories_);
     Offset offset(
         static_cast<std::int64_t>(random_.generate_below(history.get_end_offset().value)));
+    Offset min_offset;
     for (SimulatedNode& node : cluster_.get_nodes()) {
       if (offset >= history.get_end_offset()) return;
-      UnreliableDisk(node, random_).damage_record(history.get_record_name(offset));
-      offset += kMaxBatchRecordCount;
+      const std::optional<Offset> block_end =
+          UnreliableDisk(node, random_).damage_record(history.get_record_name(offset), min_offset);
+      min_offset = offset = std::max(offset + kMaxBatchRecordCount, block_end.value_or(offset));
     }
   }
 

@@ -34,7 +34,7 @@ void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback o
     on_done(ReadRecords::Reply{.chunk = {.range = {stored.end, stored.end}}, .stored = stored});
     return;
   }
-  records.read_chunk(
+  records.export_chunk(
       start, std::min<std::size_t>(call.max_size, kMaxChunkSize),
       [stored, on_done = std::move(on_done)](Result<vsr::RecordChunk> chunk) mutable {
         if (chunk) {

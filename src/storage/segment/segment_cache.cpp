@@ -77,6 +77,11 @@ void SegmentCache::enforce_limits() {
   start_writes();
 }
 
+bool SegmentCache::detect_overload() {
+  if (has_write_pressure()) overload_end_ = loop_.get_monotonic_time() + options_.overload_duration;
+  return is_overloaded();
+}
+
 Permit SegmentCache::acquire_file_permit() const {
   return file_permits_.acquire_permit(options_.max_open_files);
 }

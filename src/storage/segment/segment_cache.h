@@ -34,6 +34,8 @@ struct SegmentOptions {
   std::size_t index_cache_size = std::size_t{4} << 20U;
   // Files that stay open between a write and its sync. Any other file is open only inside a job.
   std::size_t max_open_files = 128;
+  // After a large write under write pressure, compression is deferred for this long.
+  Duration overload_duration = 2s;
 };
 
 struct SegmentStatistics {
@@ -144,6 +146,10 @@ class SegmentCache {
   void enforce_limits();
   // Returns the right to keep one file open, or null.
   Permit acquire_file_permit() const;
+  Permit acquire_rewrite_permit() const { return rewrite_permits_.acquire_permit(1); }
+  // Call it for each write of at least write_size. Returns is_overloaded.
+  bool detect_overload();
+  bool is_overloaded() const { return loop_.get_monotonic_time() < overload_end_; }
 
  private:
   void start_timer();
@@ -161,6 +167,8 @@ class SegmentCache {
   MemoryAccount indexes_;
   IntrusiveList<WriteTrigger> due_writers_;
   IntrusiveList<WriteTrigger> waiting_writers_;
+  MonotonicTime overload_end_ = MonotonicTime::min();
+  PermitPool rewrite_permits_;
   PermitPool write_permits_;
   PermitPool file_permits_;
   std::unique_ptr<io::Timer> timer_;

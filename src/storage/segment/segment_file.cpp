@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "storage/files.h"
+#include "storage/segment/block_file.h"
 
 namespace vrlog::storage {
 namespace {
@@ -17,11 +18,6 @@ constexpr std::size_t kScanSize = std::size_t{1} << 20U;
 
 std::string format_path(const SegmentName& name, const char* suffix) {
   return fmt::format("{}/{:020}.{}.{}", name.directory, name.base_offset, name.layout, suffix);
-}
-
-void evict_cached_pages(io::Disk& disk, const std::string& path) {
-  const Result<std::unique_ptr<io::File>> file = disk.open_file(path, {});
-  if (file) (*file)->release_cache(INT64_MAX);
 }
 
 // Converts the base offset field of batch between its plain and its stored form.
@@ -87,6 +83,8 @@ std::string SegmentName::get_data_path() const { return format_path(*this, kData
 
 std::string SegmentName::get_index_path() const { return format_path(*this, kIndexSuffix); }
 
+std::string SegmentName::get_copy_path() const { return get_data_path().append(kTemporarySuffix); }
+
 Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory) {
   std::vector<ListedSegment> segments;
   const std::vector<std::string> file_names = TRY(list_names(disk, directory));
@@ -110,10 +108,18 @@ Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::stri
 Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) {
   if (names.empty()) return {};
   for (const SegmentName& name : names) {
+    if (name.layout == kBlockLayout) TRY(remove_tree(disk, name.get_copy_path()));
     TRY(remove_tree(disk, name.get_index_path()));
     TRY(remove_tree(disk, name.get_data_path()));
   }
   return disk.sync_directory(names.front().directory);
+}
+
+Result<> replace_with_copy(io::Disk& disk, const SegmentName& name) {
+  TRY(remove_tree(disk, name.get_index_path()));
+  TRY(make_error_final(disk.sync_directory(name.directory)));
+  TRY(disk.rename_path(name.get_copy_path(), name.get_data_path()));
+  return make_error_final(disk.sync_directory(name.directory));
 }
 
 std::string get_expiry_marker_path(const std::string& directory, Offset start) {
@@ -147,6 +153,11 @@ Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offse
 
 Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor start,
                              std::span<const Buffer> pieces) {
+  if (name.layout == kBlockLayout) {
+    const Buffer blocks = compress_batches(pieces, name.group);
+    TRY(file.write_at(start.position, blocks));
+    return blocks.empty() ? start : locate_blocks(blocks, start.position).back().get_end();
+  }
   std::size_t total_size = 0;
   for (const Buffer& piece : pieces) total_size += piece.size();
   BufferBuilder bytes(total_size);
@@ -166,8 +177,21 @@ Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor sta
   return end;
 }
 
+Result<> make_error_final(Result<> result) {
+  if (!result) result.error().code = ErrorCode::kIo;
+  return result;
+}
+
+void evict_cached_pages(io::Disk& disk, const std::string& path) {
+  const Result<std::unique_ptr<io::File>> file = disk.open_file(path, {});
+  if (file) (*file)->release_cache(INT64_MAX);
+}
+
 Result<VerifiedBatches> read_batches(io::Disk& disk, const SegmentName& name, Cursor start,
                                      Offset limit, std::size_t max_size, ReadMethod method) {
+  if (name.layout == kBlockLayout) {
+    return read_block_file(disk, name, {start, start.offset, limit, max_size, method});
+  }
   // The margin covers the header of the first batch that does not fit.
   const std::size_t expected_size = max_size + kMaxCompactHeaderSize;
   SequentialReader reader = TRY(SequentialReader::open_file(disk, name.get_data_path(),

@@ -15,21 +15,24 @@
 // Layout 1 is the batches back to back, with no header or padding. The base offset field of each
 // holds `base offset XOR checksum(rest of the batch, seed of the group)`. A reader knows which
 // offset comes next, so that one comparison verifies the bytes, the offset and the group.
-// Layout 2 is the batches of compact_batch.h, back to back.
+// Layout 2 is the batches of compact_batch.h, back to back. A file of these two layouts is a
+// function of its committed batches, so writing a range twice changes nothing.
 //
-// A file is a function of its committed batches, so writing a range twice changes nothing.
+// Layout 3 is the blocks of block.h, back to back. Each write ends a block.
 namespace vrlog::storage {
 
 using SegmentLayout = StrongInteger<struct SegmentLayoutTag, std::uint16_t>;
 
 inline constexpr SegmentLayout kSegmentLayout1{1};
 inline constexpr SegmentLayout kCompactLayout{2};
+inline constexpr SegmentLayout kBlockLayout{3};
 // The layouts that this build reads.
 inline constexpr SegmentLayout kMinSegmentLayout = kSegmentLayout1;
-inline constexpr SegmentLayout kMaxSegmentLayout = kCompactLayout;
+inline constexpr SegmentLayout kMaxSegmentLayout = kBlockLayout;
 
 // Every build that supports this format version, or a later one, reads layout.
 constexpr FormatVersion get_first_reading_version(SegmentLayout layout) {
+  if (layout == kBlockLayout) return FormatVersion{5};
   return FormatVersion(layout == kCompactLayout ? 2 : 0);
 }
 
@@ -44,6 +47,8 @@ struct SegmentName {
 
   std::string get_data_path() const;
   std::string get_index_path() const;
+  // Names the successor of a file of layout 3 until it is complete.
+  std::string get_copy_path() const;
 };
 
 struct ListedSegment {
@@ -59,6 +64,9 @@ Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::stri
 // Removes the data and index files of names, in that order, and syncs their directory.
 Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names);
 
+// Durably replaces the data file by its synced copy, and removes the index.
+Result<> replace_with_copy(io::Disk& disk, const SegmentName& name);
+
 // An expiry marker is an empty file. It states that retention has deleted the segments below its
 // offset, although the checkpoint may still name them.
 std::string get_expiry_marker_path(const std::string& directory, Offset start);
@@ -70,11 +78,12 @@ Result<std::vector<Offset>> list_expiry_markers(io::Disk& disk, const std::strin
 Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offset start,
                              Offset end);
 
-// A batch boundary: the offset that starts there, and its byte position in the segment.
+// A batch boundary: the offset that starts there, and its byte position in the segment. In layout
+// 3, the position is that of the block that contains the offset.
 struct Cursor {
   Offset offset;
   std::uint64_t position = 0;
-  // Empty in layout 1.
+  // Only layout 2 has one.
   CompactContext context;
 
   void advance_past(BatchView batch, SegmentLayout layout = kSegmentLayout1) {
@@ -101,11 +110,17 @@ struct Cursor {
 Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor start,
                              std::span<const Buffer> pieces);
 
+// The kernel may drop the pages that a sync failed to write, so even kNoSpace is final.
+Result<> make_error_final(Result<> result);
+
+void evict_cached_pages(io::Disk& disk, const std::string& path);
+
 struct VerifiedBatches {
   Buffer batches;
   Cursor end;
   // The batch at end is damaged or missing.
   bool is_damaged = false;
+  bool has_deferred_block = false;
 };
 
 // Reads and verifies the batches from start that are below limit: one, and then up to max_size

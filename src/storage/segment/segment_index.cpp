@@ -28,6 +28,17 @@ Result<SegmentIndex> read_index(io::Disk& disk, const SegmentName& name) {
 
 }  // namespace
 
+void SegmentIndex::add_block(const LocatedBlock& block, std::size_t interval) {
+  // A search by time must not skip the damaged batches.
+  if (end.offset < block.header.start) points.push_back({.start = end, .max_timestamp = INT64_MAX});
+  if (points.empty() || !block.continues_at(end) || block.header.restored_size >= interval / 2 ||
+      end.position - points.back().start.position >= interval) {
+    points.push_back({.start = {std::max(end.offset, block.header.start), block.position}});
+  }
+  points.back().max_timestamp = std::max(points.back().max_timestamp, block.header.max_timestamp);
+  end = block.get_end();
+}
+
 Cursor SegmentIndex::find_cursor(Offset offset) const {
   return offset >= end.offset ? end : std::prev(find_point_above(points, offset))->start;
 }
@@ -59,14 +70,32 @@ void store_index(io::Disk& disk, const SegmentName& name, const SegmentIndex& in
   if (file) (void)(*file)->write_at(0, format::encode_frame(index, version));
 }
 
+SegmentIndex read_stored_index(io::Disk& disk, const SegmentName& name) {
+  return read_index(disk, name).value_or(make_empty_index(name.group, name.base_offset));
+}
+
 Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset limit,
                                 std::size_t interval) {
-  SegmentIndex index =
-      read_index(disk, name).value_or(make_empty_index(name.group, name.base_offset));
+  SegmentIndex index = read_stored_index(disk, name);
   // An index of one point saves no read, so it has no file.
-  const std::size_t stored_count = std::max<std::size_t>(index.points.size(), 1);
-  TRY(scan_batches(disk, name, index.end, limit,
-                   [&](BatchView batch) { index.add_batch(batch, name.layout, interval); }));
+  std::size_t stored_count = std::max<std::size_t>(index.points.size(), 1);
+  if (name.layout == kBlockLayout) {
+    BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
+    // A restore over existing files can pair a file with the index of other blocks.
+    if (!index.points.empty()) {
+      const Cursor last = index.points.back().start;
+      if (const auto block = scanner.read_block(last.position);
+          !block || !block->continues_at(last)) {
+        index = make_empty_index(name.group, name.base_offset);
+        stored_count = 1;
+      }
+    }
+    while (const auto block = scanner.find_block(index.end, limit))
+      index.add_block(*block, interval);
+  } else {
+    TRY(scan_batches(disk, name, index.end, limit,
+                     [&](BatchView batch) { index.add_batch(batch, name.layout, interval); }));
+  }
   if (index.points.size() > stored_count) {
     hit_probe<"segment.index_rebuilt">();
     store_index(disk, name, index);

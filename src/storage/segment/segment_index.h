@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "format/envelope.h"
-#include "storage/segment/segment_file.h"
+#include "storage/segment/block_file.h"
 
 namespace vrlog::storage {
 
@@ -36,6 +36,9 @@ struct SegmentIndex {
     end.advance_past(batch, layout);
   }
 
+  // Adds a block of layout 3. If it does not continue at end, the damage between gets a point.
+  void add_block(const LocatedBlock& block, std::size_t interval);
+
   // Returns the last known batch boundary at or below offset, which must be in the segment.
   Cursor find_cursor(Offset offset) const;
   // Returns the first known batch boundary above offset.
@@ -58,7 +61,10 @@ inline SegmentIndex make_empty_index(GroupId group, Offset base_offset) {
 // Blocks. It ignores errors, because the index can be rebuilt.
 void store_index(io::Disk& disk, const SegmentName& name, const SegmentIndex& index);
 
-// Blocks. Reads the index file and extends it to limit, or to the first damage that follows it.
+// Blocks. Returns an empty index if the file is missing or damaged.
+SegmentIndex read_stored_index(io::Disk& disk, const SegmentName& name);
+
+// Blocks. Reads the index file and extends it to limit. Except in layout 3, damage ends it.
 Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset limit,
                                 std::size_t interval);
 

@@ -114,6 +114,7 @@ void SegmentLog::adopt_range(OffsetInterval range) {
 void SegmentLog::close_segments(Task on_closed) {
   is_closed_ = true;
   writer_.stop_writing();
+  compressor_.stop_rewriting();
   writer_.wait_for_job([this, on_closed = std::move(on_closed)]() mutable {
     // A read can store an index that it rebuilt.
     reader_.wait_for_jobs([this, on_closed = std::move(on_closed)]() mutable {
@@ -132,16 +133,10 @@ bool SegmentLog::is_backlogged() const {
 Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
                                     std::uint64_t max_segment_size) {
   batches = batches.subspan(measure_batches_before(batches, committed_start_));
-  if (!batches.empty()) discard_batches_from(BatchView(batches).get_base_offset());
-  if (!batches.empty() && BatchView(batches).get_base_offset() != table_.get_end()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "batch at offset={} does not follow end_offset={} of the segments in {}",
-                      BatchView(batches).get_base_offset(), table_.get_end(),
-                      table_.get_directory());
-  }
+  if (!batches.empty()) TRY(prepare_append(BatchView(batches).get_base_offset()));
   while (!batches.empty()) {
     const BatchView batch(batches);
-    if (table_.get_active_size() + batch.get_size() > max_segment_size) seal_segment();
+    if (table_.get_active_restored_size() + batch.get_size() > max_segment_size) seal_segment();
     table_.add_batch(batch, layout);
     tail_.add_batch(batch, table_.get_last_base_offset());
     batches = batches.subspan(batch.get_size());
@@ -149,6 +144,29 @@ Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
   cache_.get_read_scheduler().record_append();
   writer_.schedule_write();
   return {};
+}
+
+Result<> SegmentLog::append_blocks(Buffer blocks, std::uint64_t max_segment_size) {
+  CHECK(can_append_blocks(), "group={}", table_.get_group());
+  const std::vector<BlockHeader> headers = list_blocks(blocks);
+  TRY(prepare_append(headers.front().start));
+  tail_.drop_blocks_below(table_.get_end());
+  for (const BlockHeader& header : headers) {
+    if (table_.get_active_restored_size() + header.restored_size > max_segment_size) seal_segment();
+    table_.add_block(header);
+    writer_.add_block(table_.get_last_base_offset(), header, blocks.slice(0, header.size));
+    blocks = blocks.slice(header.size, blocks.size() - header.size);
+  }
+  cache_.get_read_scheduler().record_append();
+  return {};
+}
+
+Result<> SegmentLog::prepare_append(Offset start) {
+  discard_batches_from(start);
+  if (start == table_.get_end()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "batch at offset={} does not follow end_offset={} of the segments in {}", start,
+                    table_.get_end(), table_.get_directory());
 }
 
 void SegmentLog::discard_batches_from(Offset end) {
@@ -169,6 +187,14 @@ void SegmentLog::discard_batches_from(Offset end) {
 
 void SegmentLog::read_batches(Offset offset, std::size_t max_size, ReadCallback on_done) {
   start_read(offset, {.remaining_size = max_size, .on_done = std::move(on_done)});
+}
+
+void SegmentLog::read_blocks(Offset offset, std::size_t max_size, ReadCallback on_done) {
+  const bool is_in_block = offset >= table_.get_start() && offset < writer_.get_written_end() &&
+                           table_.get_name(offset).layout == kBlockLayout;
+  start_read(offset, {.remaining_size = max_size,
+                      .source = is_in_block ? ReadSource::kStoredBlocks : ReadSource::kAny,
+                      .on_done = std::move(on_done)});
 }
 
 void SegmentLog::verify_batches(OffsetInterval range, std::size_t max_size, ReadCallback on_done) {
@@ -197,6 +223,12 @@ void SegmentLog::continue_read(Offset offset, PendingRead read) {
     read.add_piece(batches);
     return read.finish_read();
   }
+  if (offset >= writer_.get_written_end()) {
+    if (!read.pieces.empty()) return read.finish_read();
+    return read.on_done(make_error(ErrorCode::kUnavailable,
+                                   "the imported block at offset={} of group={} is not written yet",
+                                   offset, table_.get_group()));
+  }
   const std::size_t max_size = read.remaining_size;
   const ReadSource source = read.source;
   auto on_read = [this, read = std::move(read)](Result<SegmentReader::FileBatches> result) mutable {
@@ -205,6 +237,7 @@ void SegmentLog::continue_read(Offset offset, PendingRead read) {
       return read.on_done(tl::make_unexpected(result.error()));
     }
     cache_.get_statistics().file_read_bytes += result->batches.size();
+    if (read.source == ReadSource::kStoredBlocks) return read.on_done(result->batches);
     if (!read.add_piece(result->batches) || !result->is_at_limit || result->end_offset >= read.end)
       return read.finish_read();
     continue_read(result->end_offset, std::move(read));
@@ -301,6 +334,9 @@ void SegmentLog::remove_files(std::vector<SegmentName> names) {
   // A write in flight could create one of the files again.
   writer_.wait_for_job([this, names = std::move(names)]() mutable {
     if (is_closed_) return;
+    if (compressor_.is_renaming()) {
+      return reader_.wait_for_jobs([this, names] { remove_files(names); });
+    }
     maintenance_queue_->submit_job(
         [names = std::move(names)](io::Disk& disk) { return remove_segments(disk, names); },
         [this](const Result<>& result) {
@@ -317,6 +353,7 @@ void SegmentLog::handle_job_done(const Result<>& result) {
     // The checkpoint that would release expired segments waits for this very write.
     delete_expired_segments();
   }
+  compressor_.schedule_rewrite();
   if (std::exchange(has_reported_backlog_, false)) listener_.handle_backlog_change();
 }
 

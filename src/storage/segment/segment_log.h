@@ -1,7 +1,8 @@
 #pragma once
 
 #include "storage/checkpoint_format.h"
-#include "storage/segment/segment_reader.h"
+#include "storage/segment/block_repair.h"
+#include "storage/segment/deferred_compressor.h"
 
 namespace vrlog::storage {
 
@@ -15,6 +16,8 @@ class SegmentListener {
   virtual void handle_backlog_change() = 0;
   // find_damaged_range has a range to report.
   virtual void handle_damage() {}
+  // The log will discard no batch below this offset, except by retention.
+  virtual Offset get_applied_end() const = 0;
 };
 
 // Returns the offsets of batches, or kInvalidArgument unless they are whole and consecutive.
@@ -61,6 +64,10 @@ class SegmentLog {
   // A batch that would take a segment above max_segment_size starts a new one.
   Result<> append_batches(Bytes batches, SegmentLayout layout,
                           std::uint64_t max_segment_size = UINT64_MAX);
+  // The same for blocks, which passed check_block_sequence, and start at or above the start. They
+  // are stored unchanged, and can be read once they are written.
+  Result<> append_blocks(Buffer blocks, std::uint64_t max_segment_size);
+  bool can_append_blocks() const { return tail_.get_unwritten_size() == 0; }
   // Gives up the batches from end on, which no checkpoint covers. Nothing proves that they belong
   // to the replica's log: a restore over existing files leaves those of another history behind.
   void discard_batches_from(Offset end);
@@ -78,6 +85,8 @@ class SegmentLog {
   void read_batches(Offset offset, std::size_t max_size, ReadCallback on_done);
   // The same from range.start, but from the device, and it opens no file that starts beyond range.
   void verify_batches(OffsetInterval range, std::size_t max_size, ReadCallback on_done);
+  // Like read_batches, but returns the stored blocks of layout 3 if one starts at offset.
+  void read_blocks(Offset offset, std::size_t max_size, ReadCallback on_done);
   // Finds the first batch from start whose max timestamp is at least timestamp, or no bytes.
   void find_batch_by_time(Offset start, std::int64_t timestamp, ReadCallback on_done);
 
@@ -96,6 +105,8 @@ class SegmentLog {
   }
   // Overwrites the damage that batches, which passed check_batch_sequence, cover.
   void repair_batches(Buffer batches, Function<void(Result<>)> on_done);
+  // The same for the first megabytes of blocks, which passed check_block_sequence.
+  void repair_from_blocks(Buffer blocks, Function<void(Result<>)> on_done);
   // Verifies about max_size more bytes, and reports the count, or 0 once a pass has reached limit.
   void scrub_batches(Offset limit, std::size_t max_size, Function<void(std::size_t)> on_done);
   // The offsets that the last scrub_batches found intact, and the checksum of their batches.
@@ -104,8 +115,9 @@ class SegmentLog {
  private:
   struct PendingRead;
   struct RepairJob;
-  struct RepairResult;
 
+  // Discards the batches from start on. Returns kInvalidArgument unless the log then ends there.
+  Result<> prepare_append(Offset start);
   void handle_job_done(const Result<>& result);
   void remove_files_below(Offset limit);
   void remove_files(std::vector<SegmentName> names);
@@ -128,6 +140,7 @@ class SegmentLog {
   SegmentReader reader_;
   // Runs repairs and deletions, so that they delay neither writes nor reads.
   std::unique_ptr<io::DiskQueue> maintenance_queue_;
+  DeferredCompressor compressor_{cache_, table_, writer_, reader_, *maintenance_queue_, listener_};
   // The highest start that retention is known to have reached. Until adopt_range, the table's start
   // is that of the first file, which is higher if an earlier file is missing.
   Offset committed_start_;

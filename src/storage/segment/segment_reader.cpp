@@ -7,6 +7,7 @@ constexpr std::size_t kMaxHintCount = 16;
 // Smaller device reads delay a WAL write less, and larger ones reach more bandwidth.
 constexpr std::size_t kAppendingStepSize = std::size_t{128} << 10U;
 constexpr std::size_t kIdleStepSize = std::size_t{2} << 20U;
+constexpr std::size_t kMinBlockStepSize = std::size_t{64} << 10U;
 
 // Reads the batch that contains offset and its successors, verifying all batches from start.
 struct ReadJob {
@@ -17,8 +18,12 @@ struct ReadJob {
   std::size_t max_size = 0;
   std::size_t index_interval = 0;
   ReadMethod method;
+  bool keeps_blocks = false;
 
   Result<VerifiedBatches> operator()(io::Disk& disk) {
+    if (name.layout == kBlockLayout) {
+      return read_block_file(disk, name, {start, offset, limit, max_size, method, keeps_blocks});
+    }
     while (true) {
       const std::size_t read_size = max_size + (start.offset == offset ? 0 : index_interval);
       VerifiedBatches result = TRY(read_batches(disk, name, start, limit, read_size, method));
@@ -124,7 +129,10 @@ void SegmentReader::record_damage(Offset damaged_offset, Offset needed_offset) {
 void SegmentReader::get_index(Offset offset, Function<void(Result<const SegmentIndex*>)> on_done) {
   const Offset segment_base = table_.find_segment(offset).start;
   const SegmentIndex* cached = table_.find_index(segment_base);
-  if (cached != nullptr && offset < cached->end.offset) return on_done(cached);
+  if (cached != nullptr &&
+      (offset < cached->end.offset || get_file_limit(offset) <= cached->end.offset)) {
+    return on_done(cached);
+  }
   ++cache_.get_statistics().index_load_count;
   queue_->submit_job(
       [name = table_.get_name(segment_base), limit = get_file_limit(offset),
@@ -132,13 +140,13 @@ void SegmentReader::get_index(Offset offset, Function<void(Result<const SegmentI
         return load_index(disk, name, limit, interval);
       },
       fail_after_truncation<SegmentIndex>(
-          [this, offset, segment_base,
+          [this, offset, segment_base, generation = generation_,
            on_done = std::move(on_done)](Result<SegmentIndex> index) mutable {
             if (const Result<> retained = check_retained(offset); !retained || !index) {
               return on_done(tl::make_unexpected(retained ? index.error() : retained.error()));
             }
             // A repair may have replaced the segment during the job.
-            if (table_.find_segment(offset).start != segment_base) {
+            if (table_.find_segment(offset).start != segment_base || generation != generation_) {
               return get_index(offset, std::move(on_done));
             }
             table_.cache_index(segment_base, *std::move(index));
@@ -150,7 +158,10 @@ void SegmentReader::start_read(Location location, Offset offset, std::size_t max
                                ReadSource source, ReadCallback on_done) {
   const Offset limit = get_file_limit(offset);
   auto finish = fail_after_truncation<VerifiedBatches>(
-      [=, this, on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
+      [=, this, generation = generation_,
+       on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
+        if (generation != generation_ && check_retained(offset))
+          return read_file(offset, max_size, source, std::move(on_done));
         on_done(finish_read(location, offset, limit, std::move(result)));
       });
   auto on_read = [this, offset,
@@ -169,11 +180,15 @@ void SegmentReader::start_read(Location location, Offset offset, std::size_t max
               .offset = offset,
               .limit = limit,
               .max_size = max_size,
-              .index_interval = cache_.get_options().index_interval};
-  if (source == ReadSource::kAny && max_size <= cache_.get_options().max_small_read_size) {
-    return queue_->submit_job(std::move(job), std::move(on_read));
+              .index_interval = cache_.get_options().index_interval,
+              .keeps_blocks = source == ReadSource::kStoredBlocks};
+  const bool is_small =
+      source != ReadSource::kDevice && max_size <= cache_.get_options().max_small_read_size;
+  if (!is_small) job.method = choose_read_method(location);
+  if (job.name.layout == kBlockLayout) {
+    job.method.step_size = std::min(job.method.step_size, estimate_stored_size(max_size));
   }
-  job.method = choose_read_method(location);
+  if (is_small) return queue_->submit_job(std::move(job), std::move(on_read));
   job.method.is_direct |= source == ReadSource::kDevice;
   cache_.get_read_scheduler().schedule_read(lifetime_.guard_callback(
       [this, job = std::move(job), on_read = std::move(on_read)](Task notify_scheduler) mutable {
@@ -197,6 +212,18 @@ ReadMethod SegmentReader::choose_read_method(const Location& location) const {
       .step_size = cache_.get_read_scheduler().is_appending() ? kAppendingStepSize : kIdleStepSize};
 }
 
+std::size_t SegmentReader::estimate_stored_size(std::size_t max_size) const {
+  const auto size = static_cast<std::size_t>(stored_ratio_ * static_cast<float>(max_size));
+  return std::max(kMinBlockStepSize, (size / io::kBlockSize + 1) * io::kBlockSize);
+}
+
+void SegmentReader::replace_index(Offset base_offset, SegmentIndex index) {
+  ++generation_;
+  clear_hints();
+  if (base_offset >= table_.get_first_base_offset())
+    table_.cache_index(base_offset, std::move(index));
+}
+
 void SegmentReader::wait_for_jobs(Task task) {
   cache_.get_read_scheduler().start_all_reads();
   run_after_jobs(*queue_, std::move(task));
@@ -208,11 +235,17 @@ Result<SegmentReader::FileBatches> SegmentReader::finish_read(Location location,
   TRY(check_retained(offset));
   VerifiedBatches verified = TRY(std::move(result));
   damage_.remove_range({.start = location.cursor.offset, .end = verified.end.offset});
+  if (verified.has_deferred_block && table_.find_segment(offset).start == location.segment_base)
+    table_.mark_deferred(location.segment_base);
   if (verified.is_damaged)
     record_damage(verified.end.offset, std::max(offset, verified.end.offset));
   if (verified.batches.empty()) {
     return make_error(ErrorCode::kCorruption, "offset={} of group={} is damaged", offset,
                       table_.get_group());
+  }
+  if (const std::uint64_t size = verified.end.position - location.cursor.position; size > 0) {
+    stored_ratio_ =
+        std::min(1.0F, static_cast<float>(size) / static_cast<float>(verified.batches.size()));
   }
   if (hints_.size() == kMaxHintCount) hints_.erase(hints_.begin());
   hints_.push_back({location.segment_base, verified.end});

@@ -12,6 +12,8 @@ enum class ReadSource : std::uint8_t {
   kAny,
   // Written batches come from the device, not from the tail buffer or the page cache.
   kDevice,
+  // Like kAny, but the result may hold the blocks of a file of layout 3 instead of batches.
+  kStoredBlocks,
 };
 
 // Reads a log's files, loads indexes on demand, and records the damage that it finds.
@@ -47,6 +49,12 @@ class SegmentReader {
                          Function<void(Result<Offset>)> on_done);
 
   void wait_for_jobs(Task task);
+  // No read of this log overlaps job.
+  void run_between_reads(auto job, auto on_done) {
+    queue_->submit_job(std::move(job), std::move(on_done));
+  }
+  // Reports that the blocks of a sealed segment may have moved. The reads in flight start again.
+  void replace_index(Offset base_offset, SegmentIndex index);
   void clear_hints() { hints_.clear(); }
 
   // Returns the end of the written part of the segment that contains offset.
@@ -62,6 +70,8 @@ class SegmentReader {
   void start_read(Location location, Offset offset, std::size_t max_size, ReadSource source,
                   ReadCallback on_done);
   ReadMethod choose_read_method(const Location& location) const;
+  // Returns the size of a device read that probably covers max_size bytes of restored blocks.
+  std::size_t estimate_stored_size(std::size_t max_size) const;
   Result<FileBatches> finish_read(Location location, Offset offset, Offset limit,
                                   Result<VerifiedBatches> result);
   Result<> check_retained(Offset offset) const;
@@ -76,6 +86,10 @@ class SegmentReader {
   std::unique_ptr<io::DiskQueue> queue_;
   // Where recent reads ended, oldest first. A sequential reader continues there with no index.
   std::vector<Location> hints_;
+  // Counts the calls of replace_index.
+  std::uint64_t generation_ = 0;
+  // File bytes for each returned byte, in the last read that passed a block.
+  float stored_ratio_ = 1;
   Lifetime lifetime_;
 };
 

@@ -5,16 +5,12 @@
 #include "storage/segment/segment_log.h"
 
 namespace vrlog::storage {
+namespace {
 
-struct SegmentLog::RepairResult {
-  // The file is intact from the job's start to this offset. If that is below the first of the
-  // batches, their position is unknown and nothing was written.
-  Offset intact_end;
-  // The batch at intact_end is damaged.
-  bool is_damaged = false;
-  std::size_t written_size = 0;
-  Result<> write_result;
-};
+// A chunk of blocks can expand a thousandfold.
+constexpr std::size_t kMaxRepairSize = std::size_t{8} << 20U;
+
+}  // namespace
 
 struct SegmentLog::RepairJob {
   SegmentName name;
@@ -50,6 +46,15 @@ struct SegmentLog::RepairJob {
   }
 };
 
+void SegmentLog::repair_from_blocks(Buffer blocks, Function<void(Result<>)> on_done) {
+  maintenance_queue_->submit_job(
+      [blocks = std::move(blocks)](io::Disk&) { return expand_blocks(blocks, kMaxRepairSize); },
+      [this, on_done = std::move(on_done)](Result<Buffer> batches) mutable {
+        if (!batches) return on_done(tl::make_unexpected(batches.error()));
+        repair_batches(*std::move(batches), std::move(on_done));
+      });
+}
+
 void SegmentLog::repair_batches(Buffer batches, Function<void(Result<>)> on_done) {
   const std::optional<OffsetInterval> damaged =
       batches.empty() ? std::nullopt : damage_.find_range(BatchView(batches).get_base_offset());
@@ -57,6 +62,20 @@ void SegmentLog::repair_batches(Buffer batches, Function<void(Result<>)> on_done
   const std::size_t skipped_size = measure_batches_before(batches, damaged->start);
   if (skipped_size == batches.size()) return on_done({});
   batches = batches.slice(skipped_size, batches.size() - skipped_size);
+  if (table_.get_name(damaged->start).layout == kBlockLayout) {
+    // The repair may move blocks, so the writer must be done with the file.
+    const Offset segment_end = table_.find_segment(damaged->start).end;
+    if (segment_end == table_.get_end()) seal_segment();
+    if (segment_end > writer_.get_synced_end()) {
+      if (is_out_of_space()) {
+        return on_done(make_error(ErrorCode::kNoSpace, "offset={} of group={} is not writable now",
+                                  damaged->start, table_.get_group()));
+      }
+      return sync_batches([=, this, on_done = std::move(on_done)]() mutable {
+        repair_batches(batches, std::move(on_done));
+      });
+    }
+  }
   reader_.locate_offset(damaged->start,
                         [this, batches = std::move(batches), on_done = std::move(on_done)](
                             Result<SegmentReader::Location> location) mutable {
@@ -69,7 +88,7 @@ void SegmentLog::start_repair(SegmentReader::Location location, Buffer batches,
                               Function<void(Result<>)> on_done) {
   const Offset limit = reader_.get_file_limit(location.segment_base);
   const std::size_t size = measure_batches_before(batches, limit);
-  if (is_closed_ || size == 0) {
+  if (is_closed_ || size == 0 || compressor_.is_renaming()) {
     return on_done(make_error(ErrorCode::kUnavailable, "offset={} of group={} is not writable now",
                               BatchView(batches).get_base_offset(), table_.get_group()));
   }
@@ -77,19 +96,35 @@ void SegmentLog::start_repair(SegmentReader::Location location, Buffer batches,
   // The rest of the damaged range was only suspected. One batch beyond shows whether damage goes
   // on.
   const Offset suspected_end = damage_.find_range(range.start).value_or(range).end;
+  const Offset verify_end = std::min(std::max(range.end, suspected_end) + 1, limit);
+  auto on_repaired = [this, range, segment_base = location.segment_base,
+                      truncation_count = table_.get_truncation_count(),
+                      rest = batches.slice(size, batches.size() - size),
+                      on_done = std::move(on_done)](Result<RepairResult> result) mutable {
+    if (result && result->index && truncation_count == table_.get_truncation_count()) {
+      reader_.replace_index(segment_base, *std::exchange(result->index, {}));
+    }
+    const Result<> repaired = result.and_then(
+        [&](const RepairResult& value) { return finish_repair(segment_base, range, value); });
+    if (!repaired) return on_done(repaired);
+    repair_batches(std::move(rest), std::move(on_done));
+  };
+  const SegmentName name = table_.get_name(location.segment_base);
+  batches = batches.slice(0, size);
+  if (name.layout != kBlockLayout) {
+    return maintenance_queue_->submit_job(RepairJob{name, location.cursor, batches, verify_end},
+                                          std::move(on_repaired));
+  }
+  compressor_.cancel_rewrite();
+  // The writer may remove a segment of unapplied records at any time, and reuse its name.
   maintenance_queue_->submit_job(
-      RepairJob{.name = table_.get_name(location.segment_base),
-                .start = location.cursor,
-                .batches = batches.slice(0, size),
-                .verify_end = std::min(std::max(range.end, suspected_end) + 1, limit)},
-      [this, range, segment_base = location.segment_base,
-       rest = batches.slice(size, batches.size() - size),
-       on_done = std::move(on_done)](Result<RepairResult> result) mutable {
-        const Result<> repaired = result.and_then(
-            [&](const RepairResult& value) { return finish_repair(segment_base, range, value); });
-        if (!repaired) return on_done(repaired);
-        repair_batches(std::move(rest), std::move(on_done));
-      });
+      BlockRepairJob{.name = name,
+                     .batches = batches,
+                     .verify_end = verify_end,
+                     .limit = limit,
+                     .index_interval = cache_.get_options().index_interval,
+                     .can_replace_file = name.base_offset < listener_.get_applied_end()},
+      std::move(on_repaired));
 }
 
 Result<> SegmentLog::finish_repair(Offset segment_base, OffsetInterval range,
@@ -140,6 +175,7 @@ void SegmentLog::scrub_batches(Offset limit, std::size_t max_size,
   auto on_read = [this, offset,
                   on_done = std::move(on_done)](Result<SegmentReader::FileBatches> result) mutable {
     if (result) {
+      compressor_.schedule_rewrite();
       scrub_offset_ = result->end_offset;
       scrub_digest_ = {{offset, scrub_offset_}, checksum_batches(result->batches, {})};
       cache_.get_statistics().scrubbed_bytes += result->batches.size();

@@ -32,13 +32,37 @@ Offset SegmentTable::skip_to_timestamp(Offset start, std::int64_t timestamp) con
   return segment == segments_.end() ? range_.end : std::max(start, segment->base_offset);
 }
 
-void SegmentTable::add_batch(BatchView batch, SegmentLayout layout) {
+void SegmentTable::extend_active_segment(SegmentLayout layout, Offset end,
+                                         std::size_t restored_size) {
   if (!active_index_ || segments_.back().layout != layout) {
     insert_segment(range_.end, layout);
     active_index_ = make_empty_index(group_, range_.end);
+    restored_size_ = 0;
   }
+  range_.end = end;
+  restored_size_ += restored_size;
+}
+
+void SegmentTable::add_batch(BatchView batch, SegmentLayout layout) {
+  extend_active_segment(layout, batch.get_end_offset(), batch.get_size());
+  if (segments_.back().layout == kBlockLayout) return;
   active_index_->add_batch(batch, segments_.back().layout, cache_.get_options().index_interval);
-  range_.end = active_index_->end.offset;
+}
+
+void SegmentTable::add_block(const BlockHeader& header) {
+  extend_active_segment(kBlockLayout, header.end, header.restored_size);
+}
+
+void SegmentTable::add_written_blocks(Offset base_offset, std::span<const LocatedBlock> blocks) {
+  if (std::ranges::any_of(blocks, &BlockHeader::is_deferred, &LocatedBlock::header))
+    mark_deferred(base_offset);
+  const SegmentIndex* current = find_index(base_offset);
+  if (blocks.empty() || current == nullptr || !blocks.front().continues_at(current->end)) return;
+  const bool is_active = active_index_ && current == &*active_index_;
+  SegmentIndex& index = is_active ? *active_index_ : cached_indexes_.at(base_offset).index;
+  for (const LocatedBlock& block : blocks)
+    index.add_block(block, cache_.get_options().index_interval);
+  if (!is_active) cache_index(base_offset, std::move(index));
 }
 
 void SegmentTable::seal_segment() {
@@ -76,7 +100,7 @@ std::vector<SegmentName> SegmentTable::remove_segments_below(Offset limit) {
   std::vector<SegmentName> names;
   for (const Segment& segment : std::span(segments_).first(count_segments_below(limit))) {
     names.push_back(get_name(segment.base_offset));
-    cached_indexes_.erase(segment.base_offset);
+    erase_derived_state(segment.base_offset);
   }
   segments_.erase(segments_.begin(), segments_.begin() + std::ssize(names));
   return names;
@@ -85,7 +109,7 @@ std::vector<SegmentName> SegmentTable::remove_segments_below(Offset limit) {
 SegmentName SegmentTable::remove_segment(Offset base_offset) {
   SegmentName name = get_name(base_offset);
   segments_.erase(segments_.begin() + static_cast<std::ptrdiff_t>(find_segment_index(base_offset)));
-  cached_indexes_.erase(base_offset);
+  erase_derived_state(base_offset);
   return name;
 }
 
@@ -100,7 +124,7 @@ std::vector<SegmentName> SegmentTable::remove_segments_from(Offset end) {
   std::vector<SegmentName> names;
   for (; !segments_.empty() && get_last_base_offset() >= end; segments_.pop_back()) {
     names.push_back(get_name(get_last_base_offset()));
-    cached_indexes_.erase(get_last_base_offset());
+    erase_derived_state(get_last_base_offset());
   }
   range_ = {.start = std::min(range_.start, end), .end = end};
   ++truncation_count_;
@@ -125,6 +149,11 @@ void SegmentTable::cache_index(Offset base_offset, SegmentIndex index) {
       cached_indexes_.try_emplace(base_offset, size, std::move(evict)).first->second;
   cached.index = std::move(index);
   cache_.charge_index(cached);
+}
+
+void SegmentTable::erase_derived_state(Offset base_offset) {
+  cached_indexes_.erase(base_offset);
+  clear_deferred(base_offset);
 }
 
 std::size_t SegmentTable::find_segment_index(Offset offset) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "storage/segment/segment_cache.h"
@@ -45,8 +46,14 @@ class SegmentTable {
 
   // Adds batch to the active segment, which it starts unless there is one with layout.
   void add_batch(BatchView batch, SegmentLayout layout);
+  // The same for a block, which no index covers until add_written_blocks.
+  void add_block(const BlockHeader& header);
+  // Extends the index of a segment of layout 3, if it is in memory and ends at the first of blocks.
+  void add_written_blocks(Offset base_offset, std::span<const LocatedBlock> blocks);
   Offset get_last_base_offset() const { return segments_.back().base_offset; }
   std::uint64_t get_active_size() const { return active_index_ ? active_index_->end.position : 0; }
+  // The size of the active segment's batches, whatever its file takes.
+  std::uint64_t get_active_restored_size() const { return active_index_ ? restored_size_ : 0; }
   void seal_segment();
   // Adds a sealed segment, which takes over the offsets from base_offset of the one before it.
   // An existing segment at base_offset keeps its layout.
@@ -67,6 +74,13 @@ class SegmentTable {
   // Counts the calls of remove_segments_from. A read that spans one may have read removed files.
   std::uint64_t get_truncation_count() const { return truncation_count_; }
 
+  // The segments that are known to have a deferred block.
+  void mark_deferred(Offset base_offset) { deferred_segments_.insert(base_offset); }
+  void clear_deferred(Offset base_offset) { deferred_segments_.erase(base_offset); }
+  std::optional<Offset> find_deferred_segment() const {
+    return deferred_segments_.empty() ? std::nullopt : std::optional(*deferred_segments_.begin());
+  }
+
   // The result is valid until the shard's next cache_index or seal_segment.
   const SegmentIndex* find_index(Offset base_offset) const;
   // The segment must exist and be sealed.
@@ -86,6 +100,8 @@ class SegmentTable {
     SegmentIndex index;
   };
 
+  void extend_active_segment(SegmentLayout layout, Offset end, std::size_t restored_size);
+  void erase_derived_state(Offset base_offset);
   std::size_t find_segment_index(Offset offset) const;
   Offset get_segment_end(std::size_t index) const;
 
@@ -98,7 +114,9 @@ class SegmentTable {
   std::vector<Segment> segments_;
   // The index of the last segment, while batches are added to it.
   std::optional<SegmentIndex> active_index_;
+  std::uint64_t restored_size_ = 0;
   std::map<Offset, CachedIndex> cached_indexes_;
+  std::set<Offset> deferred_segments_;
 };
 
 }  // namespace vrlog::storage

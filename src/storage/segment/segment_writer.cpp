@@ -1,5 +1,6 @@
 #include "storage/segment/segment_writer.h"
 
+#include "base/concatenate.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "storage/files.h"
@@ -12,12 +13,10 @@ constexpr Duration kNoSpaceRetryDelay = 500ms;
 constexpr std::uint64_t kMinWriteBackSize = 64 << 10;
 // Under write pressure, a job takes up to this many times write_size.
 constexpr std::size_t kPressureWriteFactor = 8;
-
-// The kernel may drop the pages that a sync failed to write, so even kNoSpace is final.
-Result<> make_error_final(Result<> result) {
-  if (!result) result.error().code = ErrorCode::kIo;
-  return result;
-}
+// A block below write_size / kSmallBlockDivisor compresses badly. Its write waits for as long as
+// the segment had been open at the previous write, up to kMaxSmallBlockDelay.
+constexpr std::size_t kSmallBlockDivisor = 8;
+constexpr Duration kMaxSmallBlockDelay = 5min;
 
 Result<std::unique_ptr<io::File>> open_segment_file(io::Disk& disk, const SegmentName& name,
                                                     bool is_new) {
@@ -39,9 +38,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   } else {
     file = TRY(open_segment_file(disk, segment->name, segment->end.position == 0));
   }
-  if (batches.size > 0) {
-    segment->end = TRY(storage::write_batches(*file, segment->name, segment->end, batches.pieces));
-  }
+  if (batches.size > 0) TRY(write_pieces(*file));
   if (!should_sync) {
     TRY(make_error_final(write_back(*file)));
     // An open file is certain to receive the error of a failed writeback.
@@ -50,12 +47,38 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
     return {};
   }
   TRY(make_error_final(file->sync_data()));
-  file->release_cache(uncached_size);
+  file->release_cache(segment->end.position -
+                      std::min(segment->end.position, options.page_cache_window));
   if (!std::exchange(segment->is_name_durable, true)) {
     TRY(make_error_final(disk.sync_directory(segment->name.directory)));
   }
-  if (index) store_index(disk, segment->name, *index);
+  if (index) update_index_file(disk, *index);
   return {};
+}
+
+Result<> SegmentWriter::Job::write_pieces(io::File& file) const {
+  const SegmentName& name = segment->name;
+  if (name.layout != kBlockLayout) {
+    segment->end = TRY(storage::write_batches(file, name, segment->end, batches.pieces));
+    return {};
+  }
+  const Buffer blocks = has_blocks ? concatenate_buffers(batches.pieces)
+                                   : compress_batches(batches.pieces, name.group,
+                                                      {.is_deferred = defers_compression});
+  TRY(file.write_at(segment->end.position, blocks));
+  segment->written_blocks = locate_blocks(blocks, segment->end.position);
+  segment->end = segment->written_blocks.back().get_end();
+  return {};
+}
+
+// The index of the active segment is stored when it has a new point, and a sealed one always.
+void SegmentWriter::Job::update_index_file(io::Disk& disk, SegmentIndex& new_index) const {
+  for (const LocatedBlock& block : segment->written_blocks) {
+    if (block.continues_at(new_index.end)) new_index.add_block(block, options.index_interval);
+  }
+  if (new_index.points.size() <= (is_sealed ? 1 : segment->stored_point_count)) return;
+  segment->stored_point_count = new_index.points.size();
+  store_index(disk, segment->name, new_index);
 }
 
 Result<> SegmentWriter::Job::write_back(io::File& file) const {
@@ -65,7 +88,7 @@ Result<> SegmentWriter::Job::write_back(io::File& file) const {
   return file.write_back(start, end - start);
 }
 
-SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, TailBuffer& tail,
+SegmentWriter::SegmentWriter(SegmentCache& cache, SegmentTable& table, TailBuffer& tail,
                              Function<void(const Result<>&)> on_job_done)
     : cache_(cache),
       table_(table),
@@ -73,7 +96,7 @@ SegmentWriter::SegmentWriter(SegmentCache& cache, const SegmentTable& table, Tai
       on_job_done_(std::move(on_job_done)),
       queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)),
       write_back_queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kWriteBack)),
-      trigger_([this](Permit permit) { start_job(std::move(permit)); }) {}
+      trigger_([this](Permit permit) { handle_trigger(std::move(permit)); }) {}
 
 void SegmentWriter::schedule_write() {
   if (cache_.has_write_pressure() && !cache_.defers_small_writes()) due_end_ = table_.get_end();
@@ -103,11 +126,15 @@ void SegmentWriter::discard_below(Offset offset) {
   if (segment_ && segment_->name.base_offset < offset) segment_.reset();
   written_end_ = std::max(written_end_, offset);
   synced_end_ = std::max(synced_end_, offset);
+  drop_written_blocks();
   notify_waiters();
 }
 
 void SegmentWriter::discard_from(Offset offset, const std::vector<SegmentName>& names) {
   tail_.drop_batches_from(offset);
+  std::erase_if(imported_blocks_,
+                [&](const ImportedBlock& block) { return block.range.start >= offset; });
+  for (ImportedBlock& block : imported_blocks_) block.range.end = std::min(block.range.end, offset);
   if (segment_ && segment_->name.base_offset >= offset) segment_.reset();
   discarded_names_.insert(discarded_names_.end(), names.begin(), names.end());
   for (Offset* end : {&due_end_, &written_end_, &synced_end_, &job_end_}) {
@@ -121,6 +148,17 @@ void SegmentWriter::wait_for_job(Task task) {
   run_after_jobs(*write_back_queue_, [this, task = std::move(task)]() mutable {
     run_after_jobs(*queue_, std::move(task));
   });
+}
+
+void SegmentWriter::handle_trigger(Permit permit) {
+  const std::size_t size = tail_.get_unwritten_size();
+  if (segment_ && segment_->name.layout == kBlockLayout && size > 0 &&
+      size < cache_.get_options().write_size / kSmallBlockDivisor && written_end_ >= due_end_ &&
+      !cache_.has_write_pressure() &&
+      cache_.get_loop().get_monotonic_time() < segment_->next_small_write_time) {
+    return cache_.schedule_write(trigger_, false);
+  }
+  start_job(std::move(permit));
 }
 
 void SegmentWriter::start_job(Permit permit) {
@@ -141,7 +179,7 @@ void SegmentWriter::start_job(Permit permit) {
   job_end_ = job->batches.end.offset;
   job->discarded_names = discarded_names_;
   auto on_done = [this, segment = segment_, end = job->batches.end, size = job->batches.size,
-                  removed_count = std::ssize(discarded_names_),
+                  removed_count = std::ssize(discarded_names_), has_blocks = job->has_blocks,
                   is_synced = job->should_sync](const Result<>& result) {
     write_permit_.reset();
     if (!result) return handle_failure(result.error());
@@ -153,10 +191,15 @@ void SegmentWriter::start_job(Permit permit) {
     statistics.written_bytes += size;
     statistics.write_count += size > 0 ? 1 : 0;
     statistics.sync_count += is_synced ? 1 : 0;
-    if (size > 0) tail_.mark_written(end);
+    if (size > 0 && !has_blocks) tail_.mark_written(end);
+    // After a discard, another segment can have the same base offset.
+    if (segment == segment_)
+      table_.add_written_blocks(segment->name.base_offset, segment->written_blocks);
+    segment->written_blocks.clear();
     segment->unsynced_size = is_synced ? 0 : segment->unsynced_size + size;
     discarded_names_.erase(discarded_names_.begin(), discarded_names_.begin() + removed_count);
     written_end_ = std::max(written_end_, job_end_);
+    drop_written_blocks();
     if (is_synced) synced_end_ = std::max(synced_end_, job_end_);
     notify_waiters();
     start_job();
@@ -170,36 +213,54 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
   const SegmentOptions& options = cache_.get_options();
   const auto sync_waiter = std::ranges::find(waiters_, true, &Waiter::needs_sync);
   // Unless batches are chosen below, the job only syncs segment_.
-  Job job{.batches = {.end = {.offset = written_end_}}, .should_sync = true};
+  Job job{.batches = {.end = {.offset = written_end_}}, .should_sync = true, .options = options};
   const bool is_write_awaited = !waiters_.empty() && written_end_ < waiters_.back().end;
   if (is_write_awaited || (is_write_due && written_end_ < table_.get_end())) {
     const std::size_t factor = cache_.has_write_pressure() ? kPressureWriteFactor : 1;
-    UnwrittenBatches batches = tail_.get_unwritten(factor * options.write_size);
+    UnwrittenBatches batches = get_unwritten(factor * options.write_size);
     const Offset base_offset = batches.segment_base;
+    const MonotonicTime now = cache_.get_loop().get_monotonic_time();
     if (!segment_ || (segment_->name.base_offset != base_offset && segment_->unsynced_size == 0)) {
-      segment_ = std::make_shared<OpenSegment>(
-          OpenSegment{.name = table_.get_name(base_offset), .end = {.offset = base_offset}});
+      segment_ = std::make_shared<OpenSegment>(OpenSegment{
+          .name = table_.get_name(base_offset), .end = {.offset = base_offset}, .opened_at = now});
     }
     if (segment_->name.base_offset == base_offset) {
       job.should_sync = segment_->unsynced_size + batches.size >= options.sync_size ||
                         (sync_waiter != waiters_.end() && sync_waiter->end <= batches.end.offset);
+      job.defers_compression = batches.size >= options.write_size && cache_.detect_overload();
+      segment_->next_small_write_time =
+          now + std::min(now - segment_->opened_at, kMaxSmallBlockDelay);
       job.batches = std::move(batches);
+      job.has_blocks = !imported_blocks_.empty();
     }
   } else if (sync_waiter == waiters_.end()) {
     return std::nullopt;
   }
   job.segment = segment_;
-  const std::uint64_t file_size = job.batches.end.position;
-  job.uncached_size = file_size - std::min<std::uint64_t>(file_size, options.page_cache_window);
   job.permit = cache_.acquire_file_permit();
   const SegmentIndex* index = table_.find_index(segment_->name.base_offset);
-  if (job.should_sync && index != nullptr && index->points.size() > 1) {
-    // The index of the active segment is stored when it has a new point, and a sealed one always.
-    const bool is_sealed = index->end.offset < table_.get_end();
-    if (is_sealed || index->points.size() > segment_->stored_point_count) job.index = *index;
-    segment_->stored_point_count = index->points.size();
+  if (job.should_sync && index != nullptr) {
+    job.index = *index;
+    job.is_sealed = table_.find_segment(segment_->name.base_offset).end < table_.get_end();
   }
   return job;
+}
+
+UnwrittenBatches SegmentWriter::get_unwritten(std::size_t max_size) const {
+  if (imported_blocks_.empty()) return tail_.get_unwritten(max_size);
+  UnwrittenBatches result{.segment_base = imported_blocks_.front().segment_base};
+  for (const ImportedBlock& block : imported_blocks_) {
+    if (block.segment_base != result.segment_base || result.size >= max_size) break;
+    result.pieces.push_back(block.bytes);
+    result.size += block.bytes.size();
+    result.end.offset = block.range.end;
+  }
+  return result;
+}
+
+void SegmentWriter::drop_written_blocks() {
+  std::erase_if(imported_blocks_,
+                [&](const ImportedBlock& block) { return block.range.end <= written_end_; });
 }
 
 void SegmentWriter::handle_failure(const Error& error) {

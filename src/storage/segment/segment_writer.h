@@ -22,7 +22,7 @@ class SegmentWriter {
  public:
   // on_job_done receives the result of each job. After kNoSpace, which only a write that is
   // repeated later returns, the batches stay in memory. Any other error ends all writing.
-  SegmentWriter(SegmentCache& cache, const SegmentTable& table, TailBuffer& tail,
+  SegmentWriter(SegmentCache& cache, SegmentTable& table, TailBuffer& tail,
                 Function<void(const Result<>&)> on_job_done);
 
   // The files hold the log up to this offset.
@@ -32,6 +32,10 @@ class SegmentWriter {
 
   // Call it after batches are added to the tail.
   void schedule_write();
+  // Adds a peer's block, which is written unchanged. The tail must be empty.
+  void add_block(Offset segment_base, const BlockHeader& header, Buffer bytes) {
+    imported_blocks_.push_back({segment_base, {header.start, header.end}, std::move(bytes)});
+  }
   // Reports once the batches added so far are written, or a write found no space.
   void write_batches(Task on_written);
   // Reports once they are durable.
@@ -52,11 +56,21 @@ class SegmentWriter {
     SegmentName name;
     Cursor end;
     std::size_t unsynced_size = 0;
-    std::size_t stored_point_count = 1;
+    MonotonicTime opened_at;
+    MonotonicTime next_small_write_time;
     Permit permit;
+    std::size_t stored_point_count = 1;
+    // What the last job added to a file of layout 3.
+    std::vector<LocatedBlock> written_blocks;
     std::unique_ptr<io::File> file;
     std::uint64_t written_back_size = 0;
     bool is_name_durable = false;
+  };
+
+  struct ImportedBlock {
+    Offset segment_base;
+    OffsetInterval range;
+    Buffer bytes;
   };
 
   struct Job {
@@ -64,11 +78,17 @@ class SegmentWriter {
     Permit permit;
     std::vector<SegmentName> discarded_names;
     UnwrittenBatches batches;
+    // The pieces of batches are imported blocks.
+    bool has_blocks = false;
+    bool defers_compression = false;
     bool should_sync = false;
-    std::uint64_t uncached_size = 0;
+    bool is_sealed = false;
+    SegmentOptions options;
     std::optional<SegmentIndex> index;
 
     Result<> operator()(io::Disk& disk);
+    Result<> write_pieces(io::File& file) const;
+    void update_index_file(io::Disk& disk, SegmentIndex& new_index) const;
     Result<> write_back(io::File& file) const;
   };
 
@@ -78,14 +98,17 @@ class SegmentWriter {
     Task on_done;
   };
 
+  void handle_trigger(Permit permit);
   // Without a permit, it starts only a job that a waiter needs or that repeats a failed one.
   void start_job(Permit permit = nullptr);
   std::optional<Job> plan_job(bool is_write_due);
+  UnwrittenBatches get_unwritten(std::size_t max_size) const;
+  void drop_written_blocks();
   void handle_failure(const Error& error);
   void notify_waiters();
 
   SegmentCache& cache_;
-  const SegmentTable& table_;
+  SegmentTable& table_;
   TailBuffer& tail_;
   Function<void(const Result<>&)> on_job_done_;
   std::unique_ptr<io::DiskQueue> queue_;
@@ -98,6 +121,8 @@ class SegmentWriter {
   std::unique_ptr<io::Timer> retry_timer_;
   std::shared_ptr<OpenSegment> segment_;
   std::vector<Waiter> waiters_;
+  // They precede the batches of the tail.
+  std::vector<ImportedBlock> imported_blocks_;
   // The batches below this offset are in a sealed segment or have met write pressure, so they do
   // not wait until write_size is reached.
   Offset due_end_;

@@ -6,8 +6,6 @@
 namespace vrlog::storage {
 namespace {
 
-constexpr std::size_t kSectorSize = 512;
-
 constexpr std::size_t round_up_to_block(std::size_t size) {
   return (size + io::kBlockSize - 1) / io::kBlockSize * io::kBlockSize;
 }
@@ -47,8 +45,9 @@ void SequentialReader::read_until(std::size_t needed_end) {
   reserve_memory(max_end);
   while (end_ < std::min(needed_end, readable_end_)) {
     const std::uint64_t position = file_position_ + end_;
-    const std::size_t size = std::min(
-        max_end - end_, has_failed_ ? kSectorSize - (position % kSectorSize) : method_.step_size);
+    const std::size_t size =
+        std::min(max_end - end_, has_failed_ ? kSegmentSectorSize - (position % kSegmentSectorSize)
+                                             : method_.step_size);
     const Result<std::size_t> count = file_->read_at(
         position, memory_.subspan(end_, method_.is_direct ? round_up_to_block(size) : size));
     end_ += count.value_or(0);

@@ -4,6 +4,9 @@
 
 namespace vrlog::storage {
 
+// The unit in which a read error is isolated.
+inline constexpr std::size_t kSegmentSectorSize = 512;
+
 struct ReadMethod {
   // Bypasses the page cache.
   bool is_direct = false;

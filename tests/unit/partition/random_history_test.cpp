@@ -17,6 +17,11 @@ class RandomHistory {
         {.retention_bytes = 3000 + pick_below(30'000), .segment_bytes = 500 + pick_below(6000)});
     backup_.set_config({.segment_bytes = 500 + pick_below(6000)});
     primary_.start_view();
+    if (pick_below(2) == 0) return;
+    // The backup then defers compression, and its rewrites overlap the other steps.
+    backup_.options.write_buffer_size = 4096;
+    backup_.options.overload_duration = 1ms;
+    backup_.reopen_partition();
   }
 
   void run_step() {
@@ -42,7 +47,7 @@ class RandomHistory {
       case 8:
         return world_.run_for(pick_below(2000) * 1us);
       case 9:
-        return primary_.set_format(2 + pick_below(2));
+        return primary_.set_format(std::array{2, 3, 6, 6}.at(pick_below(4)));
       case 10:
         primary_.run_query(
             DeleteRecordsRequest{primary_.partition->get_offset_range().start + pick_below(9)});
@@ -104,7 +109,7 @@ class RandomHistory {
     for (std::int64_t count = pick_below(10); count > 0; --count) {
       const Offset offset = std::max(backup_.get_store().get_stored_range().end, range.start);
       if (offset < range.end) {
-        RC_ASSERT(backup_.import_chunk(*primary_.read_chunk(offset)).has_value());
+        RC_ASSERT(backup_.import_chunk(*primary_.export_chunk(offset)).has_value());
         continue;
       }
       RC_ASSERT(backup_.write_checkpoint());
@@ -144,7 +149,8 @@ class RandomHistory {
   void start_repair() {
     const std::optional<vsr::OffsetRange> range = backup_.get_store().find_damaged_range();
     if (!range) return backup_.get_store().scrub_records(5000, [](std::size_t) {});
-    if (const Result<vsr::RecordChunk> chunk = primary_.read_chunk(range->start)) {
+    if (const Result<vsr::RecordChunk> chunk =
+            primary_.export_chunk(range->start, pick_below(1500))) {
       backup_.get_store().repair_chunk(*chunk, [](const Result<>&) {});
     }
   }

@@ -135,6 +135,11 @@ Result<vsr::RecordChunk> TestReplica::read_chunk(Offset start, std::size_t max_s
       [&](auto on_done) { get_store().read_chunk(start, max_size, on_done); });
 }
 
+Result<vsr::RecordChunk> TestReplica::export_chunk(Offset start, std::size_t max_size) {
+  return wait_for_value<Result<vsr::RecordChunk>>(
+      [&](auto on_done) { get_store().export_chunk(start, max_size, on_done); });
+}
+
 Result<> TestReplica::import_chunk(const vsr::RecordChunk& chunk) {
   return wait_for_value<Result<>>([&](auto on_done) { get_store().import_chunk(chunk, on_done); });
 }
@@ -177,7 +182,7 @@ std::size_t TestReplica::run_scrub_pass() {
 bool TestReplica::repair_from(TestReplica& peer) {
   const std::optional<vsr::OffsetRange> range = get_store().find_damaged_range();
   if (!range) return false;
-  const Result<vsr::RecordChunk> chunk = peer.read_chunk(range->start);
+  const Result<vsr::RecordChunk> chunk = peer.export_chunk(range->start);
   return chunk && repair_chunk(*chunk);
 }
 

@@ -108,6 +108,7 @@ class TestReplica {
 
   vsr::RecordStore& get_store() const { return *partition->get_record_store(); }
   Result<vsr::RecordChunk> read_chunk(Offset start, std::size_t max_size = 1500);
+  Result<vsr::RecordChunk> export_chunk(Offset start, std::size_t max_size = 1500);
   Result<> import_chunk(const vsr::RecordChunk& chunk);
   Result<> repair_chunk(const vsr::RecordChunk& chunk);
   // Returns the stored batches up to the first that cannot be read.

@@ -1,0 +1,279 @@
+#include "storage/segment/block.h"
+
+// The contexts live in pooled buffers, so that an idle thread keeps no memory.
+#define ZSTD_STATIC_LINKING_ONLY
+#include <zstd.h>
+
+#include "base/checksum.h"
+#include "base/memory.h"
+#include "storage/segment/batch_columns.h"
+
+namespace vrlog::storage {
+namespace {
+
+// journal/segment-compression.md has the measurements behind these values.
+constexpr std::size_t kTargetRestoredSize = std::size_t{256} << 10U;
+constexpr int kCompressionLevel = 1;
+constexpr std::size_t kMinCompressedColumnSize = 64;
+constexpr std::size_t kSampleSize = std::size_t{4} << 10U;
+constexpr std::size_t kMinSampledColumnSize = 16 * kSampleSize;
+
+enum BlockFlag : std::uint8_t {
+  // Always set, so that the flags differ from the byte that escapes a marker.
+  kHeader = 1,
+  kEscaped = 2,
+  kDeferred = 4,
+};
+
+namespace field {
+using Flags = BatchField<std::uint8_t, kBlockMarker.size()>;
+// Covers the bytes that follow this field, and the flags.
+using BlockChecksum = BatchField<std::uint64_t, Flags::kEnd>;
+using MaxTimestamp = BatchField<std::int64_t, BlockChecksum::kEnd>;
+using Size = BatchField<std::uint32_t, MaxTimestamp::kEnd>;
+using StartOffset = BatchField<std::int64_t, Size::kEnd>;
+using EndOffset = BatchField<std::int64_t, StartOffset::kEnd>;
+using RestoredSize = BatchField<std::uint32_t, EndOffset::kEnd>;
+using BatchDigest = BatchField<std::uint32_t, RestoredSize::kEnd>;
+static_assert(BatchDigest::kEnd == kBlockHeaderSize);
+}  // namespace field
+
+std::uint64_t compute_block_checksum(Bytes block, GroupId group) {
+  return compute_checksum(block.subspan(field::BlockChecksum::kEnd), get_checksum_seed(group))
+             .value +
+         field::Flags::load(block.data());
+}
+
+SharedBytes allocate_workspace(std::size_t size) {
+  constexpr std::size_t kAlignment = 8;
+  return align_bytes(allocate_bytes(size + kAlignment), kAlignment);
+}
+
+class Compressor {
+ public:
+  // Appends a zstd frame of column if that saves a sixteenth, and otherwise column itself. Returns
+  // whether it has deferred the compression.
+  bool append_column(BufferBuilder& output, Bytes column, bool should_defer) {
+    const bool is_compressible = is_worth_compressing(column);
+    const Bytes stored = is_compressible && !should_defer ? compress_bytes(column) : column;
+    VarintWriter writer{output.extend((2 * kMaxVarintSize) + stored.size())};
+    writer.write_varint(column.size());
+    writer.write_varint(stored.size());
+    writer.write_bytes(stored);
+    output.truncate(writer.position - output.data());
+    return is_compressible && should_defer;
+  }
+
+ private:
+  bool is_worth_compressing(Bytes column) {
+    if (column.size() < kMinSampledColumnSize) return column.size() >= kMinCompressedColumnSize;
+    return std::ranges::any_of(std::array{1, 3, 5}, [&](std::size_t sixths) {
+      const Bytes sample = column.subspan(column.size() * sixths / 6, kSampleSize);
+      return compress_bytes(sample).size() < sample.size();
+    });
+  }
+
+  // The result is valid until the next call.
+  Bytes compress_bytes(Bytes input) {
+    if (context_ == nullptr) {
+      const std::size_t size = ZSTD_estimateCCtxSize(kCompressionLevel);
+      workspace_ = allocate_workspace(size);
+      context_ = ZSTD_initStaticCCtx(workspace_.get(), size);
+      CHECK(context_ != nullptr, "workspace size={}", size);
+    }
+    const std::size_t capacity = ZSTD_compressBound(input.size());
+    frame_.reserve(capacity);
+    const std::size_t size = ZSTD_compressCCtx(context_, frame_.data(), capacity, input.data(),
+                                               input.size(), kCompressionLevel);
+    CHECK(ZSTD_isError(size) == 0, "zstd: {}", ZSTD_getErrorName(size));
+    return size < input.size() - (input.size() / 16) ? Bytes(frame_.data(), size) : input;
+  }
+
+  SharedBytes workspace_;
+  BufferBuilder frame_;
+  ZSTD_CCtx* context_ = nullptr;
+};
+
+// Returns body with each occurrence of pattern replaced, or nullopt if there is none.
+std::optional<Buffer> replace_pattern(Bytes body, std::string_view pattern,
+                                      std::string_view replacement) {
+  BufferBuilder output;
+  for (std::size_t index = 0; (index = to_string_view(body).find(pattern)) < body.size();) {
+    output.append(body.first(index));
+    output.append(to_bytes(replacement));
+    body = body.subspan(index + pattern.size());
+  }
+  if (output.empty()) return std::nullopt;
+  output.append(body);
+  return output.finish();
+}
+
+// Includes the terminator of the literal.
+constexpr std::string_view kEscapedMarker(kBlockMarker.data(), kBlockMarker.size() + 1);
+
+void append_block(BufferBuilder& output, const ColumnEncoder& encoder, const BlockHeader& header,
+                  GroupId group, const BlockOptions& options) {
+  const std::size_t padded_size = options.padded_size;
+  const std::size_t start = output.size();
+  output.extend(kBlockHeaderSize);
+  Compressor compressor;
+  const Columns columns = encoder.get_columns();
+  for (const Bytes column : std::span(columns).first(kPayloadColumn))
+    compressor.append_column(output, column, false);
+  const bool is_deferred =
+      compressor.append_column(output, columns[kPayloadColumn], options.is_deferred);
+  const std::optional<Buffer> escaped = replace_pattern(
+      Bytes(output).subspan(start + kBlockHeaderSize), kBlockMarker, kEscapedMarker);
+  if (escaped) {
+    output.truncate(start + kBlockHeaderSize);
+    output.append(*escaped);
+  }
+  if (output.size() < padded_size && padded_size - start <= kMaxBlockSize) {
+    const std::size_t padding_size = padded_size - output.size();
+    std::fill_n(output.extend(padding_size), padding_size, 0);
+  }
+  const MutableBytes block = MutableBytes(output).subspan(start);
+  std::ranges::copy(to_bytes(kBlockMarker), block.data());
+  field::Flags::store(block.data(),
+                      kHeader | (escaped ? kEscaped : 0) | (is_deferred ? kDeferred : 0));
+  field::MaxTimestamp::store(block.data(), header.max_timestamp);
+  field::Size::store(block.data(), block.size());
+  field::StartOffset::store(block.data(), header.start.value);
+  field::EndOffset::store(block.data(), header.end.value);
+  field::RestoredSize::store(block.data(), header.restored_size);
+  field::BatchDigest::store(block.data(), encoder.get_digest());
+  field::BlockChecksum::store(block.data(), compute_block_checksum(block, group));
+}
+
+// Reads the next column, which refers either to the reader's bytes or to memory.
+Bytes read_column(VarintReader& reader, ZSTD_DCtx* context, BufferBuilder& memory) {
+  const std::uint64_t size = reader.read_varint();
+  const Bytes stored = reader.read_bytes(reader.read_varint());
+  reader.has_failed |= size > kMaxBlockSize;
+  if (reader.has_failed || stored.size() == size) return stored;
+  reader.has_failed =
+      ZSTD_decompressDCtx(context, memory.extend(size), size, stored.data(), stored.size()) != size;
+  return memory;
+}
+
+}  // namespace
+
+Buffer compress_batches(std::span<const Buffer> pieces, GroupId group,
+                        const BlockOptions& options) {
+  std::size_t remaining_size = 0;
+  for (const Buffer& piece : pieces) remaining_size += piece.size();
+  BufferBuilder output(remaining_size + kSampleSize);
+  std::optional<ColumnEncoder> encoder;
+  BlockHeader header;
+  for (Bytes rest : pieces) {
+    while (!rest.empty()) {
+      const BatchView batch(rest);
+      // A full block still takes a remainder that would compress badly by itself.
+      const std::size_t added_size =
+          header.restored_size < kTargetRestoredSize ? batch.get_size() : remaining_size;
+      if (!encoder || header.restored_size + added_size > kTargetRestoredSize * 3 / 2) {
+        if (encoder) append_block(output, *encoder, header, group, {options.is_deferred});
+        encoder.emplace(
+            std::max(batch.get_size(), std::min(remaining_size, kTargetRestoredSize * 3 / 2)));
+        header = {.start = batch.get_base_offset()};
+      }
+      encoder->add_batch(batch);
+      header.end = batch.get_end_offset();
+      header.max_timestamp = std::max(header.max_timestamp, batch.get_max_timestamp());
+      header.restored_size += batch.get_size();
+      remaining_size -= batch.get_size();
+      rest = rest.subspan(batch.get_size());
+    }
+  }
+  if (encoder) append_block(output, *encoder, header, group, options);
+  return output.finish();
+}
+
+std::optional<BlockHeader> parse_block_header(Bytes bytes) {
+  if (bytes.size() < kBlockHeaderSize || !to_string_view(bytes).starts_with(kBlockMarker)) {
+    return std::nullopt;
+  }
+  const std::uint8_t flags = field::Flags::load(bytes.data());
+  const BlockHeader header{.start = Offset{field::StartOffset::load(bytes.data())},
+                           .end = Offset{field::EndOffset::load(bytes.data())},
+                           .max_timestamp = field::MaxTimestamp::load(bytes.data()),
+                           .size = field::Size::load(bytes.data()),
+                           .restored_size = field::RestoredSize::load(bytes.data()),
+                           .is_deferred = (flags & kDeferred) != 0};
+  const bool is_valid = (flags & ~(kEscaped | kDeferred)) == kHeader && Offset{0} <= header.start &&
+                        header.start < header.end && header.size > kBlockHeaderSize &&
+                        std::max(header.size, header.restored_size) <= kMaxBlockSize;
+  return is_valid ? std::optional(header) : std::nullopt;
+}
+
+std::optional<BlockHeader> verify_block(Bytes bytes, GroupId group) {
+  const std::optional<BlockHeader> header = parse_block_header(bytes);
+  const bool is_intact = header && header->size <= bytes.size() &&
+                         field::BlockChecksum::load(bytes.data()) ==
+                             compute_block_checksum(bytes.first(header->size), group);
+  return is_intact ? header : std::nullopt;
+}
+
+std::vector<BlockHeader> list_blocks(Bytes blocks) {
+  std::vector<BlockHeader> headers;
+  while (const std::optional<BlockHeader> header = parse_block_header(blocks)) {
+    headers.push_back(*header);
+    blocks = blocks.subspan(header->size);
+  }
+  return headers;
+}
+
+Result<> check_block_sequence(Bytes blocks, GroupId group) {
+  std::optional<Offset> end;
+  for (Bytes rest = blocks; !rest.empty();) {
+    const std::optional<BlockHeader> header = verify_block(rest, group);
+    if (!header || header->start != end.value_or(header->start)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "no intact, consecutive block of group={} starts at position={}", group,
+                        blocks.size() - rest.size());
+    }
+    end = header->end;
+    rest = rest.subspan(header->size);
+  }
+  return {};
+}
+
+bool expand_block(BufferBuilder& output, Bytes bytes) {
+  const BlockHeader header = parse_block_header(bytes).value();
+  VarintReader reader{bytes.first(header.size).subspan(kBlockHeaderSize)};
+  std::optional<Buffer> unescaped;
+  if ((field::Flags::load(bytes.data()) & kEscaped) != 0) {
+    unescaped = replace_pattern(reader.rest, kEscapedMarker, kBlockMarker);
+    if (unescaped) reader.rest = *unescaped;
+  }
+  const SharedBytes workspace = allocate_workspace(ZSTD_estimateDCtxSize());
+  ZSTD_DCtx* context = ZSTD_initStaticDCtx(workspace.get(), ZSTD_estimateDCtxSize());
+  CHECK(context != nullptr, "workspace size={}", ZSTD_estimateDCtxSize());
+  std::array<BufferBuilder, kColumnCount> memory;
+  Columns columns;
+  for (std::size_t index = 0; index < kColumnCount; ++index) {
+    columns[index] = read_column(reader, context, memory[index]);
+  }
+  if (reader.has_failed) return false;
+  const std::size_t start = output.size();
+  const std::optional<ExpandedColumns> expanded =
+      expand_columns(output, columns, header.start, header.restored_size);
+  const bool is_intact = expanded && expanded->end == header.end &&
+                         expanded->digest == field::BatchDigest::load(bytes.data());
+  if (!is_intact) output.truncate(start);
+  return is_intact;
+}
+
+Result<Buffer> expand_blocks(Bytes blocks, std::size_t max_size) {
+  BufferBuilder batches;
+  for (const BlockHeader& header : list_blocks(blocks)) {
+    if (batches.size() >= max_size) break;
+    if (!expand_block(batches, std::exchange(blocks, blocks.subspan(header.size)))) {
+      return make_error(ErrorCode::kCorruption, "the block of offsets [{}, {}) does not expand",
+                        header.start, header.end);
+    }
+  }
+  return batches.finish();
+}
+
+}  // namespace vrlog::storage
