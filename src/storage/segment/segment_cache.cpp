@@ -77,8 +77,11 @@ void SegmentCache::enforce_limits() {
   start_writes();
 }
 
-bool SegmentCache::detect_overload() {
-  if (has_write_pressure()) overload_end_ = loop_.get_monotonic_time() + options_.overload_duration;
+bool SegmentCache::detect_overload(std::size_t unwritten_size) {
+  // Write pressure alone is no proof: the carried batches of slow logs cause it all the time.
+  if (has_write_pressure() &&
+      unwritten_size * (due_writers_.size() + 1) >= options_.write_buffer_size / 16)
+    overload_end_ = loop_.get_monotonic_time() + options_.overload_duration;
   return is_overloaded();
 }
 

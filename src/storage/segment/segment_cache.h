@@ -34,7 +34,7 @@ struct SegmentOptions {
   std::size_t index_cache_size = std::size_t{4} << 20U;
   // Files that stay open between a write and its sync. Any other file is open only inside a job.
   std::size_t max_open_files = 128;
-  // After a large write under write pressure, compression is deferred for this long.
+  // Once large writes have fallen behind, compression is deferred for this long.
   Duration overload_duration = 2s;
 };
 
@@ -147,8 +147,9 @@ class SegmentCache {
   // Returns the right to keep one file open, or null.
   Permit acquire_file_permit() const;
   Permit acquire_rewrite_permit() const { return rewrite_permits_.acquire_permit(1); }
-  // Call it for each write of at least write_size. Returns is_overloaded.
-  bool detect_overload();
+  // Call it for each write of at least write_size, with its log's unwritten_size. Returns
+  // is_overloaded.
+  bool detect_overload(std::size_t unwritten_size);
   bool is_overloaded() const { return loop_.get_monotonic_time() < overload_end_; }
 
  private:

@@ -227,7 +227,8 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
     if (segment_->name.base_offset == base_offset) {
       job.should_sync = segment_->unsynced_size + batches.size >= options.sync_size ||
                         (sync_waiter != waiters_.end() && sync_waiter->end <= batches.end.offset);
-      job.defers_compression = batches.size >= options.write_size && cache_.detect_overload();
+      job.defers_compression =
+          batches.size >= options.write_size && cache_.detect_overload(tail_.get_unwritten_size());
       segment_->next_small_write_time =
           now + std::min(now - segment_->opened_at, kMaxSmallBlockDelay);
       job.batches = std::move(batches);

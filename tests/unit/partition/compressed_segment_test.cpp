@@ -91,6 +91,18 @@ TEST_F(CompressedSegment, SlowPartitionWritesLargeBlocks) {
   EXPECT_LE(headers.size(), 12 + 10) << "each write_interval would add a block: 300";
 }
 
+TEST_F(CompressedSegment, UnwrittenBatchesOfOtherLogsAreNoOverload) {
+  backup.options.write_size = 1024;
+  backup.restart_replica();
+  storage::CacheItem slow_batches(backup.options.write_buffer_size / 2, [] {});
+  backup.cache->charge_unwritten_block(slow_batches);
+  ASSERT_TRUE(backup.cache->has_write_pressure());
+  primary.append_batch(make_batch(20));
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(backup.write_checkpoint());
+  EXPECT_FALSE(backup.cache->is_overloaded());
+}
+
 TEST_F(CompressedSegment, BlocksOnlyARevertBelowFormat5) {
   EXPECT_EQ(primary.partition->find_revert_blocker(FormatVersion{5}), "");
   primary.set_format(5);
