@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from suite import (active_partitions, cases, command_cases, connections, disruption_cases,
-                   lookup_cases, mirror_cases, release_cases, state_cases, stock_clients,
-                   stock_faults, storage_cases, view_cases)
+from suite import (active_partitions, cases, command_cases, compression_cases, connections,
+                   disruption_cases, lookup_cases, mirror_cases, release_cases, state_cases,
+                   stock_clients, stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -36,6 +36,9 @@ CASES = {
     "connections": Case(connections.measure_connections),
     "stalled": Case(connections.measure_stalled_consumers),
     "space": Case(cases.measure_disk_space),
+    "compression": Case(compression_cases.measure_compression),
+    "compressed-batches": Case(compression_cases.measure_compressed_batches),
+    "compressed-rebuild": Case(compression_cases.measure_compressed_rebuild),
     "sizes": Case(cases.measure_record_sizes),
     "partitions": Case(cases.measure_partition_counts),
     "active-partitions": Case(active_partitions.measure_active_partitions),
