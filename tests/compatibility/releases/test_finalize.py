@@ -85,8 +85,10 @@ def test_rollback_that_races_with_finalize_strands_no_group(start_release, has_p
     cluster.finish_and_verify()
 
 
-@pytest.mark.parametrize("binary", [RELEASE_1_2, VRLOG], ids=["1.2.0", "this-build"])
-def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, binary):
+# Format 6 compresses all but the 80 random bytes of a value.
+@pytest.mark.parametrize("binary, min_ratio", [(RELEASE_1_2, 1), (VRLOG, 0.8)],
+                         ids=["1.2.0", "this-build"])
+def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, binary, min_ratio):
     value_size = 100
     cluster = start_release(binary, load_flags={
         "rate": 2000, "max_batch": 1, "producers": 200, "record_size": value_size})
@@ -94,4 +96,5 @@ def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, bi
     record_count = cluster.finish_and_verify()["acknowledged_count"]
     cluster.run_dev("stop", 1)
     paths = cluster.get_data_directory(1).glob("**/segments/*")
-    assert 1 < sum(path.stat().st_size for path in paths) / (record_count * value_size) <= 1.15
+    stored_size = sum(path.stat().st_size for path in paths)
+    assert min_ratio < stored_size / (record_count * value_size) <= 1.15
