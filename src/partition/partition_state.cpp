@@ -136,14 +136,9 @@ Result<> PartitionState::apply_command(const ExpireCommand& command) {
   TRY(log.advance_start(command.start_offset));
   log.log_time = command.log_time;
   log.last_expiry_time = command.log_time;
-  // Only the highest ID of each block matters.
-  std::optional<std::int64_t> last_id;
-  producers.expire_producers(command, [&](std::int64_t id) {
-    if (last_id && ExpiredProducers::get_block(*last_id) != ExpiredProducers::get_block(id))
-      log.expired_producers.add_producer(*last_id);
-    last_id = id;
+  producers.expire_producers(command, [this](std::int64_t producer_id) {
+    log.expired_producers.add_producer(producer_id);
   });
-  if (last_id) log.expired_producers.add_producer(*last_id);
   return {};
 }
 

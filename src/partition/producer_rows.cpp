@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/varint.h"
+#include "partition/expired_producers.h"
 
 namespace vrlog::partition {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr std::size_t kMaxWindowSize = kProducerWindowSize * 4 * kMaxVarintSize;
 // The append_time of a batch that has its producer's timestamps.
 constexpr std::int64_t kNoAppendTime = -1;
+constexpr std::int64_t kMinTimeUpdateIntervalMs = 60'000;
 
 using WindowBytes = std::array<std::uint8_t, kMaxWindowSize>;
 
@@ -32,6 +34,10 @@ std::int32_t get_next_sequence(const ProducerBatch& batch) {
   return advance_sequence(batch.base_sequence, batch.record_count);
 }
 
+bool have_same_block(std::int64_t first_id, std::int64_t second_id) {
+  return ExpiredProducers::get_block(first_id) == ExpiredProducers::get_block(second_id);
+}
+
 Result<> check_batch_count(std::int64_t producer_id, std::size_t batch_count) {
   if (batch_count >= 1 && batch_count <= kProducerWindowSize) return {};
   return make_error(ErrorCode::kCorruption,
@@ -44,6 +50,18 @@ Result<> check_batch_count(std::int64_t producer_id, std::size_t batch_count) {
 ProducerRows::Chunk::Chunk(const Chunk& source, std::vector<Row> source_rows)
     : rows(std::move(source_rows)) {
   copy_windows(source.windows);
+  update_min_time();
+  const bool is_copy = rows.size() == source.rows.size();
+  if (is_copy) checksum_sum = source.checksum_sum;
+  for (const Row& row : rows) {
+    max_time = std::max(max_time, row.last_time);
+    batch_count += row.batch_count;
+    if (!is_copy) checksum_sum += compute_row_checksum(row);
+  }
+}
+
+void ProducerRows::Chunk::update_min_time() {
+  min_time = LogTime{INT64_MAX};
   for (const Row& row : rows) min_time = std::min(min_time, row.last_time);
 }
 
@@ -110,15 +128,23 @@ std::optional<ProducerPosition> ProducerRows::find_next_position(std::int64_t pr
 
 void ProducerRows::write_row(Table::WritableRow target, const Row& values, Bytes window) {
   auto [chunk, row, is_new] = target;
-  if (!is_new) checksum_sum_ -= chunk.compute_row_checksum(row);
+  const std::uint64_t old_checksum = is_new ? 0 : chunk.compute_row_checksum(row);
   batch_count_ = batch_count_ - row.batch_count + values.batch_count;
+  chunk.batch_count = chunk.batch_count - row.batch_count + values.batch_count;
   row.last_time = values.last_time;
   row.next_sequence = values.next_sequence;
   row.epoch = values.epoch;
   row.batch_count = values.batch_count;
   chunk.set_window(row, window);
   chunk.min_time = std::min(chunk.min_time, row.last_time);
-  checksum_sum_ += chunk.compute_row_checksum(row);
+  // An outdated min_time would make an expiry visit the rows.
+  if (row.last_time.value / kMinTimeUpdateIntervalMs >
+      chunk.max_time.value / kMinTimeUpdateIntervalMs)
+    chunk.update_min_time();
+  chunk.max_time = std::max(chunk.max_time, row.last_time);
+  const std::uint64_t difference = chunk.compute_row_checksum(row) - old_checksum;
+  checksum_sum_ += difference;
+  chunk.checksum_sum += difference;
 }
 
 void ProducerRows::add_batch(std::int64_t producer_id, std::int16_t epoch,
@@ -156,14 +182,35 @@ Result<> ProducerRows::store_producer(const ProducerState& state) {
 
 void ProducerRows::expire_producers(LogTime min_time,
                                     absl::FunctionRef<void(std::int64_t)> on_expired) {
+  table_.erase_chunks([&](const Chunk& chunk) {
+    if (chunk.max_time >= min_time) return false;
+    const std::int64_t last_id = chunk.rows.back().key;
+    if (!have_same_block(chunk.rows.front().key, last_id)) return false;
+    batch_count_ -= chunk.batch_count;
+    checksum_sum_ -= chunk.checksum_sum;
+    on_expired(last_id);
+    return true;
+  });
   table_.erase_rows([&](const Chunk& chunk) { return chunk.min_time < min_time; },
-                    [&](const Chunk& chunk, const Row& row) {
-                      if (row.last_time >= min_time) return false;
-                      batch_count_ -= row.batch_count;
-                      checksum_sum_ -= chunk.compute_row_checksum(row);
-                      on_expired(row.key);
-                      return true;
-                    });
+                    [&](Chunk& chunk) { expire_rows(chunk, min_time, on_expired); });
+}
+
+void ProducerRows::expire_rows(Chunk& chunk, LogTime min_time,
+                               absl::FunctionRef<void(std::int64_t)> on_expired) {
+  std::optional<std::int64_t> last_id;
+  std::erase_if(chunk.rows, [&](const Row& row) {
+    if (row.last_time >= min_time) return false;
+    const std::uint64_t checksum = chunk.compute_row_checksum(row);
+    checksum_sum_ -= checksum;
+    chunk.checksum_sum -= checksum;
+    batch_count_ -= row.batch_count;
+    chunk.batch_count -= row.batch_count;
+    if (last_id && !have_same_block(*last_id, row.key)) on_expired(*last_id);
+    last_id = row.key;
+    return true;
+  });
+  if (last_id) on_expired(*last_id);
+  chunk.update_min_time();
 }
 
 void ProducerRows::visit_producers(vsr::StateGeneration generation,

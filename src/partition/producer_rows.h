@@ -42,8 +42,8 @@ class ProducerRows {
                  LogTime log_time);
   // Inserts or replaces a producer. Fails unless it has 1 to kProducerWindowSize batches.
   Result<> store_producer(const ProducerState& state);
-  // Removes the producers whose last_time is below min_time, and passes their IDs to on_expired, in
-  // increasing order.
+  // Removes the producers whose last_time is below min_time. on_expired receives some of their IDs,
+  // including the highest of each ExpiredProducers block.
   void expire_producers(LogTime min_time, absl::FunctionRef<void(std::int64_t)> on_expired);
 
   // These three cover the producers that changed after generation, in the order of their IDs.
@@ -74,8 +74,12 @@ class ProducerRows {
     std::vector<Row> rows;
     // A window that grows moves to the end, and leaves a gap until the capacity is used up.
     std::vector<std::uint8_t> windows;
-    // No last_time is lower.
+    // Bounds of the rows' last_time.
     LogTime min_time{INT64_MAX};
+    LogTime max_time{INT64_MIN};
+    // Sums over the rows, so that a chunk can expire without a visit of each.
+    std::uint64_t checksum_sum = 0;
+    std::size_t batch_count = 0;
 
     Chunk() = default;
     Chunk(const Chunk& source, std::vector<Row> source_rows);
@@ -83,6 +87,7 @@ class ProducerRows {
     Bytes get_window(const Row& row) const {
       return Bytes(windows).subspan(row.window_position, row.window_size);
     }
+    void update_min_time();
     void set_window(Row& row, Bytes window);
     // Takes the windows of rows from source, without gaps.
     void copy_windows(const std::vector<std::uint8_t>& source);
@@ -93,6 +98,8 @@ class ProducerRows {
 
   // Takes last_time, next_sequence, epoch and batch_count from values.
   void write_row(Table::WritableRow target, const Row& values, Bytes window);
+  void expire_rows(Chunk& chunk, LogTime min_time,
+                   absl::FunctionRef<void(std::int64_t)> on_expired);
   static ProducerState unpack_row(const Chunk& chunk, const Row& row);
 
   Table table_;

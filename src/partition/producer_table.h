@@ -50,7 +50,7 @@ class ProducerTable {
   bool is_half_full() const { return get_batch_count() >= kMaxProducerBatchCount / 2; }
 
   void apply_batch(BatchView batch, LogTime log_time);
-  // Passes the ID of each producer that expires to on_expired, in increasing order.
+  // See ProducerRows::expire_producers.
   void expire_producers(const ExpireCommand& command,
                         absl::FunctionRef<void(std::int64_t)> on_expired);
 

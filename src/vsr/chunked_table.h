@@ -8,8 +8,17 @@
 
 namespace vrlog::vsr {
 
-// A sorted table whose frozen copies share its chunks. The first change of a chunk in a generation
-// copies it, so no thread writes what another one reads.
+// Returns whether object may be changed, although other threads may have shared it until now.
+template <typename Object>
+bool is_exclusive(const std::shared_ptr<Object>& object) {
+  if (object.use_count() > 1) return false;
+  // use_count orders nothing. Dropping a reference follows the reads of the former owners.
+  std::shared_ptr<Object>(object).reset();
+  return true;
+}
+
+// A sorted table whose frozen copies share its chunks. A change copies a chunk that is shared, so
+// no thread writes what another one reads.
 //
 // Chunk has a member `std::vector<Row> rows`, and a constructor (source, rows) that builds a chunk
 // from some rows of source. Row has the members `key` and `StateGeneration generation`.
@@ -87,23 +96,28 @@ class ChunkedTable {
     }
   }
 
-  // Calls should_erase(chunk, row) once for each row of the chunks that satisfy may_match(chunk).
-  void erase_rows(auto may_match, auto should_erase) {
-    std::vector<const Row*> kept;
+  // Calls should_erase(chunk) once for each chunk.
+  void erase_chunks(auto should_erase) {
+    std::erase_if(links_, [&](const Link& link) {
+      if (!should_erase(std::as_const(*link.chunk))) return false;
+      row_count_ -= link.chunk->rows.size();
+      removal_generation_ = generation_;
+      return true;
+    });
+  }
+
+  // Calls erase(chunk), which may erase rows, for each chunk that satisfies may_match(chunk).
+  void erase_rows(auto may_match, auto erase) {
     for (Link& link : links_) {
-      const Chunk& chunk = *link.chunk;
-      if (!may_match(chunk)) continue;
-      kept.clear();
-      for (const Row& row : chunk.rows) {
-        if (!should_erase(chunk, row)) kept.push_back(&row);
-      }
-      if (kept.size() == chunk.rows.size()) continue;
-      row_count_ -= chunk.rows.size() - kept.size();
-      link.generation = removal_generation_ = generation_;
-      std::vector<Row> rows;
-      rows.reserve(kept.size());
-      for (const Row* row : kept) rows.push_back(*row);
-      link.chunk = rows.empty() ? nullptr : std::make_shared<Chunk>(chunk, std::move(rows));
+      if (!may_match(std::as_const(*link.chunk))) continue;
+      Chunk& chunk = make_writable(link);
+      const std::size_t old_count = chunk.rows.size();
+      erase(chunk);
+      if (chunk.rows.size() == old_count) continue;
+      row_count_ -= old_count - chunk.rows.size();
+      removal_generation_ = generation_;
+      if (chunk.rows.size() > chunk.rows.capacity() / 2) continue;
+      link.chunk = chunk.rows.empty() ? nullptr : std::make_shared<Chunk>(chunk, chunk.rows);
     }
     std::erase_if(links_, [](const Link& link) { return link.chunk == nullptr; });
   }
@@ -140,7 +154,7 @@ class ChunkedTable {
   struct Link {
     // The lowest key that belongs to the chunk. The first link takes all lower keys too.
     Key min_key;
-    // The generation that created chunk. Only that one may change it.
+    // That of the chunk's last change. No frozen copy shares a chunk of the current generation.
     StateGeneration generation;
     std::shared_ptr<Chunk> chunk;
   };
@@ -153,7 +167,7 @@ class ChunkedTable {
   }
 
   Chunk& make_writable(Link& link) {
-    if (std::exchange(link.generation, generation_) != generation_)
+    if (std::exchange(link.generation, generation_) != generation_ && !is_exclusive(link.chunk))
       link.chunk = std::make_shared<Chunk>(*link.chunk, link.chunk->rows);
     return *link.chunk;
   }

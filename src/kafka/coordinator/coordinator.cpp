@@ -19,7 +19,7 @@ using namespace protocol;
 constexpr std::uint32_t kOffsetRetentionHours = 35 * 24;
 constexpr std::size_t kMaxGroupCount = 20'000;
 // These bound the work of a tick. The remaining groups wait for the next one.
-constexpr std::size_t kMaxActivationCount = 64;
+constexpr std::size_t kMaxVisitedGroupCount = 64;
 constexpr std::size_t kMaxTimeoutCheckCount = 512;
 constexpr std::size_t kMaxTimeoutChangeCount = 64;
 
@@ -134,10 +134,9 @@ class Coordinator final : public vsr::StateMachine {
     }
     if (now >= hour_end_time_) {
       hour_end_time_ = now + 1h;
-      std::vector<TopicId> topics = state_.list_topics();
-      std::erase_if(topics, [this](TopicId topic) { return !is_topic_deleted_(topic); });
-      changes_.emplace_back(HourElapsed{kOffsetRetentionHours, std::move(topics)});
+      record_elapsed_hour();
     }
+    delete_topic_offsets();
     flush_requests();
   }
 
@@ -168,11 +167,33 @@ class Coordinator final : public vsr::StateMachine {
   // Starts the session timeouts of groups whose members may never send a request to this primary.
   void activate_groups() {
     if (!next_activation_id_) return;
-    const std::vector<std::string> group_ids =
-        state_.list_groups_with_members(*next_activation_id_, kMaxActivationCount);
-    for (const std::string& group_id : group_ids) get_group(group_id);
-    next_activation_id_.reset();
-    if (group_ids.size() == kMaxActivationCount) next_activation_id_ = group_ids.back();
+    next_activation_id_ =
+        state_.visit_groups(*next_activation_id_, kMaxVisitedGroupCount,
+                            [this](const std::string& group_id, const GroupContent& group) {
+                              if (!group.record.members.empty()) get_group(group_id);
+                            });
+  }
+
+  void record_elapsed_hour() {
+    deleted_topics_ = state_.list_topics();
+    std::erase_if(deleted_topics_, [this](TopicId topic) { return !is_topic_deleted_(topic); });
+    HourElapsed change{kOffsetRetentionHours};
+    if (host_.get_format_version() < TopicOffsetsDeleted::kFirstVersion) {
+      change.deleted_topics = deleted_topics_;
+    } else if (!deleted_topics_.empty()) {
+      next_cleanup_id_.emplace();
+    }
+    changes_.emplace_back(std::move(change));
+  }
+
+  void delete_topic_offsets() {
+    if (!next_cleanup_id_) return;
+    next_cleanup_id_ = state_.visit_groups(
+        *next_cleanup_id_, kMaxVisitedGroupCount,
+        [this](const std::string& group_id, const GroupContent& group) {
+          TopicOffsetsDeleted change{group_id, find_committed_topics(group, deleted_topics_)};
+          if (!change.topics.empty()) changes_.emplace_back(std::move(change));
+        });
   }
 
   void schedule_check(const std::string& group_id, MonotonicTime time) {
@@ -338,6 +359,10 @@ class Coordinator final : public vsr::StateMachine {
     const FormatVersion version = host_.get_format_version();
     CoordinatorCommand command;
     for (std::size_t size = 0; !changes_.empty(); changes_.pop_front()) {
+      // A revert has intervened. The next HourElapsed deletes these offsets.
+      if (version < TopicOffsetsDeleted::kFirstVersion &&
+          std::holds_alternative<TopicOffsetsDeleted>(changes_.front()))
+        continue;
       size += format::get_encoded_size(changes_.front(), version);
       if (!command.empty() && size > get_max_part_size()) break;
       command.push_back(std::move(changes_.front()));
@@ -385,6 +410,9 @@ class Coordinator final : public vsr::StateMachine {
   std::set<std::string> groups_with_requesters_;
   // The groups with members and a lower ID are in groups_. Absent once all are.
   std::optional<std::string> next_activation_id_;
+  // The groups with a lower ID have no offsets of deleted_topics_ left. Absent once none has.
+  std::optional<std::string> next_cleanup_id_;
+  std::vector<TopicId> deleted_topics_;
   // The groups that requests have used since the last flush.
   std::set<std::string> touched_groups_;
   std::list<CoordinatorChange> changes_;

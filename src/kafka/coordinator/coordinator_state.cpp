@@ -21,6 +21,16 @@ struct UncheckedOutput {
 
 }  // namespace
 
+std::vector<TopicId> find_committed_topics(const GroupContent& group,
+                                           const std::vector<TopicId>& topics) {
+  std::vector<TopicId> found;
+  for (const TopicId topic : topics) {
+    const auto offset = group.offsets.lower_bound(GroupId{.topic = topic});
+    if (offset != group.offsets.end() && offset->first.topic == topic) found.push_back(topic);
+  }
+  return found;
+}
+
 // A field of a later version must be added to the digest in that version only.
 CoordinatorState::Summary CoordinatorState::summarize_values(const auto&... values) {
   constexpr FormatVersion kVersion = vsr::kFirstIncrementalVersion;
@@ -41,8 +51,10 @@ CoordinatorState::Summary CoordinatorState::summarize_offset(const GroupContent&
 CoordinatorState::Summary CoordinatorState::summarize_row(const Row& row) {
   // The lengths of the two maps, and idle_hours.
   constexpr std::size_t kFixedSize = 3 * sizeof(std::uint32_t);
+  std::array<std::uint8_t, sizeof(Checksum)> key_bytes{};
+  boost::endian::store_little_u64(key_bytes.data(), row.key_checksum.value);
   const Checksum seed{row.content_summary.checksum + row.idle_hours};
-  return {row.content_summary.size + kFixedSize, compute_checksum(to_bytes(row.key), seed).value};
+  return {row.content_summary.size + kFixedSize, compute_checksum(key_bytes, seed).value};
 }
 
 Result<CoordinatorState> CoordinatorState::decode_snapshots(const std::vector<Buffer>& chain,
@@ -100,12 +112,12 @@ void CoordinatorState::change_group(const std::string& group_id,
   Row& row = table_.change_row(group_id).row;
   const Summary old_summary = row.content ? summarize_row(row) : Summary{};
   if (!row.content) {
+    row.key_checksum = compute_checksum(to_bytes(group_id));
     row.content = std::make_shared<GroupContent>();
     row.content_summary = summarize_values(row.content->record);
-  } else if (row.content_generation != row.generation) {
+  } else if (!vsr::is_exclusive(row.content)) {
     row.content = std::make_shared<GroupContent>(*row.content);
   }
-  row.content_generation = row.generation;
   change(row);
   row.has_members = !row.content->record.members.empty();
   row.has_offsets = !row.content->offsets.empty();
@@ -140,11 +152,11 @@ void CoordinatorState::decrement_offset_count(TopicId topic) {
   if (--offset_counts_.at(topic) == 0) offset_counts_.erase(topic);
 }
 
-void CoordinatorState::erase_offsets(Row& row, absl::FunctionRef<bool(TopicId)> should_erase) {
+void CoordinatorState::erase_offsets(Row& row, const std::vector<TopicId>& topics) {
   GroupContent& content = *row.content;
   absl::erase_if(content.offsets, [&](const auto& entry) {
     const GroupId partition = entry.first;
-    if (!should_erase(partition.topic)) return false;
+    if (!std::ranges::binary_search(topics, partition.topic)) return false;
     row.content_summary.replace_part(summarize_offset(content, partition), {});
     content.origins.erase(partition);
     decrement_offset_count(partition.topic);
@@ -154,24 +166,29 @@ void CoordinatorState::erase_offsets(Row& row, absl::FunctionRef<bool(TopicId)> 
 
 void CoordinatorState::erase_topics(const std::vector<TopicId>& topics) {
   if (topics.empty()) return;
-  const auto is_listed = [&](TopicId topic) { return std::ranges::binary_search(topics, topic); };
   std::vector<std::string> group_ids;
   table_.visit_rows({}, [&](const Chunk& /*chunk*/, const Row& row) {
-    if (std::ranges::any_of(std::views::keys(row.content->offsets), is_listed, &GroupId::topic))
-      group_ids.push_back(row.key);
+    if (!find_committed_topics(*row.content, topics).empty()) group_ids.push_back(row.key);
   });
   for (const std::string& group_id : group_ids)
-    change_group(group_id, [&](Row& row) { erase_offsets(row, is_listed); });
+    change_group(group_id, [&](Row& row) { erase_offsets(row, topics); });
 }
 
 void CoordinatorState::erase_groups(auto may_match, auto should_erase) {
-  table_.erase_rows(may_match, [&](const Chunk& /*chunk*/, const Row& row) {
-    if (!should_erase(row)) return false;
-    total_.replace_part(summarize_row(row), {});
-    for (const auto& [partition, offset] : row.content->offsets)
-      decrement_offset_count(partition.topic);
-    return true;
+  table_.erase_rows(may_match, [&](Chunk& chunk) {
+    std::erase_if(chunk.rows, [&](const Row& row) {
+      if (!should_erase(row)) return false;
+      total_.replace_part(summarize_row(row), {});
+      for (const auto& [partition, offset] : row.content->offsets)
+        decrement_offset_count(partition.topic);
+      return true;
+    });
   });
+}
+
+void CoordinatorState::apply_change(const TopicOffsetsDeleted& change) {
+  if (find_group(change.group_id) == nullptr) return;
+  change_group(change.group_id, [&](Row& row) { erase_offsets(row, change.topics); });
 }
 
 void CoordinatorState::apply_change(GroupChanged change) {
@@ -191,7 +208,7 @@ void CoordinatorState::apply_change(OffsetsCommitted change) {
 
 void CoordinatorState::apply_change(const GroupDeleted& change) {
   const Chunk* owner = table_.find_row(change.group_id).chunk;
-  erase_groups([&](const Chunk& chunk) { return &chunk == owner; },
+  erase_groups([owner](const Chunk& chunk) { return &chunk == owner; },
                [&](const Row& row) { return row.key == change.group_id; });
 }
 
@@ -215,14 +232,19 @@ const GroupContent* CoordinatorState::find_group(const std::string& group_id) co
   return row != nullptr ? row->content.get() : nullptr;
 }
 
-std::vector<std::string> CoordinatorState::list_groups_with_members(const std::string& first_id,
-                                                                    std::size_t max_count) const {
-  std::vector<std::string> group_ids;
+std::optional<std::string> CoordinatorState::visit_groups(
+    const std::string& first_id, std::size_t max_count,
+    absl::FunctionRef<void(const std::string&, const GroupContent&)> visit) const {
+  std::optional<std::string> next_id;
   table_.visit_rows_from(first_id, [&](const Row& row) {
-    if (row.has_members) group_ids.push_back(row.key);
-    return group_ids.size() < max_count;
+    if (max_count-- == 0) {
+      next_id = row.key;
+      return false;
+    }
+    visit(row.key, *row.content);
+    return true;
   });
-  return group_ids;
+  return next_id;
 }
 
 std::vector<TopicId> CoordinatorState::list_topics() const {

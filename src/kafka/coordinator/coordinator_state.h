@@ -8,6 +8,10 @@
 
 namespace vrlog::kafka {
 
+// Returns those of topics, which is sorted, for which group has an offset.
+std::vector<TopicId> find_committed_topics(const GroupContent& group,
+                                           const std::vector<TopicId>& topics);
+
 // The applied state of one coordinator partition. Frozen copies share each group until it changes.
 class CoordinatorState final : public vsr::FrozenState {
  public:
@@ -25,6 +29,7 @@ class CoordinatorState final : public vsr::FrozenState {
   void apply_change(OffsetsCommitted change);
   void apply_change(const GroupDeleted& change);
   void apply_change(const HourElapsed& change);
+  void apply_change(const TopicOffsetsDeleted& change);
 
   std::size_t get_group_count() const { return table_.get_row_count(); }
   // The encoded size of the groups' records, offsets and origins.
@@ -33,9 +38,10 @@ class CoordinatorState final : public vsr::FrozenState {
   Checksum get_checksum() const { return Checksum{total_.checksum}; }
   // The result is valid until the next change, or null.
   const GroupContent* find_group(const std::string& group_id) const;
-  // Returns up to max_count IDs of groups with members, in order, from first_id on.
-  std::vector<std::string> list_groups_with_members(const std::string& first_id,
-                                                    std::size_t max_count) const;
+  // Visits up to max_count groups in order, from first_id on. Returns the ID of the next, if any.
+  std::optional<std::string> visit_groups(
+      const std::string& first_id, std::size_t max_count,
+      absl::FunctionRef<void(const std::string&, const GroupContent&)> visit) const;
   // The topics that have a committed offset, in order.
   std::vector<TopicId> list_topics() const;
   // Returns whether commit adds a partition to its group, or longer metadata.
@@ -59,8 +65,7 @@ class CoordinatorState final : public vsr::FrozenState {
     // The group ID.
     std::string key;
     vsr::StateGeneration generation;
-    // The generation that created content. Only that one may change it.
-    vsr::StateGeneration content_generation;
+    Checksum key_checksum;
     std::shared_ptr<GroupContent> content;
     // The parts are the record, and each offset with its partition and origin.
     Summary content_summary;
@@ -86,7 +91,7 @@ class CoordinatorState final : public vsr::FrozenState {
   void set_offset(Row& row, GroupId partition, CommittedOffset offset, const CommitOrigin& origin);
   // The row has no offset yet.
   void load_offsets(Row& row, OffsetMap offsets, OriginMap origins);
-  void erase_offsets(Row& row, absl::FunctionRef<bool(TopicId)> should_erase);
+  void erase_offsets(Row& row, const std::vector<TopicId>& topics);
   void erase_topics(const std::vector<TopicId>& topics);
   void erase_groups(auto may_match, auto should_erase);
   void decrement_offset_count(TopicId topic);

@@ -145,7 +145,22 @@ struct HourElapsed {
   }
 };
 
-using CoordinatorChange = std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed>;
+// Does for one group what HourElapsed::deleted_topics does for all at once.
+struct TopicOffsetsDeleted {
+  static constexpr FormatVersion kFirstVersion{5};
+
+  std::string group_id;
+  // Sorted.
+  std::vector<TopicId> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group_id", self.group_id);
+    field("topics", self.topics);
+  }
+};
+
+using CoordinatorChange =
+    std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed, TopicOffsetsDeleted>;
 // The body of an entry.
 using CoordinatorCommand = std::vector<CoordinatorChange>;
 

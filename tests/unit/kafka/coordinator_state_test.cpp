@@ -45,7 +45,13 @@ class CoordinatorModel : public testing::Test {
     std::erase_if(expected.groups, [](const auto& entry) {
       return entry.second.idle_hours > (entry.second.offsets.empty() ? 1 : 2);
     });
-    state.apply_change(HourElapsed{2, {deleted_topic}});
+    if (random() % 2 == 0) {
+      state.apply_change(HourElapsed{2, {deleted_topic}});
+    } else {
+      for (int index = 0; index < 400; ++index)
+        state.apply_change(TopicOffsetsDeleted{fmt::format("group-{}", index), {deleted_topic}});
+      state.apply_change(HourElapsed{2});
+    }
     EXPECT_EQ(std::ranges::count(state.list_topics(), deleted_topic), 0);
   }
 

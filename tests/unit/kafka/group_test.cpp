@@ -234,6 +234,24 @@ TEST_F(Group, DropsOffsetsOfDeletedTopicWithinAnHour) {
   EXPECT_EQ(outsider.fetch_offset().offset, -1);
 }
 
+TEST_F(Group, DropsOffsetsOfDeletedTopicOverSeveralTicks) {
+  router.set_coordinator_format(TopicOffsetsDeleted::kFirstVersion);
+  OffsetCommitRequest commit = outsider.make_commit(7);
+  // These sort before kGroupId.
+  for (int index = 0; index < 150; ++index) {
+    commit.group_id = fmt::format("{}", index);
+    outsider.call_broker(commit);
+  }
+  outsider.commit_offset(7);
+  world.run_for(61min);
+  EXPECT_EQ(outsider.fetch_offset().offset, 7);
+  router.deleted_topics = {kFirstUserTopic};
+  world.run_for(61min);
+  EXPECT_EQ(outsider.fetch_offset().offset, -1);
+  world.run_for(1h);
+  EXPECT_TRUE(outsider.call_broker(ListGroupsRequest{}).groups.empty());
+}
+
 TEST_F(Group, NeverReportsMissingOffsetWhenItCannotKnow) {
   outsider.commit_offset(7);
   router.held_groups = {{kConsumerGroupTopic, 0}};

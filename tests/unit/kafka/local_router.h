@@ -55,6 +55,12 @@ class LocalRouter : public vsr::RequestRouter {
     replica.start_view();
   }
 
+  void set_coordinator_format(FormatVersion version) {
+    Replica& replica = get_replica({kConsumerGroupTopic, 0});
+    replica.host.propose_format(version);
+    replica.commit_proposals();
+  }
+
   std::size_t max_coordinator_size = kMaxCoordinatorSize;
   std::set<TopicId> deleted_topics;
   std::set<GroupId> held_groups;

@@ -67,11 +67,14 @@ TEST_F(ProducerModel, EncodesLikeTheSchemaThroughAppendsAndExpiry) {
   for (int round = 0; round < 8; ++round) {
     add_batches(3000);
     const LogTime min_time = time - generate_integer(13);
-    rows.expire_producers(min_time, [&](std::int64_t id) {
-      EXPECT_LT(expected.at(id).last_time, min_time);
-      expected.erase(id);
+    ExpiredProducers expired;
+    rows.expire_producers(min_time, [&](std::int64_t id) { expired.add_producer(id); });
+    ExpiredProducers expected_expired;
+    std::erase_if(expected, [&](const auto& entry) {
+      if (entry.second.last_time < min_time) expected_expired.add_producer(entry.first);
+      return entry.second.last_time < min_time;
     });
-    for (const auto& [id, state] : expected) ASSERT_GE(state.last_time, min_time);
+    EXPECT_EQ(expired.highest_ids, expected_expired.highest_ids);
     EXPECT_EQ(rows.get_producer_count(), expected.size());
     for (const FormatVersion version : {kUnpackedVersion, kPackedVersion}) {
       const Buffer snapshot = encode_snapshot({}, rows, version);
