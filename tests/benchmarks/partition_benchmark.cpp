@@ -63,13 +63,6 @@ class Benchmark {
       if (partition_->is_backlogged() || index % options_.batches_per_sync < count) sync_records();
     }
     sync_records();
-    if (std::getenv("VRLOG_DEFER") != nullptr) {
-      const auto timer = loop_->create_timer([this] { loop_->request_stop(); });
-      timer->start_timer(15s);
-      loop_->run_until_stopped();
-      std::ifstream counters("/proc/self/io");
-      for (std::string line; std::getline(counters, line);) fmt::print("{} ", line);
-    }
     const double thread_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - thread_start;
     const double worker_time = read_clock(CLOCK_PROCESS_CPUTIME_ID) - process_start - thread_time;
     const double scale = 1e9 / options_.batch_count;

@@ -231,8 +231,6 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
           batches.size >= options.write_size && cache_.detect_overload(tail_.get_unwritten_size());
       segment_->next_small_write_time =
           now + std::min(now - segment_->opened_at, kMaxSmallBlockDelay);
-      // Prototype: 1 compresses only by rewriting, and 0 only at the first write.
-      if (const char* mode = std::getenv("VRLOG_DEFER")) job.defers_compression = *mode == '1';
       job.batches = std::move(batches);
       job.has_blocks = !imported_blocks_.empty();
     }
