@@ -1,11 +1,23 @@
 #include "node/replica/admission_queue.h"
 
+#include "partition/requests.h"
+
 namespace vrlog::node {
+namespace {
+
+bool is_read(const RoutedRequest& routed) {
+  return routed.group.topic >= kFirstUserTopic &&
+         partition::Operation{routed.request.operation} == partition::Operation::kFetch;
+}
+
+}  // namespace
 
 void AdmissionQueue::set_location(PrimaryLocation location) {
   if (location.token != location_.token) {
     for (const WaitingRequest& waiting : requests_) waiting.reply_address.send_location({});
+    for (const WaitingRequest& waiting : reads_) waiting.reply_address.send_location({});
     requests_.clear();
+    reads_.clear();
   }
   location_ = location;
   if (is_location_final()) answer_probes();
@@ -20,6 +32,8 @@ void AdmissionQueue::add_request(RoutedRequest& routed, ReplyAddress reply_addre
   if (routed.token == AdmissionToken{}) {
     probes_.push_back(std::move(reply_address));
     if (is_location_final()) answer_probes();
+  } else if (routed.token == location_.token && is_read(routed)) {
+    reads_.push_back({std::move(routed.request), std::move(reply_address)});
   } else if (routed.token == location_.token) {
     requests_.push_back({std::move(routed.request), std::move(reply_address)});
   } else {

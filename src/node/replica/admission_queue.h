@@ -26,6 +26,8 @@ class AdmissionQueue {
   void answer_probes();
 
   std::deque<WaitingRequest>& get_requests() { return requests_; }
+  // Fetch requests, which propose nothing and so need not wait for the pipeline or the WAL.
+  std::vector<WaitingRequest>& get_reads() { return reads_; }
 
  private:
   // False while the primary is unknown, or is this replica and has not started its view.
@@ -34,6 +36,7 @@ class AdmissionQueue {
   NodeId node_id_;
   PrimaryLocation location_;
   std::deque<WaitingRequest> requests_;
+  std::vector<WaitingRequest> reads_;
   std::vector<ReplyAddress> probes_;
 };
 

@@ -437,7 +437,17 @@ void HostedReplica::handle_request(RoutedRequest& request, ReplyAddress reply_ad
   schedule_advance();
 }
 
+void HostedReplica::execute_request(AdmissionQueue::WaitingRequest& waiting) {
+  if (waiting.request.version <= context_.options.format_versions.max) {
+    machine_->handle_request(std::move(waiting.request), std::move(waiting.reply_address));
+  } else {
+    waiting.reply_address({.outcome = vsr::Outcome::kNotExecuted});
+  }
+}
+
 void HostedReplica::admit_requests() {
+  for (AdmissionQueue::WaitingRequest& read : admission_.get_reads()) execute_request(read);
+  admission_.get_reads().clear();
   auto& requests = admission_.get_requests();
   while (!requests.empty() && can_propose()) {
     const std::size_t max_size = std::min(kMaxPackedSize, context_.max_command_size / 2);
@@ -454,12 +464,7 @@ void HostedReplica::admit_requests() {
     admission_stall_start_.reset();
     is_admitting_ = true;
     for (; count > 0; --count) {
-      AdmissionQueue::WaitingRequest& waiting = requests.front();
-      if (waiting.request.version <= context_.options.format_versions.max) {
-        machine_->handle_request(std::move(waiting.request), std::move(waiting.reply_address));
-      } else {
-        waiting.reply_address({.outcome = vsr::Outcome::kNotExecuted});
-      }
+      execute_request(requests.front());
       requests.pop_front();
     }
     machine_->flush_requests();
