@@ -31,6 +31,20 @@ bool ConnectionManager::is_connected(NodeId node, Lane lane) const {
   return found != links_.end() && found->second.is_established();
 }
 
+std::size_t ConnectionManager::get_queued_size(NodeId node, Lane lane) const {
+  const auto found = links_.find({node, lane});
+  if (found == links_.end()) return 0;
+  const Link& link = found->second;
+  return link.is_established() ? link.connection->stream->get_queued_output_size()
+                               : link.pending_size;
+}
+
+std::optional<std::size_t> ConnectionManager::find_queued_size(ConnectionId connection) const {
+  const auto found = connections_.find(connection);
+  if (found == connections_.end() || !found->second->stream) return std::nullopt;
+  return found->second->stream->get_queued_output_size();
+}
+
 ConnectionManager::Link& ConnectionManager::get_link(NodeId node, Lane lane) {
   Link& link = links_[{node, lane}];
   if (!link.attempt_timer) {

@@ -12,6 +12,7 @@ namespace vrlog::node {
 using AdmissionToken = StrongInteger<struct AdmissionTokenTag, std::uint64_t>;
 
 inline constexpr FormatVersion kFirstDeadlineVersion{4};
+inline constexpr FormatVersion kFirstSharedDataVersion{5};
 
 struct RoutedRequest {
   std::uint64_t id = 0;
@@ -52,11 +53,14 @@ struct RoutedReply {
   vsr::Reply reply;
   // The answer to a probe.
   PrimaryLocation location;
+  // Only in ForwardedReplies: reply.data is omitted, because it equals that of the previous reply.
+  bool repeats_data = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("id", self.id);
     field("reply", self.reply);
     field("location", self.location);
+    field("repeats_data", self.repeats_data, {.min = kFirstSharedDataVersion});
   }
 };
 

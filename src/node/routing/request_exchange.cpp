@@ -45,9 +45,8 @@ void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
   }
   OutboxPointer<RoutedRequest>& outbox = node_requests_[node];
   if (!outbox) {
-    outbox = new Outbox<RoutedRequest>(loop_, [this, node](Requests& requests) {
-      peers_.send_message(node, net::Lane::kRequest, ForwardedRequests{std::move(requests)});
-    });
+    outbox = new Outbox<RoutedRequest>(
+        loop_, [this, node](Requests& requests) { forwarding_.send_requests(node, requests); });
   }
   outbox->add_message(std::move(request));
 }
@@ -64,13 +63,8 @@ void RequestExchange::handle_forwarded_replies(NodeId sender, ForwardedReplies f
   } else {
     clock_offsets_ms_.erase(sender);
   }
+  restore_repeated_data(forwarded.replies);
   handler_.handle_replies(forwarded.replies);
-}
-
-void RequestExchange::send_replies(net::ConnectionId connection, Replies replies) const {
-  ForwardedReplies forwarded{std::move(replies)};
-  if (peers_.format_level >= kFirstDeadlineVersion) forwarded.send_time_ms = get_time_ms();
-  peers_.send_reply(connection, forwarded);
 }
 
 void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
@@ -94,7 +88,7 @@ void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
 OutboxPointer<RoutedReply> RequestExchange::make_connection_outbox(RequestExchange& receiver,
                                                                    net::ConnectionId connection) {
   const auto send = [&receiver, connection](Replies& replies) {
-    receiver.send_replies(connection, std::move(replies));
+    receiver.forwarding_.send_replies(connection, replies);
   };
   return new Outbox<RoutedReply>(
       loop_, [this, &receiver, send](Replies& replies) { pass_messages(receiver, replies, send); });

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "node/peer_sender.h"
+#include "node/routing/forwarding_queues.h"
 #include "node/routing/outbox.h"
 
 namespace vrlog::node {
@@ -38,10 +38,11 @@ class RequestExchange {
 
   void handle_forwarded_requests(net::ConnectionId connection, ForwardedRequests forwarded);
   void handle_forwarded_replies(NodeId sender, ForwardedReplies forwarded);
+  // The request lane to node has failed, so the requests that wait for it are lost.
+  void handle_disconnection(NodeId node) { forwarding_.discard_requests(node); }
 
  private:
   std::int64_t get_time_ms() const { return loop_.get_monotonic_time().time_since_epoch() / 1ms; }
-  void send_replies(net::ConnectionId connection, std::vector<RoutedReply> replies) const;
   void execute_requests(std::vector<RoutedRequest>& requests,
                         const OutboxPointer<RoutedReply>& reply_outbox);
   // Returns an outbox on this shard for replies that receiver sends on its connection.
@@ -55,6 +56,7 @@ class RequestExchange {
   io::EventLoop& loop_;
   const PeerSender& peers_;
   RequestHandler& handler_;
+  ForwardingQueues forwarding_{loop_, peers_};
   std::size_t host_count_ = 1;
   // Indexed by shard.
   std::vector<RequestExchange*> exchanges_;

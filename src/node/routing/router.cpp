@@ -53,6 +53,7 @@ void Router::handle_primary_hint(GroupId group, NodeId node) {
 }
 
 void Router::handle_disconnection(const net::Disconnection& disconnection) {
+  context_.exchange.handle_disconnection(disconnection.node);
   // A failed request's callback can add a route.
   for (const std::uint64_t end_id = next_route_id_; auto& [id, route] : routes_) {
     if (id < end_id) route.handle_disconnection(disconnection);

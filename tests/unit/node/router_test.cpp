@@ -8,6 +8,7 @@
 
 #include "environment/world.h"
 #include "node/replica/admission_queue.h"
+#include "partition/requests.h"
 
 namespace vrlog::node {
 namespace {
@@ -77,9 +78,9 @@ struct RoutingCluster {
   }
 
   // Node 1 submits an ordered request whose offset_count is its index.
-  void submit_request() {
+  void submit_request(Buffer body = {}) {
     nodes[0].router.submit_request(
-        kGroup, {.offset_count = submitted_count++, .is_ordered = true},
+        kGroup, {.offset_count = submitted_count++, .is_ordered = true, .body = std::move(body)},
         [this](const vsr::Reply& reply) { outcomes.push_back(reply.outcome); });
   }
 
@@ -112,6 +113,82 @@ struct RoutingCluster {
   std::vector<std::uint32_t> executed;
   std::vector<Outcome> outcomes;
 };
+
+// Node 1 forwards more than PeerOptions::max_queued_size to or from node 2.
+struct Forwarding : testing::Test {
+  static constexpr std::size_t kRequestCount = 100;
+
+  Forwarding() { cluster.elect_primary(2); }
+
+  // Returns how many reads were answered before an append whose reply followed theirs.
+  std::size_t exchange_large_replies() {
+    std::size_t reply_count = 0;
+    for (std::size_t index = 0; index < kRequestCount; ++index) {
+      cluster.nodes[0].router.submit_request(
+          kGroup, partition::make_request(partition::FetchRequest{}),
+          [&, index](const vsr::Reply& reply) {
+            EXPECT_TRUE(to_string_view(reply.data) == to_string_view(payloads.at(index % 2)));
+            ++reply_count;
+          });
+    }
+    cluster.submit_request();
+    cluster.world.run_for(50ms);
+    EXPECT_EQ(primary.admission.get_requests().size(), 1);
+    for (std::size_t index = 0; auto& read : std::exchange(primary.admission.get_reads(), {})) {
+      read.reply_address({.data = payloads.at(index++ % 2)});
+    }
+    cluster.world.run_for(1ms);
+    cluster.execute_requests(1);
+    EXPECT_TRUE(cluster.world.run_until([&] { return !cluster.outcomes.empty(); }));
+    const std::size_t earlier_count = reply_count;
+    EXPECT_TRUE(cluster.world.run_until([&] { return reply_count == kRequestCount; }));
+    EXPECT_THAT(cluster.outcomes, ElementsAre(Outcome::kCompleted));
+    EXPECT_EQ(primary.network->get_statistics().queue_overflow_count, 0);
+    return earlier_count;
+  }
+
+  void submit_large_appends() {
+    cluster.submit_request();
+    cluster.world.run_for(50ms);
+    for (std::size_t index = 1; index < kRequestCount; ++index) {
+      cluster.submit_request(payloads[0]);
+      cluster.world.run_for(10us);
+    }
+  }
+
+  RoutingCluster cluster;
+  RoutingNode& primary = cluster.nodes[1];
+  const std::array<Buffer, 2> payloads{Buffer::copy_from(to_bytes(std::string(900'000, 'a'))),
+                                       Buffer::copy_from(to_bytes(std::string(900'000, 'b')))};
+};
+
+TEST_F(Forwarding, LargeRepliesDelayNoOtherAndOverflowNoQueue) {
+  EXPECT_LT(exchange_large_replies(), 10);
+}
+
+TEST_F(Forwarding, SendsEqualDataOnce) {
+  primary.peers.format_level = kFirstSharedDataVersion;
+  exchange_large_replies();
+  EXPECT_LT(primary.network->get_statistics().sent_bytes, 2'000'000);
+}
+
+TEST_F(Forwarding, LargeAppendsKeepTheirOrderAndOverflowNoQueue) {
+  submit_large_appends();
+  ASSERT_TRUE(cluster.world.run_until(
+      [&] { return primary.admission.get_requests().size() == kRequestCount; }));
+  cluster.execute_requests(kRequestCount);
+  EXPECT_TRUE(std::ranges::is_sorted(cluster.executed));
+  EXPECT_EQ(cluster.nodes[0].network->get_statistics().queue_overflow_count, 0);
+}
+
+TEST_F(Forwarding, DisconnectionDiscardsWaitingRequests) {
+  submit_large_appends();
+  cluster.world.run_for(1ms);
+  cluster.nodes[0].router.handle_disconnection({.node = NodeId{2}, .was_connected = true});
+  cluster.world.run_for(2s);
+  EXPECT_EQ(cluster.outcomes.size(), kRequestCount);
+  EXPECT_LT(primary.admission.get_requests().size(), 20);
+}
 
 struct LivenessCheck : testing::Test {
   LivenessCheck() {
