@@ -28,7 +28,9 @@ enum class DiskPriority : std::uint8_t {
   kBackground,
   kDecompression,
   kWriteBack,
-  kSnapshot
+  kSnapshot,
+  // For batches that can take many milliseconds. It yields its core to the event loops.
+  kLargeDecompression
 };
 
 // Runs blocking jobs off the event loop, one at a time and in order. Different queues run

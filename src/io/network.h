@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/function.h"
 #include "base/result.h"
+#include "base/time.h"
 
 // Byte streams. No callback is ever invoked from inside the call that registers or causes it.
 namespace vrlog::io {
@@ -79,6 +80,8 @@ class Stream {
 
   // Whether the stream still waits for the address of its host. The resolver limits that time.
   virtual bool is_resolving() const { return false; }
+  // The total time for which the TLS handshake has waited for this process's worker threads.
+  virtual Duration get_handshake_delay() const { return {}; }
   virtual Address get_remote_address() const = 0;
   // The common name of the peer's verified certificate. It is set before the first input.
   virtual std::optional<std::string> get_certificate_name() const = 0;

@@ -79,7 +79,7 @@ void OffsetHandler::start_time_query(Offset start) {
       finish_time_query(reply);
     };
     if (!batch || !is_compressed(*batch)) return handle_reply(find_record());
-    decompression_queue_ = context_.loop.create_disk_queue(io::DiskPriority::kDecompression);
+    decompression_queue_ = context_.loop.create_disk_queue(io::DiskPriority::kLargeDecompression);
     decompression_queue_->submit_job([find_record](io::Disk& /*disk*/) { return find_record(); },
                                      handle_reply);
   };

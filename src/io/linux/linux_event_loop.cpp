@@ -179,12 +179,13 @@ class EpollEventLoop final : public LinuxEventLoop {
   // Last, because their threads post tasks until they are joined.
   NetworkWorkers network_workers_;
   WorkerPool write_pool_{"vrlog-wal", 8, ThreadClass::kDurableWriter};
-  std::array<WorkerPool, 6> disk_pools_{{{"vrlog-durable", 16, ThreadClass::kDurableWriter},
+  std::array<WorkerPool, 7> disk_pools_{{{"vrlog-durable", 16, ThreadClass::kDurableWriter},
                                          {"vrlog-read", 4},
                                          {"vrlog-bulk", 4},
                                          {"vrlog-codec", 2},
                                          {"vrlog-segment", 4},
-                                         {"vrlog-snapshot", 1, ThreadClass::kComputation}}};
+                                         {"vrlog-snapshot", 1, ThreadClass::kComputation},
+                                         {"vrlog-inflate", 2, ThreadClass::kComputation}}};
 };
 
 }  // namespace

@@ -20,6 +20,8 @@ namespace {
 // responses. See journal/client-scheduling.md.
 constexpr std::size_t kMaxClientReadsPerIteration = 32;
 constexpr int kMaxAcceptsPerIteration = 64;
+// Creating a TLS session takes several times as long as the accept.
+constexpr int kMaxTlsAcceptsPerIteration = 4;
 constexpr Duration kAcceptRetryDelay = 50ms;
 // Connections are refused only once no descriptor has become free for this many retries.
 constexpr std::uint64_t kMaxAttemptsAtBound = 2s / kAcceptRetryDelay;
@@ -74,7 +76,8 @@ class LinuxListener final : public Listener, private EventTarget {
     const Poller& poller = poller_;
     const Token token = get_token();
     const auto on_accept = on_accept_;
-    for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
+    const int max_count = tls_ ? kMaxTlsAcceptsPerIteration : kMaxAcceptsPerIteration;
+    for (int count = 0; count < max_count; ++count) {
       Descriptor accepted = accept_connection();
       if (!accepted && errno == EAGAIN) return;
       if (!accepted && errno == ECONNABORTED) continue;

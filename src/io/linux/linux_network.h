@@ -13,7 +13,7 @@ struct NetworkWorkers {
   ~NetworkWorkers() { get_host_resolver().cancel_lookups(this); }
 
   // Separate, so that a burst of clients takes at most one core and delays no peer.
-  WorkerPool client_handshakes{"vrlog-tls", 1};
+  WorkerPool client_handshakes{"vrlog-tls", 1, ThreadClass::kComputation};
   WorkerPool peer_handshakes{"vrlog-peer-tls", 2, ThreadClass::kComputation};
   // A burst of peers runs at full priority, so that it ends within handshake_timeout.
   WorkerPool peer_handshake_overflow{"vrlog-peer-tls", 2};

@@ -25,12 +25,17 @@ constexpr std::size_t kMaxClientSendSize = std::size_t{256} << 10U;
 // A lookup that takes longer is not awaited if an earlier one has an answer.
 constexpr Duration kMaxLookupDelay = 20ms;
 
+tl::unexpected<Error> make_close_error(const Address& address) {
+  return make_error(ErrorCode::kUnavailable, "{} closed the connection", address);
+}
+
 }  // namespace
 
 LinuxStream::LinuxStream(LinuxNetwork& network, LinuxSocket socket, StreamHandler& handler)
     : EventTarget(network.poller_),
       network_(network),
       handler_(handler),
+      has_sent_handshake_(socket.tls && socket.tls->has_output()),
       socket_(std::move(socket)) {
   for (const Buffer& buffer : socket_.output) backlog_size_ += buffer.size();
 }
@@ -173,6 +178,11 @@ bool LinuxStream::has_peer_closed() const {
   return state_ == State::kFailed || state_ == State::kClosed || ::poll(&request, 1, 0) > 0;
 }
 
+Duration LinuxStream::get_handshake_delay() const {
+  if (handshake_step_ != HandshakeStep::kRunning) return handshake_delay_;
+  return handshake_delay_ + (network_.loop_.get_monotonic_time() - handshake_step_start_);
+}
+
 std::optional<std::string> LinuxStream::get_certificate_name() const {
   return socket_.tls ? socket_.tls->get_certificate_name() : std::nullopt;
 }
@@ -222,6 +232,10 @@ void LinuxStream::run_callbacks() {
     const Token token = get_token();
     handler_.handle_output_drained();
     if (poller.find_target(token) == nullptr || state_ != State::kOpen) return;
+  }
+  if (handshake_step_ == HandshakeStep::kRunning && has_hangup_ && !has_sent_handshake_) {
+    // The client has timed out, and its retry is probably in the same queue.
+    return record_failure(make_close_error(remote_address_).value());
   }
   if (is_paused_ || handshake_step_ == HandshakeStep::kRunning) return;
   if (is_readable_ || should_repeat_input_) read_input();
@@ -276,6 +290,7 @@ Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
     }
   }
   Result<> result = socket_.tls->decrypt_input(records, plaintext);
+  has_sent_handshake_ |= socket_.tls->has_output();
   // A peer that requests key updates and reads nothing must not grow the backlog.
   if (socket_.tls->has_output() && backlog_size_ == 0) mark_unflushed();
   return result;
@@ -283,20 +298,25 @@ Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
 
 void LinuxStream::start_handshake_step(Bytes records) {
   handshake_step_ = HandshakeStep::kRunning;
+  handshake_step_start_ = network_.loop_.get_monotonic_time();
   socket_.tls->get_handshake()->add_input(records);
   const auto resume_input = [&poller = network_.poller_, token = get_token()] {
     if (auto* stream = static_cast<LinuxStream*>(poller.find_target(token))) {
+      stream->handshake_delay_ = stream->get_handshake_delay();
       stream->handshake_step_ = HandshakeStep::kDone;
       stream->handle_events(EPOLLIN);
     }
   };
   WorkerPool& pool = network_.workers_.select_handshake_pool(socket_.kind);
   // A connection that is closed while it waits costs nothing more.
-  pool.enqueue_task([&loop = network_.loop_, resume_input,
-                     weak_handshake = std::weak_ptr(socket_.tls->get_handshake())] {
+  Task step = [&loop = network_.loop_, resume_input,
+               weak_handshake = std::weak_ptr(socket_.tls->get_handshake())] {
     if (const auto handshake = weak_handshake.lock()) handshake->process_input();
     loop.post_task(resume_input);
-  });
+  };
+  // In a burst, each handshake completes before later ones start.
+  has_sent_handshake_ ? pool.enqueue_urgent_task(std::move(step))
+                      : pool.enqueue_task(std::move(step));
 }
 
 Result<> LinuxStream::receive_bytes(BufferBuilder& output) {
@@ -309,7 +329,7 @@ Result<> LinuxStream::receive_bytes(BufferBuilder& output) {
   if (count > 0 || (count < 0 && error_number == EAGAIN)) return {};
   if (count < 0)
     return make_system_error("read from", fmt::format("{}", remote_address_), error_number);
-  return make_error(ErrorCode::kUnavailable, "{} closed the connection", remote_address_);
+  return make_close_error(remote_address_);
 }
 
 void LinuxStream::retain_input(BufferBuilder buffer, std::size_t consumed_size) {

@@ -26,6 +26,7 @@ class LinuxStream final : public Stream, public EventTarget {
   void set_input_paused(bool is_paused) override;
   bool has_peer_closed() const override;
   bool is_resolving() const override { return resolution_timer_ != nullptr; }
+  Duration get_handshake_delay() const override;
   Address get_remote_address() const override { return remote_address_; }
   std::optional<std::string> get_certificate_name() const override;
   std::unique_ptr<Socket> detach_socket() override;
@@ -79,6 +80,8 @@ class LinuxStream final : public Stream, public EventTarget {
   StreamHandler& handler_;
   State state_ = State::kConnecting;
   HandshakeStep handshake_step_ = HandshakeStep::kNone;
+  // The handshake has sent a message, so a server has done its public-key operations.
+  bool has_sent_handshake_ = false;
   bool is_urgent_ = false;
   bool is_in_ready_list_ = false;
   bool is_in_unflushed_list_ = false;
@@ -94,6 +97,9 @@ class LinuxStream final : public Stream, public EventTarget {
   std::size_t backlog_size_ = 0;
   // What the running flush_output may still send.
   std::size_t send_budget_ = 0;
+  // The duration of the finished handshake steps, and the start of the latest one.
+  Duration handshake_delay_{};
+  MonotonicTime handshake_step_start_;
   LinuxSocket socket_;
   Address remote_address_;
   std::unique_ptr<Timer> resolution_timer_;

@@ -59,7 +59,9 @@ void TlsHandshake::process_input() {
   const int status = SSL_do_handshake(connection);
   is_complete_ = status == 1;
   if (status == 1 || SSL_get_error(connection, status) == SSL_ERROR_WANT_READ) return;
+  const bool is_old_version = ERR_GET_REASON(ERR_peek_error()) == SSL_R_UNSUPPORTED_PROTOCOL;
   std::string reason = take_openssl_error();
+  if (is_old_version) reason += " (vrlog requires TLS 1.3)";
   if (const long result = SSL_get_verify_result(connection); result != X509_V_OK) {
     reason += fmt::format(" ({})", X509_verify_cert_error_string(result));
   }

@@ -99,12 +99,16 @@ Result<> WorkerPool::start_thread() {
   return {};
 }
 
-void WorkerPool::enqueue_task(Task task) {
+void WorkerPool::enqueue_task(Task task) { add_task(tasks_, std::move(task)); }
+
+void WorkerPool::enqueue_urgent_task(Task task) { add_task(urgent_tasks_, std::move(task)); }
+
+void WorkerPool::add_task(std::deque<Task>& queue, Task task) {
   {
     const std::lock_guard lock(mutex_);
     if (is_stopping_) return;
-    tasks_.push_back(std::move(task));
-    if (tasks_.size() > idle_count_ && threads_.size() < max_thread_count_)
+    queue.push_back(std::move(task));
+    if (count_tasks() > idle_count_ && threads_.size() < max_thread_count_)
       std::ignore = start_thread();
   }
   has_work_.notify_one();
@@ -112,7 +116,7 @@ void WorkerPool::enqueue_task(Task task) {
 
 std::size_t WorkerPool::count_waiting_tasks() {
   const std::lock_guard lock(mutex_);
-  return tasks_.size();
+  return count_tasks();
 }
 
 void WorkerPool::run_worker() {
@@ -120,10 +124,11 @@ void WorkerPool::run_worker() {
   set_thread_class(thread_class_);
   std::unique_lock lock(mutex_);
   while (true) {
-    has_work_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    has_work_.wait(lock, [this] { return is_stopping_ || count_tasks() != 0; });
     if (is_stopping_) return;
-    Task task = std::move(tasks_.front());
-    tasks_.pop_front();
+    std::deque<Task>& queue = urgent_tasks_.empty() ? tasks_ : urgent_tasks_;
+    Task task = std::move(queue.front());
+    queue.pop_front();
     --idle_count_;
     lock.unlock();
     task();

@@ -26,10 +26,14 @@ class WorkerPool {
   // All are thread-safe. After reserve_thread has succeeded, every task runs.
   Result<> reserve_thread();
   void enqueue_task(Task task);
+  // task runs before all waiting tasks of enqueue_task.
+  void enqueue_urgent_task(Task task);
   std::size_t count_waiting_tasks();
 
  private:
-  // Requires mutex_.
+  void add_task(std::deque<Task>& queue, Task task);
+  // Both require mutex_.
+  std::size_t count_tasks() const { return tasks_.size() + urgent_tasks_.size(); }
   Result<> start_thread();
   void run_worker();
 
@@ -39,6 +43,7 @@ class WorkerPool {
   std::mutex mutex_;
   std::condition_variable has_work_;
   std::deque<Task> tasks_;
+  std::deque<Task> urgent_tasks_;
   std::vector<std::thread> threads_;
   std::size_t idle_count_ = 0;
   bool is_stopping_ = false;
