@@ -40,6 +40,7 @@ struct ServerStatistics {
   // Connections that the server closed: malformed input, a timeout, or the order of refusals.
   std::uint64_t aborted_connection_count = 0;
   std::uint64_t failed_authentication_count = 0;
+  std::uint64_t failed_handshake_count = 0;
   std::uint64_t denied_access_count = 0;
   std::uint64_t request_count = 0;
   std::uint64_t appended_batch_count = 0;
@@ -49,6 +50,10 @@ struct ServerStatistics {
   std::uint64_t fetched_byte_count = 0;
   // Requests that were refused so that their clients would leave a node.
   std::uint64_t hint_count = 0;
+  // Large Produce requests that waited so that other clients would not.
+  std::uint64_t deferred_request_count = 0;
+  // Requests after which a quota paused the connection.
+  std::uint64_t throttled_request_count = 0;
   // From the dispatch of a batch to its acknowledgement.
   LatencyHistogram append_latency;
 };

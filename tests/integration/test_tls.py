@@ -1,13 +1,18 @@
 """TLS on the peer and Kafka listeners."""
 
+import os
+import re
+import signal
 import socket
 import ssl
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import pytest
 from confluent_kafka import Producer
 
+from harness.admin_http import create_tls_context, read_metrics
 from harness.commands import VRLOG, run_command, wait_until
 from harness.upgrade import start_upgrade
 
@@ -97,6 +102,50 @@ def test_plaintext_and_old_tls_clients_are_refused(tls_cluster):
         connect_with_tls(tls_cluster, 1, ssl.TLSVersion.TLSv1_2)
     with connect_with_tls(tls_cluster, 1) as connection:
         check_api_versions(connection)
+
+
+def test_burst_completes_started_handshakes_first(start_cluster):
+    cluster = start_cluster(1, "--secure", kafka_security_protocol="SSL", shard_count=1,
+                            frontend_count=0)
+    context = ssl.create_default_context(cafile=cluster.tls_directory / "ca.crt")
+    output = ssl.MemoryBIO()
+    slow_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # This key exchange takes the node several milliseconds.
+    slow_context.set_ecdh_curve("secp384r1")
+    with pytest.raises(ssl.SSLWantReadError):
+        slow_context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="127.0.0.1").do_handshake()
+    client_hello = output.read()
+    with ExitStack() as cleanup:
+        first, *others = [
+            cleanup.enter_context(socket.create_connection(("127.0.0.1", cluster.base_port), 60))
+            for _ in range(700)]
+        first.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        first = cleanup.enter_context(context.wrap_socket(
+            first, server_hostname="127.0.0.1", do_handshake_on_connect=False))
+        os.kill(cluster.get_pid(1), signal.SIGSTOP)
+        first.setblocking(False)
+        with suppress(ssl.SSLWantReadError):
+            first.do_handshake()
+        for connection in others:
+            connection.sendall(client_hello)
+        os.kill(cluster.get_pid(1), signal.SIGCONT)
+        others[50].recv(1)
+        first.settimeout(60)
+        check_api_versions(first)
+        others[-1].setblocking(False)
+        with pytest.raises(BlockingIOError):
+            others[-1].recv(1)
+
+
+def test_refused_tls_version_is_logged_and_counted(tls_cluster):
+    with pytest.raises(ssl.SSLError):
+        connect_with_tls(tls_cluster, 1, ssl.TLSVersion.TLSv1_2)
+    wait_until(lambda: re.search(r"event=client_refused client=127.0.0.1:.*requires TLS 1.3",
+                                 tls_cluster.read_log(1)), "the log line")
+    context = create_tls_context(tls_cluster.tls_directory / "ca.crt",
+                                 tls_cluster.tls_directory / "admin.crt")
+    metrics = read_metrics(tls_cluster.get_admin_address(1), context)
+    assert metrics["vrlog_client_tls_failures_total"] == 1
 
 
 def test_certificate_reloads_without_closing_connections(tls_cluster):

@@ -8,6 +8,9 @@ constexpr protocol::ApiVersion kFirstZstdVersion = 7;
 constexpr std::size_t kMaxInlineBatchSize = 4096;
 constexpr std::size_t kMaxInlineDecompressedSize = 32 * 1024;
 constexpr std::uint32_t kMaxInlineBatchCount = 32;
+// The limits of the workers for small batches, which keep a job below a millisecond.
+constexpr std::size_t kMaxSmallBatchSize = 64 * 1024;
+constexpr std::size_t kMaxSmallDecompressedSize = 128 * 1024;
 
 }  // namespace
 
@@ -43,34 +46,58 @@ BatchValidator::~BatchValidator() {
   context_.statistics.incomplete_input_size -= frame_.bytes.size();
 }
 
+bool BatchValidator::validate_within(Batch& batch, std::size_t max_decompressed_size) {
+  partition::BatchLimits limits = batch.limits;
+  limits.max_decompressed_size = max_decompressed_size;
+  BatchValidity validity = partition::validate_batch(batch.records, limits);
+  if (!validity && validity.error().status == partition::Status::kMessageTooLarge) return false;
+  batch.validity = std::move(validity);
+  return true;
+}
+
 void BatchValidator::validate_if_small(Batch& batch) {
   std::uint32_t& batch_count = context_.get_inline_batch_count();
   if (batch.records.size() > kMaxInlineBatchSize || batch_count >= kMaxInlineBatchCount) return;
   ++batch_count;
-  partition::BatchLimits limits = batch.limits;
-  limits.max_decompressed_size = kMaxInlineDecompressedSize;
-  BatchValidity validity = partition::validate_batch(batch.records, limits);
-  if (validity || validity.error().status != partition::Status::kMessageTooLarge) {
-    batch.validity = std::move(validity);
-  } else {
-    // The codec may have decoded a whole block beyond the limit.
-    batch_count = kMaxInlineBatchCount;
-  }
+  // The codec may have decoded a whole block beyond the limit.
+  if (!validate_within(batch, kMaxInlineDecompressedSize)) batch_count = kMaxInlineBatchCount;
 }
 
 bool BatchValidator::validate_batches(Task on_done) {
+  std::shared_ptr<bool> has_large_batch;
   for (const auto& [position, batch] : batches_) {
     if (batch->validity) continue;
-    if (!queue_) queue_ = context_.loop.create_disk_queue(io::DiskPriority::kDecompression);
-    queue_->enqueue_job([batch](io::Disk& /*disk*/) -> Task {
-      batch->validity = partition::validate_batch(batch->records, batch->limits);
+    if (!queue_) {
+      queue_ = context_.loop.create_disk_queue(io::DiskPriority::kDecompression);
+      has_large_batch = std::make_shared<bool>(false);
+    }
+    queue_->enqueue_job([batch, has_large_batch](io::Disk& /*disk*/) -> Task {
+      *has_large_batch = *has_large_batch || batch->records.size() > kMaxSmallBatchSize ||
+                         !validate_within(*batch, kMaxSmallDecompressedSize);
       return nullptr;
     });
   }
   if (!queue_) return true;
-  queue_->enqueue_job(
-      [on_done = std::move(on_done)](io::Disk& /*disk*/) mutable { return std::move(on_done); });
+  on_done_ = std::move(on_done);
+  queue_->submit_job([has_large_batch](io::Disk& /*disk*/) { return *has_large_batch; },
+                     [this](bool is_incomplete) {
+                       is_incomplete ? validate_large_batches()
+                                     : std::exchange(on_done_, nullptr)();
+                     });
   return false;
+}
+
+void BatchValidator::validate_large_batches() {
+  large_queue_ = context_.loop.create_disk_queue(io::DiskPriority::kLargeDecompression);
+  for (const auto& [position, batch] : batches_) {
+    if (batch->validity) continue;
+    large_queue_->enqueue_job([batch](io::Disk& /*disk*/) -> Task {
+      batch->validity = partition::validate_batch(batch->records, batch->limits);
+      return nullptr;
+    });
+  }
+  large_queue_->enqueue_job(
+      [on_done = std::move(on_done_)](io::Disk& /*disk*/) mutable { return std::move(on_done); });
 }
 
 BatchValidity BatchValidator::take_result(Buffer& records) {

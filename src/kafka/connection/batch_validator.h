@@ -12,7 +12,9 @@ partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVer
 
 // Validates the compressed batches of one Produce request. A few bytes can take many milliseconds
 // to decompress, so only a few small batches in each iteration are handled on the event loop. Each
-// other one is a job for a worker thread, and the jobs of different requests alternate.
+// other one is a job for a worker thread, and the jobs of different requests alternate. Once a
+// batch proves large, the rest of its request goes to separate workers, so that small batches never
+// wait behind it.
 class BatchValidator {
  public:
   // request is the decoded frame.
@@ -34,13 +36,18 @@ class BatchValidator {
     std::optional<BatchValidity> validity;
   };
 
+  // Returns false, and leaves batch.validity empty, if the records exceed max_decompressed_size.
+  static bool validate_within(Batch& batch, std::size_t max_decompressed_size);
   void validate_if_small(Batch& batch);
+  void validate_large_batches();
 
   ServerContext& context_;
   const protocol::RequestFrame frame_;
   // By position in the frame. Jobs share them.
   std::map<std::ptrdiff_t, std::shared_ptr<Batch>> batches_;
   std::unique_ptr<io::DiskQueue> queue_;
+  std::unique_ptr<io::DiskQueue> large_queue_;
+  Task on_done_;
 };
 
 }  // namespace vrlog::kafka

@@ -20,6 +20,11 @@ constexpr Duration kEvictionTimeout = 5s;
 // Some consumers read only when the application polls, by default at least every 5 minutes.
 constexpr Duration kUnreadOutputTimeout = 10min;
 
+bool is_bulk_request(Bytes frame) {
+  return frame.size() >= BulkScheduler::kMinRequestSize &&
+         boost::endian::load_big_s16(&frame[kSizePrefixLength]) == ProduceRequest::kApi.key;
+}
+
 }  // namespace
 
 Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner& owner,
@@ -52,6 +57,7 @@ bool Connection::is_authenticated() const {
 
 bool Connection::can_dispatch() const {
   return !call_ && !pipeline_.is_validating() && !is_exporting_ && !is_awaiting_room_ &&
+         !pipeline_.is_waiting_for_admission() &&
          stream_->get_queued_output_size() + pipeline_.get_unsent_size() <= kMaxUnsentOutputSize;
 }
 
@@ -87,6 +93,8 @@ std::size_t Connection::dispatch_frames(Bytes input) {
       incomplete_frame_size_ = frame_size;
       break;
     }
+    if (is_bulk_request(remainder.first(frame_size)) && !pipeline_.admit_bulk_request(frame_size))
+      break;
     Buffer frame = context_.frame_allocator.copy_frame(remainder.first(frame_size));
     if (!dispatch_frame(std::move(frame))) return input.size();
     position += frame_size;
@@ -253,7 +261,8 @@ std::string_view Connection::find_expired_timeout(bool is_output_stalled) const 
   const ServerOptions& options = context_.options;
   const ServerStatistics& statistics = context_.statistics;
   const MonotonicTime now = context_.loop.get_monotonic_time();
-  if (!is_authenticated() && now - accept_time_ >= options.authentication_timeout) {
+  if (!is_authenticated() &&
+      now - accept_time_ - stream_->get_handshake_delay() >= options.authentication_timeout) {
     return "the client did not authenticate in time";
   }
   const Duration input_timeout = statistics.incomplete_input_size > options.input_budget
@@ -296,7 +305,11 @@ void Connection::check_timeouts() {
   }
 }
 
-void Connection::handle_close(const Error& /*reason*/) {
+void Connection::handle_close(const Error& reason) {
+  if (reason.code == ErrorCode::kPermissionDenied) {
+    ++context_.statistics.failed_handshake_count;
+    context_.log_refusal(stream_->get_remote_address(), reason.message);
+  }
   close_stream();
   update_state();
 }

@@ -88,6 +88,16 @@ bool ResponsePipeline::is_producer_window_full() const {
   return appends_.size() >= partition::kProducerWindowSize;
 }
 
+bool ResponsePipeline::admit_bulk_request(std::size_t size) {
+  light_since_ = context_.get_coarse_time() + BulkScheduler::kActivityTimeout;
+  if (!next_ticket_) {
+    next_ticket_ = std::make_unique<BulkScheduler::Ticket>(context_.bulk_scheduler, size,
+                                                           [this] { connection_.update_state(); });
+    context_.statistics.deferred_request_count += is_waiting_for_admission();
+  }
+  return next_ticket_->is_admitted();
+}
+
 // Inlining the codec saves about 45 ns a request (journal/kafka-produce-path.md).
 [[gnu::flatten]] Result<> ResponsePipeline::dispatch_produce(const RequestFrame& frame) {
   ProduceRequest& request = context_.produce_request;
@@ -116,6 +126,7 @@ bool ResponsePipeline::is_producer_window_full() const {
   }
   if (request.acks != 0) encode_response(frame, first_append_index);
   validator_.reset();
+  next_ticket_.reset();
   return {};
 }
 
@@ -173,7 +184,8 @@ void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& bat
                       .dispatch_time = context_.get_coarse_time(),
                       .response_position = base_position_ + responses_.size(),
                       .batch_size = static_cast<std::uint32_t>(records.size()),
-                      .version = version});
+                      .version = version,
+                      .ticket = std::move(next_ticket_)});
   pending_batch_size_ += records.size();
   context_.statistics.pending_append_size += records.size();
   vsr::Request request = partition::make_append_request(std::move(records));
@@ -242,11 +254,15 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
     ++statistics.appended_batch_count;
     statistics.appended_record_count += append.batch.record_count;
     statistics.appended_byte_count += append.batch_size;
-    statistics.append_latency.record_latency(context_.get_coarse_time() - append.dispatch_time);
+    const MonotonicTime now = context_.get_coarse_time();
+    statistics.append_latency.record_latency(now - append.dispatch_time);
+    if (append.dispatch_time >= light_since_)
+      context_.bulk_scheduler.record_light_append(now, now - append.dispatch_time);
   }
   statistics.pending_append_size -= append.batch_size;
   pending_batch_size_ -= append.batch_size;
   append.is_complete = true;
+  append.ticket.reset();
   if (append_number != first_append_number_) return;
 
   for (; !appends_.empty() && appends_.front().is_complete; ++first_append_number_) {

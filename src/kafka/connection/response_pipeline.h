@@ -22,6 +22,10 @@ class ResponsePipeline {
   ResponsePipeline(ServerContext& context, Session& session, Connection& connection)
       : context_(context), session_(session), connection_(connection) {}
 
+  // Returns whether the next request, of at least BulkScheduler::kMinRequestSize, may be
+  // dispatched. If not, Connection::update_state is called when it may.
+  bool admit_bulk_request(std::size_t size);
+  bool is_waiting_for_admission() const { return next_ticket_ && !next_ticket_->is_admitted(); }
   // Fails, and stores nothing, if the request does not decode.
   Result<> dispatch_produce(const protocol::RequestFrame& frame);
   // Sends part of any other response behind those of the earlier requests.
@@ -49,6 +53,7 @@ class ResponsePipeline {
     std::uint32_t batch_size = 0;
     protocol::ApiVersion version = 0;
     bool is_complete = false;
+    std::unique_ptr<BulkScheduler::Ticket> ticket;
   };
 
   // Returns true if validator_ has its results at once. Otherwise it dispatches frame later.
@@ -71,6 +76,9 @@ class ResponsePipeline {
   Session& session_;
   Connection& connection_;
   std::unique_ptr<BatchValidator> validator_;
+  // The first batch of its request takes it.
+  std::unique_ptr<BulkScheduler::Ticket> next_ticket_;
+  MonotonicTime light_since_ = MonotonicTime::min();
   boost::circular_buffer<PendingAppend> appends_;
   // The number of appends that have left appends_.
   std::uint64_t first_append_number_ = 0;

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/lifetime.h"
 #include "base/topic_name.h"
+#include "kafka/connection/bulk_scheduler.h"
 #include "kafka/connection/frame_allocator.h"
 #include "kafka/connection/metadata_barrier.h"
 #include "kafka/connection/migration_policy.h"
@@ -97,6 +98,7 @@ class ServerContext {
   MigrationPolicy migration{options.node_id};
   PasswordChecker password_checker{loop};
   FrameAllocator frame_allocator;
+  BulkScheduler bulk_scheduler{loop, statistics.pending_append_size};
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.
   std::uint64_t reserved_input_size = 0;
   // The latest time at which a Fetch had waited too long for options.output_budget.

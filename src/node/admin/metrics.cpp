@@ -31,6 +31,12 @@ void add_client_metrics(MetricSet& set, const kafka::ServerStatistics& kafka,
                   kafka.aborted_connection_count);
   set.add_counter("authentication_failures", "Failed SASL exchanges.",
                   kafka.failed_authentication_count);
+  set.add_counter("client_tls_failures", "Failed TLS handshakes of Kafka clients.",
+                  kafka.failed_handshake_count);
+  set.add_counter("deferred_requests", "Large Produce requests that waited for their turn.",
+                  kafka.deferred_request_count);
+  set.add_counter("throttled_requests", "Requests that exceeded a quota.",
+                  kafka.throttled_request_count);
   set.add_counter("access_denials", "Requests that lacked a right.", kafka.denied_access_count);
   set.add_counter("forwarded_requests", "Requests passed to a primary on another node.",
                   router.forwarded_request_count);
