@@ -38,6 +38,7 @@ Command make_root_command() {
               make_rebalance_command(),
               make_partition_command(),
               make_user_command(),
+              make_quota_command(),
               make_cert_command(),
               make_storage_command(),
               make_format_command(),

@@ -69,6 +69,13 @@ void apply_topic_changes(ClusterMetadata& metadata, const MetadataDelta& delta,
   }
 }
 
+void apply_quota_changes(ClusterMetadata& metadata, QuotaTable quotas) {
+  if (metadata.quotas) quotas.insert(metadata.quotas->begin(), metadata.quotas->end());
+  std::erase_if(quotas, [](const auto& quota) { return quota.second.empty(); });
+  metadata.quotas =
+      quotas.empty() ? nullptr : std::make_shared<const QuotaTable>(std::move(quotas));
+}
+
 }  // namespace
 
 bool Assignment::is_moving() const {
@@ -163,6 +170,7 @@ Result<> ClusterMetadata::apply_delta(const MetadataDelta& delta, TopicCopies& c
       users.erase(name);
     }
   }
+  if (!delta.quotas.empty()) apply_quota_changes(*this, delta.quotas);
   if (get_format_version() >= previous_format || delta.cluster_id) return {};
   MetadataDelta snapshot = make_snapshot();
   clear_newer_fields(snapshot, get_format_version());
@@ -183,6 +191,7 @@ MetadataDelta ClusterMetadata::make_snapshot() const {
     snapshot.assignments.emplace_hint(snapshot.assignments.end(), group, assignment);
   });
   for (const auto& [name, user] : users) snapshot.users[name] = *user;
+  if (quotas) snapshot.quotas = *quotas;
   return snapshot;
 }
 

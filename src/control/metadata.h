@@ -34,6 +34,8 @@ struct ClusterMetadata {
   std::map<TopicId, std::shared_ptr<const Topic>> topics;
   std::map<std::string, TopicId, std::less<>> topic_ids;
   std::map<std::string, std::shared_ptr<const User>, std::less<>> users;
+  // Null if there is no quota.
+  std::shared_ptr<const QuotaTable> quotas;
 
   // Each returns null if there is no such record.
   const NodeInfo* find_node(NodeId node) const;

@@ -13,6 +13,8 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
 }
 
 std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version) {
+  if (metadata.quotas && !kQuotaVersions.contains(version))
+    return "client quotas; delete those that `vrlog quota list` shows";
   for (const auto& [name, user] : metadata.users) {
     if (!kExactGrantVersions.contains(version) &&
         std::ranges::any_of(user->grants, &Grant::is_exact))

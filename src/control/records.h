@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/client_quota.h"
 #include "control/topic_config.h"
 #include "format/membership.h"
 #include "net/identity.h"
@@ -249,6 +250,8 @@ struct RebalanceState {
   }
 };
 
+inline constexpr format::VersionRange kQuotaVersions{.min = FormatVersion{5}};
+
 // Replaces the records that it holds. A delta from the empty metadata is a snapshot.
 struct MetadataDelta {
   // The version after this delta.
@@ -267,6 +270,8 @@ struct MetadataDelta {
   // No value deletes the user.
   std::map<std::string, std::optional<User>> users;
   std::optional<LeaderEpoch> min_leader_epoch;
+  // Empty limits delete the quota.
+  QuotaTable quotas;
 
   bool can_delete_topics() const { return cluster_id || !deleted_topics.empty(); }
 
@@ -283,6 +288,7 @@ struct MetadataDelta {
     field("deleted_topics", self.deleted_topics);
     field("users", self.users);
     field("min_leader_epoch", self.min_leader_epoch, kMinLeaderEpochVersions);
+    field("quotas", self.quotas, kQuotaVersions);
   }
 };
 

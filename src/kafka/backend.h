@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/client_quota.h"
 #include "base/function.h"
 #include "base/ids.h"
 #include "base/result.h"
@@ -77,6 +78,13 @@ struct ChangedTopic {
   std::vector<TopicSetting> settings;
 };
 
+struct QuotaChange {
+  QuotaEntity entity;
+  // By Kafka's key. No value removes the limit.
+  std::map<std::string, std::optional<double>> limits;
+  bool is_dry_run = false;
+};
+
 enum class MetadataState : std::uint8_t {
   // The node has just booted, and expects the latest metadata shortly.
   kLoading,
@@ -140,6 +148,10 @@ class Backend {
   // overwrite one that is made after is_client_connected() has become false.
   virtual void change_topic(const TopicChange& change, Function<bool()> is_client_connected,
                             Function<void(Result<ChangedTopic>)> on_done) = 0;
+
+  // Null if there is no quota. Each change replaces the table. Called for each request.
+  virtual const std::shared_ptr<const QuotaTable>& get_quotas() const = 0;
+  virtual void change_quota(const QuotaChange& change, Function<void(Result<>)> on_done) = 0;
 
   virtual std::optional<Account> find_account(std::string_view user_name) const = 0;
   // A secret that all nodes share and no client can learn. It derives the salts of unknown users.

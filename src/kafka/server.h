@@ -6,6 +6,7 @@
 #include "base/histogram.h"
 #include "io/event_loop.h"
 #include "kafka/backend.h"
+#include "kafka/quota_ledger.h"
 #include "vsr/request.h"
 
 namespace vrlog::kafka {
@@ -26,6 +27,8 @@ struct ServerOptions {
   std::uint64_t input_budget = std::uint64_t{64} << 20U;
   // Limits responses that are being read from partitions or wait for their clients.
   std::uint64_t output_budget = std::uint64_t{128} << 20U;
+  // Shared by the Servers of one node.
+  std::shared_ptr<QuotaLedger> quota_ledger = std::make_shared<QuotaLedger>();
 };
 
 struct ServerStatistics {

@@ -64,6 +64,19 @@ kafka::ChangedTopic parse_changed_topic(const nlohmann::json& topic) {
           .settings = to_kafka_settings(topic.at("config").get<control::TopicSettings>())};
 }
 
+nlohmann::json make_quota_arguments(const kafka::QuotaChange& change) {
+  nlohmann::json arguments{{"dry_run", change.is_dry_run}, {"limits", nlohmann::json::object()}};
+  for (const auto& [key, selector] :
+       {std::pair("user", change.entity.user), std::pair("client_id", change.entity.client_id)}) {
+    if (selector.scope == QuotaScope::kNamed) arguments[key] = selector.name;
+    arguments[fmt::format("default_{}", key)] = selector.scope == QuotaScope::kDefault;
+  }
+  for (const auto& [key, limit] : change.limits) {
+    arguments["limits"][key] = limit ? nlohmann::json(*limit) : nlohmann::json();
+  }
+  return arguments;
+}
+
 }  // namespace
 
 void KafkaBackend::index_topics(std::size_t max_command_size) {
@@ -270,6 +283,18 @@ void KafkaBackend::send_topic_change(const kafka::TopicChange& change,
   });
 }
 
+void KafkaBackend::change_quota(const kafka::QuotaChange& change,
+                                Function<void(Result<>)> on_done) {
+  auto reply = bind_to_loop(
+      loop_, [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
+        on_done(result.map([](const nlohmann::json& /*quota*/) {}));
+      });
+  node_.call_agent([arguments = make_quota_arguments(change),
+                    reply = std::move(reply)](control::Agent& agent) mutable {
+    agent.call_admin("quota.set", arguments, std::move(reply));
+  });
+}
+
 std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_name) const {
   const control::User* user = view_.metadata->find_user(user_name);
   if (user == nullptr) return std::nullopt;
@@ -278,6 +303,9 @@ std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_n
   for (const control::Grant& grant : user->grants) {
     // A right on the cluster applies to its topics and its groups.
     const kafka::Right right = to_kafka_right(grant.right);
+    if (grant.resource == control::ResourceKind::kCluster) {
+      account.grants.push_back({kafka::ResourceKind::kCluster, "", right});
+    }
     if (grant.resource != control::ResourceKind::kGroup) {
       account.grants.push_back({kafka::ResourceKind::kTopic, grant.pattern, right, grant.is_exact});
     }

@@ -53,6 +53,10 @@ class KafkaBackend final : public kafka::Backend {
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
                     Function<void(Result<kafka::ChangedTopic>)> on_done) override;
+  const std::shared_ptr<const QuotaTable>& get_quotas() const override {
+    return view_.metadata->quotas;
+  }
+  void change_quota(const kafka::QuotaChange& change, Function<void(Result<>)> on_done) override;
   std::optional<kafka::Account> find_account(std::string_view user_name) const override;
   std::string get_decoy_key() const override;
 

@@ -24,6 +24,8 @@ Handler drain_node, undrain_node, decommission_node, confirm_rack_loss;
 // upgrades.cpp
 Handler request_permit, return_permit, pause_upgrade, resume_upgrade, abort_upgrade,
     get_upgrade_status, finalize_upgrade, revert_upgrade;
+// quotas.cpp
+Handler set_quota, delete_quota, list_quotas;
 // users.cpp
 Handler set_user, delete_user, grant_rights, revoke_rights, list_users;
 

@@ -58,6 +58,10 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"user.grant", grant_rights, kIdempotent, "name resource resource_name prefix rights"},
     {"user.revoke", revoke_rights, kNonIdempotent, "name resource resource_name prefix rights"},
     {"user.list", list_users, kRead, ""},
+    {"quota.set", set_quota, kIdempotent,
+     "user default_user client_id default_client_id limits dry_run"},
+    {"quota.delete", delete_quota, kNonIdempotent, "user default_user client_id default_client_id"},
+    {"quota.list", list_quotas, kRead, ""},
 });
 
 Result<Operation> get_operation(std::string_view name) {

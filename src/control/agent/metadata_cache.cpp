@@ -89,7 +89,7 @@ bool MetadataCache::must_write_first(const MetadataDelta& delta) const {
                                                    : info.peer_address != previous->peer_address);
   };
   return std::ranges::any_of(delta.nodes, is_own_or_moved) || delta.can_delete_topics() ||
-         delta.formats || !delta.topics.empty() || !delta.users.empty() ||
+         delta.formats || !delta.topics.empty() || !delta.users.empty() || !delta.quotas.empty() ||
          std::ranges::any_of(delta.assignments, is_relevant);
 }
 

@@ -24,6 +24,11 @@ void delete_records(ClusterView& view, const ClusterMetadata& copy) {
   for (const auto& [name, user] : view.get_metadata().users) {
     if (!copy.users.contains(name)) delta.users.try_emplace(name);
   }
+  if (const auto& quotas = view.get_metadata().quotas) {
+    for (const auto& [entity, limits] : *quotas) {
+      if (!copy.quotas || !copy.quotas->contains(entity)) delta.quotas.try_emplace(entity);
+    }
+  }
   view.change_metadata(std::move(delta));
 }
 

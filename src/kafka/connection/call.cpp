@@ -28,6 +28,19 @@ void Call::start_timer(Duration delay, Task task) {
   timer_->start_timer(delay);
 }
 
+std::int32_t Call::get_throttle_time_ms() const {
+  const ClientThrottle* throttle = is_active() ? connection_->get_throttle() : nullptr;
+  return throttle != nullptr ? throttle->get_throttle_time_ms() : 0;
+}
+
+void Call::record_fetched_bytes(const std::vector<Buffer>& body) {
+  if (!is_active() || connection_->get_throttle() == nullptr) return;
+  std::size_t size = 0;
+  for (const Buffer& chunk : body) size += chunk.size();
+  connection_->get_throttle()->record_usage(QuotaKind::kConsumerByteRate,
+                                            static_cast<double>(size));
+}
+
 void Call::send_frame(Bytes header, const std::vector<Buffer>& body) {
   if (!is_active()) return;
   std::uint32_t size = header.size();

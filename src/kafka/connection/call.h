@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kafka/connection/server_context.h"
+#include "kafka/protocol/fetch.h"
 #include "kafka/protocol/frame.h"
 
 namespace vrlog::kafka {
@@ -51,8 +52,20 @@ class Call {
 
   template <typename Request>
   void send_response(const typename Request::Response& response) {
-    send_body<Request>(encode_body<Request>(response));
+    const std::vector<Buffer> body = encode_body<Request>(response);
+    if constexpr (std::same_as<Request, protocol::FetchRequest>) record_fetched_bytes(body);
+    if constexpr (requires { response.throttle_time_ms; }) {
+      if (const std::int32_t throttle_time_ms = get_throttle_time_ms(); throttle_time_ms > 0) {
+        auto throttled_response = response;
+        throttled_response.throttle_time_ms = throttle_time_ms;
+        return send_body<Request>(encode_body<Request>(throttled_response));
+      }
+    }
+    send_body<Request>(body);
   }
+
+  // Returns 0 unless a quota has paused the connection.
+  std::int32_t get_throttle_time_ms() const;
 
   // Sends a size prefix, header and body.
   void send_frame(Bytes header, const std::vector<Buffer>& body);
@@ -66,6 +79,8 @@ class Call {
   bool has_stale_metadata = false;
 
  private:
+  void record_fetched_bytes(const std::vector<Buffer>& body);
+
   Connection* connection_;
   std::unique_ptr<io::Timer> timer_;
   Task timer_task_;

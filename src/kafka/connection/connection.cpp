@@ -57,7 +57,7 @@ bool Connection::is_authenticated() const {
 
 bool Connection::can_dispatch() const {
   return !call_ && !pipeline_.is_validating() && !is_exporting_ && !is_awaiting_room_ &&
-         !pipeline_.is_waiting_for_admission() &&
+         !pipeline_.is_waiting_for_admission() && !(throttle_ && throttle_->is_throttled()) &&
          stream_->get_queued_output_size() + pipeline_.get_unsent_size() <= kMaxUnsentOutputSize;
 }
 
@@ -105,6 +105,7 @@ std::size_t Connection::dispatch_frames(Bytes input) {
 bool Connection::dispatch_frame(Buffer bytes) {
   ++context_.statistics.request_count;
   const Result<> result = start_request(std::move(bytes));
+  if (throttle_) throttle_->finish_dispatch();
   if (!result) close_after_responses(result.error().message);
   return result.has_value();
 }
@@ -121,6 +122,8 @@ Result<> Connection::start_request(Buffer bytes) {
                            ? RequestFrame{{}, std::move(bytes)}
                            : TRY(parse_request_frame(std::move(bytes)));
   if (!session_.sasl.expects_bare_token) hints_.record_request(frame.correlation_id);
+  if (throttle_ || context_.backend.get_quotas()) [[unlikely]]
+    apply_quotas(frame.client_id);
   if (frame.api_key == ProduceRequest::kApi.key && is_authenticated() &&
       !session_.sasl.expects_bare_token) {
     TRY(check_version(ProduceRequest::kApi, frame));
@@ -133,6 +136,19 @@ Result<> Connection::start_request(Buffer bytes) {
   Result<> result = dispatch_call(call);
   if (!result) call_.reset();
   return result;
+}
+
+void Connection::apply_quotas(std::string_view client_id) {
+  if (!is_authenticated()) return;
+  if (!throttle_)
+    throttle_ = std::make_unique<ClientThrottle>(context_, [this] { resume_after_throttle(); });
+  throttle_->start_request(session_.sasl.user_name, client_id);
+}
+
+void Connection::resume_after_throttle() {
+  // A client that has timed out sends its unanswered requests again on another connection.
+  if (stream_ && pipeline_.expects_responses() && stream_->has_peer_closed()) close_stream();
+  update_state();
 }
 
 void Connection::write_bytes(Bytes bytes) {

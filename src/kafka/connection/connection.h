@@ -2,6 +2,7 @@
 
 #include "base/lifetime.h"
 #include "kafka/connection/client_hints.h"
+#include "kafka/connection/client_throttle.h"
 #include "kafka/connection/response_pipeline.h"
 
 namespace vrlog::kafka {
@@ -41,6 +42,8 @@ class Connection final : public io::StreamHandler {
   Session& get_session() { return session_; }
   FetchWaits& get_fetch_waits();
   ClientHints& get_hints() { return hints_; }
+  // Null until the cluster has a quota.
+  ClientThrottle* get_throttle() { return throttle_.get(); }
   bool is_authenticated() const;
   MonotonicTime get_accept_time() const { return accept_time_; }
   // Records a Metadata response, and returns the time of the previous one.
@@ -77,6 +80,8 @@ class Connection final : public io::StreamHandler {
   // Returns false if the request gets no response, so that no later one can be answered.
   bool dispatch_frame(Buffer bytes);
   Result<> start_request(Buffer bytes);
+  void apply_quotas(std::string_view client_id);
+  void resume_after_throttle();
   bool has_input_budget();
   void set_buffered_input_size(std::size_t size);
   void release_input_reservation();
@@ -98,6 +103,7 @@ class Connection final : public io::StreamHandler {
   std::shared_ptr<Call> call_;
   // Null until the first Fetch.
   std::unique_ptr<FetchWaits> fetch_waits_;
+  std::unique_ptr<ClientThrottle> throttle_;
 
   // This connection's parts of the shard's gauges.
   std::size_t buffered_input_size_ = 0;

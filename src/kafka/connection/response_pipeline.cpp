@@ -124,7 +124,13 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
     }
     ++topic_result;
   }
-  if (request.acks != 0) encode_response(frame, first_append_index);
+  response.throttle_time_ms = 0;
+  if (ClientThrottle* throttle = connection_.get_throttle()) [[unlikely]] {
+    throttle->record_usage(QuotaKind::kProducerByteRate, static_cast<double>(frame.bytes.size()));
+    response.throttle_time_ms = throttle->get_throttle_time_ms();
+  }
+  expects_responses_ = request.acks != 0;
+  if (expects_responses_) encode_response(frame, first_append_index);
   validator_.reset();
   next_ticket_.reset();
   return {};

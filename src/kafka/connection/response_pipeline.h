@@ -40,6 +40,8 @@ class ResponsePipeline {
   // Returns the frame of that request, which has had no effect.
   Buffer cancel_validation() { return std::exchange(validator_, nullptr)->get_frame().bytes; }
   bool is_full() const;
+  // Whether there has been a Produce request, and the latest one had acks other than 0.
+  bool expects_responses() const { return expects_responses_; }
   std::size_t get_unsent_size() const { return responses_.size() - sent_size_; }
 
  private:
@@ -87,6 +89,7 @@ class ResponsePipeline {
   // The position of the first byte of responses_.
   std::uint64_t base_position_ = 0;
   std::size_t sent_size_ = 0;
+  bool expects_responses_ = false;
 };
 
 }  // namespace vrlog::kafka

@@ -151,6 +151,8 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
                            frame.correlation_id};
   });
   const ClientState client{is_polling_interval(*call, interval), hint};
+  if (call->get_throttle_time_ms() > 0)
+    return call->send_response<MetadataRequest>(build_metadata(*call, request, client));
   std::string key = fmt::format("{} {} {} {} {} {} {}{}", frame.version, client.is_polling,
                                 static_cast<int>(hint), call->context.migration.get_generation(),
                                 call->has_stale_metadata, call->user_name.size(), call->user_name,

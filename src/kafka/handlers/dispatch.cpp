@@ -54,6 +54,10 @@ Result<> dispatch_request(const CallPointer& call) {
       return make_error(ErrorCode::kInvalidArgument, "{} request of version={}: {}",
                         Request::kApi.name, frame.version, decoded.error().message);
     }
+    if constexpr (std::same_as<Request, FetchRequest>) {
+      if (const ClientThrottle* throttle = call->get_connection().get_throttle())
+        request.max_bytes = throttle->limit_fetch_size(request.max_bytes);
+    }
     if (needs_current_metadata(call->context.backend, request)) {
       wait_for_current_metadata(call, kMetadataSyncTimeout, [call, request = std::move(request)] {
         handle_request(call, request);

@@ -41,6 +41,10 @@ void handle_request(const CallPointer& call, const protocol::AlterConfigsRequest
 void handle_request(const CallPointer& call,
                     const protocol::IncrementalAlterConfigsRequest& request);
 
+// quota_handlers.cpp
+void handle_request(const CallPointer& call, const protocol::DescribeClientQuotasRequest& request);
+void handle_request(const CallPointer& call, const protocol::AlterClientQuotasRequest& request);
+
 // sasl_handlers.cpp
 void handle_request(const CallPointer& call, const protocol::SaslHandshakeRequest& request);
 // Also receives the bare tokens that follow SaslHandshake version 0.

@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include <bit>
+
 #include "base/result.h"
 #include "format/schema.h"
 #include "kafka/protocol/types.h"
@@ -34,6 +36,8 @@ class Decoder {
                   ? Value{}
                   : boost::endian::endian_load<Value, sizeof(Value), boost::endian::order::big>(
                         bytes.data());
+    } else if constexpr (std::same_as<Value, double>) {
+      value = std::bit_cast<double>(read_as<std::uint64_t>());
     } else if constexpr (std::same_as<Value, KafkaError>) {
       read_value(value.value);
     } else if constexpr (std::same_as<Value, Uuid>) {

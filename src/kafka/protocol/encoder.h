@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include <bit>
+
 #include "format/schema.h"
 #include "kafka/protocol/types.h"
 
@@ -20,6 +22,8 @@ class Encoder {
     } else if constexpr (std::integral<Value>) {
       boost::endian::endian_store<Value, sizeof(Value), boost::endian::order::big>(
           output_.extend(sizeof(Value)), value);
+    } else if constexpr (std::same_as<Value, double>) {
+      write_value(std::bit_cast<std::uint64_t>(value));
     } else if constexpr (std::same_as<Value, KafkaError>) {
       write_value(value.value);
     } else if constexpr (std::same_as<Value, Uuid>) {

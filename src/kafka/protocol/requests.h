@@ -10,6 +10,7 @@
 #include "kafka/protocol/metadata.h"
 #include "kafka/protocol/offsets.h"
 #include "kafka/protocol/produce.h"
+#include "kafka/protocol/quotas.h"
 #include "kafka/protocol/sasl.h"
 #include "kafka/protocol/topic_admin.h"
 
@@ -23,7 +24,8 @@ using Requests = boost::mp11::mp_list<
     SaslHandshakeRequest, ApiVersionsRequest, CreateTopicsRequest, DeleteTopicsRequest,
     DeleteRecordsRequest, InitProducerIdRequest, OffsetForLeaderEpochRequest,
     DescribeConfigsRequest, AlterConfigsRequest, SaslAuthenticateRequest, CreatePartitionsRequest,
-    DeleteGroupsRequest, IncrementalAlterConfigsRequest, DescribeClusterRequest>;
+    DeleteGroupsRequest, IncrementalAlterConfigsRequest, DescribeClientQuotasRequest,
+    AlterClientQuotasRequest, DescribeClusterRequest>;
 
 // Calls callback(std::type_identity<Request>) for each of Requests.
 void for_each_request_type(auto callback) {

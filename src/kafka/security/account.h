@@ -20,7 +20,7 @@ struct ScramVerifier {
   std::string server_key;
 };
 
-enum class ResourceKind : std::uint8_t { kTopic, kGroup };
+enum class ResourceKind : std::uint8_t { kTopic, kGroup, kCluster };
 
 // Every other right implies kDescribe, and no right implies any other.
 enum class Right : std::uint8_t { kDescribe, kRead, kWrite, kAdminister };

@@ -13,7 +13,7 @@ using testing::HasSubstr;
 
 template <typename Value>
 void randomize_value(Value& value, std::mt19937_64& random) {
-  if constexpr (std::integral<Value>) {
+  if constexpr (std::is_arithmetic_v<Value>) {
     value = static_cast<Value>(random());
   } else if constexpr (std::same_as<Value, KafkaError>) {
     randomize_value(value.value, random);

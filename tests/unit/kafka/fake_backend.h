@@ -78,6 +78,12 @@ class FakeBackend : public Backend {
     on_done(change_result);
   }
 
+  const std::shared_ptr<const QuotaTable>& get_quotas() const override { return quotas; }
+  void change_quota(const QuotaChange& change, Function<void(Result<>)> on_done) override {
+    quota_changes.push_back(change);
+    on_done({});
+  }
+
   std::string get_decoy_key() const override { return decoy_key; }
   std::optional<Account> find_account(std::string_view user_name) const override {
     const auto account = accounts.find(std::string(user_name));
@@ -97,6 +103,8 @@ class FakeBackend : public Backend {
   std::vector<TopicInfo> unsynced_topics;
   bool has_control_quorum = true;
   std::map<std::string, Account> accounts;
+  std::shared_ptr<const QuotaTable> quotas;
+  std::vector<QuotaChange> quota_changes;
   std::string decoy_key = "secret";
   FormatVersion format_floor = format::kSupportedVersions.max;
 

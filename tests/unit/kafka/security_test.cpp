@@ -47,6 +47,17 @@ class Security : public testing::TestWithParam<const char*>, public TestBroker {
 
 INSTANTIATE_TEST_SUITE_P(Mechanisms, Security, testing::Values(kPlain, kScramSha256, kScramSha512));
 
+TEST_P(Security, QuotaRequestsNeedRightOnCluster) {
+  ASSERT_EQ(authenticate_user(client, kUser, "password"), kNoError);
+  const AlterClientQuotasRequest request{{{{{"user", kUser}}, {{"request_rate", 1}}}}};
+  EXPECT_EQ(client.call_broker(DescribeClientQuotasRequest{}).error, kClusterAuthorizationFailed);
+  EXPECT_EQ(client.call_broker(request).entries.at(0).error, kClusterAuthorizationFailed);
+  EXPECT_TRUE(backend.quota_changes.empty());
+  backend.accounts[kUser].grants.push_back({ResourceKind::kCluster, "", Right::kAdminister});
+  ++backend.generation;
+  EXPECT_EQ(client.call_broker(request).entries.at(0).error, kNoError);
+}
+
 TEST_P(Security, GrantsOnlyListedRights) {
   backend.topics.push_back({kFirstUserTopic + 1, "secret", 1});
   ASSERT_EQ(authenticate_user(client, kUser, "password"), kNoError);
