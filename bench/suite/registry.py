@@ -4,8 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compression_cases, connections,
-                   disruption_cases, lookup_cases, mirror_cases, release_cases, state_cases,
-                   stock_clients, stock_faults, storage_cases, view_cases)
+                   disruption_cases, fairness_cases, lookup_cases, mirror_cases, release_cases,
+                   state_cases, stock_clients, stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -35,6 +35,10 @@ CASES = {
     "idle": Case(cases.measure_idle_cpu),
     "connections": Case(connections.measure_connections),
     "stalled": Case(connections.measure_stalled_consumers),
+    "reconnection": Case(fairness_cases.measure_reconnection),
+    "large-records": Case(fairness_cases.measure_large_records),
+    "decompression": Case(fairness_cases.measure_compressed_batches),
+    "consumer-drain": Case(fairness_cases.measure_drain_with_consumers),
     "space": Case(cases.measure_disk_space),
     "compression": Case(compression_cases.measure_compression),
     "compressed-batches": Case(compression_cases.measure_compressed_batches),
