@@ -1,5 +1,6 @@
 """Gives a cluster the state of many producers and groups, without a client for each."""
 
+import os
 import socket
 import struct
 import threading
@@ -101,7 +102,7 @@ class ProducerTraffic(StateTraffic):
         builder = DefaultRecordBatchBuilder(
             magic=2, compression_type=0, is_transactional=False, producer_id=client_index,
             producer_epoch=0, base_sequence=round_index, batch_size=1 << 20)
-        builder.append(0, timestamp=None, key=None, value=bytes(self.value_size), headers=[])
+        builder.append(0, timestamp=None, key=None, value=os.urandom(self.value_size), headers=[])
         batch = builder.build()
         records = struct.pack(">i", len(batch)) + batch
         return encode_request(0, 3, struct.pack(">hhi", -1, -1, 30_000) + self.topic

@@ -133,7 +133,8 @@ std::vector<Setting> bind_storage_settings(NodeConfig& config) {
       {"tail_cache_size", bind_size(options.segments.tail_cache_size, 0, kTiB),
        "Recent records that each shard keeps in memory for consumers."},
       {"checkpoint_interval", bind_duration(options.checkpoint_interval, 100ms),
-       "The longest interval between checkpoints of a replica that has new entries."},
+       "The longest interval between checkpoints of a replica that has new entries, unless it "
+       "would rewrite a large state for few of them."},
       {"scrub_rate", bind_size(options.scrub_rate, 0, kTiB),
        "The rate at which the node verifies retained data, in bytes a second."},
       {"scrub_interval", bind_duration(options.scrub_interval, 10ms, 30 * 24h),
