@@ -43,7 +43,7 @@ def test_invalid_options_change_nothing(cluster, tmp_path):
     cluster.run_dev("roll", "--binary", "/bin/true", expected_status=1)
     assert "decommission" in cluster.run_dev("up", "--nodes=2", expected_status=1).stderr
     assert "new nodes only" in cluster.run_dev("up", "--racks=2", expected_status=1).stderr
-    assert "dev roll" in cluster.run_dev("start", "--binary=/bin/true", 1, expected_status=1).stderr
+    assert "dev roll" in cluster.run_dev("start", "--binary=/bin/true", 1).stderr
     cluster.run_dev("up")
     assert list(map(cluster.get_pid, cluster.node_ids)) == process_ids
 

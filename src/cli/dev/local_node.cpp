@@ -55,18 +55,18 @@ Result<> wait_for_exits(const std::vector<LocalNode>& nodes, std::map<pid_t, Nod
   });
 }
 
-Result<> check_running_binaries(const std::vector<LocalNode>& nodes, const Path& binary) {
+// Scripts pass --binary for whichever of the nodes are down, so a running one is no error.
+void report_other_binaries(const std::vector<LocalNode>& nodes, const Path& binary) {
   auto processes = find_node_processes();
   for (const LocalNode& node : nodes) {
     for (const pid_t process : processes[weakly_canonical(node.config_path)]) {
       std::error_code error;
       if (equivalent(Path(fmt::format("/proc/{}/exe", process)), binary, error)) continue;
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "node {} is running another binary than {}; use `vrlog dev roll`", node.id,
-                        binary.string());
+      fmt::print(stderr,
+                 "Node {} was already running another binary; `vrlog dev roll` changes it.\n",
+                 node.id);
     }
   }
-  return {};
 }
 
 }  // namespace
@@ -130,7 +130,7 @@ Result<> stop_nodes(const std::vector<LocalNode>& nodes, int signal_number, Dura
 Result<> NodeLauncher::start_nodes(const std::vector<LocalNode>& nodes,
                                    const std::optional<Path>& binary, Duration timeout) {
   TRY(wait_for_exits(nodes, {}, timeout));
-  if (binary) TRY(check_running_binaries(nodes, *binary));
+  if (binary) report_other_binaries(nodes, *binary);
   for (const LocalNode& node : select_stopped_nodes(nodes)) {
     const Path program =
         binary ? absolute(*binary)
