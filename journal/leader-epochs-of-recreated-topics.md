@@ -23,3 +23,9 @@ Only the last was built; the others were rejected from the clients' source.
 
 Purged topics share one minimum, because one by name would need a record for each. Routing still uses the host's count of
 primaries, which must rise by one to show that none was missed.
+
+## The rollback that stalled
+
+A mixed soak waited for a restart permit with "no primary". The raised epoch was only in the partition's state. A 1.2.4 primary
+reports the count of primaries in the checkpoint's header, which was 100 lower, so the control group ignored its reports. A change
+of format now copies the partition's epoch to that count. Copying it at the raise would make routers count 100 missed primaries.

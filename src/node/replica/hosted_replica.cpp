@@ -394,6 +394,10 @@ void HostedReplica::apply_entries() {
       });
     } else if (entry->kind == format::EntryKind::kSetFormat) {
       format_change_op_ = entry->op;
+      // A release before 1.3.0 reports leader_epoch_ as the epoch that clients see.
+      const LeaderEpoch client_epoch = machine_->find_client_epoch().value_or(leader_epoch_);
+      if (was_last_to_lead()) led_epoch_ = client_epoch;
+      leader_epoch_ = client_epoch;
       checkpointer_.schedule_checkpoint();
     }
     proposals_.resolve_proposals(entry->prepared_in, entry->get_id());

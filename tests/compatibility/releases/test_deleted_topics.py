@@ -26,3 +26,19 @@ def test_deleted_topic_survives_a_rollback(start_release):
     cluster.run_admin("topic", "undelete", "kept", "--as=restored")
     assert cluster.consume_lines("restored") == ["old"]
     cluster.finish_and_verify()
+
+
+def test_recreated_topic_keeps_its_leader_epoch_through_a_rollback(start_release):
+    cluster = start_release(VRLOG)
+    cluster.create_topic("recreated")
+    cluster.run_admin("topic", "delete", "recreated", "--purge")
+    cluster.create_topic("recreated", 3)
+    cluster.produce_lines("recreated", ["first"], "--partition=0")
+    raised_epoch = cluster.list_partitions("recreated")[0]["leader_epoch"]
+
+    cluster.run_admin("upgrade", "revert", "--format-version=3")
+    cluster.roll_nodes(get_binary("1.2.4").resolve())
+    assert cluster.list_partitions("recreated")[0]["leader_epoch"] > max(raised_epoch, 100)
+    cluster.produce_lines("recreated", ["second"], "--partition=0")
+    assert cluster.consume_lines("recreated") == ["first", "second"]
+    cluster.finish_and_verify()
