@@ -11,8 +11,15 @@ Result<std::vector<std::shared_ptr<const Topic>>> select_topics(const ClusterVie
                                                                 const std::string& name,
                                                                 bool includes_deleted) {
   const Result<std::shared_ptr<const Topic>> topic = get_topic(view, name);
-  if (topic && !(*topic)->config.deletion) return std::vector{*topic};
   std::vector topics = list_deleted_topics(view.get_metadata(), name);
+  if (topic && !(*topic)->config.deletion) {
+    if (!includes_deleted || topics.empty()) return std::vector{*topic};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "name={:?} is ambiguous with purge: a live and a deleted topic have it. Purge "
+        "the deleted one as {}; for the live one, delete it without purge first",
+        name, topics.front()->name);
+  }
   if (topics.empty()) return tl::unexpected(topic.error());
   if (includes_deleted) return topics;
   return make_error(ErrorCode::kNotFound,

@@ -17,7 +17,7 @@ def test_consumer_reads_recreated_topic_from_its_start(cluster, start_driver, pr
     records = produce_values(cluster, CLIENT, "trucks", make_values(range(3)))
     consumer.wait_for_events("consumed", len(records))
 
-    for options in ([], ["--purge"]):
+    for options in (["--purge"], []):
         cluster.run_admin("topic", "delete", "trucks", *options)
         cluster.create_topic("trucks")
         # The new topic is longer, so the consumer's old position would be valid in it.

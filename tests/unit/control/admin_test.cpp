@@ -64,6 +64,29 @@ TEST(Topics, AreAlteredAndNeverReuseAnId) {
   EXPECT_FALSE(metadata.is_topic_deleted(kConsumerGroupTopic));
 }
 
+TEST(TopicPurge, RefusesTheNameOfBothALiveAndADeletedTopic) {
+  ModelCluster cluster(3, 3);
+  cluster.create_topic("t", 1, 3);
+  cluster.call_operation("topic.delete", {{"name", "t"}});
+  for (const int node : {1, 2, 3}) {
+    cluster.call_operation(
+        "topic.confirm_deletions",
+        {{"node_id", node}, {"metadata_version", cluster.get_metadata().version.value}});
+  }
+  cluster.create_topic("t", 1, 3);
+  const std::string deleted_name = fmt::format("@deleted:t:{}", kFirstUserTopic);
+  for (const bool is_forced : {false, true}) {
+    EXPECT_TRUE(
+        has_error(cluster.try_operation("topic.delete",
+                                        {{"name", "t"}, {"purge", true}, {"force", is_forced}}),
+                  ErrorCode::kInvalidArgument, deleted_name));
+  }
+  cluster.call_operation("topic.delete", {{"name", deleted_name}, {"purge", true}});
+  EXPECT_NE(cluster.get_metadata().find_topic("t"), nullptr);
+  cluster.call_operation("topic.delete", {{"name", "t"}, {"purge", true}});
+  EXPECT_EQ(cluster.get_metadata().find_topic("t"), nullptr);
+}
+
 TEST(Partitions, AreSealedOnlyWithoutAMajority) {
   ModelCluster cluster(3, 3);
   cluster.create_topic("t", 1, 3);
