@@ -78,8 +78,22 @@ bool is_rollback(const ClusterView& view, const NodeInfo& node, const std::strin
          strverscmp(build_version.c_str(), node.build_version.c_str()) <= 0;
 }
 
+// A release before 1.3.0 applies a shorter retention without its delay.
+std::string find_retention_blocker(const ClusterView& view, const std::string& build_version) {
+  if (build_version.empty() || strverscmp(build_version.c_str(), "1.3.0") >= 0) return {};
+  for (const auto& [id, topic] : view.get_metadata().topics) {
+    if (!has_delayed_retention(topic->settings)) continue;
+    return fmt::format(
+        "release {} would apply the shorter retention of topic {:?} at once; wait for "
+        "record_deletion_delay, or set the old value",
+        build_version, topic->name);
+  }
+  return {};
+}
+
 std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
-                                const std::string& build_id, bool is_exempt_from_pause) {
+                                const std::string& build_id, const std::string& build_version,
+                                bool is_exempt_from_pause) {
   const ClusterMetadata& metadata = view.get_metadata();
   if (const auto blocked = metadata.roll.blocked_builds.find(build_id);
       blocked != metadata.roll.blocked_builds.end()) {
@@ -87,6 +101,8 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
                        blocked->second);
   }
   if (metadata.formats.pending_finalize) return "`vrlog upgrade finalize` is in progress";
+  if (std::string blocker = find_retention_blocker(view, build_version); !blocker.empty())
+    return blocker;
   if (is_voting_nowhere(view, node.id)) return {};
   if (!is_exempt_from_pause && !metadata.roll.pause_reason.empty()) {
     return fmt::format("the roll is paused: {}", metadata.roll.pause_reason);
@@ -170,8 +186,9 @@ std::string acquire_permit(ClusterView& view, NodeId node, const std::string& ta
   const bool is_new_rollback = !target_build_id.empty() && !request.precedes_pause &&
                                is_rollback(view, info, target_build_id, target_build_version);
   const bool is_exempt_from_pause = target_build_id.empty() || is_new_rollback;
-  std::string blocker =
-      is_held ? "" : find_permit_blocker(view, info, target_build_id, is_exempt_from_pause);
+  std::string blocker = is_held ? ""
+                                : find_permit_blocker(view, info, target_build_id,
+                                                      target_build_version, is_exempt_from_pause);
   request.last_poll_time = view.now;
   request.waiting_reason = blocker;
   if (!is_held && blocker.empty()) {

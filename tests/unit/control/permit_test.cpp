@@ -46,6 +46,21 @@ TEST(Permits, EndOnlyWhenTheNextProcessIsInSync) {
   EXPECT_EQ(request_permit(cluster, 2)["state"], "granted");
 }
 
+TEST(Permits, DelayARollbackThatWouldApplyAShorterRetentionAtOnce) {
+  ModelCluster cluster(3, 3);
+  cluster.create_topic("events", 1, 3);
+  cluster.call_operation("topic.alter", {{"name", "events"}, {"config", {{"retention.ms", "1s"}}}});
+  const auto request_version = [&](const char* version) {
+    return cluster.call_operation(
+        "permit.request", {{"node_id", 3}, {"build_id", version}, {"build_version", version}});
+  };
+  EXPECT_THAT(request_version("1.2.4"), ContainsText("shorter retention"));
+  EXPECT_EQ(request_version("1.10.0")["state"], "granted");
+  cluster.call_operation("topic.alter",
+                         {{"name", "events"}, {"config", {{"retention.ms", nullptr}}}});
+  EXPECT_EQ(request_version("1.2.4")["state"], "granted");
+}
+
 TEST(Permits, DelayedRequestsApplyToNoLaterProcessOrPermit) {
   ModelCluster cluster(3, 3);
   const ClusterMetadata& metadata = cluster.get_metadata();
