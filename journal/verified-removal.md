@@ -33,3 +33,12 @@ former members keep their files for six more failure timeouts.
 
 A replica that has lost its checkpoint is still replaced by an empty learner once a primary serves. That destroys the last copy of a
 range only if the range is also damaged on all other members.
+
+## A replica without its checkpoint
+
+Such a replica deleted its segments as soon as a primary served. That destroyed the last intact copy of a record that both other
+members had damaged, and the records of a fork. It now compares every intact batch with the primary's checksum first.
+
+Keeping the files for the new learner was rejected: a state transfer replaces the last file, and discards differing records that
+are not applied. Archiving whenever the primary cannot read would lose nothing, but would leave the repair to an operator. The
+segments therefore answer repair calls. The price is one read of the partition on both nodes before the refill starts.

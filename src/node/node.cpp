@@ -11,7 +11,7 @@
 #include "node/fork_resolution.h"
 #include "node/format_levels.h"
 #include "node/freshness/attestation.h"
-#include "node/freshness/process_id.h"
+#include "node/freshness/peer_generations.h"
 #include "node/load_meter.h"
 #include "node/node_status.h"
 #include "node/preflight_peers.h"
@@ -64,16 +64,15 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   Result<> start_shards(const std::vector<io::EventLoop*>& loops,
                         storage::DataDirectory& directory) {
-    identity_ = {
-        .cluster_id = directory.node.cluster_id,
-        .node_id = options_.node_id,
-        .disk_id = directory.node.disk_id,
-        .process_id = make_process_id(find_node_file(directory, control::kMetadataFileName),
-                                      options_.format_versions, loop_.generate_random()),
-        .advertised_address = options_.peer_advertised_address,
-        .build_version = options_.build_version,
-        .build_id = options_.build_id,
-        .format_support = directory.options.support};
+    identity_ = {.cluster_id = directory.node.cluster_id,
+                 .node_id = options_.node_id,
+                 .disk_id = directory.node.disk_id,
+                 .process_id = net::make_process_id(storage::get_disk_generation(directory),
+                                                    loop_.generate_random()),
+                 .advertised_address = options_.peer_advertised_address,
+                 .build_version = options_.build_version,
+                 .build_id = options_.build_id,
+                 .format_support = directory.options.support};
     store_.emplace(loop_, directory, [this](const Error& error) { stop_node(error); });
     store_->start_scrubbing(options_.scrub_interval);
 
@@ -103,6 +102,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard->get_exchange().connect_shards(exchanges, shard_count);
       shard->set_format_level(directory.node.format_level);
     }
+    load_peer_generations(directory);
     problem_monitor_.emplace(all_shards_, environment_, *agent_);
     readiness_.emplace(shards_, *problem_monitor_);
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
@@ -212,6 +212,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       all_shards_.run_on_all(std::mem_fn(&Shard::release_storage),
                              [this, on_released = std::move(on_released)]() mutable {
                                levels_.reset();
+                               peer_generations_.reset();
                                store_.reset();
                                on_released();
                              });
@@ -266,6 +267,16 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
             .control = options_.control};
   }
 
+  void load_peer_generations(const storage::DataDirectory& directory) {
+    peer_generations_.emplace(directory, *store_, [this](const auto& generations) {
+      all_shards_.post_to_all(
+          [generations](Shard& shard) { shard.apply_peer_generations(generations); });
+    });
+    const auto stored =
+        std::make_shared<const PeerGenerations>(peer_generations_->get_generations());
+    for (Shard* shard : all_shards_.shards) shard->apply_peer_generations(stored);
+  }
+
   // Runs adopt on the shard or frontend that will serve a new client connection.
   void assign_client(Function<void(Shard&)> adopt) {
     const std::size_t number = client_count_++;
@@ -312,6 +323,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void report_disk_rollback(std::string reason) override {
     loop_.post_task([this, reason = std::move(reason)] { handle_disk_rollback(reason); });
+  }
+
+  void record_peer_generation(net::PeerIdentity peer) override {
+    loop_.post_task([this, peer = std::move(peer)] {
+      if (peer_generations_) peer_generations_->record_peer(peer);
+    });
   }
 
   // control::AgentHost
@@ -411,8 +428,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   ConditionWaiter waiter_{shards_};
   DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
   LoadMeter load_;
-  // Both are absent once the storage is released.
+  // These three are absent once the storage is released.
   std::optional<storage::NodeStore> store_;
+  std::optional<PeerGenerationStore> peer_generations_;
   std::optional<FormatLevels> levels_;
   std::optional<ClusterVerifier> verifier_;
   std::unique_ptr<control::Agent> agent_;

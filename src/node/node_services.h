@@ -20,6 +20,8 @@ class NodeServices {
   virtual void stop_node(const Error& error) = 0;
   // A peer has proved that the disk lost completed writes. The node boots again as a restored one.
   virtual void report_disk_rollback(std::string reason) = 0;
+  // Stores the generation of the peer's disk, and then calls Shard::apply_peer_generations.
+  virtual void record_peer_generation(net::PeerIdentity peer) = 0;
   // Opens the request lane from every shard to each of nodes. on_done runs on shard 0.
   virtual void open_request_lanes(std::vector<NodeId> nodes, Task on_done) = 0;
 };

@@ -4,6 +4,7 @@
 #include "format/catalog.h"
 #include "kafka/schemas.h"
 #include "net/schemas.h"
+#include "node/freshness/peer_generations.h"
 #include "node/process/schemas.h"
 #include "node/replica/messages.h"
 #include "node/routing/messages.h"
@@ -23,6 +24,7 @@ format::Catalog make_catalog() {
   control::register_schemas(catalog);
   kafka::register_schemas(catalog);
   register_process_schemas(catalog);
+  catalog.add_type<PeerGenerations>("node.PeerGenerations");
   catalog.add_type<ForwardedRequests>("node.ForwardedRequests");
   catalog.add_type<ForwardedReplies>("node.ForwardedReplies");
   catalog.add_type<ReplicaCall>("node.ReplicaCall");

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/log.h"
-#include "node/freshness/process_id.h"
 #include "node/loop_callback.h"
 #include "node/replica/replica_service.h"
 #include "node/sharding.h"
@@ -115,6 +114,16 @@ void Shard::apply_leaders(const std::vector<control::LeaderInfo>& changes) {
   }
 }
 
+void Shard::apply_peer_generations(std::shared_ptr<const PeerGenerations> generations) {
+  peer_filter_.set_generations(std::move(generations),
+                               [this](const net::FrameSource& source, const format::Frame& frame) {
+                                 if (const Result<> result = handle_frame(source, frame); !result) {
+                                   log_warning("event=frame_rejected sender={} reason={:?}",
+                                               source.peer.node_id, result.error().message);
+                                 }
+                               });
+}
+
 void Shard::set_format_level(FormatVersion level) {
   peers_.format_level = level;
   if (storage_) storage_->replicas.get_context().store.set_format_level(level);
@@ -212,14 +221,18 @@ void Shard::execute_request(RoutedRequest& request, ReplyAddress reply_address) 
 
 void Shard::call_local_replica(GroupId group, const CallArguments& arguments,
                                CallCallback on_done) {
-  run_on_home_shard(group,
-                    [=, reply = bind_to_loop(loop_, std::move(on_done))](Shard& home) mutable {
-                      if (HostedReplica* replica = home.find_replica(group)) {
-                        serve_call(*replica, arguments, std::move(reply));
-                      } else {
-                        reply(CallResult(CallFailure{std::string(kNoReplicaMessage)}));
-                      }
-                    });
+  run_on_home_shard(
+      group, [=, reply = bind_to_loop(loop_, std::move(on_done))](Shard& home) mutable {
+        if (HostedReplica* replica = home.find_replica(group)) {
+          serve_call(*replica, arguments, std::move(reply));
+        } else if (UnusableSegments* segments =
+                       home.storage_ ? home.storage_->replicas.find_unusable_segments(group)
+                                     : nullptr) {
+          segments->serve_call(arguments, std::move(reply));
+        } else {
+          reply(CallResult(CallFailure{std::string(kNoReplicaMessage)}));
+        }
+      });
 }
 
 std::optional<io::Address> Shard::find_peer_address(NodeId node) {
@@ -249,6 +262,7 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
 
 void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   if (position_.index == 0) node_.get_agent().handle_disconnected(disconnection);
+  if (disconnection.lane == net::Lane::kReplication) peer_filter_.drop_frames(disconnection.node);
   if (disconnection.lane == net::Lane::kRequest) {
     if (disconnection.was_reset && router_.get_liveness_checker().is_probing(disconnection.node))
       record_reset(disconnection);
@@ -275,9 +289,15 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
   if (family == format::FrameFamily::kControl && position_.index == 0) {
     return node_.get_agent().handle_frame(source, frame);
   }
+  if ((family == format::FrameFamily::kVsr || frame.envelope.type == HeartbeatBundle::kFrameType) &&
+      !peer_filter_.is_recorded(source.peer) &&
+      !peer_filter_.is_disk_replaced(source.peer, *view_.metadata)) {
+    if (peer_filter_.hold_frame(source, frame)) node_.record_peer_generation(source.peer);
+    return {};
+  }
   if (family == format::FrameFamily::kVsr) {
     // A vote can precede the sender's first HeartbeatBundle, which gets a RollbackNotice.
-    if (is_disk_replaced(source.peer, *view_.metadata)) return {};
+    if (peer_filter_.is_disk_replaced(source.peer, *view_.metadata)) return {};
     const GroupId group = TRY(vsr::peek_group(frame));
     run_on_home_shard(group, [sender = source.peer.node_id, group, frame](Shard& home) {
       home.handle_protocol_frame(sender, group, frame);
@@ -336,7 +356,8 @@ void Shard::handle_message(const net::FrameSource& /*source*/, ReplicaCallReply 
 }
 
 void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle& message) {
-  if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message, *view_.metadata))
+  const bool is_replaced = peer_filter_.is_disk_replaced(source.peer, *view_.metadata);
+  if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message, is_replaced))
     return;
   storage_->replicas.record_message(source.peer.node_id);
   // Old metadata may name no node that is still in the cluster.

@@ -2,6 +2,7 @@
 
 #include "kafka/server.h"
 #include "node/cluster_view.h"
+#include "node/freshness/peer_generations.h"
 #include "node/freshness/wait_logger.h"
 #include "node/kafka_backend.h"
 #include "node/replica/heartbeat_exchange.h"
@@ -30,6 +31,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   void apply_leaders(const std::vector<control::LeaderInfo>& changes);
   void apply_down_nodes(std::set<NodeId> down_nodes);
+  void apply_peer_generations(std::shared_ptr<const PeerGenerations> generations);
   void set_format_level(FormatVersion level);
 
   // Returns null on a frontend, and once the storage is released.
@@ -103,6 +105,7 @@ class Shard final : net::PeerHost, RequestHandler {
   io::EventLoop& loop_;
   NodeServices& node_;
   ClusterView view_;
+  PeerGenerationFilter peer_filter_;
   std::size_t max_command_size_ = 0;
   std::unique_ptr<net::PeerNetwork> network_;
   PeerSender peers_;

@@ -13,6 +13,9 @@ namespace {
 constexpr std::string_view kFormatMarkerName = "formatting";
 constexpr std::uint64_t kNodeTableId = 0;
 constexpr std::uint32_t kMaxShardCount = 1024;
+// The sequence of the node record counts writes in this many bits. Those above hold the disk's
+// generation, which every release therefore preserves.
+constexpr unsigned kGenerationShift = 24;
 
 std::shared_ptr<RecordTable> make_node_table(const std::string& path) {
   return std::make_shared<RecordTable>(path + "/node", kNodeTableId);
@@ -170,6 +173,18 @@ Result<> format_directory(io::EventLoop& loop, DataDirectory& directory) {
   return disk.remove_path(marker_path);
 }
 
+// The generation is durable before a witness exists that could prove the next boot.
+Result<> advance_generation(io::EventLoop& loop, DataDirectory& directory) {
+  if (std::ranges::any_of(directory.shards, &RecoveredShard::has_proof)) return {};
+  const DiskGeneration previous = get_disk_generation(directory);
+  const std::uint32_t step =
+      make_next_generation(previous, loop.generate_random()).value - previous.value;
+  RecordTable& table = *directory.node_table;
+  table.raise_sequence(((table.get_sequence() >> kGenerationShift) + step) << kGenerationShift);
+  TRY(write_node_record(directory));
+  return loop.get_disk().sync_directory(directory.options.path);
+}
+
 Result<> recover_directory(io::EventLoop& loop, DataDirectory& directory) {
   for (const std::string& finding : directory.findings) {
     log_warning("event=storage_damage_found finding={:?}", finding);
@@ -186,6 +201,7 @@ Result<> recover_directory(io::EventLoop& loop, DataDirectory& directory) {
     log_warning("event=disk_id_replaced disk_id={:#x} is_restored={}", directory.node.disk_id,
                 directory.is_restored);
   }
+  TRY(advance_generation(loop, directory));
   for (RecoveredShard& shard : directory.shards) TRY(start_shard(loop, shard));
   return {};
 }
@@ -205,6 +221,15 @@ Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& opt
 }
 
 }  // namespace
+
+bool RecoveredShard::has_proof() const {
+  return is_current || std::ranges::any_of(replicas, &RecoveredReplica::is_fresh);
+}
+
+DiskGeneration get_disk_generation(const DataDirectory& directory) {
+  return DiskGeneration(
+      static_cast<std::uint32_t>(directory.node_table->get_sequence() >> kGenerationShift));
+}
 
 bool is_storage_name(std::string_view name) {
   return name.starts_with("shard-") || name.ends_with(kNodeFileSuffix) ||

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_generation.h"
 #include "io/event_loop.h"
 #include "storage/options.h"
 #include "storage/records.h"
@@ -50,6 +51,9 @@ struct RecoveredShard {
   std::shared_ptr<ShardImage> image;
   // The witness proves that the files hold every write that any process has completed.
   bool is_current = false;
+
+  // Whether the witness or a predecessor vouches for any of the files.
+  bool has_proof() const;
 };
 
 class RecordTable;
@@ -90,6 +94,9 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
 // copies and erases incomplete WAL writes. Uses only the disk and the random generator of loop.
 // It releases the reserves before it fails with kNoSpace, so another boot may succeed.
 Result<> start_directory(io::EventLoop& loop, DataDirectory& directory);
+
+// start_directory starts a new generation if nothing proves any of the files current.
+DiskGeneration get_disk_generation(const DataDirectory& directory);
 
 // Empties the directory of a node that has joined no cluster, so that any build can format it.
 Result<> erase_directory(io::Disk& disk, const std::string& path);

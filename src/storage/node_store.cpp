@@ -45,10 +45,15 @@ void NodeStore::set_format_levels(FormatVersion level, FormatVersion floor, Task
   const format::VersionRange versions = options_.support.versions;
   CHECK(level <= floor && versions.contains(level) && versions.contains(floor),
         "level={} floor={} range={}", level, floor, versions);
-  record_.format_level = level;
+  const bool is_new_level = std::exchange(record_.format_level, level) != level;
   record_.format_floor = floor;
   record_.support = limit_support(options_.support, floor);
-  write_record(std::move(on_durable));
+  if (!is_new_level || unversioned_contents_.empty()) return write_record(std::move(on_durable));
+  write_record([this, on_durable = std::move(on_durable)]() mutable {
+    for (const auto& [name, content] : unversioned_contents_)
+      write_file(name, {content, record_.format_level}, nullptr);
+    files_.submit_work([](io::Disk& /*disk*/) { return Result<>(); }, std::move(on_durable));
+  });
 }
 
 void NodeStore::mark_restored(Task on_durable) {
@@ -65,6 +70,16 @@ void NodeStore::write_file(const std::string& name, VersionedContent content, Ta
         return replace_node_file(disk, path, file.first, file.second);
       },
       std::move(on_durable));
+}
+
+void NodeStore::write_unversioned_file(const std::string& name, Buffer content, Task on_durable) {
+  unversioned_contents_[name] = content;
+  write_file(name, {std::move(content), record_.format_level}, std::move(on_durable));
+}
+
+void NodeStore::adopt_unversioned_file(const std::string& name, const VersionedContent& file) {
+  unversioned_contents_[name] = file.content;
+  if (file.version != record_.format_level) write_unversioned_file(name, file.content, nullptr);
 }
 
 void NodeStore::start_scrubbing(Duration interval) {

@@ -35,6 +35,13 @@ class NodeStore {
   // disk has no space the write waits.
   void write_file(const std::string& name, VersionedContent content, Task on_durable);
 
+  // The same for a file whose content is equal in all format versions. Its frame follows the format
+  // level from now on.
+  void write_unversioned_file(const std::string& name, Buffer content, Task on_durable);
+
+  // Declares that a file which boot found is such a file.
+  void adopt_unversioned_file(const std::string& name, const VersionedContent& file);
+
   // Verifies the node record and the files once in each interval, and rewrites what is damaged.
   void start_scrubbing(Duration interval);
 
@@ -54,6 +61,7 @@ class NodeStore {
   FileQueue files_;
   // The content of each file as of the last write that was submitted, by file name.
   std::map<std::string, Buffer> frames_;
+  std::map<std::string, Buffer> unversioned_contents_;
   std::unique_ptr<io::Timer> scrub_timer_;
 };
 

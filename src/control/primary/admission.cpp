@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "control/policy/formats.h"
 #include "control/policy/history.h"
+#include "net/process_id.h"
 
 namespace vrlog::control {
 namespace {
@@ -14,6 +15,15 @@ std::string describe_disk_rollback(const ClusterMetadata& metadata, const Regist
   const NodeRegistration& node = request.node;
   if (metadata.lineage->is_disk_retired(node.disk_id))
     return fmt::format("the control group has retired disk_id={:#x}", node.disk_id);
+  if (const NodeInfo* known = metadata.find_node(node.id);
+      known != nullptr && known->disk_id == node.disk_id) {
+    const auto generation = net::find_disk_generation(node.process_id, node.format_versions);
+    const auto registered = net::find_disk_generation(known->process_id, known->format_versions);
+    if (generation && registered && is_superseded(*generation, *registered)) {
+      return fmt::format("the disk has generation={:#x}, but generation={:#x} has registered",
+                         *generation, *registered);
+    }
+  }
   if (witness == nullptr || witness->disk_id != node.disk_id) return {};
   // The same process goes backwards if its machine resumes a snapshot that includes memory.
   const bool is_same_process = witness->process_id == node.process_id;

@@ -1,7 +1,6 @@
 #include "node/replica/heartbeat_exchange.h"
 
 #include "base/probe.h"
-#include "node/freshness/process_id.h"
 
 namespace vrlog::node {
 
@@ -25,15 +24,13 @@ void HeartbeatExchange::send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_
 }
 
 bool HeartbeatExchange::check_wal_position(const net::PeerIdentity& sender,
-                                           const HeartbeatBundle& bundle,
-                                           const control::ClusterMetadata& metadata) {
+                                           const HeartbeatBundle& bundle, bool is_disk_replaced) {
   WitnessedPosition& witnessed = positions_[{sender.node_id, bundle.shard_index}];
   // The bundles of one process arrive in order. Their position decreases only if its machine has
   // resumed from a snapshot that includes memory.
   const storage::WalPosition position =
       witnessed.process_id == sender.process_id ? bundle.wal_position : bundle.boot_wal_position;
-  if (is_disk_replaced(sender, metadata) ||
-      (witnessed.disk_id == sender.disk_id && position < witnessed.position)) {
+  if (is_disk_replaced || (witnessed.disk_id == sender.disk_id && position < witnessed.position)) {
     hit_probe<"node.rollback_witnessed">();
     peers_.send_message(sender.node_id, net::Lane::kReplication,
                         RollbackNotice{.process_id = sender.process_id,

@@ -16,9 +16,9 @@ class HeartbeatExchange {
   void send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node, std::uint32_t shard_count);
 
   // Returns false, and tells the sender, if its disk has lost writes that it reported earlier, or
-  // if metadata shows that another disk has replaced it.
+  // if another disk has replaced it.
   bool check_wal_position(const net::PeerIdentity& sender, const HeartbeatBundle& bundle,
-                          const control::ClusterMetadata& metadata);
+                          bool is_disk_replaced);
 
  private:
   struct WitnessedPosition {

@@ -170,12 +170,30 @@ void ReplicaSet::reconcile_replica(GroupId group) {
   if (assignment == nullptr) return;
   if (slot.replica) {
     apply_assignment(slot, *assignment);
-  } else if (!assignment->includes_node(node_id)) {
-    remove_replica(group);
   } else if (assignment->membership.find_member(node_id) == nullptr) {
     // An unusable replica waits for a primary's heartbeat, which only members receive.
-    create_learner(group);
+    if (const control::LeaderInfo* leader = dependencies_.view.find_leader(group))
+      replace_unusable_replica(group, leader->leader);
   }
+}
+
+void ReplicaSet::replace_unusable_replica(GroupId group, NodeId primary) {
+  // Heartbeats arrive while the node still verifies its identity.
+  if (!metadata_ || is_closing_ || metadata_->find_assignment(group) == nullptr) return;
+  const auto on_verdict = [this, group](UnusableSegments::Verdict verdict) {
+    const control::Assignment* assignment = metadata_->find_assignment(group);
+    if (verdict == UnusableSegments::Verdict::kDifferent) {
+      archive_directory(group, {}, {});
+    } else if (assignment != nullptr && assignment->includes_node(context_.options.node_id)) {
+      create_learner(group);
+    } else {
+      remove_replica(group);
+    }
+  };
+  std::unique_ptr<UnusableSegments>& segments = slots_.at(group).unusable_segments;
+  if (!segments)
+    segments = std::make_unique<UnusableSegments>(context_, segment_cache_, group, on_verdict);
+  segments->compare_records(primary);
 }
 
 constexpr int kRemovalTimeoutCount = 6;
@@ -291,8 +309,6 @@ void ReplicaSet::confirm_restore() {
 }
 
 void ReplicaSet::create_learner(GroupId group) {
-  // Heartbeats arrive while the node still verifies its identity.
-  if (!metadata_) return;
   const control::Assignment* assignment = metadata_->find_assignment(group);
   const NodeId node_id = context_.options.node_id;
   if (assignment == nullptr || !assignment->includes_node(node_id) || is_closing_) return;
@@ -322,14 +338,17 @@ void ReplicaSet::reincarnate_replica(HostedReplica& replica) {
 // Renames a stopped replica's directory, and refills the replica. Each call advances one step.
 void ReplicaSet::archive_replica(HostedReplica& replica) {
   if (!checkpoint_applied_entries(replica)) return;
-  const GroupId group = replica.get_group();
   format::EntryId head = replica.get_protocol().get_applied_id();
   BufferBuilder frames;
   while (const format::Entry* entry = replica.get_protocol().find_entry(head.op + 1)) {
     frames.append(entry->frame);
     head = entry->get_id();
   }
-  auto archive = [head, frames = frames.finish()](io::Disk& disk, const std::string& path) {
+  archive_directory(replica.get_group(), head, frames.finish());
+}
+
+void ReplicaSet::archive_directory(GroupId group, format::EntryId head, Buffer entry_frames) {
+  auto archive = [head, frames = std::move(entry_frames)](io::Disk& disk, const std::string& path) {
     return storage::archive_replica(disk, path, head, frames);
   };
   close_replica(group, [this, group, archive] {
@@ -370,22 +389,25 @@ void ReplicaSet::create_replica(const format::DurableState& state,
 void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   Slot& slot = slots_[group];
   slot.state = SlotState::kChanging;
-  if (!slot.replica) {
+  if (!slot.replica && !slot.unusable_segments) {
     on_closed();
     return;
   }
   ++closing_replica_count_;
   running_.erase(group);
   cache_sizes_.erase(group);
-  slot.replica->close_replica();
-  closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());
+  if (slot.replica) {
+    slot.replica->close_replica();
+    closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());
+  }
   Task destroy = [this, &slot, on_closed = std::move(on_closed)]() mutable {
     context_.loop.post_task(
         lifetime_.guard_callback([this, &slot, on_closed = std::move(on_closed)]() mutable {
           slot.reconciler.reset();
           slot.reconciler_view.reset();
           slot.partition = nullptr;
-          if (is_closing_) closed_logs_.push_back(slot.replica->take_log());
+          if (is_closing_ && slot.replica) closed_logs_.push_back(slot.replica->take_log());
+          slot.unusable_segments.reset();
           slot.replica.reset();
           on_closed();
           if (--closing_replica_count_ == 0 && on_replicas_closed_)
@@ -394,6 +416,8 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   };
   if (slot.partition != nullptr) {
     slot.partition->close_segments(std::move(destroy));
+  } else if (slot.unusable_segments) {
+    slot.unusable_segments->close_segments(std::move(destroy));
   } else {
     destroy();
   }
@@ -418,7 +442,8 @@ void ReplicaSet::close_replicas(Task on_closed) {
     store_.close_store(std::move(on_closed));
   };
   for (const auto& [group, slot] : slots_) {
-    if (slot.state == SlotState::kRunning) close_replica(group, [] {});
+    if (slot.state == SlotState::kRunning || slot.state == SlotState::kUnusable)
+      close_replica(group, [] {});
   }
   if (closing_replica_count_ == 0) std::exchange(on_replicas_closed_, nullptr)();
 }

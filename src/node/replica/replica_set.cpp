@@ -31,8 +31,7 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard
                .owner = *this,
                .entry_cache_share = dependencies.options.entry_cache_size,
                .max_command_size = store_.get_max_entry_size() - kEntryOverhead} {
-  if (!recovered.is_current &&
-      std::ranges::none_of(recovered.replicas, &storage::RecoveredReplica::is_fresh))
+  if (!recovered.has_proof())
     context_.disk_check_deadline =
         context_.loop.get_monotonic_time() + context_.options.replica.boot_wait;
 }
@@ -80,7 +79,7 @@ void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat
   const auto* start_view = heartbeat.find_message<vsr::StartView>();
   if (slot != slots_.end() && slot->second.state == SlotState::kUnusable && start_view != nullptr &&
       start_view->is_serving) {
-    create_learner(heartbeat.group);
+    replace_unusable_replica(heartbeat.group, sender);
   }
 }
 
@@ -165,6 +164,7 @@ void ReplicaSet::activate_next_replicas() {
     if (slot == slots_.end()) slot = slots_.begin();
     last_activated_group_ = slot->first;
     if (slot->second.state == SlotState::kRunning) slot->second.replica->activate_replica();
+    if (slot->second.state == SlotState::kUnusable && metadata_) reconcile_replica(slot->first);
   }
 }
 

@@ -14,6 +14,7 @@
 #include "node/replica/hosted_replica.h"
 #include "node/replica/primary_reconciler.h"
 #include "node/replica/topic_name_history.h"
+#include "node/replica/unusable_segments.h"
 #include "node/routing/router.h"
 #include "node/statistics.h"
 #include "partition/partition.h"
@@ -58,6 +59,12 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     return found == running_.end() ? nullptr : found->second.replica;
   }
 
+  // Returns null unless the group's replica is unusable and its comparison has started.
+  UnusableSegments* find_unusable_segments(GroupId group) const {
+    const auto found = slots_.find(group);
+    return found == slots_.end() ? nullptr : found->second.unusable_segments.get();
+  }
+
   void for_each_replica(auto callback) const {
     for (const auto& [group, slot] : slots_) {
       if (slot.state == SlotState::kRunning) callback(*slot.replica);
@@ -97,8 +104,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     kRunning,
     // Its files are being created, replaced or removed.
     kChanging,
-    // Its durable record or checkpoint is lost. Its segments are kept until the group is seen to
-    // serve without it.
+    // Its durable record or checkpoint is lost. Its segments are kept until they have been
+    // compared with those of a serving primary.
     kUnusable,
   };
 
@@ -119,6 +126,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     // The epoch that confirm_restore declared to be the group's latest.
     std::optional<MembershipEpoch> operator_confirmed_epoch;
     std::unique_ptr<EpochSurvey> epoch_survey;
+    std::unique_ptr<UnusableSegments> unusable_segments;
   };
 
   struct RunningReplica {
@@ -168,7 +176,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void confirm_current_epoch(Slot& slot) const;
   void create_learner(GroupId group);
   void reincarnate_replica(HostedReplica& replica);
+  void replace_unusable_replica(GroupId group, NodeId primary);
   void archive_replica(HostedReplica& replica);
+  void archive_directory(GroupId group, format::EntryId head, Buffer entry_frames);
   void create_replica(const format::DurableState& state,
                       std::optional<storage::VersionedContent> checkpoint = {});
   void close_replica(GroupId group, Task on_closed);

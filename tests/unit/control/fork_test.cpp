@@ -165,6 +165,24 @@ TEST_F(Fork, IsFoundAfterTheMajorityRestartsAndDeletesItsRecords) {
   EXPECT_EQ(read_replica(2), lost_history);
 }
 
+// The parameter says whether the replica was moved away meanwhile.
+class ForkWithoutCheckpoint : public testing::WithParamInterface<bool>, public Fork {};
+
+TEST_P(ForkWithoutCheckpoint, IsArchived) {
+  fork_history();
+  if (GetParam()) {
+    cluster.add_machine(5).start_process();
+    cluster.poll_admin(1, "partition.move",
+                       {{"topic", "events"}, {"partition", 0}, {"nodes", {1, 3, 5}}});
+  }
+  for (const std::string& path : find_paths(2, "/checkpoint")) get_files(2).flip_bit(path, 40);
+  return_second_node();
+  world.run_for(20s);
+  resolve_forks({});
+}
+
+INSTANTIATE_TEST_SUITE_P(, ForkWithoutCheckpoint, testing::Bool());
+
 TEST_F(Fork, KeepsAReplicaThatWasMovedAwayMeanwhile) {
   fork_history();
   cluster.add_machine(5).start_process();

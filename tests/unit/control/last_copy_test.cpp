@@ -63,6 +63,22 @@ TEST_P(LastCopy, StaysWhileItsNodeIsDownAndTheRemainingCopyIsDamaged) {
   expect_readable(4);
 }
 
+TEST_P(LastCopy, OnAReplicaWithoutItsCheckpointRepairsTheOthers) {
+  EXPECT_EQ(append_record(4, "events", "intact everywhere"), 1);
+  damage_record(4);
+  damage_record(5);
+  cluster.stop_node(6);
+  const std::string directory = fmt::format("/{}-0/checkpoint", kFirstUserTopic);
+  for (const std::string& path : get_files(6).list_files()) {
+    if (absl::StrContains(path, directory)) get_files(6).flip_bit(path, 40);
+  }
+  start_nodes({6});
+  world.run_for(30s);
+  cluster.wait_until_healthy();
+  for (const int node : {4, 5, 6}) expect_readable(node);
+  EXPECT_THAT(get_files(6).list_files(), testing::Each(testing::Not(testing::HasSubstr(".fork-"))));
+}
+
 TEST_P(LastCopy, OfASealedPartitionMovesOffDecommissionedNodes) {
   seal_partition();
   for (const int node : {4, 5, 6}) cluster.poll_admin(1, "node.decommission", {{"node_id", node}});

@@ -19,9 +19,10 @@ struct TestNode final : node::NodeEnvironment {
   void kill_process() const { machine.kill_processes(); }
   void wipe_disk() const { machine.get_file_system().wipe_directory(options.data_directory); }
   void stop_node(const Error& error) override;
-  io::VolatileMemory& get_volatile_memory() override { return machine.get_memory(); }
+  io::VolatileMemory& get_volatile_memory() override { return *memory; }
 
   environment::Machine& machine;
+  io::VolatileMemory* memory = &machine.get_memory();
   node::NodeOptions options;
   std::size_t shard_count = 1;
   environment::Process* process = nullptr;

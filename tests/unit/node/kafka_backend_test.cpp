@@ -13,6 +13,7 @@ struct UnusedServices : NodeServices {
   void call_agent(Function<void(control::Agent&)> /*task*/) override {}
   void stop_node(const Error& /*error*/) override {}
   void report_disk_rollback(std::string /*reason*/) override {}
+  void record_peer_generation(net::PeerIdentity /*peer*/) override {}
   void open_request_lanes(std::vector<NodeId> /*nodes*/, Task /*on_done*/) override {}
 };
 

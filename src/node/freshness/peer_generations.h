@@ -1,0 +1,76 @@
+// A node stores the generation of a peer's disk before its replicas hear that peer, and refuses an
+// earlier one from then on. See journal/cloned-disks.md.
+#pragma once
+
+#include <map>
+
+#include "control/metadata.h"
+#include "net/peer_network.h"
+#include "net/process_id.h"
+#include "storage/node_store.h"
+
+namespace vrlog::node {
+
+// The content of a node file, which releases before 1.3.0 keep and do not decode.
+struct PeerGenerations {
+  static constexpr FormatVersion kFirstVersion{4};
+
+  std::map<NodeId, std::map<DiskId, DiskGeneration>> nodes;
+
+  std::optional<DiskGeneration> find_generation(NodeId node, DiskId disk) const;
+
+  static void visit_fields(auto& self, auto& field) { field("nodes", self.nodes); }
+};
+
+// Writes the file, on shard 0.
+class PeerGenerationStore {
+ public:
+  using Publisher = Function<void(std::shared_ptr<const PeerGenerations>)>;
+
+  // publish receives each content once it is durable.
+  PeerGenerationStore(const storage::DataDirectory& directory, storage::NodeStore& store,
+                      Publisher publish);
+
+  // Includes changes that are not durable yet.
+  const PeerGenerations& get_generations() const { return generations_; }
+  void record_peer(const net::PeerIdentity& peer);
+
+ private:
+  void write_file();
+
+  storage::NodeStore& store_;
+  Publisher publish_;
+  PeerGenerations generations_;
+  bool is_changed_ = false;
+  bool is_writing_ = false;
+};
+
+// Holds the replication frames that one shard receives until their sender's generation is durable.
+class PeerGenerationFilter {
+ public:
+  using FrameHandler = Function<void(const net::FrameSource&, const format::Frame&)>;
+
+  // Whether the disk of peer is retired, or another copy of it has booted.
+  bool is_disk_replaced(const net::PeerIdentity& peer,
+                        const control::ClusterMetadata& metadata) const;
+  bool is_recorded(const net::PeerIdentity& peer) const;
+
+  // Returns true for the first held frame of a process.
+  bool hold_frame(const net::FrameSource& source, const format::Frame& frame);
+  void drop_frames(NodeId node) { held_.erase(node); }
+  // Passes every held frame to handle_frame, which may hold it again.
+  void set_generations(std::shared_ptr<const PeerGenerations> generations,
+                       FrameHandler handle_frame);
+
+ private:
+  struct HeldFrames {
+    net::PeerIdentity peer;
+    std::vector<format::Frame> frames;
+    std::size_t size = 0;
+  };
+
+  std::shared_ptr<const PeerGenerations> generations_;
+  std::map<NodeId, HeldFrames> held_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "node/replica/replica_context.h"
+#include "storage/segment/segment_log.h"
+
+namespace vrlog::node {
+
+// The segments of a replica whose checkpoint or durable record is lost. Each intact batch is
+// compared with the primary's before the files may be deleted. While the primary cannot read some
+// of them, and no other differs, these segments are a donor for its repair.
+class UnusableSegments final : storage::SegmentListener {
+ public:
+  enum class Verdict : std::uint8_t { kRedundant, kDifferent };
+
+  UnusableSegments(ReplicaContext& context, storage::SegmentCache& cache, GroupId group,
+                   Function<void(Verdict)> on_verdict);
+
+  // Starts a pass over the unverified offsets, unless one is running.
+  void compare_records(NodeId primary);
+  // Answers the calls of a RecordRepair.
+  void serve_call(const CallArguments& arguments, CallCallback on_done);
+  // The object can then only be destroyed.
+  void close_segments(Task on_closed);
+
+ private:
+  // storage::SegmentListener. Nothing is appended.
+  void handle_segment_error(const Error& error) override {
+    context_.owner.handle_fatal_error(error);
+  }
+  void handle_backlog_change() override {}
+
+  void open_segments(const Result<storage::OffsetInterval>& range);
+  void continue_pass();
+  void read_chunk(vsr::OffsetRange primary_range);
+  void compare_chunk(Bytes batches, Offset primary_end);
+  void handle_read_error(const Error& error);
+  void stop_pass();
+  void report_verdict(Verdict verdict);
+
+  ReplicaContext& context_;
+  storage::SegmentCache& cache_;
+  GroupId group_;
+  Function<void(Verdict)> on_verdict_;
+  std::unique_ptr<io::DiskQueue> queue_;
+  std::unique_ptr<storage::SegmentLog> segments_;
+  NodeId primary_;
+  // The offsets that remain in this pass, and those that the primary failed to read in it.
+  std::deque<vsr::OffsetRange> pending_ranges_;
+  std::deque<vsr::OffsetRange> unreadable_ranges_;
+  // Below this offset, batches are compared one at a time.
+  Offset single_batch_end_;
+  // When records beyond the primary's applied ones count as different.
+  std::optional<MonotonicTime> apply_deadline_;
+  TransferLimiter::Permit permit_;
+  bool is_comparing_ = false;
+  bool is_donor_ = false;
+  std::unique_ptr<Lifetime> lifetime_ = std::make_unique<Lifetime>();
+};
+
+}  // namespace vrlog::node
