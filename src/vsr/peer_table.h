@@ -87,6 +87,7 @@ class PeerTable {
   // the fork, so nobody waits for its report or its vote. At most a minority is counted.
   std::size_t count_stopped_members(const format::Membership& membership) const;
 
+  Peer& add_peer(NodeId node, MonotonicTime now);
   void add_peers(const format::Membership& membership, MonotonicTime now);
   void set_membership(const format::Membership& membership, MonotonicTime now);
 
@@ -107,7 +108,6 @@ class PeerTable {
   void expire_peers(MonotonicTime silent_since, const format::Membership& hint);
 
  private:
-  Peer& add_peer(NodeId node, MonotonicTime now);
   std::uint64_t allocate_nonce();
 
   NodeId local_node_;

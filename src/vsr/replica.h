@@ -141,7 +141,7 @@ class Replica {
   // Since this boot, the host has learned that the group never left the replica's present epoch.
   void confirm_epoch(MonotonicTime now);
   // The nodes whose answers the host needs for confirm_epoch. get_status names them.
-  void set_awaited_epoch_nodes(std::vector<NodeId> ids) { awaited_epoch_nodes_ = std::move(ids); }
+  void set_awaited_epoch_nodes(std::vector<NodeId> nodes);
   // The disk is restored. Until the host calls confirm_loss, this member votes only beside a
   // majority of other members, so a group whose majority was restored reuses no offset.
   bool needs_loss_confirmation() const {

@@ -8,6 +8,12 @@
 
 namespace vrlog::vsr {
 
+void Replica::set_awaited_epoch_nodes(std::vector<NodeId> nodes) {
+  // A replica that missed the start of this epoch does not know this member, and only answers.
+  for (const NodeId node : nodes) peers_.add_peer(node, now_);
+  awaited_epoch_nodes_ = std::move(nodes);
+}
+
 bool Replica::has_reported_since_boot(NodeId node) const {
   const Peer* peer = peers_.find_peer(node);
   return peer != nullptr && peer->has_reported_view;

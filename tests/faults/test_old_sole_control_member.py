@@ -77,3 +77,17 @@ def test_rebooted_member_serves_after_all_answers_or_an_attestation(start_fault_
         cluster.start_node(3)
     cluster.produce_lines("events", ["second"])
     assert cluster.consume_lines("events") == ["first", "second"]
+
+
+def test_rebooted_member_serves_beside_a_former_member_that_missed_the_move(start_fault_cluster):
+    cluster = start_fault_cluster(4, **SETTINGS)
+    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1,2,3", "--force")
+    cluster.wait_for_moves()
+    cluster.run_dev("kill", 3)
+    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=4", "--force")
+    wait_until(lambda: not any(cluster.list_replicas(node_id, "__control") for node_id in (1, 2)),
+               "the removal of replicas")
+    cluster.run_dev("kill", 4)
+    clear_machine_memory(cluster, [4])
+    cluster.start_nodes([3, 4])
+    cluster.wait_until_healthy()
