@@ -54,5 +54,22 @@ A power loss during `cluster init` could also leave the initiating node in a clu
 ## Cost
 
 The five stores of one WAL write and one commit take 4.5 ns of CPU (a loop of 100 million on the real mapping, with a warm
-cache). Each batch of durable records adds four `fstat` calls on a worker thread. Latency and throughput of a whole cluster are
-not part of this measurement.
+cache). Each batch of durable records adds four `fstat` calls on a worker thread.
+
+All of release 1.3.0's changes together **miss the target of 2%**. Two series alternated 1.2.4 with `b97528f` (three runs of 15 s)
+and `3b49b5f` (four of 8 s) on the reference set-up, on a guest that ran nothing else. Medians and ranges:
+
+| | 1.2.4 | `b97528f` | 1.2.4 | `3b49b5f` | Without the `commits` file |
+|---|---|---|---|---|---|
+| p50 at 7,500/s, ms | 0.73 (0.70-0.81) | 0.77 (0.71-0.78) | 0.74 (0.71-0.79) | 0.80 (0.75-0.84) | 0.80 (0.74-0.98) |
+| p99, ms | 1.22 (1.20-1.52) | 1.42 (1.36-1.87) | 1.34 (1.22-1.60) | 1.55 (1.38-1.98) | 1.44 (1.26-4.35) |
+| Consumer's p99 above that, ms | 0.14 (0.14-0.16) | 0.16 (0.11-0.21) | 0.14 (0.13-0.16) | 0.22 (0.21-0.24) | 0.15 (0.14-0.45) |
+| CPU for each append, us | 229 (219-237) | 239 (228-241) | 227 (226-234) | 238 (233-244) | 240 (232-242) |
+| Single records, closed loop, thousands/s | 832 (717-865) | 728 (585-803) | | | |
+| Batched, millions/s | 2.93 (2.77-3.18) | 2.71 (2.50-2.72) | 3.40 (3.14-3.56) | 2.92 (2.02-3.32) | 3.23 (2.39-3.78) |
+
+CPU rises by 4 to 5%. The throughput figures are too noisy to size: in three of the runs, which had the lowest values, the guest
+waited 22 to 55 s for its host's CPUs. The periodic sync of the `commits` file appears to cause the consumer's extra 0.08 ms, and none of the CPU.
+
+A profile beside other load showed no single cause. Its largest new item is `HostedReplica::update_witness`, at 1% of the samples, most of
+them a cache miss on the committed entry. `malloc` also grew by about 1.5% of the samples. No other design was tried.
