@@ -2,6 +2,7 @@
 
 #include "kafka/server.h"
 #include "node/cluster_view.h"
+#include "node/freshness/peer_generations.h"
 #include "node/freshness/wait_logger.h"
 #include "node/kafka_backend.h"
 #include "node/replica/heartbeat_exchange.h"
@@ -33,6 +34,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void apply_down_nodes(std::set<NodeId> down_nodes);
   // See kafka::Server.
   void move_clients(std::set<NodeId> avoided_nodes, bool should_shed);
+  void apply_peer_generations(std::shared_ptr<const PeerGenerations> generations);
   void set_format_level(FormatVersion level);
 
   // Returns null on a frontend, and once the storage is released.
@@ -112,6 +114,7 @@ class Shard final : net::PeerHost, RequestHandler {
   ClusterView view_;
   std::set<NodeId> avoided_nodes_;
   SilenceDetector silence_detector_{options_.tick_interval, options_.replica.failure_timeout};
+  PeerGenerationFilter peer_filter_;
   std::size_t max_command_size_ = 0;
   std::unique_ptr<net::PeerNetwork> network_;
   PeerSender peers_;
