@@ -100,6 +100,7 @@ void AdminClient::handle_reply(std::uint64_t call_id, NodeId primary,
   } else if (reply) {
     call.result_json = reply->result_json;
     call.timer->start_timer(context_.options.control.session_timeout);
+    cache_.expedite_version(reply->version);
     cache_.wait_for_version(reply->version, [this, call_id] {
       if (calls_.contains(call_id)) continue_call(call_id);
     });

@@ -8,6 +8,21 @@ namespace {
 
 // The delay of a write grows with the size of the file.
 constexpr Duration kWriteDelayPerNode = 50ms;
+// Encoding this many nodes and assignments takes about 1 ms.
+constexpr std::size_t kMaxSmallRecordCount = 1024;
+// The pause after the write of a large file, as a multiple of that write's duration.
+constexpr int kWritePauseFactor = 50;
+constexpr Duration kMaxWritePause = 1s;
+
+bool is_large(const ClusterMetadata& metadata) {
+  std::size_t record_count = metadata.nodes.size();
+  for (const auto& [id, topic] : metadata.topics) record_count += topic->partitions.size();
+  return record_count > kMaxSmallRecordCount;
+}
+
+Buffer encode_file(const ClusterMetadata& metadata) {
+  return format::encode_frame(MetadataFile{metadata.make_snapshot()}, metadata.formats.level);
+}
 
 }  // namespace
 
@@ -45,7 +60,9 @@ Result<> MetadataCache::apply_deltas(const std::vector<MetadataDelta>& deltas) {
                         "metadata of cluster_id={:016x} does not belong to cluster_id={:016x}",
                         *delta.cluster_id, get_cluster_id());
     }
-    is_write_required_ = is_write_required_ || must_write_first(delta);
+    const bool is_urgent = must_write_at_once(delta);
+    if (is_urgent || !delta.nodes.empty()) next_write_time_ = MonotonicTime::min();
+    is_write_required_ = is_write_required_ || is_urgent || changes_local_assignment(delta);
     TRY(latest_.apply_delta(delta, copies));
     if (!delta.topics.empty()) topics_version_ = delta.version;
     ++(delta.cluster_id ? context_.statistics.snapshot_count : context_.statistics.delta_count);
@@ -62,11 +79,17 @@ void MetadataCache::wait_for_version(MetadataVersion version, Task task) {
   }
 }
 
+void MetadataCache::expedite_version(MetadataVersion version) {
+  awaited_version_ = std::max(awaited_version_, version);
+  if (is_write_required_) flush_changes();
+}
+
 void MetadataCache::flush_changes() {
   if (is_writing_ || context_.is_stopped) return;
   if (is_write_required_) {
-    write_file();
-    return;
+    const MonotonicTime now = context_.get_time();
+    if (now >= next_write_time_ || awaited_version_ > published_->version) return write_file();
+    return write_timer_->start_timer(next_write_time_ - now);
   }
   if (latest_.version > written_version_ && !std::exchange(is_write_scheduled_, true)) {
     write_timer_->start_timer(context_.add_jitter(kWriteDelayPerNode * std::ssize(latest_.nodes)));
@@ -75,12 +98,19 @@ void MetadataCache::flush_changes() {
     publish_metadata(std::make_shared<const ClusterMetadata>(latest_));
 }
 
-bool MetadataCache::must_write_first(const MetadataDelta& delta) const {
+bool MetadataCache::changes_local_assignment(const MetadataDelta& delta) const {
   const NodeId node = context_.get_node_id();
-  const auto is_relevant = [&](const auto& entry) {
+  return std::ranges::any_of(delta.assignments, [&](const auto& entry) {
     const Assignment* previous = latest_.find_assignment(entry.first);
-    return entry.first == kControlGroup || previous == nullptr || previous->includes_node(node) ||
+    return (previous != nullptr && previous->includes_node(node)) ||
            entry.second.includes_node(node);
+  });
+}
+
+bool MetadataCache::must_write_at_once(const MetadataDelta& delta) const {
+  const NodeId node = context_.get_node_id();
+  const auto is_new_or_control = [&](const auto& entry) {
+    return entry.first == kControlGroup || latest_.find_assignment(entry.first) == nullptr;
   };
   // Peers tell a disk that has moved from its original by these registrations.
   const auto is_own_or_moved = [&](const NodeInfo& info) {
@@ -90,7 +120,7 @@ bool MetadataCache::must_write_first(const MetadataDelta& delta) const {
   };
   return std::ranges::any_of(delta.nodes, is_own_or_moved) || delta.can_delete_topics() ||
          delta.formats || !delta.topics.empty() || !delta.users.empty() || !delta.quotas.empty() ||
-         std::ranges::any_of(delta.assignments, is_relevant);
+         std::ranges::any_of(delta.assignments, is_new_or_control);
 }
 
 void MetadataCache::write_file() {
@@ -98,7 +128,18 @@ void MetadataCache::write_file() {
   is_write_required_ = false;
   is_write_scheduled_ = false;
   write_timer_->cancel_timer();
-  auto on_durable = [this, metadata = std::make_shared<const ClusterMetadata>(latest_)] {
+  const auto metadata = std::make_shared<const ClusterMetadata>(latest_);
+  write_start_time_ = context_.get_time();
+  if (!is_large(*metadata)) return store_file(metadata, encode_file(*metadata));
+  next_write_time_ = write_start_time_ + kMaxWritePause;
+  encoder_->submit_job([metadata](io::Disk& /*disk*/) { return encode_file(*metadata); },
+                       [this, metadata](Buffer content) {
+                         if (!context_.is_stopped) store_file(metadata, std::move(content));
+                       });
+}
+
+void MetadataCache::store_file(std::shared_ptr<const ClusterMetadata> metadata, Buffer content) {
+  auto on_durable = [this, metadata = std::move(metadata)] {
     if (context_.options.cluster_id != ClusterId{} || context_.is_stopped) {
       finish_write(metadata);
       return;
@@ -109,15 +150,16 @@ void MetadataCache::write_file() {
       finish_write(metadata);
     }));
   };
-  context_.host.write_node_file(
-      kMetadataFileName,
-      format::encode_frame(MetadataFile{latest_.make_snapshot()}, latest_.formats.level),
-      lifetime_.guard_callback(std::move(on_durable)));
+  context_.host.write_node_file(kMetadataFileName, std::move(content),
+                                lifetime_.guard_callback(std::move(on_durable)));
 }
 
 void MetadataCache::finish_write(std::shared_ptr<const ClusterMetadata> metadata) {
   if (context_.is_stopped) return;
   written_version_ = metadata->version;
+  const MonotonicTime now = context_.get_time();
+  next_write_time_ =
+      std::min(next_write_time_, now + (kWritePauseFactor * (now - write_start_time_)));
   if (metadata->version > published_->version) publish_metadata(std::move(metadata));
   is_writing_ = false;
   flush_changes();

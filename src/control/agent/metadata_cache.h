@@ -6,6 +6,7 @@ namespace vrlog::control {
 
 // A node's copy of the metadata. A change that the node acts on is written before it is published.
 // Any other change, such as the restart of another node, is published at once and written later.
+// A large file is encoded off the event loop, and changes of assignments share its writes.
 class MetadataCache {
  public:
   explicit MetadataCache(AgentContext& context);
@@ -21,12 +22,16 @@ class MetadataCache {
   Result<> apply_deltas(const std::vector<MetadataDelta>& deltas);
   // Runs task once version is published, possibly inside the call.
   void wait_for_version(MetadataVersion version, Task task);
+  // Makes no pause between writes until version is published.
+  void expedite_version(MetadataVersion version);
   // Writes or publishes whatever is outstanding.
   void flush_changes();
 
  private:
-  bool must_write_first(const MetadataDelta& delta) const;
+  bool changes_local_assignment(const MetadataDelta& delta) const;
+  bool must_write_at_once(const MetadataDelta& delta) const;
   void write_file();
+  void store_file(std::shared_ptr<const ClusterMetadata> metadata, Buffer content);
   void finish_write(std::shared_ptr<const ClusterMetadata> metadata);
   void publish_metadata(std::shared_ptr<const ClusterMetadata> metadata);
   void update_message_version();
@@ -35,12 +40,18 @@ class MetadataCache {
   ClusterMetadata latest_;
   std::shared_ptr<const ClusterMetadata> published_;
   MetadataVersion written_version_;
+  MetadataVersion awaited_version_;
   // The version of the last delta that changed the settings of a topic.
   MetadataVersion topics_version_;
   // latest_ has a change that must be durable before it is published.
   bool is_write_required_ = false;
   bool is_writing_ = false;
   bool is_write_scheduled_ = false;
+  MonotonicTime write_start_time_;
+  // The earliest start of a required write.
+  MonotonicTime next_write_time_ = MonotonicTime::min();
+  std::unique_ptr<io::DiskQueue> encoder_ =
+      context_.loop.create_disk_queue(io::DiskPriority::kRead);
   std::multimap<MetadataVersion, Task> waiters_;
   std::unique_ptr<io::Timer> write_timer_;
   Lifetime lifetime_;

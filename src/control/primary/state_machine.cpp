@@ -26,9 +26,10 @@ std::size_t compute_history_limit(const ClusterMetadata& metadata) {
 }  // namespace
 
 Result<> ControlState::apply_command(Command command) {
+  ClusterMetadata::TopicCopies copies;
   for (MetadataDelta& delta : command.deltas) {
     const FormatVersion previous_format = metadata_.get_format_version();
-    TRY(metadata_.apply_delta(delta));
+    TRY(metadata_.apply_delta(delta, copies));
     if (metadata_.get_format_version() < previous_format)
       last_unreverted_version_ = delta.version - 1;
     history_record_count_ += count_records(delta);

@@ -156,5 +156,35 @@ TEST_F(AgentFiles, ALocalAssignmentIsDurableBeforeItIsPublished) {
   EXPECT_NE(agent->cache.get_published()->find_topic("events"), nullptr);
 }
 
+TEST_F(AgentFiles, MovesShareTheWritesOfALargeFile) {
+  const auto run_writes = [&] {
+    world.run_for(20ms);
+    const std::size_t write_count = host.pending_writes.size();
+    host.complete_writes();
+    return write_count;
+  };
+  cluster.create_topic("events", 2000, 3);
+  send_changes();
+  ASSERT_EQ(run_writes(), 1);
+
+  std::size_t write_count = 0;
+  for (std::uint32_t index = 0; index < 110; ++index) {
+    cluster.view.change_targets({{{kFirstUserTopic, index}, {}, {kNode, NodeId(5), NodeId(6)}}});
+    send_changes();
+    EXPECT_LT(agent->cache.get_published()->version, cluster.get_metadata().version);
+    write_count += run_writes();
+  }
+  EXPECT_EQ(write_count, 2);
+
+  agent->cache.expedite_version(cluster.get_metadata().version);
+  EXPECT_EQ(run_writes(), 1);
+  EXPECT_EQ(agent->cache.get_published()->version, cluster.get_metadata().version);
+  cluster.create_topic("orders", 1, 3);
+  send_changes();
+  EXPECT_EQ(run_writes(), 1);
+  start_agent({.id = kNode});
+  EXPECT_EQ(agent->cache.get_published()->version, cluster.get_metadata().version);
+}
+
 }  // namespace
 }  // namespace vrlog::control
