@@ -279,13 +279,13 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     on_reply(std::move(reports));
   }
 
-  void handle_call(NodeId /*caller*/, const AdminRequest& request, ReplyCallback on_reply) {
+  void handle_call(NodeId caller, const AdminRequest& request, ReplyCallback on_reply) {
     if (request.operation == kAttestationOperation) {
       context_.host.attest_disk([on_reply = std::move(on_reply)](const Result<>& result) mutable {
         on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
       });
     } else if (is_primary()) {
-      primary_->handle_admin(request, std::move(on_reply));
+      primary_->handle_admin(caller, request, std::move(on_reply));
     } else {
       on_reply(Failure{FailureCode::kUnavailable, "the node is not the control primary"});
     }

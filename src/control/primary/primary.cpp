@@ -85,7 +85,8 @@ void Primary::recover_metadata(const MetadataDelta& snapshot, Function<void(Repl
   finish_admin(AdminReply{.version = version}, version - old_version, std::move(on_reply));
 }
 
-void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)> on_reply) {
+void Primary::handle_admin(NodeId caller, const AdminRequest& request,
+                           Function<void(ReplyBody)> on_reply) {
   refresh_view();
   if (history_guard_.is_behind())
     return on_reply(Failure{FailureCode::kUnavailable, history_guard_.describe_problem()});
@@ -114,6 +115,12 @@ void Primary::handle_admin(const AdminRequest& request, Function<void(ReplyBody)
   if (version != old_version)
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
   finish_admin(make_admin_reply(result), version - old_version, std::move(on_reply));
+  // A node that polls for a permit can wait for the next broadcast.
+  if (version != old_version || !request.operation.starts_with("permit.")) {
+    wait_for_commit(lifetime_.guard_callback([this, caller](vsr::Outcome outcome) {
+      if (outcome == vsr::Outcome::kCompleted) send_deferred_deltas(caller);
+    }));
+  }
 }
 
 ReplyBody Primary::make_admin_reply(const Result<std::string>& result) const {
@@ -210,13 +217,17 @@ void Primary::propose_changes() {
   // The waiters go with the entry that holds the last of their changes.
   std::vector<vsr::ProposalCallback> waiters;
   if (!view_.has_changes()) waiters.swap(commit_waiters_);
+  auto record_deltas = lifetime_.guard_callback(
+      [this, deltas = command.deltas] { broadcasts_.record_deltas(deltas); });
   auto continue_proposing = lifetime_.guard_callback([this] {
     is_proposal_scheduled_ = false;
     schedule_broadcast();
     schedule_proposal();
   });
   auto on_outcome = [waiters = std::move(waiters), has_command,
+                     record_deltas = std::move(record_deltas),
                      continue_proposing](vsr::Outcome outcome) mutable {
+    record_deltas();
     for (vsr::ProposalCallback& waiter : waiters) waiter(outcome);
     // Later deltas depend on a command, so none may follow one that failed. The view is ending.
     if (!has_command || outcome == vsr::Outcome::kCompleted) continue_proposing();

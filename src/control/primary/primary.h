@@ -2,6 +2,7 @@
 
 #include "control/leader_table.h"
 #include "control/policy/cluster_view.h"
+#include "control/primary/broadcast_schedule.h"
 #include "control/primary/change_fence.h"
 #include "control/primary/history_guard.h"
 #include "control/primary/send_queue.h"
@@ -42,7 +43,7 @@ class Primary {
   void handle_register(Sender sender, const Register& request);
   // Returns false if sender has no such session.
   bool handle_heartbeat(Sender sender, const Heartbeat& heartbeat);
-  void handle_admin(const AdminRequest& request, Function<void(ReplyBody)> on_reply);
+  void handle_admin(NodeId caller, const AdminRequest& request, Function<void(ReplyBody)> on_reply);
   void handle_connection_closed(net::ConnectionId connection);
   void handle_tick();
 
@@ -73,7 +74,9 @@ class Primary {
   void expire_sessions();
   void end_all_sessions();
   void schedule_broadcast();
+  void enqueue_update(Session& session, const Buffer& frame);
   void broadcast_update();
+  void send_deferred_deltas(NodeId node);
 
   void refresh_view() {
     view_.now = loop_.get_monotonic_time();
@@ -120,8 +123,9 @@ class Primary {
   std::set<GroupId> changed_leaders_;
   MetadataVersion broadcast_version_;
   bool has_liveness_changed_ = false;
-  bool is_broadcast_scheduled_ = false;
-  MonotonicTime next_broadcast_time_;
+  BroadcastSchedule broadcasts_{view_};
+  // The deadline of broadcast_timer_, or the minimum while a broadcast is being sent.
+  MonotonicTime broadcast_time_ = MonotonicTime::max();
   std::unique_ptr<io::Timer> broadcast_timer_;
   SendQueue sends_{loop_};
   std::unique_ptr<io::DiskQueue> worker_ = loop_.create_disk_queue(io::DiskPriority::kRead);

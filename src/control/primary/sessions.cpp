@@ -4,14 +4,6 @@
 #include "control/primary/primary.h"
 
 namespace vrlog::control {
-namespace {
-
-// The mean interval between broadcasts grows with the number of sessions, which bounds the share of
-// the CPU that they take: 200 ms at 1,000 nodes.
-constexpr Duration kBroadcastIntervalPerSession = 200us;
-constexpr int kMaxBroadcastBurst = 3;
-
-}  // namespace
 
 void Primary::handle_register(Sender sender, const Register& request) {
   refresh_view();
@@ -42,6 +34,7 @@ void Primary::handle_register(Sender sender, const Register& request) {
       .id = request.session_id, .connection = sender.connection, .last_heard_time = view_.now};
   if (view_.is_down(node)) {
     log_info("event=node_up node={}", node);
+    broadcasts_.record_liveness_change(node);
     has_liveness_changed_ = true;
   }
   view_.set_liveness(node, Liveness::kUp);
@@ -133,10 +126,13 @@ void Primary::merge_reports(NodeId node, const ReportSet& reports) {
   if (reports.groups.empty()) return;
   record_memberships(view_, reports.groups);
   for (const GroupReport& report : reports.groups) {
-    if (view_.find_last_report(report.group) != nullptr &&
-        leaders_.merge_leader(make_leader_info(node, report))) {
-      changed_leaders_.insert(report.group);
-    }
+    if (view_.find_last_report(report.group) == nullptr) continue;
+    const LeaderInfo* previous = leaders_.find_leader(report.group);
+    const NodeId previous_leader = previous != nullptr ? previous->leader : NodeId{};
+    const LeaderInfo leader = make_leader_info(node, report);
+    if (!leaders_.merge_leader(leader)) continue;
+    changed_leaders_.insert(report.group);
+    broadcasts_.record_leader_change(previous_leader, leader);
   }
   schedule_proposal();
   schedule_broadcast();
@@ -158,6 +154,7 @@ void Primary::mark_down(NodeId node) {
   if (view_.get_metadata().find_node(node)->state != NodeState::kDecommissioned)
     log_info("event=node_down node={}", node);
   view_.set_liveness(node, Liveness::kDown);
+  broadcasts_.record_liveness_change(node);
   has_liveness_changed_ = true;
   schedule_broadcast();
 }
@@ -195,17 +192,35 @@ void Primary::schedule_broadcast() {
   if (broadcast_version_ == state_.get_metadata().version && changed_leaders_.empty() &&
       !has_liveness_changed_)
     return;
-  if (std::exchange(is_broadcast_scheduled_, true)) return;
-  broadcast_timer_->start_timer(
-      std::max(Duration{}, next_broadcast_time_ - loop_.get_monotonic_time()));
+  const MonotonicTime due_time = broadcasts_.get_due_time();
+  if (due_time >= broadcast_time_) return;
+  broadcast_time_ = due_time;
+  broadcast_timer_->start_timer(std::max(Duration{}, due_time - loop_.get_monotonic_time()));
+}
+
+// A node finishes an admin call only once it has the metadata of the reply.
+void Primary::send_deferred_deltas(NodeId node) {
+  const auto session = sessions_.find(node);
+  if (session == sessions_.end() || !session->second.is_started || !broadcasts_.is_deferred() ||
+      broadcast_version_ == state_.get_metadata().version)
+    return;
+  const Buffer frame =
+      transport_.encode_frame(Update{.deltas = state_.list_deltas(broadcast_version_)},
+                              state_.get_metadata().get_format_version());
+  enqueue_update(session->second, frame);
+}
+
+void Primary::enqueue_update(Session& session, const Buffer& frame) {
+  session.last_send_time = view_.now;
+  sends_.enqueue_send([this, connection = session.connection, frame] {
+    transport_.send_encoded_reply(connection, frame);
+    return frame.size();
+  });
 }
 
 void Primary::broadcast_update() {
-  const Duration interval = kBroadcastIntervalPerSession * std::ssize(sessions_);
-  // After a quiet period, a node's failure and its groups' new leaders are sent without a pause.
-  next_broadcast_time_ = std::max(next_broadcast_time_, loop_.get_monotonic_time() -
-                                                            (kMaxBroadcastBurst - 1) * interval) +
-                         interval;
+  broadcast_time_ = MonotonicTime::min();
+  broadcasts_.record_broadcast(loop_.get_monotonic_time(), sessions_.size());
   Update update{.deltas = state_.list_deltas(broadcast_version_)};
   broadcast_version_ = state_.get_metadata().version;
   if (std::ranges::any_of(update.deltas, &MetadataDelta::can_delete_topics))
@@ -217,16 +232,11 @@ void Primary::broadcast_update() {
   const Buffer frame =
       transport_.encode_frame(std::move(update), state_.get_metadata().get_format_version());
   for (auto& [node, session] : sessions_) {
-    if (!session.is_started) continue;
-    session.last_send_time = view_.now;
-    sends_.enqueue_send([this, connection = session.connection, frame] {
-      transport_.send_encoded_reply(connection, frame);
-      return frame.size();
-    });
+    if (session.is_started) enqueue_update(session, frame);
   }
   // Changes accumulate until this broadcast has been sent.
   sends_.enqueue_send([this]() -> std::size_t {
-    is_broadcast_scheduled_ = false;
+    broadcast_time_ = MonotonicTime::max();
     schedule_broadcast();
     return 0;
   });

@@ -1,0 +1,61 @@
+#include "control/primary/broadcast_schedule.h"
+
+namespace vrlog::control {
+namespace {
+
+// The mean interval between broadcasts grows with the number of sessions, which bounds the share of
+// the CPU that they take: 200 ms at 1,000 nodes.
+constexpr Duration kUrgentIntervalPerSession = 200us;
+constexpr Duration kDeferredIntervalPerSession = 1ms;
+constexpr int kMaxBurstCount = 3;
+// Covers the return of the primaries after a node has released its permit.
+constexpr Duration kRollLinger = 3s;
+
+bool changes_only_nodes(const MetadataDelta& delta) {
+  return !delta.can_delete_topics() && !delta.formats && !delta.roll && !delta.rebalance &&
+         delta.topics.empty() && delta.assignments.empty() && delta.users.empty();
+}
+
+}  // namespace
+
+bool BroadcastSchedule::is_upgrading(NodeId node) const {
+  const NodeInfo* info = view_.get_metadata().find_node(node);
+  return info != nullptr && info->permit && !info->permit->target_build_id.empty();
+}
+
+void BroadcastSchedule::record_deltas(const std::vector<MetadataDelta>& deltas) {
+  for (const MetadataDelta& delta : deltas) {
+    has_urgent_change_ |= !changes_only_nodes(delta);
+    for (const NodeInfo& node : delta.nodes) {
+      has_urgent_change_ |= !node.can_lead();
+      if (is_upgrading(node.id)) roll_end_time_ = view_.now + kRollLinger;
+    }
+  }
+}
+
+void BroadcastSchedule::record_liveness_change(NodeId node) {
+  has_urgent_change_ |= !is_upgrading(node);
+}
+
+void BroadcastSchedule::record_leader_change(NodeId previous_leader, const LeaderInfo& leader) {
+  if (previous_leader == leader.leader || is_upgrading(previous_leader)) return;
+  const Assignment* assignment = view_.get_metadata().find_assignment(leader.group);
+  const bool has_returned = view_.is_up(previous_leader) && assignment != nullptr &&
+                            assignment->target_nodes.front() == leader.leader;
+  has_urgent_change_ |= !has_returned;
+}
+
+bool BroadcastSchedule::is_deferred() const {
+  return !has_urgent_change_ && view_.now < roll_end_time_;
+}
+
+void BroadcastSchedule::record_broadcast(MonotonicTime now, std::size_t session_count) {
+  const auto count = static_cast<std::int64_t>(session_count);
+  const Duration interval = kUrgentIntervalPerSession * count;
+  // After a quiet period, a node's failure and its groups' new leaders are sent without a pause.
+  urgent_time_ = std::max(urgent_time_, now - ((kMaxBurstCount - 1) * interval)) + interval;
+  deferred_time_ = now + (kDeferredIntervalPerSession * count);
+  has_urgent_change_ = false;
+}
+
+}  // namespace vrlog::control
