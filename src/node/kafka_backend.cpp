@@ -10,8 +10,8 @@ namespace {
 
 // The bytes that a partition adds to one batch to make it a command.
 constexpr std::size_t kCommandOverhead = 256;
-// Cached Metadata responses expire this often, so that leaders are looked up again while the
-// control group is down.
+// Cached Metadata responses expire this often while they depend on the time, and while the control
+// group is silent, so that leaders are looked up again.
 constexpr Duration kMetadataCacheLifetime = 200ms;
 
 // How long after a boot Metadata requests wait for the control group.
@@ -119,8 +119,22 @@ void KafkaBackend::sync_metadata(Function<void(bool)> on_done) {
 }
 
 std::uint64_t KafkaBackend::get_metadata_generation() const {
-  return view_.generation +
-         (loop_.get_monotonic_time().time_since_epoch() / kMetadataCacheLifetime);
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (now - cache_check_time_ >= kMetadataCacheLifetime) {
+    if (can_have_changed_since(cache_check_time_)) ++cache_expiry_count_;
+    cache_check_time_ = now;
+  }
+  return view_.generation + cache_expiry_count_;
+}
+
+bool KafkaBackend::can_have_changed_since(MonotonicTime time) const {
+  const auto is_recent = [time](const auto& reset) { return reset.second > time - kResetLifetime; };
+  // A session confirms the metadata at least every one and a half heartbeat intervals.
+  const MonotonicTime min_deadline = loop_.get_monotonic_time() + options_.control.session_timeout -
+                                     (options_.control.heartbeat_interval * 3 / 2);
+  return confirmation_deadline_ < min_deadline ||
+         std::ranges::any_of(view_.reset_times, is_recent) ||
+         was_peer_down_since(time - kMaxClientReconnectBackoff);
 }
 
 std::vector<kafka::BrokerInfo> KafkaBackend::list_brokers() const {

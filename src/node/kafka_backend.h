@@ -63,6 +63,8 @@ class KafkaBackend final : public kafka::Backend {
  private:
   // Unlike is_unavailable, it is false for a node whose connections a takeover has reset.
   bool is_offline(NodeId node) const;
+  // Whether a Metadata response from time can be outdated although the view has not changed.
+  bool can_have_changed_since(MonotonicTime time) const;
   // Returns the replica to name in place of the unavailable info.leader.
   NodeId choose_substitute_leader(const kafka::PartitionInfo& info) const;
   void send_topic_change(const kafka::TopicChange& change, control::MetadataVersion base_version,
@@ -80,6 +82,8 @@ class KafkaBackend final : public kafka::Backend {
   std::vector<GroupId> described_groups_;
   MonotonicTime boot_time_ = loop_.get_monotonic_time();
   std::optional<MonotonicTime> confirmation_deadline_;
+  mutable MonotonicTime cache_check_time_ = boot_time_;
+  mutable std::uint64_t cache_expiry_count_ = 0;
   bool is_redirecting_ = false;
 };
 

@@ -44,5 +44,31 @@ TEST(KafkaBackend, NamesLastSuccessorWhileLeaderHasJustExited) {
   EXPECT_EQ(backend.describe_partition(group).leader, NodeId(2));
 }
 
+TEST(KafkaBackend, KeepsItsGenerationOnlyWhileNoResponseDependsOnTheTime) {
+  ClusterView view{.metadata = std::make_shared<control::ClusterMetadata>()};
+  environment::World world;
+  io::EventLoop& loop = world.add_machine("node-1").start_process().get_loop();
+  const NodeOptions options{.node_id = NodeId(1)};
+  UnusedServices services;
+  KafkaBackend backend(options, loop, view, services, [](Task on_done) { on_done(); });
+  const auto changes_within = [&](Duration duration, bool is_confirmed = true) {
+    const std::uint64_t generation = backend.get_metadata_generation();
+    world.run_for(duration);
+    if (is_confirmed)
+      backend.confirm_metadata(loop.get_monotonic_time() + options.control.session_timeout);
+    return backend.get_metadata_generation() != generation;
+  };
+
+  EXPECT_FALSE(changes_within(1min));
+  EXPECT_TRUE(changes_within(1s, false));
+  view.reset_times[NodeId(2)] = loop.get_monotonic_time();
+  EXPECT_TRUE(changes_within(1min));
+  EXPECT_FALSE(changes_within(1s));
+  view.refusal_times[NodeId(2)] = loop.get_monotonic_time();
+  EXPECT_TRUE(changes_within(9s));
+  EXPECT_TRUE(changes_within(1min));
+  EXPECT_FALSE(changes_within(1s));
+}
+
 }  // namespace
 }  // namespace vrlog::node
