@@ -101,6 +101,11 @@ format::EntryId Replica::prepare_entry(format::EntryKind kind, Buffer body,
                                            .replicated_op = get_replicated_op()},
                                    format_version_);
     }
+    // The time for which the group was idle is not a lag.
+    if (peer.stream.acknowledged == parent.op) {
+      peer.stream.sample_op = id.op;
+      peer.stream.sample_time = now_;
+    }
     peer.stream.sent = id.op;
     effects_.send_frame(peer.node, frame);
   }

@@ -89,6 +89,22 @@ TEST_F(NormalOperation, CatchesUpUnderLoadFromTheCacheOrByStateTransfer) {
   }
 }
 
+TEST_F(NormalOperation, ABackupOfAnIdleGroupLagsOnlyFromTheNextEntry) {
+  SimulatedGroup& group = start_group();
+  group.run_for(1s);
+  Replica& primary = group.get_replica(kNode1);
+  // A quiescent replica gets a few ticks between two heartbeats.
+  MonotonicTime now = group.get_time();
+  const auto run_ticks = [&] {
+    for (int tick = 0; tick < 6; ++tick) primary.handle_tick(now += kTickInterval);
+  };
+  run_ticks();
+  primary.propose_entry(format::EntryKind::kBarrier, {}, 0, now);
+  EXPECT_TRUE(primary.get_progress().at(2).is_caught_up);
+  run_ticks();
+  EXPECT_FALSE(primary.get_progress().at(2).is_caught_up);
+}
+
 // Starts node 3, and returns the largest number of entries that it fetches in one event.
 std::uint64_t measure_largest_reply(SimulatedGroup& group) {
   const Op commit = group.checker.get_commit();
