@@ -68,7 +68,12 @@ void ReadinessChecker::check_readiness(control::Agent& agent, Function<void(Read
 }
 
 void ReadinessChecker::poll_groups(control::Agent& agent) {
-  if (!has_had_spare_members_) check_readiness(agent, [](const Readiness&) {});
+  // A node whose groups change sends many reports, and a check visits every replica.
+  constexpr Duration kMinPollInterval = 400ms;
+  const MonotonicTime now = shards_.loop.get_monotonic_time();
+  if (has_had_spare_members_ || now < next_poll_time_) return;
+  next_poll_time_ = now + kMinPollInterval;
+  check_readiness(agent, [](const Readiness&) {});
 }
 
 }  // namespace vrlog::node

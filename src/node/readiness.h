@@ -30,6 +30,7 @@ class ReadinessChecker {
   // Every group of this process has once had a spare member. A peer that fails later is not ready
   // itself, and does not make this node unready too.
   bool has_had_spare_members_ = false;
+  MonotonicTime next_poll_time_ = MonotonicTime::min();
 };
 
 }  // namespace vrlog::node
