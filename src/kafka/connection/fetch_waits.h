@@ -37,6 +37,9 @@ class FetchWaits {
                                                   std::int32_t client_epoch,
                                                   std::size_t cursor_index, MonotonicTime now);
 
+  // Hides the cache miss of a later adopt_wait.
+  void prefetch_wait(GroupId group) const { waits_.prefetch(group); }
+
   // Shared, because a partition can reply after its Fetch and the connection have ended.
   const std::shared_ptr<FetchHistory>& get_history() const { return history_; }
 
