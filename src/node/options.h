@@ -65,6 +65,9 @@ struct NodeOptions {
   Duration scrub_interval = 10min;
   // The replicas of a group compare state digests this often, if its log has grown.
   Duration digest_interval = 60s;
+  // Ticks, and events for all replicas of a shard, reach this many in one iteration of the event
+  // loop. The simulator lowers it.
+  std::size_t replica_batch_size = 32;
   // A larger snapshot is encoded and decoded off the event loop. The simulator lowers it.
   std::size_t max_inline_snapshot_size = 32 << 10;
 };

@@ -36,6 +36,9 @@ Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
       server_(kafka::create_server(options.kafka, loop, router_, backend_)) {}
 
 Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
+  const auto send_heartbeats = [this](ReplicaSet::HeartbeatsByNode heartbeats) {
+    storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
+  };
   const ReplicaSet::Dependencies dependencies{.options = options_,
                                               .loop = loop_,
                                               .network = *network_,
@@ -46,7 +49,8 @@ Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
                                               .disk_id = identity_.disk_id,
                                               .process_id = identity_.process_id,
                                               .shard_index = position_.index,
-                                              .shard_count = position_.count};
+                                              .shard_count = position_.count,
+                                              .send_heartbeats = send_heartbeats};
   storage_ = std::make_unique<Storage>(dependencies, peers_, recovered);
   storage_->tick_timer = loop_.create_timer([this] { handle_tick(); });
   storage_->tick_timer->start_timer(Duration::zero());
@@ -146,7 +150,7 @@ void Shard::post_to_all_loops(const Action& action) {
 }
 
 HostedReplica* Shard::find_replica(GroupId group) const {
-  return storage_ ? storage_->replicas.find_replica(group) : nullptr;
+  return storage_ && !is_released_ ? storage_->replicas.find_replica(group) : nullptr;
 }
 
 std::vector<NodeId> Shard::list_candidates(GroupId group) {
@@ -252,9 +256,7 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
   post_to_all_loops([node = peer.node_id](Shard& shard) {
     if (shard.view_.reset_times.erase(node) > 0) ++shard.view_.generation;
   });
-  storage_->replicas.broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
-    protocol.handle_peer_connected(peer.node_id, now);
-  });
+  storage_->replicas.handle_peer_connected(peer.node_id);
 }
 
 void Shard::handle_disconnected(const net::Disconnection& disconnection) {
@@ -268,9 +270,7 @@ void Shard::handle_disconnected(const net::Disconnection& disconnection) {
     caller_.handle_disconnection(disconnection.node);
   } else if (disconnection.was_reset && storage_) {
     post_to_all_loops([disconnection](Shard& shard) { shard.record_reset(disconnection); });
-    storage_->replicas.broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
-      protocol.handle_peer_reset(disconnection.node, now);
-    });
+    storage_->replicas.handle_peer_reset(disconnection.node);
   }
 }
 

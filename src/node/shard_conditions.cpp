@@ -6,14 +6,9 @@ namespace vrlog::node {
 namespace {
 
 std::string check_no_replica(Shard& shard, auto has_problem, std::string_view problem) {
-  std::string text;
-  if (shard.get_replicas() == nullptr) return text;
-  shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
-    if (text.empty() && has_problem(replica)) {
-      text = describe_problem(shard, replica.get_group(), problem);
-    }
-  });
-  return text;
+  if (shard.get_replicas() == nullptr) return {};
+  const HostedReplica* replica = shard.get_replicas()->find_replica_if(has_problem);
+  return replica != nullptr ? describe_problem(shard, replica->get_group(), problem) : "";
 }
 
 }  // namespace
@@ -45,16 +40,14 @@ std::string check_checkpointed(Shard& shard) {
 std::string check_caught_up(Shard& shard) {
   if (shard.get_replicas() == nullptr) return "the node has released its data directory";
   if (shard.get_view().metadata->cluster_id == ClusterId{}) return "the node has joined no cluster";
-  for (const auto& [group, problem] : shard.get_replicas()->list_problems()) {
+  const auto problem = shard.get_replicas()->find_problem([&](GroupId group) {
     const control::Topic* topic = shard.get_view().metadata->find_topic(group.topic);
-    if (topic != nullptr && topic->config.deletion) continue;
+    if (topic != nullptr && topic->config.deletion) return false;
     // A learner can copy for hours, and no majority depends on it.
     const HostedReplica* replica = shard.get_replicas()->find_replica(group);
-    if (replica == nullptr || replica->get_protocol().get_role() != vsr::Role::kLearner) {
-      return describe_problem(shard, group, problem);
-    }
-  }
-  return {};
+    return replica == nullptr || replica->get_protocol().get_role() != vsr::Role::kLearner;
+  });
+  return problem ? describe_problem(shard, problem->first, problem->second) : "";
 }
 
 }  // namespace vrlog::node

@@ -8,6 +8,8 @@ namespace {
 
 // Clients stay with the predecessor, which knows the primaries, for at most this long after boot.
 constexpr Duration kWarmUpTimeout = 300ms;
+// The same if its groups were healthy, because thousands of replicas rejoin in batches.
+constexpr Duration kHealthyWarmUpTimeout = 3s;
 constexpr Duration kCatchUpPollInterval = 100ms;
 
 Result<BootRequest> receive_boot_request(NodeProcess& process, Channel& predecessor) {
@@ -49,7 +51,8 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   // From here on, this process serves the node even if the predecessor dies.
   TRY(runtime.boot_node());
   TRY(runtime.start_admin_server());
-  bool is_caught_up = runtime.wait_until_caught_up(kWarmUpTimeout).has_value();
+  const Duration warm_up_timeout = request.must_catch_up ? kHealthyWarmUpTimeout : kWarmUpTimeout;
+  bool is_caught_up = runtime.wait_until_caught_up(warm_up_timeout).has_value();
   TRY(runtime.prepare_forwarding());
   TRY(runtime.start_accepting_clients());
   runtime.get_listeners().close_unused_listeners();

@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "base/probe.h"
+#include "control/metadata_changes.h"
 #include "kafka/coordinator/coordinator.h"
 #include "node/replica/replica_set.h"
 #include "node/sharding.h"
@@ -98,6 +99,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
 void ReplicaSet::start_replica(Slot& slot) {
   slot.state = SlotState::kRunning;
   running_[slot.replica->get_group()] = {slot.replica.get(), &slot};
+  running_groups_.insert(slot.replica->get_group());
   configure_partition(slot);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.start_protocol(now);
@@ -106,7 +108,21 @@ void ReplicaSet::start_replica(Slot& slot) {
   });
 }
 
+// Beyond the first batch, sweeps and ticks send the first heartbeats, at a rate at which the peers
+// can answer them.
+void ReplicaSet::start_recovered_replicas() {
+  for (auto& [group, slot] : slots_) {
+    if (slot.state != SlotState::kOpened) continue;
+    const bool is_paced = slot.partition != nullptr && running_.size() >= batch_size_;
+    slot.replica->set_suspended(is_paced);
+    start_replica(slot);
+    slot.replica->set_suspended(false);
+    running_.at(group).needs_every_tick = !is_paced;
+  }
+}
+
 void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
+  const bool was_registered = metadata_ && is_process_registered();
   const auto previous = std::exchange(metadata_, std::move(metadata));
   if (is_process_registered()) context_.disk_check_deadline.reset();
   topic_names_.record_topics(*metadata_);
@@ -116,21 +132,19 @@ void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> 
   limiter_.set_rate((has_limit ? rebalance.bytes_per_second : context_.options.transfer_rate) /
                     dependencies_.shard_count);
 
-  for (auto& [group, slot] : slots_) {
-    if (slot.state == SlotState::kOpened) start_replica(slot);
-    reconcile_replica(group);
+  if (!previous && !is_closing_) start_recovered_replicas();
+  if (!previous || was_registered != is_process_registered() ||
+      control::affects_all_groups(*previous, *metadata_)) {
+    for (const auto& [group, slot] : slots_) reconcile_replica(group);
   }
-  for (const auto& [id, topic] : metadata_->topics) {
-    if (previous && previous->find_topic(id) == topic.get()) continue;
-    for (std::uint32_t index = 0; index < topic->partitions.size(); ++index) {
-      const GroupId group{.topic = id, .partition = index};
-      if (topic->partitions[index]->includes_node(context_.options.node_id) &&
-          get_shard_index(group, dependencies_.shard_count) == dependencies_.shard_index &&
-          !slots_.contains(group)) {
-        reconcile_replica(group);
-      }
+  const auto reconcile_if_local = [this](GroupId group, const control::Assignment* assignment) {
+    if (slots_.contains(group) ||
+        (assignment != nullptr && assignment->includes_node(context_.options.node_id) &&
+         get_shard_index(group, dependencies_.shard_count) == dependencies_.shard_index)) {
+      reconcile_replica(group);
     }
-  }
+  };
+  control::for_each_changed_group(previous.get(), *metadata_, reconcile_if_local);
   if (is_process_registered() && !is_closing_) founding_proof_.establish_proof(metadata_->version);
 }
 
@@ -381,6 +395,7 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   }
   ++closing_replica_count_;
   running_.erase(group);
+  running_groups_.erase(group);
   cache_sizes_.erase(group);
   slot.replica->close_replica();
   closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());
@@ -398,8 +413,8 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
           slot.replica.reset();
           if (!is_closing_) context_.snapshots.release_in_background(std::move(frozen));
           on_closed();
-          if (--closing_replica_count_ == 0 && on_replicas_closed_)
-            std::exchange(on_replicas_closed_, nullptr)();
+          --closing_replica_count_;
+          finish_closing();
         }));
   };
   if (slot.partition != nullptr) {
@@ -432,10 +447,18 @@ void ReplicaSet::close_replicas(Task on_closed) {
   on_replicas_closed_ = [this, on_closed = std::move(on_closed)]() mutable {
     store_.close_store(std::move(on_closed));
   };
-  for (const auto& [group, slot] : slots_) {
-    if (slot.state == SlotState::kRunning) close_replica(group, [] {});
-  }
-  if (closing_replica_count_ == 0) std::exchange(on_replicas_closed_, nullptr)();
+  // Requests can be waiting at these replicas, and closing answers them.
+  for_each_replica([this](const HostedReplica& replica) {
+    if (replica.was_last_to_lead() || replica.get_primary() == NodeId{})
+      close_replica(replica.get_group(), [] {});
+  });
+  closing_sweep_.start_sweep([this](GroupId group) { close_replica(group, [] {}); });
+  finish_closing();
+}
+
+void ReplicaSet::finish_closing() {
+  if (on_replicas_closed_ && closing_replica_count_ == 0 && running_.empty())
+    std::exchange(on_replicas_closed_, nullptr)();
 }
 
 }  // namespace vrlog::node

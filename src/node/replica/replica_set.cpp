@@ -5,12 +5,6 @@ namespace {
 
 // The bytes of an entry's frame that are not its body, with room for later format versions.
 constexpr std::size_t kEntryOverhead = 256;
-constexpr std::uint32_t kTicksPerReconciliation = 2;
-constexpr std::uint32_t kTicksPerProblemReport = 10;
-// A period is one reconciliation and one heartbeat. With more active replicas than this, each
-// period visits only this many, or a tenth of them if that is more.
-constexpr std::size_t kVisitsPerPeriod = 1000;
-constexpr std::size_t kMaxPeriodsPerVisit = 10;
 
 }  // namespace
 
@@ -30,7 +24,8 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard
                .limiter = limiter_,
                .owner = *this,
                .entry_cache_share = dependencies.options.entry_cache_size,
-               .max_command_size = store_.get_max_entry_size() - kEntryOverhead} {
+               .max_command_size = store_.get_max_entry_size() - kEntryOverhead},
+      batch_size_(dependencies.options.replica_batch_size) {
   if (!recovered.is_current &&
       std::ranges::none_of(recovered.replicas, &storage::RecoveredReplica::is_fresh))
     context_.disk_check_deadline =
@@ -84,130 +79,49 @@ void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat
   }
 }
 
-ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
-  const NodeOptions& options = context_.options;
-  const bool should_reconcile = ++tick_count_ % kTicksPerReconciliation == 0;
-  const bool should_send =
-      tick_count_ % std::max<std::int64_t>(options.heartbeat_interval / options.tick_interval, 1) ==
-      0;
-  const bool ends_period = should_reconcile && should_send;
-  if (monitor_.handle_tick()) for_each_replica(std::mem_fn(&HostedReplica::activate_replica));
-  isolated_tick_count_ =
-      !monitor_.list_nodes().empty() && has_peers() ? isolated_tick_count_ + 1 : 0;
-  if (context_.disk_check_deadline && *context_.disk_check_deadline <= now) {
-    context_.disk_check_deadline.reset();
-    for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
-  }
-  if (should_reconcile) activate_next_replicas();
-  HeartbeatsByNode heartbeats;
-  for (const GroupId group : select_groups(ends_period)) {
-    HostedReplica* replica = find_replica(group);
-    if (replica == nullptr) {
-      if (!slots_.contains(group)) active_groups_.erase(group);
-      continue;
-    }
-    Slot& slot = *running_.at(group).slot;
-    replica->handle_tick(now);
-    if (should_reconcile) reconcile_slot(group, slot, now);
-    if (!should_send || find_replica(group) != replica) continue;
-    replica->collect_heartbeats(now, [&](NodeId node, const vsr::Heartbeat& heartbeat) {
-      heartbeats[node].push_back(heartbeat);
-    });
-    // The state machines of the internal topics have timeouts of their own.
-    if (ends_period && slot.partition != nullptr &&
-        !(slot.reconciler && slot.reconciler->has_running_timer()) &&
-        replica->deactivate_replica()) {
-      active_groups_.erase(group);
-    }
-  }
-  if (should_send) {
-    for (const NodeId node : monitor_.list_nodes()) heartbeats.try_emplace(node);
-  }
-  if (should_reconcile) update_cache_share();
-  if (tick_count_ % kTicksPerProblemReport == 0) report_problems();
-  return heartbeats;
+GroupSweep::Pace ReplicaSet::get_pace(Duration time_per_replica) const {
+  // A loop under load runs fewer iterations than shorter intervals would need.
+  constexpr Duration kMinTimePerReplica = 15us;
+  const auto batch_size = static_cast<std::int64_t>(batch_size_) *
+                          std::max<std::int64_t>(kMinTimePerReplica / time_per_replica, 1);
+  return {.batch_size = static_cast<std::size_t>(batch_size),
+          .interval = batch_size * time_per_replica};
 }
 
-bool ReplicaSet::has_peers() const {
-  return std::ranges::any_of(running_, [](const auto& entry) {
-    const HostedReplica& replica = *entry.second.replica;
-    return !replica.is_suspended() && replica.get_protocol().get_role() != vsr::Role::kLearner &&
-           replica.get_protocol().get_membership().members.size() > 1;
+void ReplicaSet::sweep_replicas(GroupSweep& sweep,
+                                Function<void(vsr::Replica&, MonotonicTime)> event) const {
+  sweep.start_sweep([this, event = std::move(event)](GroupId group) mutable {
+    find_replica(group)->send_event(std::ref(event));
   });
 }
 
-// Returns the active groups that this tick visits, in rotation. Without a limit, an overloaded
-// shard keeps all replicas active, and their ticks and heartbeats then sustain the overload.
-std::vector<GroupId> ReplicaSet::select_groups(bool ends_period) {
-  std::vector groups(active_groups_.begin(), active_groups_.end());
-  const auto visit_count =
-      static_cast<std::ptrdiff_t>(std::max(kVisitsPerPeriod, groups.size() / kMaxPeriodsPerVisit));
-  if (std::ssize(groups) <= visit_count) return groups;
-  std::ranges::rotate(groups, std::ranges::upper_bound(groups, last_selected_group_));
-  if (ends_period) last_selected_group_ = groups[visit_count - 1];
-  const auto can_skip = [this](GroupId group) {
-    const auto found = running_.find(group);
-    return found != running_.end() && !found->second.needs_every_tick;
+GroupSweep& ReplicaSet::get_peer_sweep(NodeId node) {
+  return peer_sweeps_.try_emplace(node, context_.loop, running_groups_, get_pace(125us))
+      .first->second;
+}
+
+void ReplicaSet::handle_peer_connected(NodeId node) {
+  sweep_replicas(get_peer_sweep(node), [node](vsr::Replica& protocol, MonotonicTime now) {
+    protocol.handle_peer_connected(node, now);
+  });
+}
+
+// Only the groups that have lost their primary need the event at once.
+void ReplicaSet::handle_peer_reset(NodeId node) {
+  const auto send_reset = [node](HostedReplica& replica) {
+    replica.send_event([node](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.handle_peer_reset(node, now);
+    });
   };
-  groups.erase(std::remove_if(groups.begin() + visit_count, groups.end(), can_skip), groups.end());
-  return groups;
-}
-
-// Activates every replica once in each quiescent interval, an equal number at each call.
-void ReplicaSet::activate_next_replicas() {
-  const NodeOptions& options = context_.options;
-  const std::size_t call_count =
-      std::max<std::int64_t>(vsr::kQuiescentIntervalFactor * options.replica.failure_timeout /
-                                 (kTicksPerReconciliation * options.tick_interval),
-                             1);
-  auto slot = slots_.upper_bound(last_activated_group_);
-  for (std::size_t count = 0; count * call_count < slots_.size(); ++count, ++slot) {
-    if (slot == slots_.end()) slot = slots_.begin();
-    last_activated_group_ = slot->first;
-    if (slot->second.state == SlotState::kRunning) slot->second.replica->activate_replica();
-  }
-}
-
-void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
-  running_.at(group).needs_every_tick =
-      slot.partition == nullptr || slot.replica->get_protocol().get_role() == vsr::Role::kLearner;
-  slot.replica->run_periodic_tasks(now);
-  cache_sizes_[group] = slot.replica->get_protocol().get_cache_size();
-  has_nonvoting_replica_ |= !slot.replica->is_voting();
-  update_reconciler(slot);
-  if (slot.reconciler) {
-    report_group(slot);
-    slot.reconciler->reconcile_group(*metadata_, dependencies_.view.find_leader(group), now);
-  } else if (slot.replica->get_protocol().get_fork()) {
-    // It must apply its committed entries, so that a checkpoint holds them.
-    slot.replica->set_suspended(false);
-    if (slot.replica->get_fork_monitor().should_archive()) archive_replica(*slot.replica);
-  } else if (slot.removal_time) {
-    reconcile_replica(group);
-  } else if (slot.replica->get_protocol().needs_new_incarnation()) {
-    reincarnate_replica(*slot.replica);
-  } else {
-    // A view change with every member can make a started reincarnation unnecessary.
-    slot.replica->set_suspended(false);
-    confirm_current_epoch(slot);
-  }
-}
-
-// Busy replicas share what the replicas below their share leave unused.
-void ReplicaSet::update_cache_share() {
-  std::size_t remaining_size = context_.options.entry_cache_size;
-  std::size_t busy_count = 0;
-  // The result does not depend on the order of iteration.
-  for (const auto& [group, size] : cache_sizes_) {
-    if (size >= context_.entry_cache_share / 2) {
-      ++busy_count;
-    } else {
-      remaining_size -= std::min(remaining_size, size);
-    }
-  }
-  context_.entry_cache_share =
-      std::max(remaining_size / std::max<std::size_t>(busy_count, 1),
-               context_.options.entry_cache_size / std::max<std::size_t>(slots_.size(), 1));
+  // Each failed attempt to connect reports another reset.
+  if (!reset_nodes_.insert(node).second && running_.size() > batch_size_) return;
+  get_peer_sweep(node).start_sweep([=, this](GroupId group) {
+    if (reset_nodes_.contains(node)) send_reset(*find_replica(group));
+  });
+  if (!get_peer_sweep(node).is_running()) return;
+  for_each_replica([&](HostedReplica& replica) {
+    if (replica.get_primary() == node || replica.get_primary() == NodeId{}) send_reset(replica);
+  });
 }
 
 void ReplicaSet::set_draining(bool is_draining) {
@@ -223,7 +137,7 @@ void ReplicaSet::update_willingness() {
       node != nullptr && node->process_id == dependencies_.process_id && !node->can_lead();
   const bool is_willing = !is_draining_ && !store_.is_disk_full() && !is_excluded;
   if (std::exchange(is_willing_to_lead_, is_willing) == is_willing) return;
-  broadcast_event([&](vsr::Replica& protocol, MonotonicTime now) {
+  sweep_replicas(willingness_sweep_, [is_willing](vsr::Replica& protocol, MonotonicTime now) {
     protocol.set_willing_to_lead(is_willing, now);
   });
 }
@@ -260,29 +174,40 @@ void ReplicaSet::report_group(Slot& slot) {
   });
 }
 
-std::map<GroupId, std::string> ReplicaSet::list_problems() const {
-  std::map<GroupId, std::string> problems;
-  for (const auto& [group, slot] : slots_) {
-    if (slot.state == SlotState::kUnusable) {
-      problems[group] = "its durable record or checkpoint is lost, and it waits for a primary";
-    } else if (slot.state != SlotState::kRunning) {
-      problems[group] = "its files are being created or removed";
-    } else if (const std::optional<vsr::Fork>& fork = slot.replica->get_protocol().get_fork()) {
-      problems[group] = describe_fork(*fork);
-    } else if (!slot.replica->is_voting()) {
-      const vsr::ReplicaStatus status = slot.replica->get_protocol().get_status();
-      problems[group] = status.wait_reason.empty() ? "it is a learner" : status.wait_reason;
-    }
+std::string ReplicaSet::describe_problem(const Slot& slot) {
+  if (slot.state == SlotState::kUnusable)
+    return "its durable record or checkpoint is lost, and it waits for a primary";
+  if (slot.state != SlotState::kRunning) return "its files are being created or removed";
+  const vsr::Replica& protocol = slot.replica->get_protocol();
+  if (const std::optional<vsr::Fork>& fork = protocol.get_fork()) return describe_fork(*fork);
+  if (slot.replica->is_voting()) return {};
+  const vsr::ReplicaStatus status = protocol.get_status();
+  return status.wait_reason.empty() ? "it is a learner" : status.wait_reason;
+}
+
+std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
+    absl::FunctionRef<bool(GroupId)> is_relevant) const {
+  for (const auto& [group, slot] : std::views::reverse(slots_)) {
+    std::string problem = describe_problem(slot);
+    if (!problem.empty() && is_relevant(group)) return std::pair(group, std::move(problem));
   }
-  return problems;
+  return std::nullopt;
 }
 
 void ReplicaSet::report_problems() {
-  if (!std::exchange(has_nonvoting_replica_, false) && reported_problems_.empty() &&
-      running_.size() == slots_.size()) {
-    return;
+  absl::btree_set<GroupId> groups = std::exchange(nonvoting_groups_, {});
+  for (const auto& [group, reason] : reported_problems_) groups.insert(group);
+  if (running_.size() != slots_.size()) {
+    for (const auto& [group, slot] : slots_) {
+      if (slot.state != SlotState::kRunning) groups.insert(group);
+    }
   }
-  std::map<GroupId, std::string> changes = list_problems();
+  std::map<GroupId, std::string> changes;
+  for (const GroupId group : groups) {
+    const auto slot = slots_.find(group);
+    std::string problem = slot != slots_.end() ? describe_problem(slot->second) : "";
+    if (!problem.empty()) changes.emplace_hint(changes.end(), group, std::move(problem));
+  }
   if (changes == reported_problems_) return;
   // A problem that has ended is reported with an empty reason.
   for (const auto& [group, reason] : std::exchange(reported_problems_, changes)) {

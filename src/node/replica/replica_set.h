@@ -6,11 +6,13 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <ranges>
 
 #include "node/cluster_view.h"
 #include "node/freshness/epoch_survey.h"
 #include "node/freshness/founding_proof.h"
 #include "node/node_services.h"
+#include "node/replica/group_sweep.h"
 #include "node/replica/hosted_replica.h"
 #include "node/replica/primary_reconciler.h"
 #include "node/replica/topic_name_history.h"
@@ -26,6 +28,8 @@ namespace vrlog::node {
 // One shard's store and replicas. It creates and removes replicas as the cluster metadata says.
 class ReplicaSet final : storage::ShardListener, ReplicaOwner {
  public:
+  using HeartbeatsByNode = std::map<NodeId, std::vector<vsr::Heartbeat>>;
+
   struct Dependencies {
     const NodeOptions& options;
     io::EventLoop& loop;
@@ -38,6 +42,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     net::ProcessId process_id;
     std::size_t shard_index = 0;
     std::size_t shard_count = 1;
+    // Sends the heartbeats of the replicas that a tick visits after handle_tick has returned.
+    std::function<void(HeartbeatsByNode)> send_heartbeats;
   };
 
   ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard& recovered);
@@ -65,16 +71,29 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     }
   }
 
+  // Returns a running replica that satisfies predicate, or null. It starts with the groups that a
+  // sweep reaches last, so that polling for the effect of a sweep is cheap.
+  HostedReplica* find_replica_if(auto predicate) const {
+    for (const auto& [group, slot] : std::views::reverse(slots_)) {
+      if (slot.state == SlotState::kRunning && predicate(*slot.replica)) return slot.replica.get();
+    }
+    return nullptr;
+  }
+
   // Calls HostedReplica::send_event on every running replica.
   void broadcast_event(auto event) const {
     for_each_replica([&](HostedReplica& replica) { replica.send_event(event); });
   }
 
-  using HeartbeatsByNode = std::map<NodeId, std::vector<vsr::Heartbeat>>;
+  // replica_ticks.cpp
   // Once in each heartbeat interval, returns the heartbeats for every peer node (possibly none).
   HeartbeatsByNode handle_tick(MonotonicTime now);
+
+  void handle_peer_connected(NodeId node);
+  void handle_peer_reset(NodeId node);
   void record_message(NodeId sender) {
     monitor_.record_message(sender);
+    if (!reset_nodes_.empty()) reset_nodes_.erase(sender);
     isolated_tick_count_ = 0;
   }
   // Whether this shard has peers in its groups, and has heard none of them for failure_timeout.
@@ -86,8 +105,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void set_draining(bool is_draining);
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
 
-  // Returns why each replica that is not voting in a started view, or is missing, is in that state.
-  std::map<GroupId, std::string> list_problems() const;
+  // Returns a relevant group whose replica is not voting in a started view, or is missing, and why.
+  std::optional<std::pair<GroupId, std::string>> find_problem(
+      absl::FunctionRef<bool(GroupId)> is_relevant) const;
   void add_statistics(ShardStatistics& statistics) const;
   ReplicaContext& get_context() { return context_; }
   FoundingProof& get_founding_proof() { return founding_proof_; }
@@ -129,6 +149,15 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     bool needs_every_tick = true;
   };
 
+  // The visits of one tick, which are spread over its interval.
+  struct TickVisits {
+    std::vector<GroupId> groups;
+    std::size_t visited_count = 0;
+    MonotonicTime start_time;
+    bool should_reconcile = false;
+    bool should_send = false;
+  };
+
   // storage::ShardListener
   void handle_entries_durable(storage::WalSequence sequence) override;
   void handle_checkpoint_needed(GroupId group) override;
@@ -145,20 +174,29 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   }
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
+  GroupSweep::Pace get_pace(Duration time_per_replica) const;
+  void sweep_replicas(GroupSweep& sweep, Function<void(vsr::Replica&, MonotonicTime)> event) const;
+  GroupSweep& get_peer_sweep(NodeId node);
+  void update_willingness();
+  void update_reconciler(Slot& slot) const;
+  void report_group(Slot& slot);
+  static std::string describe_problem(const Slot& slot);
+  void report_problems();
+
+  // replica_ticks.cpp
+  HeartbeatsByNode visit_groups(std::size_t max_count);
+  void visit_group(GroupId group, MonotonicTime now, HeartbeatsByNode& heartbeats);
   std::vector<GroupId> select_groups(bool ends_period);
   void activate_next_replicas();
   void reconcile_slot(GroupId group, Slot& slot, MonotonicTime now);
-  void update_willingness();
   void update_cache_share();
   bool has_peers() const;
-  void update_reconciler(Slot& slot) const;
-  void report_group(Slot& slot);
-  void report_problems();
 
   // replica_lifecycle.cpp
   Result<> open_replica(vsr::BootState boot,
                         const std::optional<storage::RecoveredCheckpoint>& checkpoint);
   void start_replica(Slot& slot);
+  void start_recovered_replicas();
   void reconcile_replica(GroupId group);
   void create_assigned_replica(GroupId group, const control::Assignment& assignment);
   void observe_departed_group(NodeId sender, const vsr::Heartbeat& heartbeat);
@@ -174,6 +212,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
                       std::optional<storage::RecoveredCheckpoint> checkpoint = {});
   void close_replica(GroupId group, Task on_closed);
   void remove_replica(GroupId group);
+  void finish_closing();
 
   Dependencies dependencies_;
   storage::ShardStore store_;
@@ -181,6 +220,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   storage::SegmentCache segment_cache_;
   TransferLimiter limiter_;
   ReplicaContext context_;
+  // Ticks and sweeps visit this many replicas in one iteration of the event loop.
+  const std::size_t batch_size_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
   TopicNameHistory topic_names_;
   std::int64_t isolated_tick_count_ = 0;
@@ -193,6 +234,18 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Where select_groups continues.
   GroupId last_selected_group_;
   absl::flat_hash_map<GroupId, RunningReplica> running_;
+  // The keys of running_.
+  absl::btree_set<GroupId> running_groups_;
+  // Each time covers the work that the event causes on all members, with room for appends.
+  GroupSweep willingness_sweep_{context_.loop, running_groups_, get_pace(125us)};
+  GroupSweep closing_sweep_{context_.loop, running_groups_, get_pace(15us)};
+  GroupSweep activation_sweep_{context_.loop, running_groups_, get_pace(1us)};
+  std::map<NodeId, GroupSweep> peer_sweeps_;
+  // The nodes that have sent nothing since their connection was reset.
+  std::set<NodeId> reset_nodes_;
+  TickVisits visits_;
+  std::unique_ptr<io::Timer> visit_timer_ = context_.loop.create_timer(
+      [this] { dependencies_.send_heartbeats(visit_groups(batch_size_)); });
   // As of each replica's last reconciliation. A scan of slots_ would miss the CPU cache at each
   // slot.
   absl::flat_hash_map<GroupId, std::size_t> cache_sizes_;
@@ -205,8 +258,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::size_t closing_replica_count_ = 0;
   Task on_replicas_closed_;
   std::uint32_t tick_count_ = 0;
-  // Whether a reconciliation has found one since the last report of problems.
-  bool has_nonvoting_replica_ = false;
+  // The groups that a reconciliation has found not voting since the last report of problems.
+  absl::btree_set<GroupId> nonvoting_groups_;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;
   bool is_closing_ = false;

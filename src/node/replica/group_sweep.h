@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
+#include "base/ids.h"
+#include "io/event_loop.h"
+
+namespace vrlog::node {
+
+// Visits a set of groups in batches, with a pause between them. An event for thousands of replicas,
+// and the messages and writes that it causes, then delay no append by more than one batch.
+class GroupSweep {
+ public:
+  struct Pace {
+    std::size_t batch_size = 1;
+    Duration interval{};
+  };
+
+  // groups may change at any time, also inside a visit.
+  GroupSweep(io::EventLoop& loop, const absl::btree_set<GroupId>& groups, Pace pace);
+
+  // Calls visit once for each group that stays in the set, and for the first batch inside this
+  // call. It replaces an unfinished sweep, and begins with the groups that it had not reached.
+  // visit must not call start_sweep.
+  void start_sweep(Function<void(GroupId)> visit);
+  bool is_running() const { return static_cast<bool>(visit_); }
+
+ private:
+  void visit_batch();
+  std::optional<GroupId> find_next_group();
+
+  const absl::btree_set<GroupId>& groups_;
+  const Pace pace_;
+  const std::unique_ptr<io::Timer> timer_;
+  Function<void(GroupId)> visit_;
+  std::optional<GroupId> last_group_;
+  // A sweep that began after this group wraps around, and ends with it.
+  std::optional<GroupId> final_group_;
+  bool has_wrapped_ = false;
+};
+
+}  // namespace vrlog::node
