@@ -77,6 +77,7 @@ class Primary {
   void enqueue_update(Session& session, const Buffer& frame);
   void broadcast_update();
   void send_deferred_deltas(NodeId node);
+  void announce_process_to_peers(NodeId node);
 
   void refresh_view() {
     view_.now = loop_.get_monotonic_time();

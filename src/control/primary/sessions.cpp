@@ -27,7 +27,9 @@ void Primary::handle_register(Sender sender, const Register& request) {
         });
     return;
   }
+  const MetadataVersion old_version = view_.get_metadata().version;
   register_process(view_, request.node);
+  const bool is_new_process = view_.get_metadata().version != old_version;
   nodes_by_connection_.erase(sessions_[node].connection);
   nodes_by_connection_[sender.connection] = node;
   sessions_[node] = {
@@ -46,8 +48,10 @@ void Primary::handle_register(Sender sender, const Register& request) {
     const bool is_current = session != sessions_.end() && session->second.id == session_id;
     return is_current ? start_session(node, version, digests) : 0;
   };
-  wait_for_commit(lifetime_.guard_callback([this, start](vsr::Outcome outcome) {
-    if (outcome == vsr::Outcome::kCompleted) sends_.enqueue_send(start);
+  wait_for_commit(lifetime_.guard_callback([=, this](vsr::Outcome outcome) {
+    if (outcome != vsr::Outcome::kCompleted) return;
+    sends_.enqueue_send(start);
+    if (is_new_process) announce_process_to_peers(node);
   }));
 }
 
@@ -208,6 +212,19 @@ void Primary::send_deferred_deltas(NodeId node) {
       transport_.encode_frame(Update{.deltas = state_.list_deltas(broadcast_version_)},
                               state_.get_metadata().get_format_version());
   enqueue_update(session->second, frame);
+}
+
+// The permit of node ends unless its groups soon report that they compare digests with its build.
+void Primary::announce_process_to_peers(NodeId node) {
+  if (!broadcasts_.is_deferred()) return;
+  std::set<NodeId> peers;
+  for (const GroupId group : view_.list_groups(node)) {
+    for (const format::Member& member :
+         view_.get_metadata().find_assignment(group)->membership.members) {
+      if (member.node != node) peers.insert(member.node);
+    }
+  }
+  for (const NodeId peer : peers) send_deferred_deltas(peer);
 }
 
 void Primary::enqueue_update(Session& session, const Buffer& frame) {

@@ -145,6 +145,14 @@ void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> 
     }
   };
   control::for_each_changed_group(previous.get(), *metadata_, reconcile_if_local);
+  // A primary compares digests when a member has another build, and may have to hand over.
+  const auto has_changed = [&](NodeId node) {
+    return previous && previous->find_node(node) != metadata_->find_node(node);
+  };
+  if (std::ranges::any_of(monitor_.list_nodes(), has_changed)) {
+    activation_sweep_.start_sweep(
+        [this](GroupId group) { find_replica(group)->activate_replica(); });
+  }
   if (is_process_registered() && !is_closing_) founding_proof_.establish_proof(metadata_->version);
 }
 
