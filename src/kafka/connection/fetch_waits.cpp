@@ -26,12 +26,12 @@ std::optional<partition::FetchReply> FetchWaits::adopt_wait(GroupId group, Offse
                                                             std::int32_t client_epoch,
                                                             std::size_t cursor_index,
                                                             MonotonicTime now) {
-  const auto found = waits_.find(group);
-  if (found == waits_.end()) return std::nullopt;
-  Wait& wait = found->second;
+  Wait* const found = waits_.find_value(group);
+  if (found == nullptr) return std::nullopt;
+  Wait& wait = *found;
   if (wait.offsets.end_offset != offset || wait.offsets.leader_epoch.value < client_epoch ||
       wait.deadline <= now) {
-    waits_.erase(found);
+    waits_.erase_value(group);
     return std::nullopt;
   }
   wait.listener_id = listener_id_;
@@ -40,11 +40,10 @@ std::optional<partition::FetchReply> FetchWaits::adopt_wait(GroupId group, Offse
 }
 
 void FetchWaits::handle_reply(GroupId group, std::uint64_t wait_id, vsr::Reply reply) {
-  const auto found = waits_.find(group);
-  if (found == waits_.end() || found->second.wait_id != wait_id) return;
-  const Wait wait = waits_.extract(found).mapped();
-  // Releases the table of a connection that has stopped fetching.
-  if (waits_.empty()) waits_.rehash(0);
+  const Wait* const found = waits_.find_value(group);
+  if (found == nullptr || found->wait_id != wait_id) return;
+  const Wait wait = *found;
+  waits_.erase_value(group);
   if (const auto listener = listener_.lock(); listener && wait.listener_id == listener_id_) {
     listener->handle_wait_reply(wait.cursor_index, std::move(reply));
   }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "base/lifetime.h"
 #include "io/event_loop.h"
 #include "kafka/connection/fetch_history.h"
+#include "kafka/connection/partition_map.h"
 #include "partition/requests.h"
 
 namespace vrlog::kafka {
@@ -37,9 +36,6 @@ class FetchWaits {
                                                   std::int32_t client_epoch,
                                                   std::size_t cursor_index, MonotonicTime now);
 
-  // Hides the cache miss of a later adopt_wait.
-  void prefetch_wait(GroupId group) const { waits_.prefetch(group); }
-
   // Shared, because a partition can reply after its Fetch and the connection have ended.
   const std::shared_ptr<FetchHistory>& get_history() const { return history_; }
 
@@ -56,7 +52,7 @@ class FetchWaits {
   void handle_reply(GroupId group, std::uint64_t wait_id, vsr::Reply reply);
 
   vsr::RequestRouter& router_;
-  absl::flat_hash_map<GroupId, Wait> waits_;
+  PartitionMap<Wait> waits_;
   std::weak_ptr<Listener> listener_;
   std::uint64_t listener_id_ = 0;
   std::uint64_t last_wait_id_ = 0;

@@ -1,5 +1,4 @@
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include "base/concatenate.h"
 #include "base/probe.h"
@@ -29,7 +28,6 @@ constexpr std::int64_t kReducedFetchSize = 128 * 1024;
 // A partition that returned more gets no wait until the next Fetch: its records would probably
 // arrive before that Fetch and be read twice.
 constexpr std::int64_t kMaxTailingSize = 16 * 1024;
-constexpr std::size_t kPrefetchDistance = 16;
 
 // One Fetch request. A partition without a wait to adopt is first asked for its offsets, which
 // takes no memory. If it has records, they are read within the budgets; otherwise a wait is
@@ -58,8 +56,6 @@ class FetchOperation final : public FetchWaits::Listener,
   void start_queries() {
     waits_.set_listener(weak_from_this());
     for (Cursor& cursor : cursors_) {
-      if (const std::size_t index = get_index(cursor) + kPrefetchDistance; index < cursors_.size())
-        waits_.prefetch_wait(cursors_[index].group);
       if (is_long_poll() && adopt_wait(cursor)) continue;
       ++query_count_;
       submit_fetch(cursor, Step::kQuery, 0);
@@ -87,11 +83,7 @@ class FetchOperation final : public FetchWaits::Listener,
     absl::InlinedVector<Buffer, 1> chunks;
   };
 
-  // Keyed by the first group of a block. A request usually names neighbouring partitions, which
-  // then need one lookup.
-  static constexpr std::uint32_t kIndexBlockSize = 32;
-  using IndexBlock = std::array<Cursor*, kIndexBlockSize>;
-  using CursorIndex = absl::node_hash_map<GroupId, IndexBlock>;
+  using CursorIndex = PartitionMap<Cursor*>;
 
   // Any other request is answered at once, so it could overtake the reply to an adopted wait.
   bool is_long_poll() const { return max_wait_ms_ > 0 && min_size_ > 0; }
@@ -105,8 +97,6 @@ class FetchOperation final : public FetchWaits::Listener,
     response_.topics.push_back({topic.name, topic.topic_id});
     auto& results = response_.topics.back().partitions;
     results.reserve(topic.partitions.size());
-    IndexBlock* block = nullptr;
-    std::uint32_t block_start = 0;
     for (const FetchPartition& query : topic.partitions) {
       const GroupId group = access.get_group(query.index);
       KafkaError error = context_.check_serving(access, query.index);
@@ -118,12 +108,8 @@ class FetchOperation final : public FetchWaits::Listener,
         set_error(group, error, results.back());
         continue;
       }
-      if (block == nullptr || group.partition - block_start >= kIndexBlockSize) {
-        block_start = group.partition - (group.partition % kIndexBlockSize);
-        block = &cursor_index[{group.topic, block_start}];
-      }
       // As in Kafka, a repeated partition has its first position and its last values.
-      Cursor*& cursor = (*block)[group.partition - block_start];
+      Cursor*& cursor = cursor_index[group];
       if (cursor == nullptr) {
         results.push_back({.index = query.index});
         cursors_.push_back({.group = group, .result = &results.back()});
