@@ -125,8 +125,8 @@ bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
     return !node.is_draining && request != view.permit_requests.end() &&
            view.now - request->second.last_poll_time > view.options.permit_timeout;
   }
-  return has_current_reports(view, node.id) && count_lagging_replicas(view, node.id) == 0 &&
-         !has_pending_digests(view, node.id);
+  return has_current_reports(view, node.id) && !has_pending_digests(view, node.id) &&
+         count_lagging_replicas(view, node.id) == 0;
 }
 
 void update_automatic_pause(ClusterView& view) {

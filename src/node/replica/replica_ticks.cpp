@@ -15,6 +15,7 @@ constexpr Duration kMaxBatchInterval = 2ms;
 }  // namespace
 
 ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
+  if (is_closing_) return {};
   dependencies_.send_heartbeats(visit_groups(SIZE_MAX));
   const NodeOptions& options = context_.options;
   const bool should_reconcile = ++tick_count_ % kTicksPerReconciliation == 0;
