@@ -4,8 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compression_cases, connections,
-                   disruption_cases, fairness_cases, lookup_cases, mirror_cases, release_cases,
-                   state_cases, stock_clients, stock_faults, storage_cases, view_cases)
+                   disruption_cases, fairness_cases, lookup_cases, mirror_cases, partition_rolls,
+                   release_cases, state_cases, stock_clients, stock_faults, storage_cases,
+                   view_cases)
 from suite.experiment import Experiment
 
 
@@ -48,6 +49,7 @@ CASES = {
     "active-partitions": Case(active_partitions.measure_active_partitions),
     "roll": Case(disruption_cases.measure_roll),
     "concurrent-roll": Case(disruption_cases.measure_concurrent_roll),
+    "partition-roll": Case(partition_rolls.measure_partition_rolls),
     "format-change": Case(release_cases.measure_format_changes),
     "producers": Case(state_cases.measure_producers),
     "dense-producers": Case(state_cases.measure_dense_producers),
