@@ -13,7 +13,8 @@ constexpr Duration kRollLinger = 3s;
 
 bool changes_only_nodes(const MetadataDelta& delta) {
   return !delta.can_delete_topics() && !delta.formats && !delta.roll && !delta.rebalance &&
-         delta.topics.empty() && delta.assignments.empty() && delta.users.empty();
+         delta.topics.empty() && delta.assignments.empty() && delta.users.empty() &&
+         delta.quotas.empty();
 }
 
 }  // namespace
