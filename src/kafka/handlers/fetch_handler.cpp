@@ -49,7 +49,7 @@ class FetchOperation final : public FetchWaits::Listener,
     std::size_t partition_count = 0;
     for (const FetchTopic& topic : request.topics) partition_count += topic.partitions.size();
     cursors_.reserve(partition_count);
-    CursorIndex cursor_index(partition_count);
+    CursorIndex cursor_index;
     for (const FetchTopic& topic : request.topics) add_topic(topic, cursor_index);
   }
 
@@ -83,7 +83,7 @@ class FetchOperation final : public FetchWaits::Listener,
     absl::InlinedVector<Buffer, 1> chunks;
   };
 
-  using CursorIndex = absl::flat_hash_map<GroupId, Cursor*>;
+  using CursorIndex = PartitionMap<Cursor*>;
 
   // Any other request is answered at once, so it could overtake the reply to an adopted wait.
   bool is_long_poll() const { return max_wait_ms_ > 0 && min_size_ > 0; }

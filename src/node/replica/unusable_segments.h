@@ -30,6 +30,7 @@ class UnusableSegments final : storage::SegmentListener {
     context_.owner.handle_fatal_error(error);
   }
   void handle_backlog_change() override {}
+  Offset get_applied_end() const override { return {}; }
 
   void open_segments(const Result<storage::OffsetInterval>& range);
   void continue_pass();
