@@ -7,6 +7,8 @@ namespace vrlog::kafka {
 
 // A Java producer that a Metadata response has told to open a bootstrap connection to this node.
 struct BootstrapClient {
+  // It has opened that connection, and has got MetadataHint::kSelectConnections on it.
+  bool is_connected = false;
   std::string host;
   std::string client_id;
   // Of that Metadata request. A Java client has one counter for all its connections.

@@ -1,6 +1,8 @@
 #include "kafka/connection/client_hints.h"
 
 #include "base/probe.h"
+#include "kafka/protocol/metadata.h"
+#include "kafka/protocol/sasl.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -14,9 +16,28 @@ constexpr Duration kMinSheddingInterval = 500ms;
 constexpr Duration kLeaderCheckInterval = 50ms;
 // How long after a hint a Metadata request counts as its effect.
 constexpr Duration kHintLifetime = 5s;
-constexpr Duration kFirstConnectionLifetime = 1s;
+constexpr Duration kBootstrapIdleTimeout = 1s;
+// A Java client that starts can connect to several bootstrap servers.
+constexpr std::int32_t kMaxBootstrapCorrelationId = 7;
+constexpr std::array kBootstrapApiKeys{
+    protocol::ApiVersionsRequest::kApi.key, protocol::SaslHandshakeRequest::kApi.key,
+    protocol::SaslAuthenticateRequest::kApi.key, protocol::MetadataRequest::kApi.key,
+    protocol::InitProducerIdRequest::kApi.key};
 
 }  // namespace
+
+void ClientHints::record_call(const protocol::RequestFrame& frame) {
+  if (!idle_deadline_) return;
+  if (std::ranges::count(kBootstrapApiKeys, frame.api_key) == 0) return idle_deadline_.reset();
+  may_have_bootstrap_id_ |= frame.correlation_id <= kMaxBootstrapCorrelationId;
+  idle_deadline_ = std::max(*idle_deadline_, context_.get_coarse_time() + kBootstrapIdleTimeout);
+}
+
+std::optional<MonotonicTime> ClientHints::get_close_time() const {
+  const bool is_unused =
+      may_have_bootstrap_id_ && role_ == Role::kUnknown && software_ == Software::kJava;
+  return is_unused ? idle_deadline_ : std::nullopt;
+}
 
 void ClientHints::record_software(std::string_view name, std::string_view version) {
   software_ = name.empty() ? Software::kUnnamed : Software::kOther;
@@ -95,15 +116,11 @@ bool ClientHints::take_shedding_hint(GroupId group) {
 
 MetadataHint ClientHints::choose_metadata_hint(
     protocol::ApiVersion version, absl::FunctionRef<BootstrapClient()> identify_client) {
-  const bool can_rebootstrap = is_java() && version >= kRebootstrapMetadataVersion;
-  if (can_rebootstrap && is_first_connection_) {
-    close_time_ = context_.get_coarse_time() + kFirstConnectionLifetime;
-  }
   const std::optional<MonotonicTime> avoidance_time = context_.migration.get_avoidance_time();
   // A closed connection or a new leader could fail, duplicate or reorder its requests.
   if (!avoidance_time || role_ == Role::kOtherProducer) return MetadataHint::kUnchanged;
   if (role_ == Role::kConsumer) return MetadataHint::kOmitBrokers;
-  if (can_rebootstrap) return choose_java_hint(identify_client);
+  if (is_java() && version >= kRebootstrapMetadataVersion) return choose_java_hint(identify_client);
   if (is_java() || accept_time_ > *avoidance_time) return MetadataHint::kOmitBrokers;
   return role_ == Role::kUnknown ? MetadataHint::kReplaceLeaders : MetadataHint::kChangeAddresses;
 }
@@ -111,13 +128,22 @@ MetadataHint ClientHints::choose_metadata_hint(
 MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client) {
   const MonotonicTime avoidance_time = context_.migration.get_avoidance_time().value();
   const MonotonicTime now = context_.get_coarse_time();
-  if (role_ == Role::kUnknown && context_.migration.take_bootstrap_client(identify_client())) {
+  const BootstrapClient client = identify_client();
+  if (const auto correlation_id = std::exchange(opening_correlation_id_, std::nullopt)) {
+    if (context_.migration.take_bootstrap_client(
+            {true, client.host, client.client_id, *correlation_id}) &&
+        now < repetition_time_ + kHintLifetime) {
+      return MetadataHint::kRebootstrap;
+    }
+  } else if (auto expected = role_ == Role::kUnknown
+                                 ? context_.migration.take_bootstrap_client(client)
+                                 : std::nullopt) {
     // While it is open, kOpenBootstrapConnection from other nodes costs only a Metadata request.
-    close_time_ = now + 2 * kHintLifetime;
+    may_have_bootstrap_id_ = true;
+    idle_deadline_ = now + kHintLifetime + kBootstrapIdleTimeout;
+    expected->is_connected = true;
+    context_.backend.announce_bootstrap_client(*expected);
     return MetadataHint::kSelectConnections;
-  }
-  if (std::exchange(is_rebootstrap_pending_, false) && now < repetition_time_ + kHintLifetime) {
-    return MetadataHint::kRebootstrap;
   }
   if (accept_time_ > avoidance_time || repetition_time_ >= avoidance_time ||
       now > std::max(avoidance_time, refusal_time_) + kHintLifetime) {
@@ -126,8 +152,8 @@ MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> 
   repetition_time_ = now;
   // Only a connection that has carried batches shows whether the producer is idempotent.
   if (role_ == Role::kUnknown) return MetadataHint::kRepeatElsewhere;
-  is_rebootstrap_pending_ = true;
-  context_.backend.announce_bootstrap_client(identify_client());
+  opening_correlation_id_ = client.correlation_id;
+  context_.backend.announce_bootstrap_client(client);
   return MetadataHint::kOpenBootstrapConnection;
 }
 

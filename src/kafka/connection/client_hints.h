@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kafka/connection/server_context.h"
+#include "kafka/protocol/frame.h"
 
 namespace vrlog::kafka {
 
@@ -36,10 +37,11 @@ class ClientHints {
       : context_(context), accept_time_(accept_time) {}
 
   void record_request(std::int32_t correlation_id) {
-    is_first_connection_ |= correlation_id == 0;
     has_correlation_gap_ |= last_correlation_id_ && correlation_id > *last_correlation_id_ + 1;
     last_correlation_id_ = correlation_id;
   }
+  // Follows record_request for a request other than Produce.
+  void record_call(const protocol::RequestFrame& frame);
   // Both are empty below ApiVersions 3.
   void record_software(std::string_view name, std::string_view version);
 
@@ -57,9 +59,7 @@ class ClientHints {
                                     absl::FunctionRef<BootstrapClient()> identify_client);
 
   // When to close a bootstrap connection, which Java would reuse even if this node were silent.
-  std::optional<MonotonicTime> get_close_time() const {
-    return role_ == Role::kUnknown ? close_time_ : std::nullopt;
-  }
+  std::optional<MonotonicTime> get_close_time() const;
 
  private:
   // A connection that has several roles counts as the last of them.
@@ -84,13 +84,15 @@ class ClientHints {
   // Of the latest refusal for any reason.
   MonotonicTime hint_time_ = MonotonicTime::min();
   MonotonicTime next_shedding_time_ = MonotonicTime::min();
-  std::optional<MonotonicTime> close_time_;
+  // While the connection can be a bootstrap connection.
+  std::optional<MonotonicTime> idle_deadline_ = accept_time_;
+  // Of the request that got kOpenBootstrapConnection, until the next Metadata request.
+  std::optional<std::int32_t> opening_correlation_id_;
   std::optional<std::int64_t> last_correlation_id_;
   Role role_ = Role::kUnknown;
   Software software_ = Software::kUnknown;
-  bool is_first_connection_ = false;
+  bool may_have_bootstrap_id_ = false;
   bool has_correlation_gap_ = false;
-  bool is_rebootstrap_pending_ = false;
 };
 
 }  // namespace vrlog::kafka

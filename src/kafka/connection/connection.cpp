@@ -131,6 +131,7 @@ Result<> Connection::start_request(Buffer bytes) {
     if (pipeline_.is_validating()) schedule_timeout_check();
     return {};
   }
+  hints_.record_call(frame);
   const auto call = std::make_shared<Call>(context_, *this, std::move(frame));
   call_ = call;
   Result<> result = dispatch_call(call);
@@ -306,7 +307,8 @@ std::string_view Connection::find_expired_timeout(bool is_output_stalled) const 
 void Connection::check_timeouts() {
   is_timeout_check_scheduled_ = false;
   if (const std::optional<MonotonicTime> close_time = hints_.get_close_time()) {
-    is_closing_ |= *close_time <= context_.loop.get_monotonic_time();
+    is_closing_ |=
+        !call_ && is_authenticated() && *close_time <= context_.loop.get_monotonic_time();
     if (!is_closing_) schedule_timeout_check();
   }
   update_state();

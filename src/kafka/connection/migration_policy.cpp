@@ -15,7 +15,7 @@ void MigrationPolicy::set_avoided_nodes(std::set<NodeId> nodes, MonotonicTime no
   if (nodes == avoided_nodes_) return;
   if (nodes.empty() || !std::ranges::includes(avoided_nodes_, nodes)) {
     avoidance_time_ = nodes.empty() ? std::nullopt : std::optional(now);
-    // A connection adds at most one entry for each avoidance_time_.
+    // A connection adds at most two entries for each avoidance_time_.
     bootstrap_clients_.clear();
   }
   avoided_nodes_ = std::move(nodes);
@@ -44,16 +44,17 @@ void MigrationPolicy::expect_bootstrap_client(BootstrapClient client) {
   if (avoidance_time_) bootstrap_clients_.insert(std::move(client));
 }
 
-bool MigrationPolicy::take_bootstrap_client(const BootstrapClient& request) {
-  const auto successor = bootstrap_clients_.lower_bound(request);
-  if (successor == bootstrap_clients_.begin()) return false;
+std::optional<BootstrapClient> MigrationPolicy::take_bootstrap_client(
+    const BootstrapClient& request) {
+  const auto successor = bootstrap_clients_.upper_bound(request);
+  if (successor == bootstrap_clients_.begin()) return std::nullopt;
   const auto client = std::prev(successor);
-  if (client->host != request.host || client->client_id != request.client_id ||
+  if (client->is_connected != request.is_connected || client->host != request.host ||
+      client->client_id != request.client_id ||
       request.correlation_id > client->correlation_id + kMaxCorrelationIdGap) {
-    return false;
+    return std::nullopt;
   }
-  bootstrap_clients_.erase(client);
-  return true;
+  return std::move(bootstrap_clients_.extract(client).value());
 }
 
 }  // namespace vrlog::kafka

@@ -28,8 +28,8 @@ class MigrationPolicy {
   NodeId choose_leader(const PartitionInfo& partition) const;
 
   void expect_bootstrap_client(BootstrapClient client);
-  // Returns whether a request continues the correlation IDs of an expected client, and removes it.
-  bool take_bootstrap_client(const BootstrapClient& request);
+  // Removes and returns the expected client whose correlation ID is at or just below request's.
+  std::optional<BootstrapClient> take_bootstrap_client(const BootstrapClient& request);
 
  private:
   NodeId local_node_;

@@ -147,8 +147,8 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
   const RequestFrame& frame = call->frame;
   Connection& connection = call->get_connection();
   const MetadataHint hint = connection.get_hints().choose_metadata_hint(frame.version, [&] {
-    return BootstrapClient{connection.get_remote_address().host, std::string(frame.client_id),
-                           frame.correlation_id};
+    return BootstrapClient{false, connection.get_remote_address().host,
+                           std::string(frame.client_id), frame.correlation_id};
   });
   const ClientState client{is_polling_interval(*call, interval), hint};
   if (call->get_throttle_time_ms() > 0)

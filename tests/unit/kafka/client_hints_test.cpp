@@ -124,6 +124,7 @@ TEST_F(ClientHint, MakesJavaProducerBootstrapFromThisNode) {
   }
   EXPECT_THAT(list_brokers(bootstrap_client.call_broker(MetadataRequest{})),
               ElementsAre("1=node-1", "2=node-1"));
+  server->expect_bootstrap_client(backend.bootstrap_clients.at(1));
   EXPECT_EQ(request_metadata().error, kRebootstrapRequired);
   for (TestClient* connection : {&bootstrap_client, &client}) {
     const MetadataResponse response = connection->call_broker(MetadataRequest{});
@@ -131,6 +132,21 @@ TEST_F(ClientHint, MakesJavaProducerBootstrapFromThisNode) {
     EXPECT_THAT(list_brokers(response), ElementsAre("1=node-1"));
     EXPECT_EQ(get_first_partition(response).error, kNoError);
   }
+}
+
+TEST_F(ClientHint, RequestsNoRebootstrapWithoutBootstrapConnection) {
+  name_software("apache-kafka-java");
+  EXPECT_EQ(append_batch(0), kNoError);
+  avoid_second_node();
+  EXPECT_THAT(list_brokers(request_metadata()), ElementsAre("-1=node-1"));
+  server->expect_bootstrap_client(backend.bootstrap_clients.at(0));
+  EXPECT_EQ(request_metadata().error, kNoError);
+}
+
+TEST_F(ClientHint, RefusesNoBatchOfJavaProducerThatCannotRebootstrap) {
+  client.call_broker(ApiVersionsRequest{"apache-kafka-java", "3.9.0"});
+  avoid_second_node();
+  EXPECT_EQ(append_batch(0), kNoError);
 }
 
 TEST_F(ClientHint, ClosesOnlyUnusedBootstrapConnectionOfJava) {
@@ -143,8 +159,12 @@ TEST_F(ClientHint, ClosesOnlyUnusedBootstrapConnectionOfJava) {
     connection->call_broker(MetadataRequest{});
   }
   EXPECT_EQ(append_batch(0), kNoError);
+  TestClient group_client(*this);
+  group_client.call_broker(ApiVersionsRequest{"apache-kafka-java"});
+  group_client.call_broker(HeartbeatRequest{});
   world.run_for(2s);
   EXPECT_TRUE(bootstrap_client.is_closed);
+  EXPECT_FALSE(group_client.is_closed);
   EXPECT_FALSE(other_client.is_closed);
   EXPECT_FALSE(client.is_closed);
 }
