@@ -1,6 +1,7 @@
 #include "node/client_migration.h"
 
 #include "base/log.h"
+#include "node/silence_notice.h"
 
 namespace vrlog::node {
 namespace {
@@ -12,6 +13,8 @@ constexpr std::uint64_t kTicksPerSelection = 4;
 ClientMigration::ClientMigration(const NodeOptions& options, net::ProcessId process_id,
                                  const ShardSet& shards)
     : options_(options), process_id_(process_id), shards_(shards) {
+  first_shard_.get_silence_detector().set_notice_callback(
+      [this](NodeId node) { pass_on_notice(node); });
   timer_->start_timer(options_.tick_interval);
 }
 
@@ -52,6 +55,27 @@ void ClientMigration::select_watched_nodes() {
     return info == nullptr || info->state == control::NodeState::kDecommissioned;
   });
   detector.retain_nodes(nodes);
+}
+
+// The receivers are 1, 2, 4, ... positions ahead, so each node gets a notice on several paths.
+void ClientMigration::pass_on_notice(NodeId silent_node) {
+  const ClusterView& view = first_shard_.get_view();
+  const PeerSender& peers = first_shard_.get_peer_sender();
+  if (view.metadata->nodes.size() <= kMaxFullyCheckedNodeCount ||
+      peers.format_level < SilenceNotice::kFirstVersion) {
+    return;
+  }
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : view.metadata->nodes) {
+    if (id != options_.node_id && id != silent_node && !view.down_nodes.contains(id) &&
+        node->state != control::NodeState::kDecommissioned) {
+      nodes.push_back(id);
+    }
+  }
+  std::ranges::rotate(nodes, std::ranges::upper_bound(nodes, options_.node_id));
+  for (std::size_t distance = 1; distance <= nodes.size(); distance *= 2) {
+    peers.send_message(nodes[distance - 1], net::Lane::kRequest, SilenceNotice{silent_node});
+  }
 }
 
 void ClientMigration::publish_state() {

@@ -17,6 +17,7 @@ class ClientMigration {
  private:
   void handle_tick();
   void select_watched_nodes();
+  void pass_on_notice(NodeId silent_node);
   void publish_state();
 
   const NodeOptions& options_;

@@ -7,6 +7,7 @@
 #include "node/process/schemas.h"
 #include "node/replica/messages.h"
 #include "node/routing/messages.h"
+#include "node/silence_notice.h"
 #include "partition/schemas.h"
 #include "storage/schemas.h"
 #include "vsr/schemas.h"
@@ -29,6 +30,7 @@ format::Catalog make_catalog() {
   catalog.add_type<ReplicaCallReply>("node.ReplicaCallReply");
   catalog.add_type<HeartbeatBundle>("node.HeartbeatBundle");
   catalog.add_type<RollbackNotice>("node.RollbackNotice");
+  catalog.add_type<SilenceNotice>("node.SilenceNotice");
   catalog.add_type<ReplicaSnapshot>("node.ReplicaSnapshot");
   catalog.add_type<CheckpointAnnex>("node.CheckpointAnnex");
   return catalog;

@@ -181,7 +181,6 @@ std::vector<NodeId> Shard::list_replica_peers() const {
 }
 
 std::vector<NodeId> Shard::list_checked_peers() const {
-  constexpr std::size_t kMaxFullyCheckedNodeCount = 16;
   const auto all_nodes = std::views::keys(view_.metadata->nodes);
   std::vector<NodeId> nodes = all_nodes.size() <= kMaxFullyCheckedNodeCount
                                   ? std::vector(all_nodes.begin(), all_nodes.end())
@@ -297,7 +296,7 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
     return {};
   }
   using Message = std::variant<ForwardedRequests, ForwardedReplies, ReplicaCall, ReplicaCallReply,
-                               HeartbeatBundle, RollbackNotice>;
+                               HeartbeatBundle, RollbackNotice, SilenceNotice>;
   return format::dispatch_frame<Message>(
       frame, [&](auto message) { handle_message(source, std::move(message)); });
 }
@@ -367,6 +366,10 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
       if (home.storage_) home.storage_->replicas.handle_heartbeat(sender, heartbeat);
     });
   }
+}
+
+void Shard::handle_message(const net::FrameSource& /*source*/, const SilenceNotice& message) {
+  silence_detector_.record_notice(message.node);
 }
 
 void Shard::handle_message(const net::FrameSource& source, const RollbackNotice& message) {

@@ -9,8 +9,12 @@
 #include "node/replica/scrubber.h"
 #include "node/routing/router.h"
 #include "node/silence_detector.h"
+#include "node/silence_notice.h"
 
 namespace vrlog::node {
+
+// In a larger cluster, a node checks only the nodes that share a group with it.
+inline constexpr std::size_t kMaxFullyCheckedNodeCount = 16;
 
 // Everything that runs on one event loop: clients, peer connections, routes and replicas.
 class Shard final : net::PeerHost, RequestHandler {
@@ -40,6 +44,7 @@ class Shard final : net::PeerHost, RequestHandler {
   std::size_t get_index() const { return position_.index; }
   const ClusterView& get_view() const { return view_; }
   net::PeerNetwork& get_network() { return *network_; }
+  const PeerSender& get_peer_sender() const { return peers_; }
   RequestExchange& get_exchange() { return exchange_; }
   Router& get_router() { return router_; }
   ReplicaCaller& get_caller() { return caller_; }
@@ -90,6 +95,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void handle_message(const net::FrameSource& source, ReplicaCallReply message);
   void handle_message(const net::FrameSource& source, const HeartbeatBundle& message);
   void handle_message(const net::FrameSource& source, const RollbackNotice& message);
+  void handle_message(const net::FrameSource& source, const SilenceNotice& message);
 
   // Runs action(shard) on the shard of group: at once if that is this shard.
   template <typename Action>

@@ -9,9 +9,21 @@ constexpr Duration kStoppedNodeProbeInterval = 1s;
 
 }  // namespace
 
+void SilenceDetector::record_notice(NodeId node) {
+  // The sender has waited for failure_timeout_, so the probes only exclude a failure of its link.
+  Peer& peer =
+      peers_.try_emplace(node, Peer{.is_serving = true, .idle_time = failure_timeout_ * 4 / 5})
+          .first->second;
+  if (peer.remaining_notice_time > Duration::zero()) return;
+  peer.remaining_notice_time = kControlReportTimeout;
+  if (on_notice_) on_notice_(node);
+}
+
 void SilenceDetector::retain_nodes(const std::set<NodeId>& nodes) {
-  absl::erase_if(peers_, [&](const auto& peer) { return !nodes.contains(peer.first); });
-  std::erase_if(silent_nodes_, [&](NodeId node) { return !nodes.contains(node); });
+  absl::erase_if(peers_, [&](const auto& peer) {
+    return !nodes.contains(peer.first) && peer.second.remaining_notice_time <= Duration::zero();
+  });
+  std::erase_if(silent_nodes_, [this](NodeId node) { return !peers_.contains(node); });
 }
 
 void SilenceDetector::record_reset(NodeId node) {
@@ -38,7 +50,10 @@ std::vector<NodeId> SilenceDetector::handle_tick(const std::set<NodeId>* down_no
     if (peer.idle_time < failure_timeout_ || is_reported_up) {
       silent_nodes_.erase(node);
     } else if (peer.is_serving && has_majority) {
-      silent_nodes_.insert(node);
+      if (silent_nodes_.insert(node).second && peer.is_regular) record_notice(node);
+    } else if (peer.idle_time > 2 * failure_timeout_) {
+      // When this node's own isolation ends, its connections recover one by one.
+      peer.is_serving = false;
     }
     const bool should_probe =
         peer.is_serving
@@ -46,6 +61,7 @@ std::vector<NodeId> SilenceDetector::handle_tick(const std::set<NodeId>* down_no
             : peer.is_regular && peer.idle_time % kStoppedNodeProbeInterval < tick_interval_;
     if (should_probe) probed_nodes.push_back(node);
     peer.idle_time += tick_interval_;
+    peer.remaining_notice_time -= tick_interval_;
   }
   return probed_nodes;
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "base/function.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -24,6 +25,11 @@ class SilenceDetector {
   void watch_down_node(NodeId node, bool may_be_silent) {
     peers_.try_emplace(node, Peer{.is_serving = may_be_silent});
   }
+  // Follows a SilenceNotice, or this node's own detection.
+  void record_notice(NodeId node);
+  // on_notice receives each node whose notice is new.
+  void set_notice_callback(Function<void(NodeId)> on_notice) { on_notice_ = std::move(on_notice); }
+  // Also retains the nodes of recent notices.
   void retain_nodes(const std::set<NodeId>& nodes);
 
   // proves_serving is false for a frame that a process can still send after it has left its address
@@ -48,6 +54,7 @@ class SilenceDetector {
     bool is_regular = false;
     bool is_serving = false;
     Duration idle_time{};
+    Duration remaining_notice_time{};
   };
 
   bool has_responsive_majority() const;
@@ -56,6 +63,7 @@ class SilenceDetector {
   Duration failure_timeout_;
   absl::btree_map<NodeId, Peer> peers_;
   std::set<NodeId> silent_nodes_;
+  Function<void(NodeId)> on_notice_;
 };
 
 }  // namespace vrlog::node

@@ -45,10 +45,22 @@ TEST_F(Silence, ExcludesNodeDuringTakeover) {
   EXPECT_THAT(run_ticks(100), IsEmpty());
 }
 
+TEST_F(Silence, PassesOnEachNoticeOnceAndChecksIt) {
+  std::vector<NodeId> notices;
+  detector.set_notice_callback([&](NodeId node) { notices.push_back(node); });
+  for (const std::uint32_t id : {8, 9, 8}) detector.record_notice(NodeId(id));
+  detector.retain_nodes({kHealthyNode, kFailingNode});
+  detector.record_frame(NodeId(9), true);
+  EXPECT_THAT(run_ticks(3), ElementsAre(NodeId(8)));
+  run_ticks(8);
+  EXPECT_THAT(notices, ElementsAre(NodeId(8), NodeId(9), kFailingNode));
+}
+
 TEST_F(Silence, NeedsResponsiveMajority) {
   run_ticks(3);
   for (int index = 0; index < 100; ++index) detector.handle_tick(nullptr);
   EXPECT_THAT(detector.get_silent_nodes(), IsEmpty());
+  EXPECT_THAT(run_ticks(20), IsEmpty());
 }
 
 TEST_F(Silence, EndsIfTheControlGroupKeepsReportingTheNodeAsUp) {
