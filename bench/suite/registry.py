@@ -70,6 +70,7 @@ CASES = {
     "power-off": Case(stock_faults.measure_power_off),
     "freeze": Case(stock_faults.measure_freeze),
     "rack-isolation": Case(stock_faults.measure_rack_isolation),
+    "client-timeouts": Case(stock_faults.measure_client_timeouts),
     "site-power-loss": Case(stock_faults.measure_site_power_loss),
     "drain": Case(stock_faults.measure_drain),
     "stability": Case(view_cases.measure_stability),

@@ -12,6 +12,7 @@ from faults.namespace_cluster import NamespaceCluster, run_namespace_cluster
 from faults.stock_load import Client, StockLoad, find_group_id, list_latencies_ms, list_libraries
 from suite.experiment import PARTITION_COUNT, Experiment
 from suite.processes import BenchmarkError, measure_seconds, poll_until
+from suite.results import Target
 
 NODE_COUNT = 6
 # Three times the reference rate of 2,500 appends/s for each node. The libraries share it.
@@ -22,6 +23,11 @@ MEMBERS_PER_GROUP = 2
 FAULT_DURATION_FACTOR = 6
 # It is no member of the control group.
 DATA_NODE_ID = 4
+
+JAVA_TIMEOUTS: dict[str, object] = {"request.timeout.ms": 2000,
+                                    "socket.connection.setup.timeout.ms": 1000}
+LIBRDKAFKA_TIMEOUTS: dict[str, object] = {"socket.timeout.ms": 2000,
+                                          "socket.connection.setup.timeout.ms": 1000}
 
 Fault = Callable[[NamespaceCluster, list[int]], AbstractContextManager[None]]
 
@@ -69,6 +75,16 @@ def start_namespace_cluster(experiment: Experiment) -> Iterator[NamespaceCluster
                 shutil.copy(path, experiment.output_directory / name)
 
 
+def run_steady_phase(experiment: Experiment, cluster: NamespaceCluster,
+                     loads: list[StockLoad]) -> FaultRun:
+    for load in loads:
+        load.wait_until_active()
+    time.sleep(experiment.warmup_s)
+    steady_time = time.monotonic_ns()
+    time.sleep(experiment.duration_s)
+    return FaultRun(cluster, loads, steady_time, time.monotonic_ns())
+
+
 @contextmanager
 def run_stock_clients(experiment: Experiment, node_ids: list[int]) -> Iterator[FaultRun]:
     """Yields after the steady phase. node_ids are the nodes that are going to fail."""
@@ -76,12 +92,7 @@ def run_stock_clients(experiment: Experiment, node_ids: list[int]) -> Iterator[F
         loads = [cleanup.enter_context(StockLoad(cluster, library)) for library in list_libraries()]
         for load in loads:
             start_clients(load, PEAK_RATE // len(loads), node_ids)
-        for load in loads:
-            load.wait_until_active()
-        time.sleep(experiment.warmup_s)
-        steady_time = time.monotonic_ns()
-        time.sleep(experiment.duration_s)
-        yield FaultRun(cluster, loads, steady_time, time.monotonic_ns())
+        yield run_steady_phase(experiment, cluster, loads)
 
 
 def finish_run(experiment: Experiment, run: FaultRun) -> None:
@@ -102,12 +113,16 @@ def measure_stall_ms(run: FaultRun, clients: list[Client]) -> float:
     return list_latencies_ms(clients, run.steady_time, run.end_time)[-1]
 
 
+def record_stalls(experiment: Experiment, run: FaultRun, target: Target | None = None) -> None:
+    for name, clients in run.list_roles():
+        experiment.record_value(f"{name}: longest stall, ms", measure_stall_ms(run, clients),
+                                target)
+
+
 def measure_silence(experiment: Experiment, fault: Fault, node_ids: list[int]) -> None:
     with run_stock_clients(experiment, node_ids) as run, fault(run.cluster, node_ids):
         finish_run(experiment, run)
-        for name, clients in run.list_roles():
-            experiment.record_value(f"{name}: longest stall, ms", measure_stall_ms(run, clients),
-                                    ("<=", 2000))
+        record_stalls(experiment, run, ("<=", 2000))
 
 
 def measure_power_off(experiment: Experiment) -> None:
@@ -123,6 +138,23 @@ def measure_freeze(experiment: Experiment) -> None:
 def measure_rack_isolation(experiment: Experiment) -> None:
     """Stock clients while the rack of the control primary is cut off."""
     measure_silence(experiment, NamespaceCluster.isolate_nodes, [1, DATA_NODE_ID])
+
+
+def measure_client_timeouts(experiment: Experiment) -> None:
+    """Clients that use only a frozen node, with the timeouts that docs/kafka.md recommends."""
+    with start_namespace_cluster(experiment) as cluster, ExitStack() as cleanup:
+        for library in list_libraries():
+            load = cleanup.enter_context(StockLoad(cluster, library))
+            config = JAVA_TIMEOUTS if library.name == "java" else LIBRDKAFKA_TIMEOUTS
+            cluster.create_topic(library.name, 1)
+            node_ids = [cluster.get_primary(library.name)]
+            load.start_producer(2500, config)
+            load.start_consumer(find_group_id(cluster, library.name, node_ids), config)
+            run = run_steady_phase(experiment, cluster, [load])
+            with cluster.freeze_nodes(node_ids):
+                finish_run(experiment, run)
+                record_stalls(experiment, run)
+            cluster.wait_until_recovered()
 
 
 def measure_site_power_loss(experiment: Experiment) -> None:
@@ -167,5 +199,4 @@ def measure_drain(experiment: Experiment) -> None:
         experiment.record_value("until no client appends or reads there, ms",
                                 1000 * measure_seconds(drain_node), ("<=", 2000))
         finish_run(experiment, run)
-        for name, clients in run.list_roles():
-            experiment.record_value(f"{name}: longest stall, ms", measure_stall_ms(run, clients))
+        record_stalls(experiment, run)

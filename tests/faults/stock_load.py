@@ -39,6 +39,7 @@ def list_libraries() -> list[Library]:
                 {"LD_LIBRARY_PATH": str(build_current_librdkafka())})]
     if classpath := os.environ.get("VRLOG_KAFKA_CLASSPATH"):
         libraries.append(Library("java", ["java", "-Xmx512m", "-XX:+UseSerialGC", "-cp", classpath,
+                                          "-Dorg.slf4j.simpleLogger.showDateTime=true",
                                           str(Path(__file__).with_name("StockClient.java"))]))
     return libraries
 
@@ -73,6 +74,8 @@ class Client:
     process: subprocess.Popen[bytes]
     # Its files have this path with the suffixes .samples, .events and .log.
     path: Path
+    # Empty for a producer.
+    group_id: str
 
     def list_events(self, name: str) -> list[tuple[int, str]]:
         lines = self.path.with_suffix(".events").read_text().split("\n")[:-1]
@@ -93,9 +96,18 @@ def read_samples(clients: list[Client]) -> Iterator[tuple[int, ...]]:
 
 
 def list_latencies_ms(clients: list[Client], start_ns: int, end_ns: int) -> list[float]:
-    """Returns the sorted latencies of the records that were scheduled in [start_ns, end_ns)."""
-    return sorted((sample[4] - sample[0]) / 1e6 for sample in read_samples(clients)
-                  if start_ns <= sample[0] < end_ns)
+    """Returns the sorted latencies of the records that were scheduled in [start_ns, end_ns).
+
+    A record that a group reads again after a rebalance counts once.
+    """
+    latencies: dict[tuple[str, int, int], float] = {}
+    for client in clients:
+        for scheduled_time, producer, _, _, completion_time in read_samples([client]):
+            if start_ns <= scheduled_time < end_ns:
+                key = (client.group_id, producer, scheduled_time)
+                latency = (completion_time - scheduled_time) / 1e6
+                latencies[key] = min(latency, latencies.get(key, latency))
+    return sorted(latencies.values())
 
 
 class StockLoad(contextlib.ExitStack):
@@ -125,7 +137,7 @@ class StockLoad(contextlib.ExitStack):
                 stdin=subprocess.PIPE, stdout=events, stderr=log,
                 env=os.environ | self.library.environment))
         self.callback(process.kill)
-        return Client(process, path)
+        return Client(process, path, str(config.get("group.id", "")))
 
     def start_producer(self, rate: int, config: dict[str, object] | None = None) -> None:
         self.producers.append(
