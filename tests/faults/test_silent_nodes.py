@@ -26,8 +26,8 @@ def start_loads(tmp_path):
             load.start_consumer(find_group_id(cluster, load.library.name, [1]))
         for load in loads:
             load.wait_until_active()
-        # A node records a new client within 250 ms, and closes a bootstrap connection after 1 s.
-        time.sleep(2)
+        # A node records a client within 250 ms, and closes Java's bootstrap connections in 5 s.
+        time.sleep(6 if loads[-1].library.name == "java" else 2)
         return cluster, loads
 
     with contextlib.ExitStack() as cleanup:

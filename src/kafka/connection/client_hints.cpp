@@ -17,26 +17,41 @@ constexpr Duration kLeaderCheckInterval = 50ms;
 // How long after a hint a Metadata request counts as its effect.
 constexpr Duration kHintLifetime = 5s;
 constexpr Duration kBootstrapIdleTimeout = 1s;
-// A Java client that starts can connect to several bootstrap servers.
-constexpr std::int32_t kMaxBootstrapCorrelationId = 7;
-constexpr std::array kBootstrapApiKeys{
-    protocol::ApiVersionsRequest::kApi.key, protocol::SaslHandshakeRequest::kApi.key,
-    protocol::SaslAuthenticateRequest::kApi.key, protocol::MetadataRequest::kApi.key,
-    protocol::InitProducerIdRequest::kApi.key};
+// For a connection that has only negotiated, and on which a batch may be about to follow.
+constexpr Duration kUnusedConnectionTimeout = 5s;
+// A Java producer connects to two bootstrap servers. It sends at least ApiVersions and Metadata
+// before it knows any broker, but the slower of the two connections can get a later ID.
+constexpr std::int32_t kMaxBootstrapCorrelationId = 1;
+constexpr std::int32_t kMaxStartupCorrelationId = 15;
+constexpr std::array kNegotiationApiKeys{protocol::ApiVersionsRequest::kApi.key,
+                                         protocol::SaslHandshakeRequest::kApi.key,
+                                         protocol::SaslAuthenticateRequest::kApi.key};
 
 }  // namespace
 
 void ClientHints::record_call(const protocol::RequestFrame& frame) {
-  if (!idle_deadline_) return;
-  if (std::ranges::count(kBootstrapApiKeys, frame.api_key) == 0) return idle_deadline_.reset();
-  may_have_bootstrap_id_ |= frame.correlation_id <= kMaxBootstrapCorrelationId;
-  idle_deadline_ = std::max(*idle_deadline_, context_.get_coarse_time() + kBootstrapIdleTimeout);
+  if (use_ == Use::kOther) return;
+  call_time_ = context_.get_coarse_time();
+  min_correlation_id_ = std::min(min_correlation_id_, frame.correlation_id);
+  if (frame.api_key == protocol::MetadataRequest::kApi.key) {
+    use_ = std::max(use_, Use::kMetadata);
+  } else if (frame.api_key == protocol::InitProducerIdRequest::kApi.key) {
+    use_ = std::max(use_, Use::kProducerId);
+  } else if (std::ranges::count(kNegotiationApiKeys, frame.api_key) == 0) {
+    use_ = Use::kOther;
+  }
 }
 
 std::optional<MonotonicTime> ClientHints::get_close_time() const {
-  const bool is_unused =
-      may_have_bootstrap_id_ && role_ == Role::kUnknown && software_ == Software::kJava;
-  return is_unused ? idle_deadline_ : std::nullopt;
+  if (role_ != Role::kUnknown || software_ != Software::kJava || use_ == Use::kOther) return {};
+  // While it is open, kOpenBootstrapConnection from other nodes costs only a Metadata request.
+  if (use_ == Use::kRebootstrap) return call_time_ + kHintLifetime;
+  // An idempotent producer retries a batch that crosses the close.
+  if (use_ == Use::kProducerId || min_correlation_id_ <= kMaxBootstrapCorrelationId) {
+    return call_time_ + kBootstrapIdleTimeout;
+  }
+  if (use_ == Use::kMetadata || min_correlation_id_ > kMaxStartupCorrelationId) return {};
+  return call_time_ + kUnusedConnectionTimeout;
 }
 
 void ClientHints::record_software(std::string_view name, std::string_view version) {
@@ -138,9 +153,7 @@ MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> 
   } else if (auto expected = role_ == Role::kUnknown
                                  ? context_.migration.take_bootstrap_client(client)
                                  : std::nullopt) {
-    // While it is open, kOpenBootstrapConnection from other nodes costs only a Metadata request.
-    may_have_bootstrap_id_ = true;
-    idle_deadline_ = now + kHintLifetime + kBootstrapIdleTimeout;
+    use_ = std::max(use_, Use::kRebootstrap);
     expected->is_connected = true;
     context_.backend.announce_bootstrap_client(*expected);
     return MetadataHint::kSelectConnections;

@@ -64,6 +64,8 @@ class ClientHints {
  private:
   // A connection that has several roles counts as the last of them.
   enum class Role : std::uint8_t { kUnknown, kConsumer, kIdempotentProducer, kOtherProducer };
+  // The requests other than Produce, by the same rule.
+  enum class Use : std::uint8_t { kNegotiation, kMetadata, kProducerId, kRebootstrap, kOther };
   // kUnknown: the connection was imported, or has sent no ApiVersions request.
   // kLegacyJava: it has not negotiated kRebootstrapMetadataVersion.
   enum class Software : std::uint8_t { kUnknown, kUnnamed, kJava, kLegacyJava, kOther };
@@ -84,14 +86,15 @@ class ClientHints {
   // Of the latest refusal for any reason.
   MonotonicTime hint_time_ = MonotonicTime::min();
   MonotonicTime next_shedding_time_ = MonotonicTime::min();
-  // While the connection can be a bootstrap connection.
-  std::optional<MonotonicTime> idle_deadline_ = accept_time_;
+  // Both follow record_call until use_ is kOther.
+  MonotonicTime call_time_;
+  std::int32_t min_correlation_id_ = INT32_MAX;
   // Of the request that got kOpenBootstrapConnection, until the next Metadata request.
   std::optional<std::int32_t> opening_correlation_id_;
   std::optional<std::int64_t> last_correlation_id_;
   Role role_ = Role::kUnknown;
   Software software_ = Software::kUnknown;
-  bool may_have_bootstrap_id_ = false;
+  Use use_ = Use::kNegotiation;
   bool has_correlation_gap_ = false;
 };
 
