@@ -261,6 +261,8 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
 void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   if (position_.index == 0) node_.get_agent().handle_disconnected(disconnection);
   if (disconnection.was_reset) silence_detector_.record_reset(disconnection.node);
+  if (disconnection.was_connected && disconnection.lane == net::Lane::kRequest)
+    silence_detector_.record_close(disconnection.node);
   if (disconnection.lane == net::Lane::kRequest) {
     if (disconnection.was_reset && router_.get_liveness_checker().is_probing(disconnection.node))
       record_reset(disconnection);

@@ -30,6 +30,11 @@ void SilenceDetector::record_reset(NodeId node) {
   if (const auto found = peers_.find(node); found != peers_.end()) found->second.is_serving = false;
 }
 
+void SilenceDetector::record_close(NodeId node) {
+  const auto found = peers_.find(node);
+  if (found != peers_.end() && found->second.idle_time < failure_timeout_) record_reset(node);
+}
+
 // A node that is itself cut off must not attract the clients of the others.
 bool SilenceDetector::has_responsive_majority() const {
   std::int64_t margin = 1;

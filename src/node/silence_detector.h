@@ -42,6 +42,8 @@ class SilenceDetector {
   }
   // The clients of a process that exited have seen that, and a takeover keeps them.
   void record_reset(NodeId node);
+  // Like record_reset, unless a timeout has closed the connection.
+  void record_close(NodeId node);
 
   // Returns the nodes to probe. down_nodes is the control group's opinion, or null without one.
   std::vector<NodeId> handle_tick(const std::set<NodeId>* down_nodes);

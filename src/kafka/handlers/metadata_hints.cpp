@@ -46,13 +46,17 @@ void request_repetition(MetadataResponse& response) {
 // Lists only this node, as broker_id. Without leader epochs, Java's back-off does not grow.
 void list_only_local_node(const ServerContext& context, std::int32_t broker_id,
                           MetadataResponse& response) {
+  const auto is_avoided = [&](std::int32_t id) {
+    return context.migration.get_avoided_nodes().contains(NodeId(id));
+  };
   response.brokers = {to_protocol_broker(*context.backend.find_broker(context.options.node_id))};
   response.brokers.front().node_id = response.controller_id = broker_id;
   for_each_partition(response, [&](MetadataPartition& partition) {
-    // A held append would delay the next Metadata response.
+    // The first replica usually led. Batches behind those that it left unanswered would be held or
+    // refused, and delay the next Metadata response.
     const bool is_available =
-        partition.leader_id >= 0 &&
-        !context.migration.get_avoided_nodes().contains(NodeId(partition.leader_id));
+        partition.leader_id >= 0 && !is_avoided(partition.leader_id) &&
+        (partition.replicas.empty() || !is_avoided(partition.replicas.front()));
     partition.leader_id = is_available ? broker_id : -1;
     partition.leader_epoch = -1;
   });

@@ -43,6 +43,10 @@ TEST_F(Silence, ExcludesNodeDuringTakeover) {
   detector.record_reset(kFailingNode);
   detector.record_frame(kFailingNode, false);
   EXPECT_THAT(run_ticks(100), IsEmpty());
+  // The predecessor answers probes until it closes the request lane.
+  detector.record_frame(kFailingNode, true);
+  detector.record_close(kFailingNode);
+  EXPECT_THAT(run_ticks(100), IsEmpty());
 }
 
 TEST_F(Silence, PassesOnEachNoticeOnceAndChecksIt) {
