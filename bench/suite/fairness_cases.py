@@ -179,7 +179,7 @@ def measure_drain_with_consumers(experiment: Experiment) -> None:
         loads = []
         loads.append(replace(experiment, case_name=f"{experiment.case_name}-heavy").run_load(
             cluster, lambda: loads.append(run_light_client(experiment, cluster, action)),
-            topic=HEAVY_TOPIC, rate=2, uniform_arrivals="true", record_size=900_000, producers=1,
+            topic=HEAVY_TOPIC, rate=1, uniform_arrivals="true", record_size=900_000, producers=1,
             threads=1, consumers=400, consumer_threads=1))
         return [load.get_latency_ms(metric="delivery_latency") for load in loads]
 
