@@ -190,7 +190,6 @@ std::vector<NodeId> Shard::list_replica_peers() const {
 }
 
 std::vector<NodeId> Shard::list_checked_peers() const {
-  constexpr std::size_t kMaxFullyCheckedNodeCount = 16;
   const auto all_nodes = std::views::keys(view_.metadata->nodes);
   std::vector<NodeId> nodes = all_nodes.size() <= kMaxFullyCheckedNodeCount
                                   ? std::vector(all_nodes.begin(), all_nodes.end())
@@ -276,6 +275,8 @@ void Shard::handle_disconnected(const net::Disconnection& disconnection) {
   if (position_.index == 0) node_.get_agent().handle_disconnected(disconnection);
   if (disconnection.was_reset) silence_detector_.record_reset(disconnection.node);
   if (disconnection.lane == net::Lane::kReplication) peer_filter_.drop_frames(disconnection.node);
+  if (disconnection.was_connected && disconnection.lane == net::Lane::kRequest)
+    silence_detector_.record_close(disconnection.node);
   if (disconnection.lane == net::Lane::kRequest) {
     if (disconnection.was_reset && router_.get_liveness_checker().is_probing(disconnection.node))
       record_reset(disconnection);
@@ -317,7 +318,7 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
     return {};
   }
   using Message = std::variant<ForwardedRequests, ForwardedReplies, ReplicaCall, ReplicaCallReply,
-                               HeartbeatBundle, RollbackNotice>;
+                               HeartbeatBundle, RollbackNotice, SilenceNotice>;
   return format::dispatch_frame<Message>(
       frame, [&](auto message) { handle_message(source, std::move(message)); });
 }
@@ -388,6 +389,10 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
       if (home.storage_) home.storage_->replicas.handle_heartbeat(sender, heartbeat);
     });
   }
+}
+
+void Shard::handle_message(const net::FrameSource& /*source*/, const SilenceNotice& message) {
+  silence_detector_.record_notice(message.node);
 }
 
 void Shard::handle_message(const net::FrameSource& source, const RollbackNotice& message) {

@@ -1,6 +1,8 @@
 #include "kafka/connection/client_hints.h"
 
 #include "base/probe.h"
+#include "kafka/protocol/metadata.h"
+#include "kafka/protocol/sasl.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -14,9 +16,43 @@ constexpr Duration kMinSheddingInterval = 500ms;
 constexpr Duration kLeaderCheckInterval = 50ms;
 // How long after a hint a Metadata request counts as its effect.
 constexpr Duration kHintLifetime = 5s;
-constexpr Duration kFirstConnectionLifetime = 1s;
+constexpr Duration kBootstrapIdleTimeout = 1s;
+// For a connection that has only negotiated, and on which a batch may be about to follow.
+constexpr Duration kUnusedConnectionTimeout = 5s;
+// A Java producer connects to two bootstrap servers. It sends at least ApiVersions and Metadata
+// before it knows any broker, but the slower of the two connections can get a later ID.
+constexpr std::int32_t kMaxBootstrapCorrelationId = 1;
+constexpr std::int32_t kMaxStartupCorrelationId = 15;
+constexpr std::array kNegotiationApiKeys{protocol::ApiVersionsRequest::kApi.key,
+                                         protocol::SaslHandshakeRequest::kApi.key,
+                                         protocol::SaslAuthenticateRequest::kApi.key};
 
 }  // namespace
+
+void ClientHints::record_call(const protocol::RequestFrame& frame) {
+  if (use_ == Use::kOther) return;
+  call_time_ = context_.get_coarse_time();
+  min_correlation_id_ = std::min(min_correlation_id_, frame.correlation_id);
+  if (frame.api_key == protocol::MetadataRequest::kApi.key) {
+    use_ = std::max(use_, Use::kMetadata);
+  } else if (frame.api_key == protocol::InitProducerIdRequest::kApi.key) {
+    use_ = std::max(use_, Use::kProducerId);
+  } else if (std::ranges::count(kNegotiationApiKeys, frame.api_key) == 0) {
+    use_ = Use::kOther;
+  }
+}
+
+std::optional<MonotonicTime> ClientHints::get_close_time() const {
+  if (role_ != Role::kUnknown || software_ != Software::kJava || use_ == Use::kOther) return {};
+  // While it is open, kOpenBootstrapConnection from other nodes costs only a Metadata request.
+  if (use_ == Use::kRebootstrap) return call_time_ + kHintLifetime;
+  // An idempotent producer retries a batch that crosses the close.
+  if (use_ == Use::kProducerId || min_correlation_id_ <= kMaxBootstrapCorrelationId) {
+    return call_time_ + kBootstrapIdleTimeout;
+  }
+  if (use_ == Use::kMetadata || min_correlation_id_ > kMaxStartupCorrelationId) return {};
+  return call_time_ + kUnusedConnectionTimeout;
+}
 
 void ClientHints::record_software(std::string_view name, std::string_view version) {
   software_ = name.empty() ? Software::kUnnamed : Software::kOther;
@@ -95,15 +131,11 @@ bool ClientHints::take_shedding_hint(GroupId group) {
 
 MetadataHint ClientHints::choose_metadata_hint(
     protocol::ApiVersion version, absl::FunctionRef<BootstrapClient()> identify_client) {
-  const bool can_rebootstrap = is_java() && version >= kRebootstrapMetadataVersion;
-  if (can_rebootstrap && is_first_connection_) {
-    close_time_ = context_.get_coarse_time() + kFirstConnectionLifetime;
-  }
   const std::optional<MonotonicTime> avoidance_time = context_.migration.get_avoidance_time();
   // A closed connection or a new leader could fail, duplicate or reorder its requests.
   if (!avoidance_time || role_ == Role::kOtherProducer) return MetadataHint::kUnchanged;
   if (role_ == Role::kConsumer) return MetadataHint::kOmitBrokers;
-  if (can_rebootstrap) return choose_java_hint(identify_client);
+  if (is_java() && version >= kRebootstrapMetadataVersion) return choose_java_hint(identify_client);
   if (is_java() || accept_time_ > *avoidance_time) return MetadataHint::kOmitBrokers;
   return role_ == Role::kUnknown ? MetadataHint::kReplaceLeaders : MetadataHint::kChangeAddresses;
 }
@@ -111,13 +143,20 @@ MetadataHint ClientHints::choose_metadata_hint(
 MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client) {
   const MonotonicTime avoidance_time = context_.migration.get_avoidance_time().value();
   const MonotonicTime now = context_.get_coarse_time();
-  if (role_ == Role::kUnknown && context_.migration.take_bootstrap_client(identify_client())) {
-    // While it is open, kOpenBootstrapConnection from other nodes costs only a Metadata request.
-    close_time_ = now + 2 * kHintLifetime;
+  const BootstrapClient client = identify_client();
+  if (const auto correlation_id = std::exchange(opening_correlation_id_, std::nullopt)) {
+    if (context_.migration.take_bootstrap_client(
+            {true, client.host, client.client_id, *correlation_id}) &&
+        now < repetition_time_ + kHintLifetime) {
+      return MetadataHint::kRebootstrap;
+    }
+  } else if (auto expected = role_ == Role::kUnknown
+                                 ? context_.migration.take_bootstrap_client(client)
+                                 : std::nullopt) {
+    use_ = std::max(use_, Use::kRebootstrap);
+    expected->is_connected = true;
+    context_.backend.announce_bootstrap_client(*expected);
     return MetadataHint::kSelectConnections;
-  }
-  if (std::exchange(is_rebootstrap_pending_, false) && now < repetition_time_ + kHintLifetime) {
-    return MetadataHint::kRebootstrap;
   }
   if (accept_time_ > avoidance_time || repetition_time_ >= avoidance_time ||
       now > std::max(avoidance_time, refusal_time_) + kHintLifetime) {
@@ -126,8 +165,8 @@ MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> 
   repetition_time_ = now;
   // Only a connection that has carried batches shows whether the producer is idempotent.
   if (role_ == Role::kUnknown) return MetadataHint::kRepeatElsewhere;
-  is_rebootstrap_pending_ = true;
-  context_.backend.announce_bootstrap_client(identify_client());
+  opening_correlation_id_ = client.correlation_id;
+  context_.backend.announce_bootstrap_client(client);
   return MetadataHint::kOpenBootstrapConnection;
 }
 
