@@ -241,7 +241,8 @@ Result<> ProducerRows::unpack_producers(Bytes packed) {
     const std::uint64_t batch_count = reader.read_varint();
     TRY(check_batch_count(values.key, batch_count));
     const std::uint8_t* window_start = reader.rest.data();
-    for (values.batch_count = 0; values.batch_count < batch_count; ++values.batch_count)
+    values.batch_count = batch_count;
+    for (std::uint64_t index = 0; index < batch_count; ++index)
       values.next_sequence = get_next_sequence(read_batch(reader));
     const Bytes window(window_start, reader.rest.data());
     if (reader.has_failed) {
