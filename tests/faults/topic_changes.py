@@ -56,6 +56,9 @@ class TopicChanger:
             f"{names=} differ from {self.existing_names=}")
         for name in names & self.undecided_names:
             self.cluster.call_node(1, "topic.delete", name=name, purge=True)
+        # A node before 1.3.0 refuses purge, although a newer control primary then keeps the topic.
+        for topic in self.cluster.call_node(1, "topic.list", deleted=True).get("topics", []):
+            self.cluster.call_node(1, "topic.delete", name=topic["deleted_name"], purge=True)
 
     def list_leaked_replicas(self) -> list[str]:
         """Returns the directories of deleted topics."""
