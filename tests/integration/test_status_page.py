@@ -1,22 +1,18 @@
 """The status page and the browser protection, in headless Chromium."""
 
+import json
 import os
 import re
+import signal
 
-from harness.commands import run_command, wait_until
+from harness.browser import CHROMIUM_FLAGS, Browser
+from harness.commands import VRLOG, run_command, wait_until
 from harness.load import Load
-
-CHROMIUM_FLAGS = [
-    "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server",
-    "--disable-background-networking", "--disable-component-update", "--disable-sync",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=1500",
-    *(["--no-sandbox"] if os.geteuid() == 0 else []),
-]
 
 
 def render_page(url, directory):
     return run_command("chromium", *CHROMIUM_FLAGS, f"--user-data-dir={directory}/chromium",
-                       "--dump-dom", url).stdout
+                       "--virtual-time-budget=1500", "--dump-dom", url).stdout
 
 
 def test_page_shows_nodes_builds_groups_and_load(start_cluster, second_binary, tmp_path):
@@ -36,11 +32,45 @@ def test_page_shows_nodes_builds_groups_and_load(start_cluster, second_binary, t
     for text in ("not safe to restart", "node 3 is down", "Nodes: 2 of 3 up", "6 degraded",
                  "6 at format", "<h3>&lt;img src=x&gt;</h3>"):
         assert text in page
-    tiles = re.findall(r'<span class="node (\w+)"[^>]*--color: (#\w+)', page)
+    tiles = re.findall(r'<button class="node (\w+)"[^>]*--color: (#\w+)', page)
     assert [state for state, _ in tiles] == ["up", "up", "down"]
     assert tiles[0][1] == tiles[2][1] != tiles[1][1]
     throughput, latency = re.findall(r'class="value">([^<]*)', page)
     assert int(throughput.replace(",", "")) > 0 and latency.endswith(" ms")
+
+
+def install_monitor_certificate(tls_directory, home_directory, origin):
+    """Follows docs/security.md, and lets Chromium select the certificate without a dialog."""
+    run_command(VRLOG, "cert", "monitor", "--dir", tls_directory)
+    database = home_directory / ".pki/nssdb"
+    database.mkdir(parents=True)
+    run_command("openssl", "pkcs12", "-export", "-in", "monitor.crt", "-inkey", "monitor.key",
+                "-out", "monitor.p12", "-passout", "pass:test", cwd=tls_directory)
+    for command in (("certutil", "-N", "--empty-password"),
+                    ("certutil", "-A", "-n", "ca", "-t", "C,,", "-i", "ca.crt"),
+                    ("pk12util", "-i", "monitor.p12", "-W", "test")):
+        run_command(*command, "-d", f"sql:{database}", cwd=tls_directory)
+    preferences = home_directory / "chromium/Default/Preferences"
+    preferences.parent.mkdir(parents=True)
+    preferences.write_text(json.dumps({"profile": {"content_settings": {"exceptions": {
+        "auto_select_certificate": {f"{origin},*": {"setting": {"filters": [{}]}}}}}}}))
+
+
+def test_page_works_over_tls_and_reports_a_hung_node(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--secure")
+    origin = f"https://{cluster.get_admin_address(1)}"
+    install_monitor_certificate(cluster.tls_directory, tmp_path, origin)
+    with Browser(tmp_path) as browser:
+        browser.open_tab(origin)
+        browser.wait_for_text("#verdict", "Healthy")
+        os.kill(cluster.get_pid(1), signal.SIGSTOP)
+        try:
+            browser.wait_for_text("#verdict", "The request has no response yet")
+            assert re.search(r"is \d+ s old", browser.get_text("#verdict"))
+        finally:
+            os.kill(cluster.get_pid(1), signal.SIGCONT)
+        browser.wait_for_text("#verdict", "Healthy")
+        assert re.fullmatch(r"updated \d+ s ago", browser.get_text("#age"))
 
 
 def test_foreign_page_cannot_call_an_operation(cluster, tmp_path):

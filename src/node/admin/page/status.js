@@ -3,12 +3,19 @@
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
 const HISTORY_LENGTH = 90;
-const MAX_ROW_COUNT = 15;
+const MAX_DATA_AGE_MS = 4000;
+// A restarted node reports a rate of 0 for 2 s, and that of a partial interval for 2 s more.
+const MAX_RATE_AGE_MS = 7000;
 const PALETTE = ["#2563b8", "#0b7f7a", "#8347b5", "#7a6520", "#b03a80", "#55606e"];
 const [GOOD, WARNING, BAD] = ["var(--good)", "var(--warning)", "var(--bad)"];
 
-const buildColors = new Map();
 const samples = [];
+// By node ID: { rate, time, buildId } of the last measured rate.
+const measuredRates = new Map();
+// The last responses: { cluster, upgrade, time }.
+let snapshot = null;
+let requestError = null;
+let selectedNodeId = null;
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -22,19 +29,63 @@ function setColor(element, color) {
   return element;
 }
 
+// An element with a key is patched only from an element with the same key.
+function setKey(element, key) {
+  element.dataset.key = key;
+  return element;
+}
+
+function patchNode(current, expected) {
+  if (current.isEqualNode(expected)) return;
+  if (current.nodeType === Node.TEXT_NODE) {
+    current.data = expected.data;
+    return;
+  }
+  for (const name of current.getAttributeNames()) {
+    if (!expected.hasAttribute(name)) current.removeAttribute(name);
+  }
+  for (const { name, value } of expected.attributes) {
+    // The content security policy forbids setAttribute("style").
+    if (name === "style") current.style.cssText = value;
+    else current.setAttribute(name, value);
+  }
+  patchChildren(current, [...expected.childNodes]);
+}
+
+// Keeps unchanged DOM nodes, and with them the text selection, the focus and scroll positions.
+function patchChildren(parent, children) {
+  const getKey = (node) => `${node.nodeName} ${node.dataset?.key}`;
+  const unused = Map.groupBy(parent.childNodes, getKey);
+  const matches = children.map((child) => unused.get(getKey(child))?.shift() ?? child);
+  for (const node of [...unused.values()].flat()) node.remove();
+  matches.forEach((match, index) => {
+    patchNode(match, children[index]);
+    const occupant = parent.childNodes[index] ?? null;
+    if (match !== occupant) parent.insertBefore(match, occupant);
+  });
+}
+
 function replaceContent(id, ...children) {
   const element = document.getElementById(id);
-  element.replaceChildren(...children);
+  patchChildren(element, [...createElement("div", "", ...children).childNodes]);
   return element;
 }
 
 const formatCount = (count) => Math.round(count).toLocaleString("en");
 const formatLatency = (us) => (us > 0 ? `${Number((us / 1000).toPrecision(2))} ms` : "none");
 const formatBuild = (build) => `${build.build_version}+${build.build_id.slice(0, 8)}`;
+const formatNodes = (ids) => `${ids.length === 1 ? "node" : "nodes"} ${ids.join(", ")}`;
 
-function getBuildColor({ build_id: id }) {
-  if (!buildColors.has(id)) buildColors.set(id, PALETTE[buildColors.size % PALETTE.length]);
-  return buildColors.get(id);
+// Depends only on the cluster's builds, so that all tabs agree. A collision takes the next color.
+function getBuildColor({ build_id: buildId }) {
+  let colors = [];
+  for (const { build_id: id } of snapshot.cluster.builds) {
+    if (colors.length === 0) colors = [...PALETTE];
+    const hash = [...id].reduce((sum, character) => sum + character.codePointAt(0), 0);
+    const color = PALETTE.slice(hash % PALETTE.length).find((item) => colors.includes(item)) ?? colors[0];
+    if (id === buildId) return color;
+    colors = colors.filter((item) => item !== color);
+  }
 }
 
 // Returns a stacked bar and its legend. Each part is [count, label, color].
@@ -49,28 +100,47 @@ function createBar(parts) {
   return [bar, legend];
 }
 
-function createList(lines, maxCount) {
-  const omitted = lines.length > maxCount ? [`and ${lines.length - maxCount} more`] : [];
-  const items = [...lines.slice(0, maxCount), ...omitted];
-  return createElement("ul", "", ...items.map((line) => createElement("li", "", line)));
+function createList(lines) {
+  return createElement("ul", "", ...lines.map((line) => setKey(createElement("li", "", line), line)));
 }
 
 function showVerdict(color, title, lines) {
-  const verdict = replaceContent("verdict", createElement("strong", "", title), createList(lines, 4));
-  setColor(verdict, color);
+  setColor(replaceContent("verdict", createElement("strong", "", title), createList(lines)), color);
+}
+
+// Returns [color, text].
+function describeHealth(cluster) {
+  const { unavailable_group_count: count, group_count: total } = cluster;
+  if (!cluster.has_control_quorum) return [BAD, "The control group has no quorum"];
+  if (count > 0) return [BAD, `Outage: ${formatCount(count)} of ${formatCount(total)} groups unavailable`];
+  return cluster.is_healthy ? [GOOD, "Healthy"] : [WARNING, "Not healthy"];
 }
 
 function showSummary(cluster) {
   const control = cluster.has_control_quorum
     ? `control primary: node ${cluster.control_primary}`
     : "the control group has no quorum, so this page may be stale";
-  replaceContent("identity", `cluster ${cluster.cluster_id}; ${control}`);
-  const isAvailable = cluster.has_control_quorum && cluster.unavailable_group_count === 0;
-  const health = cluster.is_healthy ? "Healthy" : "Not healthy";
-  showVerdict(
-    cluster.is_healthy ? GOOD : isAvailable ? WARNING : BAD,
+  replaceContent("identity", `cluster ${cluster.cluster_id}; `, control);
+  const [color, health] = describeHealth(cluster);
+  showVerdict(color,
     `${health}. It is ${cluster.is_restart_safe ? "safe" : "not safe"} to restart the next node.`,
-    [...cluster.warnings, ...cluster.restart_blockers]);
+    [...cluster.restart_blockers, ...cluster.warnings]);
+}
+
+// Runs on its own timer, because a request to a hung node ends only after REQUEST_TIMEOUT_MS.
+function showFreshness() {
+  const age = performance.now() - (snapshot?.time ?? 0);
+  const isStale = requestError !== null || age > MAX_DATA_AGE_MS;
+  const ageText = `${formatCount(Math.floor(age / 1000))} s`;
+  if (snapshot) replaceContent("age", `updated ${ageText} ago`);
+  document.querySelector("main").classList.toggle("stale", isStale);
+  if (isStale) {
+    showVerdict(BAD, "This node reports no status.", [
+      requestError?.message ?? "The request has no response yet.",
+      ...(snapshot ? [`The data below is ${ageText} old.`] : [])]);
+  } else if (snapshot) {
+    showSummary(snapshot.cluster);
+  }
 }
 
 function showGroups(cluster, upgrade) {
@@ -85,18 +155,18 @@ function showGroups(cluster, upgrade) {
     createElement("p", "legend", `${formatCount(cluster.moving_group_count)} moving`));
 }
 
-function showRoll(upgrade) {
+function showRoll(cluster, upgrade) {
   const lines = upgrade.blocked_builds.map((build) => `Blocked build: ${build.reason}`);
   if (upgrade.is_paused) lines.push(`Paused: ${upgrade.pause_reason}`);
-  const [holderCount, waiterCount] = [upgrade.permit_holders.length, upgrade.waiting_nodes.length];
-  if (holderCount + waiterCount > 0) {
-    lines.push(`${holderCount} restarting, ${waiterCount} waiting for a permit`);
+  if (upgrade.permit_holders.length > 0) lines.push(`Restarting: ${formatNodes(upgrade.permit_holders)}`);
+  for (const [reason, nodes] of Map.groupBy(upgrade.waiting_nodes, (node) => node.reason)) {
+    lines.push(`Waiting: ${formatNodes(nodes.map((node) => node.node_id))} (${reason})`);
   }
   if (upgrade.can_finalize) lines.push(`Format ${upgrade.max_common_format_version} can be finalized`);
-  const parts = upgrade.builds.map((build) =>
+  const parts = cluster.builds.map((build) =>
     [build.node_count, `on ${formatBuild(build)}`, getBuildColor(build)]);
   replaceContent("roll", ...createBar(parts),
-    lines.length > 0 ? createList(lines, 4) : createElement("p", "legend", "No roll is running."));
+    lines.length > 0 ? createList(lines) : createElement("p", "legend", "No roll is running."));
 }
 
 function getNodeState(node) {
@@ -107,10 +177,37 @@ function getNodeState(node) {
 }
 
 function createNodeTile(node) {
-  const tile = createElement("span", `node ${getNodeState(node)}`, node.node_id);
-  tile.title = `node ${node.node_id}: ${getNodeState(node)}\n${node.kafka_address}\n` +
-    `${formatBuild(node)}\n${node.replica_count} replicas, ${node.primary_count} primaries`;
-  return setColor(tile, getBuildColor(node));
+  const tile = createElement("button", `node ${getNodeState(node)}`, node.node_id);
+  tile.title = `node ${node.node_id}: ${getNodeState(node)}`;
+  tile.setAttribute("aria-pressed", node.node_id === selectedNodeId);
+  return setColor(setKey(tile, node.node_id), getBuildColor(node));
+}
+
+function showNodeDetails(node) {
+  if (!node) {
+    replaceContent("node-details", createElement("p", "muted", "Select a node for its details."));
+    return;
+  }
+  const states = [node.liveness, node.state !== "active" && node.state, node.is_draining && "draining",
+    node.has_permit && "holds a restart permit", node.is_disk_full && "disk full"];
+  replaceContent("node-details",
+    createElement("strong", "", `Node ${node.node_id}: ${states.filter(Boolean).join(", ")}`),
+    createList([
+      ...(node.problems ?? []),
+      `Rack ${node.rack}, build ${formatBuild(node)}`,
+      `Kafka ${node.kafka_address}, admin ${node.admin_address}`,
+      `${node.replica_count} replicas, ${node.lagging_replica_count} lagging, ${node.primary_count} primaries`,
+      ...(node.liveness === "up"
+        ? [`${formatCount(node.records_per_second)} records/s, append p99 ${formatLatency(node.append_p99_us)}`]
+        : [])]));
+}
+
+function selectNode({ target }) {
+  if (!target.matches("button")) return;
+  const nodeId = Number(target.dataset.key);
+  selectedNodeId = nodeId === selectedNodeId ? null : nodeId;
+  showNodes(snapshot.cluster);
+  document.getElementById("node-details").scrollIntoView({ block: "nearest" });
 }
 
 function showNodes(cluster) {
@@ -119,13 +216,14 @@ function showNodes(cluster) {
   racks.sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }));
   replaceContent("racks", ...racks.map(([name, nodes]) => createElement("div", "",
     createElement("h3", "", name), createElement("div", "nodes", ...nodes.map(createNodeTile)))));
+  showNodeDetails(cluster.nodes.find((node) => node.node_id === selectedNodeId));
 }
 
 function showUnhealthyGroups({ unhealthy_groups: groups, unhealthy_group_count: count }) {
   const createRow = (tag, cells) =>
     createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  const rows = groups.slice(0, MAX_ROW_COUNT).map((group) => createRow("td",
-    [group.topic, group.partition, group.health, group.replicas.join(", "), group.reason]));
+  const rows = groups.map(({ topic, partition, health, replicas, reason }) => setKey(
+    createRow("td", [topic, partition, health, replicas.join(", "), reason]), `${topic}/${partition}`));
   const header = createRow("th", ["Topic", "Partition", "Health", "Nodes", "Reason"]);
   replaceContent("unhealthy",
     createElement("h2", "", `Unhealthy groups: ${rows.length} of ${formatCount(count)} shown`),
@@ -144,15 +242,33 @@ function showChart(id, values, formatValue, caption) {
     createElement("p", "legend", `peak ${formatValue(peak)} ${caption}`));
 }
 
-function showLoad({ nodes }) {
+// Returns { rate, isEstimated }. While a node or the control primary restarts, the node counts at
+// no less than its previous rate. A down node's last report does not count.
+function estimateRate(node, time) {
+  const rate = node.liveness === "up" ? node.records_per_second : 0;
+  const previous = measuredRates.get(node.node_id);
+  const isRestarting = node.liveness === "unknown" ||
+    (node.liveness === "up" && (node.has_permit || node.build_id !== previous?.buildId));
+  if (isRestarting && previous && rate < previous.rate && time - previous.time < MAX_RATE_AGE_MS) {
+    return { rate: previous.rate, isEstimated: true };
+  }
+  measuredRates.set(node.node_id, { rate, time, buildId: node.build_id });
+  return { rate, isEstimated: false };
+}
+
+function showLoad({ nodes }, time) {
+  const rates = nodes.map((node) => estimateRate(node, time));
+  const liveNodes = nodes.filter((node) => node.liveness === "up");
   samples.push({
-    time: performance.now(),
-    rate: nodes.reduce((sum, node) => sum + node.records_per_second, 0),
-    latency: Math.max(...nodes.map((node) => node.append_p99_us)),
+    time,
+    rate: rates.reduce((sum, { rate }) => sum + rate, 0),
+    latency: Math.max(0, ...liveNodes.map((node) => node.append_p99_us)),
   });
+  const estimatedCount = rates.filter(({ isEstimated }) => isEstimated).length;
+  const note = estimatedCount > 0 ? `; estimated for ${estimatedCount} of ${nodes.length} nodes` : "";
   samples.splice(0, samples.length - HISTORY_LENGTH);
   const period = `in the last ${formatCount((samples.at(-1).time - samples[0].time) / 1000)} s`;
-  showChart("throughput", samples.map(({ rate }) => rate), formatCount, period);
+  showChart("throughput", samples.map(({ rate }) => rate), formatCount, period + note);
   showChart("latency", samples.map(({ latency }) => latency), formatLatency, period);
 }
 
@@ -165,22 +281,23 @@ async function fetchStatus(operation) {
 }
 
 async function refreshPage() {
-  const main = document.querySelector("main");
   try {
     const [cluster, upgrade] =
       await Promise.all(["cluster.status", "upgrade.status"].map(fetchStatus));
-    showSummary(cluster);
-    showLoad(cluster);
+    snapshot = { cluster, upgrade, time: performance.now() };
+    requestError = null;
+    showLoad(cluster, snapshot.time);
     showGroups(cluster, upgrade);
-    showRoll(upgrade);
+    showRoll(cluster, upgrade);
     showNodes(cluster);
     showUnhealthyGroups(cluster);
-    main.className = "";
   } catch (error) {
-    showVerdict(BAD, "This node reports no status.", [error.message]);
-    main.className = "stale";
+    requestError = error;
   }
   setTimeout(refreshPage, POLL_INTERVAL_MS);
+  showFreshness();
 }
 
+document.getElementById("racks").addEventListener("click", selectNode);
+setInterval(showFreshness, 250);
 refreshPage();

@@ -1,0 +1,133 @@
+"""The status page of a 30-node cluster in Chromium, against a mock admin server."""
+
+import functools
+import json
+import shutil
+import threading
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from harness.browser import Browser
+from harness.commands import SOURCE_DIRECTORY
+
+# The IDs have the same preferred color.
+OLD_BUILD = {"build_version": "1.3.0", "build_id": "12345678"}
+NEW_BUILD = {"build_version": "1.4.0", "build_id": "87654321"}
+LIST_BROKEN_WORDS = """[...document.querySelectorAll("td, th")].flatMap(({firstChild: text}) =>
+    [...text.data.matchAll(/\\w+/g)].filter((match) => {
+      const range = new Range();
+      range.setStart(text, match.index);
+      range.setEnd(text, match.index + match[0].length);
+      return range.getClientRects().length > 1;
+    }).map(String))"""
+
+
+class MockAdmin:
+    def __init__(self, directory, url):
+        self.directory, self.url = directory, url
+        self.nodes = [
+            dict(OLD_BUILD, node_id=index + 1, rack=f"rack-{index // 10}", liveness="up",
+                 state="active", kafka_address=f"log{index + 1}:9092", replica_count=12,
+                 admin_address=f"log{index + 1}:9094", lagging_replica_count=0, primary_count=4,
+                 records_per_second=1000, append_p99_us=2000) for index in range(30)]
+        self.cluster = dict(
+            cluster_id="00c0ffee00c0ffee", has_control_quorum=True, control_primary=1,
+            is_healthy=True, is_restart_safe=True, warnings=[], restart_blockers=[],
+            nodes=self.nodes, node_count=30, live_node_count=30, group_count=120,
+            unhealthy_groups=[], unhealthy_group_count=0, unavailable_group_count=0,
+            moving_group_count=0, builds=[dict(OLD_BUILD, node_count=30)])
+        self.upgrade = dict(groups_by_format=[], blocked_builds=[], permit_holders=[],
+                            waiting_nodes=[], builds=self.cluster["builds"])
+
+    def publish_status(self):
+        (self.directory / "v1").mkdir(exist_ok=True)
+        for name, status in (("upgrade", self.upgrade), ("cluster", self.cluster)):
+            (self.directory / "next").write_text(json.dumps(status))
+            (self.directory / "next").replace(self.directory / f"v1/{name}.status")
+
+    def start_roll(self):
+        for node in self.nodes[:20]:
+            node.update(NEW_BUILD, records_per_second=node["node_id"] % 2 * 300)
+        self.cluster["builds"][:] = [dict(OLD_BUILD, node_count=10), dict(NEW_BUILD, node_count=20)]
+        self.upgrade.update(permit_holders=[19, 20], waiting_nodes=[
+            {"node_id": node_id, "reason": "another rack restarts"} for node_id in (21, 22, 23)])
+        self.publish_status()
+
+    def fail_two_racks(self):
+        for node in self.nodes[10:]:
+            node["liveness"] = "down"
+        groups = [dict(topic="vehicle-telemetry", partition=1000 + index, health="unavailable",
+                       replicas=[10, 20, 30], reason="no primary; nodes 20 and 30 are down; " * 4)
+                  for index in range(41)]
+        self.cluster.update(
+            is_healthy=False, is_restart_safe=False, live_node_count=10, unhealthy_groups=groups,
+            unhealthy_group_count=41, unavailable_group_count=41,
+            warnings=[f"warning {index}" for index in range(4)],
+            restart_blockers=["20 nodes are down"])
+        self.publish_status()
+
+
+@pytest.fixture
+def admin(tmp_path):
+    directory = shutil.copytree(SOURCE_DIRECTORY / "src/node/admin/page", tmp_path / "page")
+    handler = functools.partial(SimpleHTTPRequestHandler, directory=directory)
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        admin = MockAdmin(directory, f"http://127.0.0.1:{server.server_port}/")
+        admin.publish_status()
+        yield admin
+        server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory):
+    with Browser(tmp_path_factory.mktemp("browser")) as browser:
+        yield browser
+
+
+def test_roll_names_waiting_nodes_and_keeps_throughput_and_colors(admin, browser):
+    list_colors = "[...document.querySelectorAll('#racks .node')].map((tile) => tile.style.cssText)"
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#throughput .value", "30,000")
+    admin.start_roll()
+    browser.wait_for_text("#throughput", "estimated for 20 of 30 nodes")
+    assert browser.get_text("#throughput .value") == "30,000"
+    browser.wait_for_text("#roll", "Restarting: nodes 19, 20")
+    assert "Waiting: nodes 21, 22, 23 (another rack restarts)" in browser.get_text("#roll")
+    # The estimate expires, so that it cannot hide a real drop.
+    browser.wait_for_text("#throughput .value", "13,000")
+
+    colors = browser.evaluate_script(list_colors)
+    assert len(set(colors)) == 2
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#roll", "Restarting")
+    assert browser.evaluate_script(list_colors) == colors
+
+
+@pytest.mark.parametrize("width", [390, 1280])
+def test_outage_comes_first_and_every_group_is_legible(admin, browser, width):
+    admin.fail_two_racks()
+    browser.open_tab(admin.url, width)
+    browser.wait_for_text("#verdict strong", "Outage: 41 of 120 groups unavailable")
+    assert browser.get_text("#verdict ul").splitlines() == [
+        "20 nodes are down", *admin.cluster["warnings"]]
+    assert browser.get_text("#throughput .value") == "10,000"
+    assert browser.get_text("#unhealthy").count("vehicle-telemetry") == 41
+    assert browser.evaluate_script(LIST_BROKEN_WORDS) == []
+    assert browser.evaluate_script("""[...document.querySelectorAll("html, #unhealthy")]
+        .every((element) => element.scrollWidth <= element.clientWidth)""")
+
+
+def test_refresh_keeps_node_details_focus_and_text_selection(admin, browser):
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#verdict", "Healthy")
+    browser.evaluate_script("""const tile = document.querySelectorAll("#racks .node")[11];
+        tile.focus();
+        tile.click();
+        getSelection().selectAllChildren(document.querySelectorAll("#node-details li")[1]);""")
+    admin.nodes[11]["problems"] = ["the disk is slow"]
+    admin.fail_two_racks()
+    browser.wait_for_text("#node-details", "Node 12: down\nthe disk is slow")
+    assert browser.evaluate_script("`${getSelection()}`") == "Kafka log12:9092, admin log12:9094"
+    assert browser.evaluate_script("document.activeElement.innerText") == "12"
