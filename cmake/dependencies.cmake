@@ -13,7 +13,8 @@ function(vrlog_import_archives name)
   endforeach()
 endfunction()
 
-vrlog_import_archives(abseil absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_strings
+vrlog_import_archives(abseil absl_time absl_time_zone
+                      absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_strings
                       absl_strings_internal absl_int128 absl_throw_delegate
                       absl_raw_logging_internal)
 find_library(isal_library isal REQUIRED)

@@ -72,6 +72,7 @@ int run_selected_command(const CLI::App& parser, const Command& command, const s
 
 // Returns the arguments after the program name in reverse order, as CLI::App::parse takes them.
 // "--name=" becomes "--name" and "", because CLI11 would take the next argument as its value.
+// A leading "--version" becomes the command "version".
 std::vector<std::string> normalize_arguments(std::span<const char* const> arguments) {
   std::vector<std::string> words;
   bool is_positional = false;
@@ -84,6 +85,7 @@ std::vector<std::string> normalize_arguments(std::span<const char* const> argume
       words.emplace_back(word);
     }
   }
+  if (!words.empty() && words.front() == "--version") words.front() = "version";
   std::ranges::reverse(words);
   return words;
 }

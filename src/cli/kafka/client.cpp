@@ -1,5 +1,7 @@
 #include "cli/kafka/client.h"
 
+#include <absl/time/time.h>
+
 #include <csignal>
 #include <ranges>
 
@@ -20,8 +22,13 @@ Result<std::int64_t> parse_timestamp(const std::string& position) {
     const Duration now = std::chrono::system_clock::now().time_since_epoch();
     return (now - std::min(now, *age)) / 1ms;
   }
+  if (absl::Time time; absl::ParseTime(absl::RFC3339_full, position, &time, nullptr)) {
+    // ListOffsets gives negative timestamps other meanings.
+    return std::max<std::int64_t>(absl::ToUnixMillis(time), 0);
+  }
   return make_error(ErrorCode::kInvalidArgument,
-                    "expected earliest, latest, an offset or an age such as 2h, found {:?}",
+                    "expected earliest, latest, an offset, an age such as 2h or a timestamp such "
+                    "as 2026-03-01T12:00:00Z, found {:?}",
                     position);
 }
 

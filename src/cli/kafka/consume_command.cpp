@@ -142,7 +142,8 @@ Command make_consume_command() {
       join_options({make_positional("TOPIC", "The topic."),
                     {"--partition", "Read this partition only.", ValueType::kInteger},
                     {.name = "--from",
-                     .description = "earliest, latest, an offset, or an age such as 2h.",
+                     .description = "earliest, latest, an offset, an age such as 2h, or a "
+                                    "timestamp such as 2026-03-01T12:00:00Z.",
                      .placeholder = "POSITION",
                      .default_value = "earliest"},
                     {"--follow", "Wait for new records instead of exiting.", ValueType::kFlag},

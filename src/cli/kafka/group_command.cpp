@@ -74,6 +74,31 @@ Result<Json> fetch_lags(KafkaClient& client, const protocol::DescribedGroup& gro
   return lags;
 }
 
+Result<std::int64_t> fetch_total_lag(KafkaClient& client, const std::string& name) {
+  const protocol::DescribedGroup group = TRY(fetch_description(client, name));
+  const Json partitions = TRY(fetch_lags(client, group));
+  std::int64_t total_lag = 0;
+  for (const Json& partition : partitions) {
+    // A commit beyond the end offset must not hide the lag of another partition.
+    total_lag += std::max<std::int64_t>(partition.at("lag").get<std::int64_t>(), 0);
+  }
+  return total_lag;
+}
+
+// Leaves "lag" null where it cannot be read. Stops at a timeout, so that --timeout expires once.
+void add_total_lags(KafkaClient& client, Json& groups) {
+  for (Json& group : groups) {
+    const auto name = group.at("name").get<std::string>();
+    const Result<std::int64_t> lag = fetch_total_lag(client, name);
+    if (lag) {
+      group["lag"] = *lag;
+      continue;
+    }
+    fmt::print(stderr, "vrlog: the lag of group {:?} is unknown: {}\n", name, lag.error().message);
+    if (lag.error().code == ErrorCode::kTimeout) return;
+  }
+}
+
 Result<> run_list(const Arguments& arguments) {
   KafkaClient client = TRY(KafkaClient::create_client(arguments));
   std::map<std::string, std::string> states;
@@ -86,9 +111,11 @@ Result<> run_list(const Arguments& arguments) {
     return {};
   }));
   Json groups = Json::array();
-  for (const auto& [name, state] : states) groups.push_back({{"name", name}, {"state", state}});
+  for (const auto& [name, state] : states)
+    groups.push_back({{"name", name}, {"state", state}, {"lag", nullptr}});
+  add_total_lags(client, groups);
   print_result(arguments, {{"groups", groups}},
-               [&](const Json&) { print_objects(groups, {"name", "state"}); });
+               [&](const Json&) { print_objects(groups, {"name", "state", "lag"}); });
   return {};
 }
 
@@ -126,6 +153,39 @@ Result<> run_describe(const Arguments& arguments) {
   return print_group(client, arguments);
 }
 
+Result<> check_no_members(const protocol::DescribedGroup& group) {
+  if (group.members.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "group {:?} has member_count={}; stop its consumers first", group.group_id,
+                    group.members.size());
+}
+
+Result<> run_delete(const Arguments& arguments) {
+  KafkaClient client = TRY(KafkaClient::create_client(arguments));
+  const std::string name = arguments.get_text("GROUP");
+  const protocol::DescribedGroup group = TRY(fetch_description(client, name));
+  if (group.state == "Dead")
+    return make_error(ErrorCode::kNotFound, "group {:?} does not exist", name);
+  TRY(check_no_members(group));
+  const auto commits = TRY(fetch_commits(client, name));
+  Json previous_offsets = Json::array();
+  for (const auto& [topic, offsets] : commits) {
+    for (const auto& [partition, offset] : offsets)
+      previous_offsets.push_back({{"topic", topic}, {"partition", partition}, {"offset", offset}});
+  }
+  TRY(call_coordinator(client, name, protocol::DeleteGroupsRequest{{name}}, [](const auto& result) {
+    // A retry after a lost response finds the group deleted.
+    const protocol::KafkaError error = result.groups.at(0).error;
+    return error == protocol::kGroupIdNotFound ? protocol::kNoError : error;
+  }));
+  print_result(arguments, {{"name", name}, {"previous_offsets", previous_offsets}},
+               [&](const Json&) {
+                 fmt::print("Deleted group {}. Its offsets were:\n", format_value(name));
+                 print_objects(previous_offsets, {"topic", "partition", "offset"});
+               });
+  return {};
+}
+
 Result<> run_reset(const Arguments& arguments) {
   KafkaClient client = TRY(KafkaClient::create_client(arguments));
   const std::string group = arguments.get_text("GROUP");
@@ -135,11 +195,7 @@ Result<> run_reset(const Arguments& arguments) {
     return make_error(ErrorCode::kNotFound, "group {:?} does not exist; --create creates it",
                       group);
   }
-  if (const std::size_t member_count = description.members.size()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "group {:?} has member_count={}; stop its consumers first", group,
-                      member_count);
-  }
+  TRY(check_no_members(description));
   const auto start_offsets = TRY(client.resolve_position(topic, arguments, "earliest"));
   const auto offsets = TRY(client.resolve_position(topic, arguments, arguments.get_text("--to")));
   const auto end_offsets = TRY(client.resolve_position(topic, arguments, "latest"));
@@ -169,16 +225,19 @@ Command make_group_command() {
       {"--create", "Create the group if it does not exist.", ValueType::kFlag},
       {"--partition", "Change this partition only.", ValueType::kInteger},
       {.name = "--to",
-       .description = "earliest, latest, an offset, or an age such as 2h.",
+       .description = "earliest, latest, an offset, an age such as 2h, or a timestamp such as "
+                      "2026-03-01T12:00:00Z.",
        .placeholder = "POSITION",
        .is_required = true}};
   return {.name = "group",
-          .description = "Inspect consumer groups and move their offsets.",
-          .subcommands = {{"list", "List consumer groups.", options, run_list},
+          .description = "Inspect, reset and delete consumer groups.",
+          .subcommands = {{"list", "List consumer groups with their lag.", options, run_list},
                           {"describe", "Show a group's members, offsets and lag.",
                            join_options({group}, options), run_describe},
                           {"reset", "Move the offsets of a group that has no members.",
-                           join_options(reset_options, options), run_reset}}};
+                           join_options(reset_options, options), run_reset},
+                          {"delete", "Delete a group that has no members, and its offsets.",
+                           join_options({group}, options), run_delete}}};
 }
 
 }  // namespace vrlog::cli
