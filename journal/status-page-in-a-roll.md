@@ -1,0 +1,35 @@
+# The status page in a roll and an outage
+
+## The false throughput drop
+
+Issue 20 reports a drop of 70% in a roll that clients do not see. The page sums the nodes' rates. A new process reports 0
+for its first 2 s interval, and often a partial rate for the next. A roll is faster than that, so most nodes are in that state at once.
+
+Measured in Chromium with 6 nodes in 3 racks, 24 partitions, `vrlog-bench` at 6,000 records/s and one `dev roll`, on a loaded machine.
+The cluster's real responses were relayed to the page every 0.4 s. Each design had one run.
+
+| Design | Largest error |
+|---|---|
+| Sum of the reports (before; both runs) | 1,726 and 2,231 (-71% and -63%) |
+| A restarted node that reports 0 counts at its previous rate | 4,805 (-20%), because of the partial intervals |
+| A restarted node counts at no less than its previous rate (chosen) | 6,819 (+14%); the minimum was 5,890 |
+
+The estimate is labelled and expires after 7 s, so it cannot hide a lasting drop. It errs upwards, probably because load that moves
+to another node counts twice. It is in the page because that also works for nodes on older releases. A tab that is opened during a
+roll has no previous rates and still shows the drop. The opposite error was also there: a down node's last rate counted forever.
+
+## Other decisions
+
+- The age of the data has its own timer. A shorter request timeout would have left a slow cluster with no page at all.
+- A refresh patches the DOM by key. Pausing refreshes during a selection would have shown stale health.
+- A build's colour is a hash of its ID, with linear probing over the cluster's builds. A hash alone gives the two builds of a roll
+  the same colour one time in six.
+- The tests drive Chromium over its DevTools pipe, which needs no driver package. The 30-node states come from a mock server.
+  TLS with a client certificate, and the hang, use a real node.
+
+## Remaining
+
+- Exact throughput needs cumulative counts in `NodeReport` that survive a handover.
+- The busiest topics and lagging groups need statistics that no node reports yet.
+- A GET cannot pass `max_groups`, so the table ends at the 100 worst groups.
+- `group list` queries the groups one after another. It has not been measured with thousands of groups.
