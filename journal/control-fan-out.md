@@ -64,7 +64,7 @@ sends 16.1 kB/s at 30 nodes and 15.7 kB/s at 1,000.
 
 ## On a quiet machine
 
-[docs/fleet.md](../docs/fleet.md#one-machine) has the figures. They show that a control failover does not disturb
+[fleet-figures.md](fleet-figures.md#one-machine) has the figures. They show that a control failover does not disturb
 appends. The rebalance remains the most expensive operation, because one machine pays for every node's copy of
 each change.
 

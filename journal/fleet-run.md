@@ -3,7 +3,7 @@
 ## Problem
 
 Loopback hides round trips and the cost of TLS at scale, and cannot lose power. The figures and the set-up
-are in [docs/fleet.md](../docs/fleet.md). Every value here is from one run.
+are in [fleet-figures.md](fleet-figures.md). Every value here is from one run.
 
 ## Checking a history that is too large to copy
 

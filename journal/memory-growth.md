@@ -34,7 +34,7 @@ The first design left 1.1 to 1.6 MB free at the top of seven arenas, from other 
 worker's arena exceeded 0.3 MB. Its pools have four sizes for each doubling, are mapped outside the heap and are shared by
 all threads. The main thread unmaps the buffers that stayed free for 2 s, so memory also falls. In four alternating runs
 beside builds, `batched` gave 2.67 M/s (2.38 to 2.99) against 2.54 (2.23 to 2.73) for release 1.2.2.
-[guarantees.md](../docs/guarantees.md#the-soak) has the hour-long runs. They ended about 20 MB lower, but those with mixed releases
+[fault-runs.md](fault-runs.md#the-soak) has the hour-long runs. They ended about 20 MB lower, but those with mixed releases
 still rose by 5 to 10 MB, so the problem is not solved. Our profiles were too short to cover that rise.
 
 Both designs include three smaller changes, which we did not measure separately:

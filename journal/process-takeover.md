@@ -52,7 +52,7 @@ request raced with the close.
 
 ## Variation between runs
 
-Every run of the case `roll` on release 1.2.1 on the ordinary guest of `docs/performance.md`,
+Every run of the case `roll` on release 1.2.1 on the ordinary guest of [release-figures.md](release-figures.md#restarts),
 in order. Steal is the CPU time that the host withheld
 from the whole guest. A compiler ran on one core during the third set. No run had a client error in the sets that
 printed the count (all but the third).
