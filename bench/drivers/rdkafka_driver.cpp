@@ -2,11 +2,15 @@
 #include <librdkafka/rdkafka.h>
 #include <nlohmann/json.hpp>
 
+#include <future>
+
 #include "base/lifetime.h"
 #include "bench/drivers/drivers.h"
 
 namespace vrlog::bench {
 namespace {
+
+constexpr int kQueryTimeoutMs = 5000;
 
 using Properties = std::vector<std::pair<std::string, std::string>>;
 
@@ -56,6 +60,31 @@ Result<rd_kafka_t*> create_handle(rd_kafka_type_t type, const ClientOptions& opt
   return handle;
 }
 
+struct Statistics {
+  bool has_producer_id = false;
+  // The partitions whose high watermark is known, because a Fetch has returned it.
+  std::size_t fetched_count = 0;
+  // By partition, if it is positive.
+  std::map<std::int32_t, std::int64_t> retry_counts;
+};
+
+Statistics parse_statistics(const char* text) {
+  const nlohmann::json json = nlohmann::json::parse(text);
+  Statistics statistics{.has_producer_id =
+                            !json.contains("eos") || json["eos"]["producer_id"] >= 0};
+  for (const nlohmann::json& topic : json["topics"]) {
+    for (const nlohmann::json& partition : topic["partitions"]) {
+      if (partition["hi_offset"] >= 0) ++statistics.fetched_count;
+      // librdkafka reports no retry of a Produce request, but it counts the messages that it sends.
+      const std::int64_t retry_count =
+          partition["txmsgs"].get<std::int64_t>() - partition["msgs"].get<std::int64_t>();
+      const std::int32_t index = partition["partition"];
+      if (index >= 0 && retry_count > 0) statistics.retry_counts[index] = retry_count;
+    }
+  }
+  return statistics;
+}
+
 // A librdkafka instance whose events are handled on the event loop.
 class Client {
  public:
@@ -80,22 +109,19 @@ class Client {
 
   // Blocks for a short time. Returns no offsets if that is not enough.
   std::vector<OffsetRange> query_offsets() {
-    constexpr int kTimeoutMs = 2000;
     if (!handle_) return {};
     const rd_kafka_metadata_t* metadata = nullptr;
-    auto error = rd_kafka_metadata(handle_.get(), 0, topic_.get(), &metadata, kTimeoutMs);
+    auto error = rd_kafka_metadata(handle_.get(), 0, topic_.get(), &metadata, kQueryTimeoutMs);
     std::vector<OffsetRange> offsets;
     if (error == RD_KAFKA_RESP_ERR_NO_ERROR) {
       error = metadata->topics[0].err;
       offsets.resize(metadata->topics[0].partition_cnt);
       rd_kafka_metadata_destroy(metadata);
     }
-    for (int index = 0; index < std::ssize(offsets) && error == RD_KAFKA_RESP_ERR_NO_ERROR;
-         ++index) {
-      error =
-          rd_kafka_query_watermark_offsets(handle_.get(), rd_kafka_topic_name(topic_.get()), index,
-                                           &offsets[index].start, &offsets[index].end, kTimeoutMs);
-    }
+    if (error == RD_KAFKA_RESP_ERR_NO_ERROR)
+      error = query_bound(offsets, &OffsetRange::start, RD_KAFKA_OFFSET_BEGINNING);
+    if (error == RD_KAFKA_RESP_ERR_NO_ERROR)
+      error = query_bound(offsets, &OffsetRange::end, RD_KAFKA_OFFSET_END);
     if (error == RD_KAFKA_RESP_ERR_NO_ERROR) return offsets;
     report_error(rd_kafka_err2str(error), false);
     return {};
@@ -104,7 +130,7 @@ class Client {
  protected:
   // Receives a delivery report or a fetched record.
   virtual void handle_message(const rd_kafka_message_t& /*message*/) {}
-  virtual void handle_statistics(const nlohmann::json& /*statistics*/) {}
+  virtual void handle_statistics(const Statistics& /*statistics*/) {}
 
   void report_error(std::string_view message, bool is_fatal) {
     recorder_.get_sink().submit_error(fmt::format("librdkafka: {}", message), is_fatal);
@@ -121,6 +147,36 @@ class Client {
   Owned<rd_kafka_queue_t, rd_kafka_queue_destroy> queue_;
 
  private:
+  // Sends one ListOffsets request to each leader.
+  rd_kafka_resp_err_t query_bound(std::vector<OffsetRange>& offsets,
+                                  std::int64_t OffsetRange::* bound, std::int64_t timestamp) {
+    const Owned<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy> list(
+        rd_kafka_topic_partition_list_new(static_cast<int>(offsets.size())));
+    for (int index = 0; index < std::ssize(offsets); ++index) {
+      rd_kafka_topic_partition_list_add(list.get(), rd_kafka_topic_name(topic_.get()), index)
+          ->offset = timestamp;
+    }
+    auto error = rd_kafka_offsets_for_times(handle_.get(), list.get(), kQueryTimeoutMs);
+    for (const rd_kafka_topic_partition_t& partition : std::span(list->elems, offsets.size())) {
+      if (partition.err != RD_KAFKA_RESP_ERR_NO_ERROR) error = partition.err;
+      offsets[partition.partition].*bound = partition.offset;
+    }
+    return error;
+  }
+
+  // The statistics of 10,000 partitions are megabytes, and parsing them would delay every append.
+  // The counters are cumulative, so an event that arrives during a parse is dropped.
+  void start_parsing(Owned<rd_kafka_event_t, rd_kafka_event_destroy> event) {
+    if (std::exchange(is_parsing_, true)) return;
+    parse_job_ = std::async(std::launch::async, [this, event = std::move(event)] {
+      recorder_.get_loop().post_task(lifetime_.guard_callback(
+          [this, statistics = parse_statistics(rd_kafka_event_stats(event.get()))] {
+            is_parsing_ = false;
+            handle_statistics(statistics);
+          }));
+    });
+  }
+
   // librdkafka's threads call it when the queue stops being empty.
   static void request_poll(rd_kafka_t* /*handle*/, void* opaque) {
     auto* client = static_cast<Client*>(opaque);
@@ -131,13 +187,14 @@ class Client {
   void poll_events() {
     constexpr int kMaxEventsPerIteration = 1000;
     for (int count = 0; count < kMaxEventsPerIteration; ++count) {
-      const Owned<rd_kafka_event_t, rd_kafka_event_destroy> event(
-          rd_kafka_queue_poll(queue_.get(), 0));
+      Owned<rd_kafka_event_t, rd_kafka_event_destroy> event(rd_kafka_queue_poll(queue_.get(), 0));
       if (!event) return;
       const rd_kafka_event_type_t type = rd_kafka_event_type(event.get());
       if (type == RD_KAFKA_EVENT_STATS) {
-        handle_statistics(nlohmann::json::parse(rd_kafka_event_stats(event.get())));
-      } else if (type == RD_KAFKA_EVENT_ERROR) {
+        start_parsing(std::move(event));
+        continue;
+      }
+      if (type == RD_KAFKA_EVENT_ERROR) {
         recorder_.record_error(kNoPartition, rd_kafka_event_error(event.get()));
         report_error(rd_kafka_event_error_string(event.get()),
                      rd_kafka_event_error_is_fatal(event.get()) != 0);
@@ -147,6 +204,10 @@ class Client {
     }
     request_poll(handle_.get(), this);
   }
+
+  bool is_parsing_ = false;
+  // Its destructor waits for the thread.
+  std::future<void> parse_job_;
 };
 
 class RdkafkaProducer final : public Producer, private Client {
@@ -192,18 +253,12 @@ class RdkafkaProducer final : public Producer, private Client {
     context_.host.acknowledge_records(*identity, 1, std::max(message.offset, kUnknownOffset));
   }
 
-  // librdkafka reports no retry of a Produce request, but it counts the messages that it transmits.
-  void handle_statistics(const nlohmann::json& statistics) override {
-    has_producer_id_ = !statistics.contains("eos") || statistics["eos"]["producer_id"] >= 0;
-    for (const nlohmann::json& topic : statistics["topics"]) {
-      for (const nlohmann::json& partition : topic["partitions"]) {
-        const std::int32_t index = partition["partition"];
-        const std::int64_t retry_count =
-            partition["txmsgs"].get<std::int64_t>() - partition["msgs"].get<std::int64_t>();
-        if (index < 0 || retry_count <= retry_counts_[index]) continue;
-        recorder_.add_sample({static_cast<std::uint32_t>(index), Metric::kRetryCount},
-                             retry_count - std::exchange(retry_counts_[index], retry_count));
-      }
+  void handle_statistics(const Statistics& statistics) override {
+    has_producer_id_ = statistics.has_producer_id;
+    for (const auto& [index, retry_count] : statistics.retry_counts) {
+      if (retry_count <= retry_counts_[index]) continue;
+      recorder_.add_sample({static_cast<std::uint32_t>(index), Metric::kRetryCount},
+                           retry_count - std::exchange(retry_counts_[index], retry_count));
     }
   }
 
@@ -241,15 +296,8 @@ class RdkafkaConsumer final : public Consumer, private Client {
   bool poll_readiness() override { return is_fetching_; }
 
  private:
-  // A partition's high watermark is known once a Fetch has returned it.
-  void handle_statistics(const nlohmann::json& statistics) override {
-    for (const nlohmann::json& topic : statistics["topics"]) {
-      std::size_t fetched_count = 0;
-      for (const nlohmann::json& partition : topic["partitions"]) {
-        if (partition["hi_offset"] >= 0) ++fetched_count;
-      }
-      is_fetching_ = fetched_count == tracker_.get_cursors().size();
-    }
+  void handle_statistics(const Statistics& statistics) override {
+    is_fetching_ = statistics.fetched_count == tracker_.get_cursors().size();
   }
 
   void handle_message(const rd_kafka_message_t& message) override {
