@@ -13,7 +13,8 @@ PARTITION_COUNTS = (1200, 10_000)
 WAL_SIZE = 128 << 20
 MAX_P99_MS = 5
 LAP_TIMEOUT_S = 300
-LOAD = {**FLEET_LOAD, "driver": "rdkafka", "producers": 3, "threads": 3,
+# librdkafka sends one partition in a request, and has five requests in flight on a connection.
+LOAD = {**FLEET_LOAD, "driver": "rdkafka", "producers": 12, "threads": 3,
         "property": "statistics.interval.ms=5000"}
 RATE_METRICS = {"checkpoints/s": "checkpoints", "checkpoint log syncs/s": "checkpoint_log_syncs",
                 "segment syncs/s": "segment_syncs"}

@@ -44,7 +44,7 @@ void Checkpointer::handle_tick(MonotonicTime now) {
   next_checkpoint_time_ = now + context_.options.checkpoint_interval;
   if (unsaved_command_size_ > 0 && !is_replay_cheaper()) request_checkpoint();
   // The records of idle partitions would otherwise accumulate in the log, which each boot reads.
-  if (unsaved_command_size_ == 0 && lifetime_ &&
+  if (unsaved_command_size_ == 0 && lifetime_ && !context_.store.is_disk_full() &&
       context_.store.has_carried_records(replica_.get_group())) {
     is_rewrite_requested_ = true;
     request_checkpoint();

@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+from harness.commands import VRLOG
+from release_binaries import get_binary
 from release_cluster import REFUSED, RELEASE_1_0, RELEASE_1_1, RELEASE_1_2
 
 
@@ -89,4 +91,27 @@ def test_node_that_missed_the_revert_converts_on_return(start_release, peer_bina
     cluster.start_nodes(1, binary=RELEASE_1_1)
     assert cluster.change_format("revert", 1, "--format-version=1")["down_nodes"] == []
     cluster.roll_nodes(RELEASE_1_0)
+    cluster.finish_and_verify()
+
+
+def test_release_1_2_4_serves_the_records_that_checkpoints_carried(start_release):
+    old_binary = get_binary("1.2.4")
+    cluster = start_release(old_binary, shard_count=1)
+    cluster.create_topic("lines", 128)
+    cluster.roll_nodes(VRLOG)
+    cluster.change_format("finalize", 5, "--format-version=5")
+    cluster.produce_lines("lines", ["carried"])
+    cluster.run_dev("down")
+    directory = cluster.get_data_directory(1)
+
+    def is_record_in(pattern):
+        return any(b"carried" in path.read_bytes() for path in directory.glob(pattern))
+
+    assert is_record_in("*/checkpoints/*") and not is_record_in("*/*/segments/*")
+    cluster.start_nodes(*cluster.node_ids)
+    cluster.change_format("revert", 4)
+    cluster.change_format("revert", 3)
+    assert not list(directory.glob("*/checkpoints/*"))
+    cluster.roll_nodes(old_binary)
+    assert cluster.consume_lines("lines") == ["carried"]
     cluster.finish_and_verify()
