@@ -54,6 +54,7 @@ class Simulation {
     if (should_check_revert_) {
       check_revert();
       result.mutation_count = cluster_.get_mutation_count();
+      result.probe_counts = get_probe_counts();
     }
     result.trace = cluster_.get_trace();
     result.simulated_time = world_.get_elapsed_time();

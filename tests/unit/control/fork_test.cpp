@@ -21,7 +21,15 @@ struct Scenario {
 class Fork : public HistoryFixture {
  protected:
   explicit Fork(Scenario initial_scenario = {})
-      : HistoryFixture(initial_scenario.format_version), scenario(std::move(initial_scenario)) {}
+      : HistoryFixture(initial_scenario.format_version, make_carrying_options()),
+        scenario(std::move(initial_scenario)) {}
+
+  // It changes nothing below format 5.
+  static node::NodeOptions make_carrying_options() {
+    node::NodeOptions options = make_options();
+    options.storage.min_carrying_replica_count = 1;
+    return options;
+  }
 
   void fork_history() {
     append_records("shared", 2);
@@ -138,19 +146,19 @@ TEST_P(ForkScenario, StopsTheMinorityUntilAnOperatorResolvesIt) {
   for (const int index : {1, 2, 3}) EXPECT_EQ(read_replica(index), new_history + " later0");
 }
 
-INSTANTIATE_TEST_SUITE_P(, ForkScenario,
-                         testing::Values(Scenario{"Stopped"}, Scenario{"Killed", Absence::kKilled},
-                                         Scenario{"PoweredOff", Absence::kPoweredOff},
-                                         Scenario{"Paused", Absence::kPaused},
-                                         Scenario{"Copied", Absence::kCopied},
-                                         Scenario{"EqualLength", Absence::kStopped, 5, 5},
-                                         Scenario{"MinorityIsAhead", Absence::kStopped, 40, 2},
-                                         Scenario{"PausedMinorityIsAhead", Absence::kPaused, 40, 2},
-                                         Scenario{.name = "BeforeFinalize", .format_version = 3},
-                                         Scenario{.name = "BesideOlderPeers",
-                                                  .format_version = 3,
-                                                  .has_older_peers = true}),
-                         [](const auto& parameter) { return parameter.param.name; });
+INSTANTIATE_TEST_SUITE_P(
+    , ForkScenario,
+    testing::Values(Scenario{"Stopped"}, Scenario{"Killed", Absence::kKilled},
+                    Scenario{"PoweredOff", Absence::kPoweredOff},
+                    Scenario{"Paused", Absence::kPaused}, Scenario{"Copied", Absence::kCopied},
+                    Scenario{"EqualLength", Absence::kStopped, 5, 5},
+                    Scenario{"MinorityIsAhead", Absence::kStopped, 40, 2},
+                    Scenario{"PausedMinorityIsAhead", Absence::kPaused, 40, 2},
+                    Scenario{.name = "WithCarriedRecords", .format_version = 5},
+                    Scenario{.name = "BeforeFinalize", .format_version = 3},
+                    Scenario{
+                        .name = "BesideOlderPeers", .format_version = 3, .has_older_peers = true}),
+    [](const auto& parameter) { return parameter.param.name; });
 
 TEST_F(Fork, IsFoundAfterTheMajorityRestartsAndDeletesItsRecords) {
   fork_history();
