@@ -40,7 +40,11 @@ struct RunReference {
   }
 };
 
-// The part that CheckpointId::content_checksum names.
+// Converts between the checksum of a root and CheckpointId::content_checksum, in both directions.
+// The ID of a checkpoint file is the checksum of its content, which a link of the log can have too.
+inline Checksum complement_checksum(Checksum checksum) { return Checksum{~checksum.value}; }
+
+// The part that a CheckpointId names.
 struct CheckpointRoot {
   static constexpr FormatVersion kFirstVersion = kFirstCheckpointLogVersion;
 

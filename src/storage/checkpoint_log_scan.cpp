@@ -76,7 +76,8 @@ std::vector<SharedPart> CheckpointLogScan::retain_all_parts(GroupId group) const
 
 Result<RecoveredCheckpoint> CheckpointLogScan::open_checkpoint(GroupId group,
                                                                StoredCheckpoint& stored) const {
-  const ScannedPart* root_part = TRY(get_part(group, stored.id.content_checksum));
+  const ScannedPart* root_part =
+      TRY(get_part(group, complement_checksum(stored.id.content_checksum)));
   const auto root =
       TRY(format::decode_value<CheckpointRoot>(root_part->content, root_part->version));
   if (root.links.empty()) return make_error(ErrorCode::kCorruption, "the root names no link");

@@ -16,7 +16,7 @@ class CheckpointLogScan {
   // The refusal for an intact frame of an unreadable version, which may be a missing part.
   const std::optional<Error>& get_version_error() const { return version_error_; }
   bool has_checkpoint(GroupId group, const format::CheckpointId& id) const {
-    return find_part(group, id.content_checksum) != nullptr;
+    return find_part(group, complement_checksum(id.content_checksum)) != nullptr;
   }
   // Fills in the parts of stored.id. A missing root or link is kCorruption. A missing run is
   // returned without batches.

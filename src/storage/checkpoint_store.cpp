@@ -104,7 +104,7 @@ void CheckpointStore::append_parts(ReplicaSlot& slot, StoredCheckpoint& checkpoi
   for (const SharedPart& link : checkpoint.links) root.links.push_back(link->checksum);
   for (const StoredRun& run : checkpoint.runs) root.runs.push_back({run.start, run.part->checksum});
   checkpoint.root = log_.append_part(slot.group, {format::encode_value(root, version), version});
-  checkpoint.id.content_checksum = checkpoint.root->checksum;
+  checkpoint.id.content_checksum = complement_checksum(checkpoint.root->checksum);
   log_.run_when_durable(add_pending_step(replica));
   if (!checkpoint.needs_directory() || std::exchange(replica.is_directory_synced, true)) return;
   slot.files.submit_work(

@@ -103,6 +103,26 @@ TEST_F(CheckpointLogTest, ChainAndRunsContinueAcrossBoots) {
   EXPECT_GT(shard.at("checkpoint_log").back().at("live_size"), 0);
 }
 
+TEST_F(CheckpointLogTest, BootOpensAStandaloneCheckpointThatEqualsALink) {
+  create_groups(1);
+  write_checkpoints(1);
+  verify_restart();
+  // The same link is now in the active file, which is not deleted.
+  host->start_checkpoint(make_group(0));
+  wait_until_idle();
+  format::DurableState state = *get_recovered(0).state;
+  const auto write_state = [&](format::CheckpointId id) {
+    state.checkpoint = id;
+    host->get_store().write_state(state, nullptr);
+  };
+  host->get_store().write_checkpoint(state.group, state.checkpoint.entry, {},
+                                     {get_recovered(0).checkpoint->content, version}, write_state,
+                                     {.is_standalone = true});
+  world.run_for(1s);
+  verify_restart();
+  EXPECT_FALSE(host->get_store().is_checkpoint_in_log(state.group));
+}
+
 TEST_F(CheckpointLogTest, CompactionBoundsTheSizeAndKeepsIdleGroups) {
   create_groups(kGroupCount);
   for (std::uint32_t round = 0; round < 400; ++round) write_checkpoints(kGroupCount - (round / 50));
