@@ -24,7 +24,8 @@ from suite.security import USER, SecurityFiles
 HEAVY_TOPIC = "heavy"
 HEAVY_CLIENT_COUNT = 64
 RECONNECTING_CLIENT_COUNT = 15_000
-CLIENT_PROCESS_COUNT = 6
+# Each must have the CPU time to finish all its handshakes within SETUP_TIMEOUT_S.
+CLIENT_PROCESS_COUNT = 60
 # The Java client's first socket.connection.setup.timeout.ms.
 SETUP_TIMEOUT_S = 10
 RECONNECTION_TIMEOUT_S = 60
