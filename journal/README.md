@@ -1,0 +1,101 @@
+# Journal
+
+Each entry records a decision or a measurement as of its time. [docs/](../README.md#documentation) describes the current product.
+
+## Figures and measuring
+
+- [release-figures](release-figures.md): restarts, appends and resources of releases 1.2.2 to 1.2.4, and the comparison with NATS.
+- [fleet-figures](fleet-figures.md): release 1.2.0 on up to 600 servers, and 1.2.2 with up to 1,000 nodes on one machine.
+- [fleet-run](fleet-run.md): what went wrong on the way to 600 servers.
+- [baseline](baseline.md): figures of the first complete build.
+- [load-generator](load-generator.md): checking every record at full speed.
+
+## Replication
+
+- [view-change](view-change.md): head IDs, level-triggered messages and fast handovers.
+- [offset-reservation](offset-reservation.md): offsets that have no gaps and are never reused.
+- [catch-up-without-wal-reads](catch-up-without-wal-reads.md): where a donor reads committed entries.
+- [request-routing](request-routing.md): forwarding without repeating or reordering.
+- [idle-replicas](idle-replicas.md): the CPU of idle groups, and view changes under overload.
+- [large-state](large-state.md): checkpoints and digests of many producers and groups without stalls.
+
+## Old disks and forks
+
+- [old-disks](old-disks.md): why a view change with every member is not enough.
+- [freshness](freshness.md): the proof of freshness in the protocol.
+- [freshness-witness](freshness-witness.md): proving a disk current across restarts of the process.
+- [cloned-disks](cloned-disks.md): telling a moved disk from its original.
+- [forks](forks.md): finding forks that the protocol cannot see.
+- [metadata-lineage](metadata-lineage.md): a restored control group.
+- [verified-removal](verified-removal.md): removing a copy only after the others are read back.
+
+## Storage
+
+- [shared-wal](shared-wal.md): one WAL and one record table for each shard.
+- [durable-write-path](durable-write-path.md): threads, io_uring or kernel AIO for WAL writes.
+- [wal-writes-in-flight](wal-writes-in-flight.md): whether WAL writes should overlap.
+- [wal-damage](wal-damage.md): telling a torn tail from damage.
+- [checkpoint-schedule](checkpoint-schedule.md): choosing the checkpoints that free WAL space.
+- [segment-layout](segment-layout.md): the first layout and its checksum.
+- [segment-writes](segment-writes.md): writing segments without delaying the WAL.
+- [compact-segments](compact-segments.md): smaller batch headers in layout 2.
+- [segment-compression](segment-compression.md): compression across batches in layout 3.
+- [retention-clock](retention-clock.md): record ages that no clock jump changes.
+
+## Latency, throughput and memory
+
+- [append-path](append-path.md): the CPU cost of one append.
+- [event-loop](event-loop.md): epoll instead of Asio.
+- [client-scheduling](client-scheduling.md): the order in which connections are served.
+- [batched-appends](batched-appends.md): the throughput of large batches.
+- [overload](overload.md): throughput at three times the capacity.
+- [many-partitions](many-partitions.md): thousands of partitions with a tailing consumer.
+- [background-disk-work](background-disk-work.md): replay and deletion beside appends.
+- [rebuild-beside-appends](rebuild-beside-appends.md): what a rebuild costs the appends.
+- [memory-growth](memory-growth.md): memory that rose for hours.
+
+## Kafka clients
+
+- [kafka-produce-path](kafka-produce-path.md): overlapping commits with ordered responses.
+- [producer-sequences](producer-sequences.md): when a partition reports a sequence error.
+- [kafka-refusal-order](kafka-refusal-order.md): refusing the successors of a refused batch.
+- [acknowledgements-without-offsets](acknowledgements-without-offsets.md): why librdkafka omits some offsets.
+- [decompression](decompression.md): which thread decompresses a batch.
+- [kafka-fetch-and-memory](kafka-fetch-and-memory.md): Fetch, and the memory of consumers that do not read.
+- [fetch-order-and-read-size](fetch-order-and-read-size.md): which partitions a Fetch reads, and how much.
+- [metadata-after-leader-exit](metadata-after-leader-exit.md): naming a reachable leader after a crash.
+- [kafka-metadata-barrier](kafka-metadata-barrier.md): answers from metadata that is behind.
+- [leader-epochs-of-recreated-topics](leader-epochs-of-recreated-topics.md): clients that follow a recreation.
+- [consumer-group-coordinator](consumer-group-coordinator.md): groups that survive a roll without a rebalance.
+
+## Control plane and operations
+
+- [control-fan-out](control-fan-out.md): one control primary for 1,000 nodes.
+- [placement](placement.md): placing replicas on a ring.
+- [seal](seal.md): where the seal of a salvaged partition is stored.
+- [reversible-deletion](reversible-deletion.md): undoing deletions and a shorter retention.
+- [resource-shortages](resource-shortages.md): surviving a lack of inodes, descriptors, threads or DNS.
+- [mirror](mirror.md): copying topics with equal offsets.
+- [status-page-in-a-roll](status-page-in-a-roll.md): the status page in a roll and an outage.
+
+## Upgrades
+
+- [process-takeover](process-takeover.md): replacing a process under its clients.
+- [side-by-side-releases](side-by-side-releases.md): keeping older binaries with dpkg.
+- [revert](revert.md): bytes of the newer format that outlive a revert.
+- [rollback-after-divergence](rollback-after-divergence.md): recovering from a build that derived another state.
+- [format-5](format-5.md): the plan for formats 5 and 6.
+
+## Security
+
+- [admin-authentication](admin-authentication.md): authentication on the admin port.
+- [tls-takeover](tls-takeover.md): passing TLS connections to another process.
+- [security-review](security-review.md): a model's review of the TLS, SASL and admin code.
+
+## Testing
+
+- [whole-node-simulation](whole-node-simulation.md): what the simulator checks, and how it aims its faults.
+- [regression-scenarios](regression-scenarios.md): scripts instead of regression seeds.
+- [independent-check](independent-check.md): the fault tests, the defects that they found, and their soaks.
+- [fault-runs](fault-runs.md): release 1.2.3 in hour-long soaks, on separate machines and in the simulator.
+- [old-disk-check](old-disk-check.md): the proof of freshness under random restores.
