@@ -8,6 +8,8 @@
 
 namespace vrlog::kafka {
 
+class FetchSession;
+
 // The requests of one connection that wait for records at the end of a partition. A wait outlives
 // the Fetch that started it, so a later Fetch needs no request for a partition that is unchanged.
 // It holds no records: a reply that no active Fetch listens for is discarded.
@@ -38,6 +40,8 @@ class FetchWaits {
 
   // Shared, because a partition can reply after its Fetch and the connection have ended.
   const std::shared_ptr<FetchHistory>& get_history() const { return history_; }
+  // Null unless the client has a session. Shared with the Fetch that is in progress.
+  std::shared_ptr<FetchSession>& get_session() { return session_; }
 
  private:
   struct Wait {
@@ -57,6 +61,7 @@ class FetchWaits {
   std::uint64_t listener_id_ = 0;
   std::uint64_t last_wait_id_ = 0;
   std::shared_ptr<FetchHistory> history_ = std::make_shared<FetchHistory>();
+  std::shared_ptr<FetchSession> session_;
   Lifetime lifetime_;
 };
 

@@ -3,6 +3,7 @@
 #include "base/concatenate.h"
 #include "base/probe.h"
 #include "kafka/connection/connection.h"
+#include "kafka/connection/fetch_session.h"
 #include "kafka/connection/fetch_waits.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
@@ -317,6 +318,7 @@ class FetchOperation final : public FetchWaits::Listener,
       start_next_wait(cursor);
     }
     context_.statistics.fetched_byte_count += response_size;
+    if (session_) session_->reduce_response(response_);
     // Unanswered queries keep this object alive, so it must not keep the records.
     call_->send_response<FetchRequest>(std::exchange(response_, {}));
   }
@@ -327,6 +329,7 @@ class FetchOperation final : public FetchWaits::Listener,
   // Valid only while call_ is active.
   FetchWaits& waits_;
   const std::shared_ptr<FetchHistory> history_ = waits_.get_history();
+  const std::shared_ptr<FetchSession> session_ = waits_.get_session();
   // How long records are held back for partitions that have not reported their offsets.
   const Duration query_timeout_ = history_->take_query_timeout();
   const std::uint64_t wait_token_;
@@ -352,15 +355,30 @@ class FetchOperation final : public FetchWaits::Listener,
   bool is_advance_scheduled_ = false;
 };
 
+void start_operation(const CallPointer& call, const FetchRequest& request) {
+  call->is_repeatable = true;
+  std::make_shared<FetchOperation>(call, request)->start_queries();
+}
+
 }  // namespace
 
 void handle_request(const CallPointer& call, const FetchRequest& request) {
-  // Every response declines a fetch session, so only a session with another broker can be named.
-  if (request.session_epoch > 0) {
-    return call->send_response<FetchRequest>({.error = kFetchSessionIdNotFound});
+  std::shared_ptr<FetchSession>& session = call->get_connection().get_fetch_waits().get_session();
+  const ApiVersion version = call->frame.version;
+  if (request.session_epoch <= 0) {
+    session.reset();
+    if (FetchSession::should_open(request)) {
+      const auto id =
+          static_cast<std::int32_t>(call->context.loop.generate_random() % INT32_MAX) + 1;
+      session = std::make_shared<FetchSession>(id, version, request);
+    }
+    start_operation(call, request);
+  } else if (session && session->is_next_request(request, version)) {
+    start_operation(call, session->expand_request(request));
+  } else {
+    session.reset();
+    call->send_response<FetchRequest>({.error = kFetchSessionIdNotFound});
   }
-  call->is_repeatable = true;
-  std::make_shared<FetchOperation>(call, request)->start_queries();
 }
 
 }  // namespace vrlog::kafka
