@@ -225,7 +225,9 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
                           return peer.identity.node == preferred->id && peer.is_voting &&
                                  peer.is_caught_up && peer.is_willing_to_lead;
                         });
-  if (!has_held_for(is_ready, preferred_ready_since_, delay, now)) return;
+  if (!has_held_for(is_ready, preferred_ready_since_, delay, now) ||
+      !context_.owner.admit_handover())
+    return;
   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime time) {
     protocol.start_handover(preferred->id, time);
   });

@@ -23,6 +23,8 @@ class ReplicaOwner {
   virtual void activate_replica(GroupId group) = 0;
   // node is about to become the primary of a group that this node leads.
   virtual void prepare_handover(NodeId node) = 0;
+  // Returns whether a handover that is not urgent may start now. This limits their rate.
+  virtual bool admit_handover() = 0;
   virtual bool has_node_failed(NodeId node) = 0;
   virtual void handle_fatal_error(const Error& error) = 0;
 };

@@ -123,6 +123,15 @@ void ReplicaSet::handle_peer_reset(NodeId node) {
   });
 }
 
+bool ReplicaSet::admit_handover() {
+  constexpr Duration kSpacing = 1500us;
+  constexpr int kBurstCount = 12;
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  if (now < next_handover_time_) return false;
+  next_handover_time_ = std::max(next_handover_time_, now - (kBurstCount * kSpacing)) + kSpacing;
+  return true;
+}
+
 void ReplicaSet::set_draining(bool is_draining) {
   is_draining_ = is_draining;
   update_willingness();

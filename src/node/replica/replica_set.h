@@ -162,8 +162,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::vector<GroupId> groups;
     std::size_t visited_count = 0;
     MonotonicTime start_time;
-    bool should_reconcile = false;
-    bool should_send = false;
   };
 
   // storage::ShardListener
@@ -180,6 +178,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void prepare_handover(NodeId node) override {
     dependencies_.node.open_request_lanes({node}, [] {});
   }
+  bool admit_handover() override;
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
   GroupSweep::Pace get_pace(Duration time_per_replica) const;
@@ -253,6 +252,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::map<NodeId, GroupSweep> peer_sweeps_;
   // The nodes that have sent nothing since their connection was reset.
   std::set<NodeId> reset_nodes_;
+  MonotonicTime next_handover_time_ = MonotonicTime::min();
   TickVisits visits_;
   std::unique_ptr<io::Timer> visit_timer_ = context_.loop.create_timer(
       [this] { dependencies_.send_heartbeats(visit_groups(batch_size_)); });

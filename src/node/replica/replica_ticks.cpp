@@ -11,6 +11,20 @@ constexpr std::uint32_t kTicksPerProblemReport = 10;
 constexpr std::size_t kVisitsPerPeriod = 1000;
 constexpr std::size_t kMaxPeriodsPerVisit = 10;
 constexpr Duration kMaxBatchInterval = 2ms;
+// With more batches, half of the replicas run one tick ahead, so that all ticks have equal work.
+constexpr std::size_t kMinStaggeredBatchCount = 8;
+
+struct TickDuties {
+  bool should_reconcile = false;
+  bool should_send = false;
+};
+
+TickDuties get_tick_duties(const NodeOptions& options, std::uint32_t tick_count) {
+  const std::int64_t ticks_per_heartbeat =
+      std::max<std::int64_t>(options.heartbeat_interval / options.tick_interval, 1);
+  return {.should_reconcile = tick_count % kTicksPerReconciliation == 0,
+          .should_send = tick_count % ticks_per_heartbeat == 0};
+}
 
 }  // namespace
 
@@ -18,10 +32,7 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   if (is_closing_) return {};
   dependencies_.send_heartbeats(visit_groups(SIZE_MAX));
   const NodeOptions& options = context_.options;
-  const bool should_reconcile = ++tick_count_ % kTicksPerReconciliation == 0;
-  const bool should_send =
-      tick_count_ % std::max<std::int64_t>(options.heartbeat_interval / options.tick_interval, 1) ==
-      0;
+  const auto [should_reconcile, should_send] = get_tick_duties(options, ++tick_count_);
   const bool ends_period = should_reconcile && should_send;
   if (monitor_.handle_tick()) {
     activation_sweep_.start_sweep(
@@ -34,10 +45,7 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
     for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
   }
   if (should_reconcile) activate_next_replicas();
-  visits_ = {.groups = select_groups(ends_period),
-             .start_time = now,
-             .should_reconcile = should_reconcile,
-             .should_send = should_send};
+  visits_ = {.groups = select_groups(ends_period), .start_time = now};
   HeartbeatsByNode heartbeats = visit_groups(batch_size_);
   if (should_send) {
     for (const NodeId node : monitor_.list_nodes()) heartbeats.try_emplace(node);
@@ -72,14 +80,18 @@ void ReplicaSet::visit_group(GroupId group, MonotonicTime now, HeartbeatsByNode&
     return;
   }
   Slot& slot = *running_.at(group).slot;
+  const bool is_ahead = running_.size() > kMinStaggeredBatchCount * batch_size_ &&
+                        (group.topic.value + group.partition) % 2 == 1;
+  const auto [should_reconcile, should_send] =
+      get_tick_duties(context_.options, tick_count_ + (is_ahead ? 1 : 0));
   replica->handle_tick(now);
-  if (visits_.should_reconcile) reconcile_slot(group, slot, now);
-  if (!visits_.should_send || find_replica(group) != replica) return;
+  if (should_reconcile) reconcile_slot(group, slot, now);
+  if (!should_send || find_replica(group) != replica) return;
   replica->collect_heartbeats(now, [&](NodeId node, const vsr::Heartbeat& heartbeat) {
     heartbeats[node].push_back(heartbeat);
   });
   // The state machines of the internal topics have timeouts of their own.
-  if (visits_.should_reconcile && slot.partition != nullptr &&
+  if (should_reconcile && slot.partition != nullptr &&
       !(slot.reconciler && slot.reconciler->has_running_timer()) && replica->deactivate_replica()) {
     active_groups_.erase(group);
   }
