@@ -9,9 +9,10 @@ from suite.experiment import FLEET_LOAD, Experiment
 
 # Three librdkafka producers of all partitions can be limited by their own CPU. The native driver
 # has the fleet's shape: many producers of a few partitions each.
-LOADS = [(1200, "rdkafka", {}),
-         (1200, "kafka", {"producers": 1200, "partitions_per_producer": 1}),
-         (10_000, "kafka", {"producers": 2000, "partitions_per_producer": 5})]
+LOADS: list[tuple[int, str, dict[str, int]]] = [
+    (1200, "rdkafka", {}),
+    (1200, "kafka", {"producers": 1200, "partitions_per_producer": 1}),
+    (10_000, "kafka", {"producers": 2000, "partitions_per_producer": 5})]
 LIMITS = {1200: {"errors and retries": 0, "p99.9, ms": 25, "longest stall, ms": 25},
           10_000: {"errors and retries": 0, "longest stall, ms": 100}}
 MAX_ROLL_DURATION_S = 20
