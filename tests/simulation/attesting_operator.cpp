@@ -35,8 +35,20 @@ void attest_disk(SimulatedNode& node) {
   });
 }
 
-void attest_if_waiting(environment::World& world, SimulatedNode& node,
-                       SimulatedNode& damaged_node) {
+// An old build boots on a backup from before a finalize, and only a control primary makes it exit.
+bool has_outdated_peer(SimulatedNode& node, const SimulatedNode& damaged_node) {
+  return node.is_running() && damaged_node.is_running() &&
+         damaged_node.get_sender().restore_count > 0 && damaged_node.lacks_format_level(node);
+}
+
+void reinstall_new_build(SimulatedNode& node) {
+  log_info("event=simulator_reinstalls_build node={}", node.get_id());
+  node.install_build(Build::kNew);
+  node.get_machine().kill_processes();
+}
+
+void resolve_freshness_wait(environment::World& world, SimulatedNode& node,
+                            SimulatedNode& damaged_node) {
   const auto on_statistics = [&](const node::NodeStatistics& statistics) {
     const auto is_waiting = [&](const node::ShardStatistics& shard) {
       const auto& counts = shard.replicas.unproven_counts_by_awaited_node;
@@ -44,7 +56,11 @@ void attest_if_waiting(environment::World& world, SimulatedNode& node,
     };
     if (std::ranges::none_of(statistics.shards, is_waiting)) return;
     world.schedule_event({}, [&] {
-      if (has_lost_peer(node, damaged_node)) attest_disk(node);
+      if (has_lost_peer(node, damaged_node)) {
+        attest_disk(node);
+      } else if (has_outdated_peer(node, damaged_node)) {
+        reinstall_new_build(damaged_node);
+      }
     });
   };
   node.post_call(
@@ -57,7 +73,7 @@ void schedule_attestations(environment::World& world, Cluster& cluster,
                            SimulatedNode& damaged_node) {
   world.schedule_event(kAttestationInterval, [&] {
     for (SimulatedNode& node : cluster.get_nodes()) {
-      if (&node != &damaged_node) attest_if_waiting(world, node, damaged_node);
+      if (&node != &damaged_node) resolve_freshness_wait(world, node, damaged_node);
     }
     schedule_attestations(world, cluster, damaged_node);
   });

@@ -61,10 +61,28 @@ std::map<GroupId, storage::RecoveredReplica> SimulatedNode::read_usable_replicas
   const storage::DataDirectory directory = inspect_directory().value_or(storage::DataDirectory{});
   for (const storage::RecoveredShard& shard : directory.shards) {
     for (const storage::RecoveredReplica& replica : shard.replicas) {
-      if (replica.state && !replica.is_checkpoint_lost) replicas[replica.group] = replica;
+      if (replica.state && !replica.is_checkpoint_lost &&
+          !checkpoints_lost_at_boot_.contains({replica.group, replica.state->identity})) {
+        replicas[replica.group] = replica;
+      }
     }
   }
   return replicas;
+}
+
+bool SimulatedNode::lacks_format_level(SimulatedNode& peer) const {
+  const Result<storage::DataDirectory> directory = peer.inspect_directory();
+  return directory && directory->node.format_level > booted_versions_.max;
+}
+
+void SimulatedNode::record_lost_checkpoints(const storage::DataDirectory& directory) {
+  checkpoints_lost_at_boot_.clear();
+  for (const storage::RecoveredShard& shard : directory.shards) {
+    for (const storage::RecoveredReplica& replica : shard.replicas) {
+      if (replica.state && replica.is_checkpoint_lost)
+        checkpoints_lost_at_boot_.emplace(replica.group, replica.state->identity);
+    }
+  }
 }
 
 void SimulatedNode::check_witnesses(const storage::DataDirectory& directory) const {
@@ -85,6 +103,7 @@ void SimulatedNode::boot_process() {
   if (directory) {
     disk_observer_.observe_boot(*directory);
     check_witnesses(*directory);
+    record_lost_checkpoints(*directory);
   } else if (directory.error().code != ErrorCode::kUnsupportedVersion) {
     // The operator follows the advice of the refusal.
     CHECK(!disk_observer_.is_intact() && directory.error().code == ErrorCode::kRefused,

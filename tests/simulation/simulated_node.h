@@ -27,8 +27,11 @@ class SimulatedNode final : private node::NodeEnvironment {
   // Changes apply from the next boot.
   node::NodeOptions& get_options() { return options_; }
   bool is_running() const { return node_ != nullptr && process_->is_alive(); }
-  // Returns the replicas that a boot could open now. Requires is_running().
+  // Returns the replicas that a boot could open now, except those whose checkpoint the last boot
+  // could not read. Requires is_running().
   std::map<GroupId, storage::RecoveredReplica> read_usable_replicas();
+  // Whether the running build lacks the format level on the disk of peer. Both nodes must run.
+  bool lacks_format_level(SimulatedNode& peer) const;
 
   // Runs call on the node's first event loop, unless the process ends first.
   void post_call(Function<void(node::Node&)> call);
@@ -53,6 +56,7 @@ class SimulatedNode final : private node::NodeEnvironment {
  private:
   Result<storage::DataDirectory> inspect_directory();
   void check_witnesses(const storage::DataDirectory& directory) const;
+  void record_lost_checkpoints(const storage::DataDirectory& directory);
   void boot_process();
   void accept_clients();
   void release_storage(bool has_successor, Function<void(node::Node&)> on_released);
@@ -72,6 +76,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   format::VersionRange new_build_versions_ = options_.format_versions;
   Duration restart_time_{};
   std::set<ErrorCode> allowed_errors_;
+  std::set<std::pair<GroupId, format::Member>> checkpoints_lost_at_boot_;
   bool has_booted_since_power_on_ = false;
   bool is_accepting_ = false;
   bool is_stopping_ = false;
