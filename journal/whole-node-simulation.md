@@ -74,3 +74,16 @@ Release 1.2.2 fixes both. Each seed took its old path up to the changed decision
 The simulator had let a node with a damaged disk stop for lack of space at any time. It now allows that only during
 boot. With these changes, 1,260,000 seeds passed at `ddf661a`, 980,000 at `4e9c51c` and 1,200,000 at `9d16522`, the
 source of release 1.2.2. So did 360,000 seeds of the protocol simulator at `ddf661a`.
+
+## Two freshness waits that the operator missed
+
+Five of 200,000 seeds made no progress before release 1.3.0. In each, a rebooted member of three waited for a failed
+member, which is a limit in `docs/guarantees.md`. The product is unchanged; the simulated operator now recognizes both failures.
+`FreshnessWait.*` scripts each wait and its remedy.
+
+| Seeds | Cause | The operator now |
+|---|---|---|
+| 1012192, 1077491, 1149813 | A checkpoint was unreadable at boot. A later bit flip rewrote the sector, and the file was usable again (boot does not verify its annex). The operator read the disk and saw no loss, while the process kept the replica closed. | Also counts a checkpoint that the last boot lost. |
+| 1064125, 1163250 | An old build booted on a backup from before a finalize, and rejected every frame. The operator replaced a build only after it exited, which needs a control primary. | Installs the new build if a member waits for that node. |
+
+Exiting at the first newer frame was rejected: a peer that missed a revert sends such frames too, and would stop a valid rollback.
