@@ -15,7 +15,8 @@ from release_cluster import PARTITION_COUNT
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("VRLOG_PLAN_SEEDS", "1-6").split("-"))
 STEP_COUNT = 8
 NODE_IDS = [1, 2, 3, 4]
-COMPACT_FORMAT = 3
+# By the first format version that writes them. The one before it also reads them.
+SEGMENT_LAYOUTS = {3: "compact segments", 6: "compressed segments"}
 BUILDS = [{**release, "binary": get_binary(release["version"])} for release in RELEASES]
 BUILDS.append({**RELEASES[-1], "version": "checkout", "binary": VRLOG,
                "max_format_version": get_newest_format()})
@@ -29,7 +30,7 @@ class Plan:
         release = self.random.choice(BUILDS[:2])
         self.releases = dict.fromkeys(NODE_IDS, release)
         self.version = release["max_format_version"]
-        self.has_compact_records = False
+        self.written_layouts = set()
         self.cluster = start_release(
             release["binary"], len(NODE_IDS), load_flags={"rate": 200},
             shard_count=self.random.choice([1, 2]),
@@ -82,16 +83,16 @@ class Plan:
             self.cluster.wait_until_settled()
         self.cluster.change_format(command, version, option)
         self.version = version
+        self.cluster.wait_for_appends(20)
+        self.written_layouts.add(max((key for key in SEGMENT_LAYOUTS if key <= version), default=1))
 
     def finalize_format(self):
         self.change_format("finalize",
                            self.random.randint(self.version + 1, self.get_common_version()))
-        self.cluster.wait_for_appends(20)
-        self.has_compact_records |= self.version >= COMPACT_FORMAT
 
     def revert_format(self):
-        if self.version == COMPACT_FORMAT - 1 and self.has_compact_records:
-            assert "compact segments" in self.cluster.expect_refused_change("revert")
+        if self.version + 1 in self.written_layouts:
+            assert SEGMENT_LAYOUTS[self.version + 1] in self.cluster.expect_refused_change("revert")
         else:
             self.change_format("revert", self.version - 1)
 
