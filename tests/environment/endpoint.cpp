@@ -128,8 +128,12 @@ void Endpoint::flush_output() {
 
 void Endpoint::send_segment(SegmentKind kind, std::size_t size) {
   constexpr int kHandshakeSegmentCount = 3;
-  const Duration latency = scheduler_.get_random().generate_delay(fabric_.get_options().latency) *
-                           (kind == SegmentKind::kOpen ? kHandshakeSegmentCount : 1);
+  Duration latency = scheduler_.get_random().generate_delay(fabric_.get_options().latency);
+  if (machine != nullptr && get_peer().machine != nullptr) {
+    latency += machine->generate_link_latency(size, true);
+    latency += get_peer().machine->generate_link_latency(size, false);
+  }
+  if (kind == SegmentKind::kOpen) latency *= kHandshakeSegmentCount;
   segments_.push_back({kind, size, scheduler_.get_elapsed_time() + latency});
   schedule_delivery(latency);
 }

@@ -58,6 +58,17 @@ Duration Machine::generate_disk_latency() {
   return scheduler_.get_random().generate_delay(options_.disk_latency);
 }
 
+Duration Machine::generate_link_latency(std::size_t size, bool is_outgoing) {
+  const Duration delay =
+      options_.link_delay ? scheduler_.get_random().generate_delay(*options_.link_delay) : 0s;
+  if (options_.link_bytes_per_second == 0) return delay;
+  const Duration now = scheduler_.get_elapsed_time();
+  Duration& queue_end = is_outgoing ? outgoing_queue_end_ : incoming_queue_end_;
+  queue_end = std::max(queue_end, now) +
+              Duration(Duration(1s).count() * size / options_.link_bytes_per_second);
+  return queue_end - now + delay;
+}
+
 DiskFault Machine::choose_disk_fault(const DiskOperation& operation) {
   const DiskFault fault = disk_hook_ ? disk_hook_(operation) : DiskFault::kNone;
   if (operation.kind == DiskOperationKind::kRead) return fault;

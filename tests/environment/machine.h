@@ -58,6 +58,9 @@ struct MachineOptions {
   DelayDistribution disk_latency{.min = 100us, .max = 500us};
   // The time between two iterations of a busy event loop.
   DelayDistribution iteration_time{.min = 2us, .max = 30us};
+  // These apply to each direction of the machine's link. A rate of 0 is unlimited.
+  std::optional<DelayDistribution> link_delay;
+  std::uint64_t link_bytes_per_second = 0;
   PowerLossMode power_loss_mode = PowerLossMode::kTearBytes;
   // What get_certificate_name returns at the other end of this machine's connections.
   std::optional<std::string> certificate_name;
@@ -102,6 +105,8 @@ class Machine {
   // The remaining functions serve the implementation of a process.
   Duration get_remaining_stall() const { return stall_end_ - scheduler_.get_elapsed_time(); }
   Duration generate_disk_latency();
+  // Queues size bytes on one direction of the link, and returns the time that they spend there.
+  Duration generate_link_latency(std::size_t size, bool is_outgoing);
   DiskFault choose_disk_fault(const DiskOperation& operation);
   // Like power_off, but the processes' objects are destroyed by a later event.
   void interrupt_power();
@@ -119,6 +124,9 @@ class Machine {
   MonotonicTime boot_origin_;
   Duration wall_clock_offset_{};
   Duration stall_end_{};
+  // When each direction of the link has sent its queue.
+  Duration outgoing_queue_end_{};
+  Duration incoming_queue_end_{};
   DiskHook disk_hook_;
   std::uint64_t mutation_count_ = 0;
   std::uint64_t faulty_mutation_index_ = 0;
