@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compression_cases, connections,
                    disruption_cases, fairness_cases, lookup_cases, mirror_cases, partition_rolls,
-                   release_cases, state_cases, stock_clients, stock_faults, storage_cases,
-                   view_cases)
+                   release_cases, slow_nodes, state_cases, stock_clients, stock_faults,
+                   storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -72,6 +72,11 @@ CASES = {
     "rack-isolation": Case(stock_faults.measure_rack_isolation),
     "client-timeouts": Case(stock_faults.measure_client_timeouts),
     "site-power-loss": Case(stock_faults.measure_site_power_loss),
+    "limited-link": Case(slow_nodes.measure_limited_link),
+    "delayed-rack": Case(slow_nodes.measure_delayed_rack),
+    "packet-loss": Case(slow_nodes.measure_packet_loss),
+    "limited-disk": Case(slow_nodes.measure_limited_disk),
+    "limited-cpu": Case(slow_nodes.measure_limited_processor),
     "drain": Case(stock_faults.measure_drain),
     "stability": Case(view_cases.measure_stability),
     "slow-disk": Case(storage_cases.measure_slow_disk),

@@ -4,7 +4,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -30,6 +30,7 @@ LIBRDKAFKA_TIMEOUTS: dict[str, object] = {"socket.timeout.ms": 2000,
                                           "socket.connection.setup.timeout.ms": 1000}
 
 Fault = Callable[[NamespaceCluster, list[int]], AbstractContextManager[None]]
+Preparation = Callable[[NamespaceCluster], AbstractContextManager[object]]
 
 
 @dataclass
@@ -86,9 +87,11 @@ def run_steady_phase(experiment: Experiment, cluster: NamespaceCluster,
 
 
 @contextmanager
-def run_stock_clients(experiment: Experiment, node_ids: list[int]) -> Iterator[FaultRun]:
+def run_stock_clients(experiment: Experiment, node_ids: list[int],
+                      prepare_cluster: Preparation = nullcontext) -> Iterator[FaultRun]:
     """Yields after the steady phase. node_ids are the nodes that are going to fail."""
     with start_namespace_cluster(experiment) as cluster, ExitStack() as cleanup:
+        cleanup.enter_context(prepare_cluster(cluster))
         loads = [cleanup.enter_context(StockLoad(cluster, library)) for library in list_libraries()]
         for load in loads:
             start_clients(load, PEAK_RATE // len(loads), node_ids)
