@@ -29,6 +29,7 @@ enum class NodeProblem : std::uint8_t {
   kCertificateFile = 133,
   kProducerTable = 134,
   kLowDiskSpace = 135,
+  kSlow = 140,
 };
 
 inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, const char*>>({
@@ -47,6 +48,7 @@ inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, c
     {NodeProblem::kCertificateFile, "certificate_file"},
     {NodeProblem::kProducerTable, "producer_table"},
     {NodeProblem::kLowDiskSpace, "low_disk_space"},
+    {NodeProblem::kSlow, "slow"},
 });
 
 using NodeProblems = std::map<NodeProblem, std::string>;

@@ -13,6 +13,7 @@
 #include "node/format_levels.h"
 #include "node/freshness/attestation.h"
 #include "node/freshness/peer_generations.h"
+#include "node/health/health_monitor.h"
 #include "node/load_meter.h"
 #include "node/node_status.h"
 #include "node/preflight_peers.h"
@@ -108,6 +109,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     problem_monitor_.emplace(all_shards_, environment_, *agent_);
     readiness_.emplace(shards_, *problem_monitor_);
     client_migration_.emplace(options_, identity_.process_id, all_shards_);
+    health_monitor_.emplace(options_, identity_.process_id, all_shards_,
+                            static_cast<NodeServices&>(*this), [this] { publish_draining(); });
+    first_shard.set_health_monitor(*health_monitor_);
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
     if (agent_->check_identity_verified()) {
@@ -299,7 +303,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     return shard.get_server().get_statistics().connection_count;
   }
 
-  void set_draining(bool is_draining) const {
+  void set_draining(bool is_draining) {
+    is_drain_requested_ = is_draining;
+    publish_draining();
+  }
+
+  void publish_draining() const {
+    const bool is_draining = is_drain_requested_ || health_monitor_->is_slow();
     shards_.post_to_all([is_draining](Shard& shard) {
       if (ReplicaSet* replicas = shard.get_replicas()) replicas->set_draining(is_draining);
     });
@@ -457,7 +467,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   Function<void(ExportedConnection)> on_exported_;
   std::optional<ClientBalancer> balancer_;
   std::optional<ClientMigration> client_migration_;
+  std::optional<HealthMonitor> health_monitor_;
   std::size_t client_count_ = 0;
+  bool is_drain_requested_ = false;
   bool is_rolled_back_ = false;
 };
 

@@ -55,6 +55,10 @@ struct NodeOptions {
   Duration checkpoint_interval = 60s;
   // How long a preferred primary must be caught up before it takes a group back.
   Duration primary_return_delay = 500ms;
+  // No latency below this makes a node slow.
+  Duration slow_node_threshold = 20ms;
+  // A process is not slow for this long after its boot, while it catches up.
+  Duration slow_node_grace_period = 10s;
   // Committed entries that each shard keeps in memory for peers that are catching up.
   std::uint64_t entry_cache_size = std::uint64_t{16} << 20U;
   std::uint64_t transfer_chunk_size = std::uint64_t{1} << 20U;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/policy/health.h"
+#include "node/health/health_monitor.h"
 
 namespace vrlog::node {
 namespace {
@@ -19,6 +20,9 @@ ShardProblems list_shard_problems(Shard& shard) {
   ShardProblems result{.refused_connection_count =
                            shard.get_server().get_statistics().refused_connection_count};
   if (shard.get_replicas() == nullptr) return result;
+  if (const HealthMonitor* health = shard.get_health_monitor();
+      health != nullptr && health->is_slow())
+    result.problems[NodeProblem::kSlow] = health->describe_problem();
   const ReplicaContext& context = shard.get_replicas()->get_context();
   if (context.store.is_disk_full()) {
     result.problems[NodeProblem::kDiskSpace] =

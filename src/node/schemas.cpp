@@ -5,6 +5,7 @@
 #include "kafka/schemas.h"
 #include "net/schemas.h"
 #include "node/freshness/peer_generations.h"
+#include "node/health/messages.h"
 #include "node/process/schemas.h"
 #include "node/replica/messages.h"
 #include "node/routing/messages.h"
@@ -33,6 +34,7 @@ format::Catalog make_catalog() {
   catalog.add_type<HeartbeatBundle>("node.HeartbeatBundle");
   catalog.add_type<RollbackNotice>("node.RollbackNotice");
   catalog.add_type<SilenceNotice>("node.SilenceNotice");
+  catalog.add_type<HealthReport>("node.HealthReport");
   catalog.add_type<ReplicaSnapshot>("node.ReplicaSnapshot");
   catalog.add_type<CheckpointAnnex>("node.CheckpointAnnex");
   return catalog;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "node/health/health_monitor.h"
 #include "node/loop_callback.h"
 #include "node/replica/replica_service.h"
 #include "node/sharding.h"
@@ -80,6 +81,7 @@ void Shard::handle_tick() {
   storage_->tick_timer->start_timer(options_.tick_interval);
   ReplicaSet::HeartbeatsByNode heartbeats = storage_->replicas.handle_tick(now);
   storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
+  if (health_monitor_ != nullptr) health_monitor_->handle_tick(peers_);
   storage_->wait_logger.handle_tick(options_.node_id, storage_->replicas, now);
   if (storage_->replicas.is_isolated()) {
     post_to_all_loops([](Shard& shard) { shard.router_.record_isolation(); });
@@ -318,7 +320,7 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
     return {};
   }
   using Message = std::variant<ForwardedRequests, ForwardedReplies, ReplicaCall, ReplicaCallReply,
-                               HeartbeatBundle, RollbackNotice, SilenceNotice>;
+                               HeartbeatBundle, HealthReport, RollbackNotice, SilenceNotice>;
   return format::dispatch_frame<Message>(
       frame, [&](auto message) { handle_message(source, std::move(message)); });
 }
@@ -393,6 +395,10 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
 
 void Shard::handle_message(const net::FrameSource& /*source*/, const SilenceNotice& message) {
   silence_detector_.record_notice(message.node);
+}
+
+void Shard::handle_message(const net::FrameSource& source, HealthReport message) {
+  if (health_monitor_ != nullptr) health_monitor_->handle_report(source, std::move(message));
 }
 
 void Shard::handle_message(const net::FrameSource& source, const RollbackNotice& message) {

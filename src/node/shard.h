@@ -4,6 +4,7 @@
 #include "node/cluster_view.h"
 #include "node/freshness/peer_generations.h"
 #include "node/freshness/wait_logger.h"
+#include "node/health/messages.h"
 #include "node/kafka_backend.h"
 #include "node/replica/heartbeat_exchange.h"
 #include "node/replica/replica_set.h"
@@ -13,6 +14,8 @@
 #include "node/silence_notice.h"
 
 namespace vrlog::node {
+
+class HealthMonitor;
 
 // In a larger cluster, a node checks only the nodes that share a group with it.
 inline constexpr std::size_t kMaxFullyCheckedNodeCount = 16;
@@ -54,6 +57,9 @@ class Shard final : net::PeerHost, RequestHandler {
   kafka::Server& get_server() { return *server_; }
   // Only that of shard 0 watches any node.
   SilenceDetector& get_silence_detector() { return silence_detector_; }
+  // Only shard 0 has one.
+  void set_health_monitor(HealthMonitor& monitor) { health_monitor_ = &monitor; }
+  const HealthMonitor* get_health_monitor() const { return health_monitor_; }
   ShardStatistics get_statistics() const;
   // Returns the nodes that this shard has a replication connection to.
   std::vector<NodeId> list_replica_peers() const;
@@ -98,6 +104,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void handle_message(const net::FrameSource& source, const HeartbeatBundle& message);
   void handle_message(const net::FrameSource& source, const RollbackNotice& message);
   void handle_message(const net::FrameSource& source, const SilenceNotice& message);
+  void handle_message(const net::FrameSource& source, HealthReport message);
 
   // Runs action(shard) on the shard of group: at once if that is this shard.
   template <typename Action>
@@ -121,6 +128,7 @@ class Shard final : net::PeerHost, RequestHandler {
   std::set<NodeId> avoided_nodes_;
   SilenceDetector silence_detector_{options_.tick_interval, options_.replica.failure_timeout};
   PeerGenerationFilter peer_filter_;
+  HealthMonitor* health_monitor_ = nullptr;
   std::size_t max_command_size_ = 0;
   std::unique_ptr<net::PeerNetwork> network_;
   PeerSender peers_;

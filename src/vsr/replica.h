@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "vsr/boot_state.h"
 #include "vsr/effects.h"
 #include "vsr/entry_fetcher.h"
@@ -57,6 +59,9 @@ class Replica {
   // The process of node closed or refused a connection. Both calls ignore a node that is no peer.
   void handle_peer_reset(NodeId node, MonotonicTime now);
   void handle_peer_connected(NodeId node, MonotonicTime now);
+  // The messages of nodes are too late for a handover. If one of them leads the current view, this
+  // backup requests a view change until the next call.
+  void handle_congested_nodes(const std::set<NodeId>& nodes, MonotonicTime now);
 
   // Leading.
 
@@ -194,6 +199,7 @@ class Replica {
   struct ViewState {
     // The log is that of the view, and the replica acts as its primary or as a backup.
     bool is_normal = false;
+    bool is_primary_congested = false;
     // StartView and Prepare postpone it. It is extended for a primary that appears to be healthy.
     MonotonicTime deadline;
     // The log to install: a StartView's, or the one that this replica selected as the primary.

@@ -40,7 +40,7 @@ bool Replica::suspects_primary() const {
             leadership_.count_eligible_peers() > 0);
   }
   const Peer* primary = find_primary_peer();
-  if (primary == nullptr || primary->has_failed) return true;
+  if (primary == nullptr || primary->has_failed || current_.is_primary_congested) return true;
   if (!primary->has_heartbeat()) return false;
   // A candidate with a stalled disk cannot enter the view, so it cannot ask to leave it.
   const bool is_stalled = !primary->heartbeat.can_acknowledge && primary->heartbeat.view < view_;
@@ -48,6 +48,14 @@ bool Replica::suspects_primary() const {
   return primary->echoes_nonce() &&
          (!primary->is_member() ||
           (primary->heartbeat.view == view_ && primary->heartbeat.requests_view_change));
+}
+
+void Replica::handle_congested_nodes(const std::set<NodeId>& nodes, MonotonicTime now) {
+  const bool is_congested = is_backup() && nodes.contains(get_view_primary().node);
+  if (is_congested == current_.is_primary_congested) return;
+  advance_clock(now);
+  current_.is_primary_congested = is_congested;
+  advance_protocol();
 }
 
 bool Replica::requests_view_change() const {

@@ -2,6 +2,7 @@
 
 #include "attesting_operator.h"
 #include "base/log.h"
+#include "environment/gray_failure.h"
 
 namespace vrlog::simulation {
 
@@ -117,6 +118,18 @@ void FaultInjector::damage_only_witness(absl::FunctionRef<void()> inject) {
   world_.run_for(plan_.node.replica.boot_wait + 1s);
 }
 
+void FaultInjector::inject_gray_failure(environment::Machine& machine) {
+  if (!slow_hosts_.insert(machine.get_host()).second) return;
+  const environment::GrayFailure& failure = random_.choose_element(environment::kGrayFailures);
+  log_info("event=simulator_injects fault={} host={}", failure.name, machine.get_host());
+  world_.schedule_event(extend_faults(random_.generate_duration(1s, 5s)),
+                        [this, &machine, options = machine.get_options()] {
+                          machine.get_options() = options;
+                          slow_hosts_.erase(machine.get_host());
+                        });
+  failure.change_options(machine.get_options());
+}
+
 void FaultInjector::add_process_faults() {
   add_fault("kill", 4, [this](SimulatedNode& node) { crash_node(node, false); });
   add_fault("power_loss", 4, [this](SimulatedNode& node) { crash_node(node, true); });
@@ -158,6 +171,8 @@ void FaultInjector::add_process_faults() {
     });
   });
   add_fault("pause", 2, [this](SimulatedNode& node) { node.pause_process(choose_duration()); });
+  add_fault("gray_failure", 3,
+            [this](SimulatedNode& node) { inject_gray_failure(node.get_machine()); });
   add_fault("stop", 2, [this](SimulatedNode& node) { node.stop_gracefully(choose_duration()); });
   add_fault("upgrade", 2, [this](SimulatedNode& node) {
     node.install_build(choose_value(random_, {Build::kOld, Build::kNew}));

@@ -34,6 +34,7 @@ class FaultInjector {
   void set_link_blocked(const environment::Machine& source, const environment::Machine& destination,
                         bool is_blocked);
   void block_links();
+  void inject_gray_failure(environment::Machine& machine);
   void set_isolated(const SimulatedNode& node, bool is_isolated);
   void isolate_node(const SimulatedNode& node);
   void damage_only_witness(absl::FunctionRef<void()> inject);
@@ -59,6 +60,7 @@ class FaultInjector {
   // A fault appears as often as its weight.
   std::vector<Fault*> choices_;
   std::map<std::pair<std::string, std::string>, int> block_counts_;
+  std::set<std::string> slow_hosts_;
   // When the last temporary fault ends.
   Duration end_time_{};
   std::uint32_t replica_count_;

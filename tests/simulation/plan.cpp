@@ -19,6 +19,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.transfer_chunk_size = choose_value(random, {512, 4 << 10, 1 << 20});
   options.transfer_rate = choose_value(random, {256 << 10, 256 << 20});
   options.scrub_interval = 3s;
+  options.slow_node_grace_period = {};
   options.control.consumer_group_partition_count = 1;
   options.max_inline_snapshot_size = 64;
   if (options.transfer_chunk_size == 4 << 10) options.replica_batch_size = 1;

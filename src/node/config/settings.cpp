@@ -108,6 +108,8 @@ std::vector<Setting> bind_replication_settings(NodeConfig& config) {
        "How long a request waits for its partition to have a primary."},
       {"primary_return_delay", bind_duration(options.primary_return_delay, 0ms),
        "How long a preferred primary must be caught up before it leads again."},
+      {"slow_node_threshold", bind_duration(options.slow_node_threshold, 1ms),
+       "The least disk, network or scheduling delay at which a node can count as slow."},
       {"entry_cache_size", bind_size(options.entry_cache_size, 64 * kKiB, kTiB),
        "Committed entries that each shard keeps in memory for peers that are catching up."},
       {"transfer_rate", bind_size(options.transfer_rate, 64 * kKiB, kTiB),

@@ -110,6 +110,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   }
   void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
   void set_draining(bool is_draining);
+  std::vector<NodeId> list_heartbeat_peers() const { return monitor_.list_nodes(); }
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
 
   // Returns a relevant group whose replica is not voting in a started view, or is missing, and why.

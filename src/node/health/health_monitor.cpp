@@ -1,0 +1,127 @@
+#include "node/health/health_monitor.h"
+
+#include "base/probe.h"
+
+namespace vrlog::node {
+namespace {
+
+// For all peers together in one heartbeat interval: 21 Mbit/s.
+constexpr std::size_t kPaddingSize = 256 << 10;
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(const NodeOptions& options, net::ProcessId process_id,
+                             const ShardSet& all_shards, NodeServices& node, Task on_change)
+    : options_(options),
+      process_id_(process_id),
+      shards_(all_shards),
+      node_(node),
+      on_change_(std::move(on_change)) {}
+
+void HealthMonitor::handle_tick(const PeerSender& sender) {
+  const MonotonicTime now = shards_.loop.get_monotonic_time();
+  meter_.record_tick(now);
+  if (++tick_count_ * options_.tick_interval % options_.heartbeat_interval >=
+      options_.tick_interval)
+    return;
+  update_peers(now);
+  HealthReport report = meter_.make_report(now);
+  report.slow_resource = state_.get_slow_resource();
+  update_state(report, now);
+  report.slow_resource = state_.get_slow_resource();
+  publish_slow_peers(now);
+  if (sender.format_level < HealthReport::kFirstVersion) return;
+  send_reports(sender, report, now);
+  meter_.start_sample(should_probe_disk(now));
+}
+
+void HealthMonitor::handle_report(const net::FrameSource& source, HealthReport report) {
+  const auto peer = peers_.find(source.peer.node_id);
+  if (peer == peers_.end()) return;
+  if (report.receiver_process_id != process_id_) {
+    report.echo_time_us.reset();
+    report.is_receiver_delayed = false;
+  }
+  peer->second.record_report(source.peer, source.lane, std::move(report),
+                             shards_.loop.get_monotonic_time());
+}
+
+std::string HealthMonitor::describe_problem() const {
+  const SlowResource resource = state_.get_slow_resource();
+  const char* name = resource == SlowResource::kDisk ? "disk" : "network";
+  return fmt::format(
+      "its {} is far slower than that of its peers, so it hands over its primaries and clients",
+      resource == SlowResource::kProcessor ? "processor" : name);
+}
+
+void HealthMonitor::update_peers(MonotonicTime now) {
+  std::erase_if(peers_, [&](const auto& peer) { return !meter_.get_peers().contains(peer.first); });
+  for (const NodeId node : meter_.get_peers())
+    peers_.try_emplace(node, options_.heartbeat_interval).first->second.sample_round_trip(now);
+}
+
+void HealthMonitor::update_state(const HealthReport& local_report, MonotonicTime now) {
+  const Duration elapsed = std::min(now - std::exchange(comparison_time_, now),
+                                    LatencyWindow::kOutlierCount * options_.heartbeat_interval);
+  if (now < boot_time_ + options_.slow_node_grace_period) return;
+  const bool was_slow = is_slow();
+  suspected_resource_ = find_slow_resource(local_report, peers_, options_.slow_node_threshold, now);
+  if (is_within_minority(options_.node_id, was_slow, peers_, now)) {
+    state_.record_comparison(suspected_resource_, elapsed);
+  } else {
+    state_.clear_slow_resource();
+  }
+  if (is_slow() == was_slow) return;
+  if (is_slow()) hit_probe<"node.slow_node_detected">();
+  node_.set_shedding_clients(is_slow());
+  on_change_();
+}
+
+void HealthMonitor::send_reports(const PeerSender& sender, const HealthReport& local_report,
+                                 MonotonicTime now) {
+  const std::set<NodeId> delayed_nodes =
+      list_delayed_peers(peers_, options_.slow_node_threshold, now);
+  for (auto& [node, peer] : peers_) {
+    HealthReport report = local_report;
+    report.is_receiver_delayed = delayed_nodes.contains(node);
+    peer.add_echo(report, now);
+    if (peer.is_backlogged() && sender.network.is_connected(node, net::Lane::kReplication))
+      sender.send_message(node, net::Lane::kRequest, report);
+    if (state_.should_test_bandwidth() && !peer.is_backlogged())
+      report.padding.resize(kPaddingSize / peers_.size());
+    sender.send_message(node, net::Lane::kReplication, report);
+  }
+}
+
+void HealthMonitor::publish_slow_peers(MonotonicTime now) {
+  std::set<NodeId> avoided_nodes;
+  std::set<NodeId> congested_nodes;
+  for (const auto& [node, peer] : peers_) {
+    // A node with a slow disk reaches its clients and its backups without delay.
+    const SlowResource resource = peer.get_slow_resource(now);
+    if (resource == SlowResource::kNone || resource == SlowResource::kDisk) continue;
+    avoided_nodes.insert(node);
+    // At this delay none of its backups counts as caught up, so it starts no handover.
+    if (congested_nodes_.contains(node) || peer.get_delay() >= options_.replica.failure_timeout / 2)
+      congested_nodes.insert(node);
+  }
+  if (std::exchange(avoided_nodes_, avoided_nodes) != avoided_nodes)
+    node_.set_avoided_nodes(avoided_nodes);
+  if (std::exchange(congested_nodes_, congested_nodes) == congested_nodes) return;
+  shards_.post_to_all([congested_nodes](Shard& shard) {
+    if (shard.get_replicas() == nullptr) return;
+    shard.get_replicas()->broadcast_event([&](vsr::Replica& protocol, MonotonicTime time) {
+      protocol.handle_congested_nodes(congested_nodes, time);
+    });
+  });
+}
+
+bool HealthMonitor::should_probe_disk(MonotonicTime now) const {
+  return suspected_resource_ == SlowResource::kDisk ||
+         state_.get_slow_resource() == SlowResource::kDisk ||
+         std::ranges::any_of(peers_, [now](const auto& peer) {
+           return peer.second.get_slow_resource(now) == SlowResource::kDisk;
+         });
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "node/health/peer_comparison.h"
+#include "node/health/resource_meter.h"
+#include "node/health/slow_state.h"
+
+namespace vrlog::node {
+
+// Exchanges HealthReports, and moves primaries and clients off a node that is far slower than its
+// peers (docs/slow-nodes.md). It runs on shard 0. Safety depends on nothing here.
+class HealthMonitor {
+ public:
+  // on_change follows each change of is_slow().
+  HealthMonitor(const NodeOptions& options, net::ProcessId process_id, const ShardSet& all_shards,
+                NodeServices& node, Task on_change);
+
+  // Runs in the shard's tick, so that a report shares a packet with the heartbeats.
+  void handle_tick(const PeerSender& sender);
+  void handle_report(const net::FrameSource& source, HealthReport report);
+
+  bool is_slow() const { return state_.is_slow(); }
+  // Requires is_slow().
+  std::string describe_problem() const;
+
+ private:
+  void update_peers(MonotonicTime now);
+  void update_state(const HealthReport& local_report, MonotonicTime now);
+  void send_reports(const PeerSender& sender, const HealthReport& local_report, MonotonicTime now);
+  void publish_slow_peers(MonotonicTime now);
+  bool should_probe_disk(MonotonicTime now) const;
+
+  const NodeOptions& options_;
+  net::ProcessId process_id_;
+  const ShardSet& shards_;
+  NodeServices& node_;
+  Task on_change_;
+  MonotonicTime boot_time_ = shards_.loop.get_monotonic_time();
+  MonotonicTime comparison_time_ = boot_time_;
+  std::int64_t tick_count_ = 0;
+  ResourceMeter meter_{options_, shards_};
+  PeerHealthMap peers_;
+  // The latest result of find_slow_resource.
+  SlowResource suspected_resource_ = SlowResource::kNone;
+  SlowState state_;
+  // As they were last published.
+  std::set<NodeId> avoided_nodes_;
+  std::set<NodeId> congested_nodes_;
+};
+
+}  // namespace vrlog::node
