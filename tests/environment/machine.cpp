@@ -59,8 +59,10 @@ Duration Machine::generate_disk_latency() {
 }
 
 Duration Machine::generate_link_latency(std::size_t size, bool is_outgoing) {
-  const Duration delay =
-      options_.link_delay ? scheduler_.get_random().generate_delay(*options_.link_delay) : 0s;
+  constexpr std::size_t kPacketSize = 1460;
+  Duration delay{};
+  for (std::size_t start = 0; options_.link_delay && start <= size; start += kPacketSize)
+    delay = std::max(delay, scheduler_.get_random().generate_delay(*options_.link_delay));
   if (options_.link_bytes_per_second == 0) return delay;
   const Duration now = scheduler_.get_elapsed_time();
   Duration& queue_end = is_outgoing ? outgoing_queue_end_ : incoming_queue_end_;

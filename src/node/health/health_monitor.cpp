@@ -5,8 +5,8 @@
 namespace vrlog::node {
 namespace {
 
-// For all peers together in one heartbeat interval: 21 Mbit/s.
-constexpr std::size_t kPaddingSize = 256 << 10;
+// For all peers together in one heartbeat interval. It takes 8 ms at 100 Mbit/s.
+constexpr std::size_t kPaddingSize = 96 << 10;
 
 }  // namespace
 
@@ -81,14 +81,16 @@ void HealthMonitor::send_reports(const PeerSender& sender, const HealthReport& l
                                  MonotonicTime now) {
   const std::set<NodeId> delayed_nodes =
       list_delayed_peers(peers_, options_.slow_node_threshold, now);
+  // Most small reports cross a lossy link without delay, so a suspicion is tested too.
+  const bool should_pad =
+      is_slow() ? state_.should_test_bandwidth() : suspected_resource_ == SlowResource::kNetwork;
   for (auto& [node, peer] : peers_) {
     HealthReport report = local_report;
     report.is_receiver_delayed = delayed_nodes.contains(node);
     peer.add_echo(report, now);
     if (peer.is_backlogged() && sender.network.is_connected(node, net::Lane::kReplication))
       sender.send_message(node, net::Lane::kRequest, report);
-    if (state_.should_test_bandwidth() && !peer.is_backlogged())
-      report.padding.resize(kPaddingSize / peers_.size());
+    if (should_pad && !peer.is_backlogged()) report.padding.resize(kPaddingSize / peers_.size());
     sender.send_message(node, net::Lane::kReplication, report);
   }
 }

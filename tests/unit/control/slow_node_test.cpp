@@ -180,7 +180,7 @@ TEST(SlowNode, SaturatedNodeIsNotSlow) {
   cluster.active_partition_count = 1;
   cluster.value_size = 160'000;
   const std::uint64_t initial_count = cluster.count_view_changes();
-  EXPECT_GT(cluster.run_load(4s), 200ms);
+  EXPECT_GT(cluster.run_load(4s), 5 * cluster.get_node(1).options.slow_node_threshold);
   EXPECT_EQ(cluster.count_view_changes(), initial_count);
   EXPECT_EQ(cluster.list_slow_nodes(), Nodes{});
 }
