@@ -21,7 +21,7 @@ class ValueSource {
 
   template <typename Value>
   void fill_value(Value& value) {
-    if constexpr (std::integral<Value>) {
+    if constexpr (std::is_arithmetic_v<Value>) {
       const auto byte = static_cast<std::int8_t>(take_byte());
       value = byte == INT8_MAX   ? std::numeric_limits<Value>::max()
               : byte == INT8_MIN ? std::numeric_limits<Value>::min()

@@ -39,7 +39,8 @@ TEST(AdminAccess, RefusesForeignHostName) {
 }
 
 TEST(AdminAccess, CertificateSelectsRole) {
-  const NodeConfig config{.tls_certificate_file = "node.crt"};
+  NodeConfig config;
+  config.tls_certificate_file = "node.crt";
   EXPECT_TRUE(check_admin_access(config, make_request("topic.delete", "admin:ann")));
   EXPECT_TRUE(check_admin_access(config, make_request("cluster.status", "monitor:")));
   EXPECT_FALSE(check_admin_access(config, make_request("topic.delete", "monitor:")));

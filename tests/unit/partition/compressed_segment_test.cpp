@@ -94,7 +94,7 @@ TEST_F(CompressedSegment, SlowPartitionWritesLargeBlocks) {
 TEST_F(CompressedSegment, UnwrittenBatchesOfOtherLogsAreNoOverload) {
   backup.options.write_size = 1024;
   backup.restart_replica();
-  storage::CacheItem slow_batches(backup.options.write_buffer_size / 2, [] {});
+  storage::CacheItem slow_batches(backup.options.write_buffer_size / 2, +[] {});
   backup.cache->charge_unwritten_block(slow_batches);
   ASSERT_TRUE(backup.cache->has_write_pressure());
   primary.append_batch(make_batch(20));

@@ -26,7 +26,10 @@ class ProducerModel : public testing::Test {
     for (; count > 0; --count) {
       const std::int64_t id = (generate_integer(2) << 32) + generate_integer(10);
       ProducerState& state = expected[id];
-      if (random() % 50 == 0) state = {.epoch = static_cast<std::int16_t>(state.epoch + 1)};
+      if (random() % 50 == 0) {
+        ++state.epoch;
+        state.window.clear();
+      }
       if (state.window.size() == kProducerWindowSize) state.window.erase(state.window.begin());
       state.window.push_back({static_cast<std::int32_t>(generate_integer(31)),
                               static_cast<std::int32_t>(generate_integer(31)),

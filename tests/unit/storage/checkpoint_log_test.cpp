@@ -1,4 +1,5 @@
 #include <absl/strings/match.h>
+#include <nlohmann/json.hpp>
 
 #include "storage/report.h"
 #include "test_node.h"
