@@ -36,6 +36,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [wal-writes-in-flight](wal-writes-in-flight.md): whether WAL writes should overlap.
 - [wal-damage](wal-damage.md): telling a torn tail from damage.
 - [checkpoint-schedule](checkpoint-schedule.md): choosing the checkpoints that free WAL space.
+- [checkpoint-log](checkpoint-log.md): one log and one sync for the checkpoints of a shard.
 - [segment-layout](segment-layout.md): the first layout and its checksum.
 - [segment-writes](segment-writes.md): writing segments without delaying the WAL.
 - [compact-segments](compact-segments.md): smaller batch headers in layout 2.
@@ -47,6 +48,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [append-path](append-path.md): the CPU cost of one append.
 - [event-loop](event-loop.md): epoll instead of Asio.
 - [client-scheduling](client-scheduling.md): the order in which connections are served.
+- [fair-scheduling](fair-scheduling.md): heavy clients, forwarding and quotas.
 - [batched-appends](batched-appends.md): the throughput of large batches.
 - [overload](overload.md): throughput at three times the capacity.
 - [many-partitions](many-partitions.md): thousands of partitions with a tailing consumer.
@@ -64,6 +66,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [kafka-fetch-and-memory](kafka-fetch-and-memory.md): Fetch, and the memory of consumers that do not read.
 - [fetch-order-and-read-size](fetch-order-and-read-size.md): which partitions a Fetch reads, and how much.
 - [metadata-after-leader-exit](metadata-after-leader-exit.md): naming a reachable leader after a crash.
+- [silent-nodes](silent-nodes.md): moving stock clients off silent and drained nodes.
 - [kafka-metadata-barrier](kafka-metadata-barrier.md): answers from metadata that is behind.
 - [leader-epochs-of-recreated-topics](leader-epochs-of-recreated-topics.md): clients that follow a recreation.
 - [consumer-group-coordinator](consumer-group-coordinator.md): groups that survive a roll without a rebalance.
@@ -72,6 +75,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 - [control-fan-out](control-fan-out.md): one control primary for 1,000 nodes.
 - [placement](placement.md): placing replicas on a ring.
+- [slow-nodes](slow-nodes.md): detecting and draining a slow machine.
 - [seal](seal.md): where the seal of a salvaged partition is stored.
 - [reversible-deletion](reversible-deletion.md): undoing deletions and a shorter retention.
 - [resource-shortages](resource-shortages.md): surviving a lack of inodes, descriptors, threads or DNS.
@@ -81,6 +85,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 ## Upgrades
 
 - [process-takeover](process-takeover.md): replacing a process under its clients.
+- [paced-rolls](paced-rolls.md): rolls with thousands of partitions, and fetch sessions.
 - [side-by-side-releases](side-by-side-releases.md): keeping older binaries with dpkg.
 - [revert](revert.md): bytes of the newer format that outlive a revert.
 - [rollback-after-divergence](rollback-after-divergence.md): recovering from a build that derived another state.

@@ -44,7 +44,7 @@ release's runs are the candidates.
 
 ## Release 1.2.2 against the baseline
 
-The same method with `9d16522`. The baseline has three runs. The release has two, because my time limit
+The same method with `9d16522`. The baseline has three runs. The release has two, because a time limit
 ended the third before it printed anything, and five of the last two rows. Ratios are of the medians.
 
 | Case | Baseline | Release 1.2.2 | Ratio |

@@ -58,7 +58,7 @@ p50 of 3.1 and 3.6 ms, a p99 of 7.4 and 8.2 ms, and a maximum of 37 ms.
 ## What remains
 
 - One partition misses 1 M records/s. It needs pipelined appends, which are safe only with equal offsets or with a checksum of the predecessor in the request.
-- No run against Apache Kafka: neither Debian nor conda-forge had a broker. The tests use vrlog, librdkafka's mock cluster and a mock broker.
+- No run against Apache Kafka: no packaged broker was available. The tests use vrlog, librdkafka's mock cluster and a mock broker.
 - One unavailable partition delays a session's start, and one diverged topic ends the whole process.
 - The source's codec is not kept, because librdkafka does not report it.
 - The random simulator has no mirror workload. Simulated tests cover mirrored appends and skips with power losses, state transfers and damage.
