@@ -29,7 +29,8 @@ def test_deleted_topic_survives_a_rollback(start_release):
 
 
 def test_recreated_topic_keeps_its_leader_epoch_through_a_rollback(start_release):
-    cluster = start_release(VRLOG)
+    cluster = start_release(get_binary("1.3.0"))
+    cluster.roll_nodes(VRLOG)
     cluster.create_topic("recreated")
     cluster.run_admin("topic", "delete", "recreated", "--purge")
     cluster.create_topic("recreated", 3)

@@ -85,13 +85,18 @@ def test_rollback_that_races_with_finalize_strands_no_group(start_release, has_p
     cluster.finish_and_verify()
 
 
-# Format 6 compresses all but the 80 random bytes of a value.
-@pytest.mark.parametrize("binary, min_ratio", [(RELEASE_1_2, 1), (VRLOG, 0.8)],
-                         ids=["1.2.0", "this-build"])
-def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, binary, min_ratio):
+# Format 6 compresses all but the 80 random bytes of a value, and those where two values overlap in
+# the generator's random pool.
+@pytest.mark.parametrize("founder, binary, min_ratio", [
+    (RELEASE_1_2, RELEASE_1_2, 1), (RELEASE_1_2, VRLOG, 1), (VRLOG, VRLOG, 0.6)],
+    ids=["1.2.0", "this-build", "compressed"])
+def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, founder, binary,
+                                                               min_ratio):
     value_size = 100
-    cluster = start_release(binary, load_flags={
+    cluster = start_release(founder, load_flags={
         "rate": 2000, "max_batch": 1, "producers": 200, "record_size": value_size})
+    if binary != founder:
+        cluster.roll_nodes(binary)
     cluster.wait_for_appends(3000)
     record_count = cluster.finish_and_verify()["acknowledged_count"]
     cluster.run_dev("stop", 1)
