@@ -18,7 +18,7 @@ from harness.cluster import destroy_cluster
 from harness.commands import VRLOG, run_command
 from harness.reboot import clear_machine_memory
 
-SUBNET = "10.77.0"
+SUBNET = "192.0.2"
 BASE_PORT = 9092
 
 

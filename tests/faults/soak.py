@@ -135,7 +135,8 @@ class FaultInjector:
             method = self.backup_generator.choice(METHODS)
             self.log_fault("backup", new_backup_id, method)
             data_loss.back_up_node(self.cluster, new_backup_id, method)
-            self.cluster.wait_until_recovered()
+            if paths:
+                self.cluster.wait_until_recovered()
         for node_id, path in paths.items():
             is_rebooted = self.backup_generator.random() < 0.7
             self.log_fault("restore", node_id, path.name, f"{is_rebooted=}")

@@ -21,7 +21,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.scrub_interval = 3s;
   options.slow_node_grace_period = {};
   options.control.consumer_group_partition_count = 1;
-  options.max_inline_snapshot_size = 64;
+  if (options.entry_cache_size != 16 << 10) options.max_inline_snapshot_size = 64;
   if (options.transfer_chunk_size == 4 << 10) options.replica_batch_size = 1;
   options.digest_interval = choose_value<Duration>(random, {500ms, 60s});
 

@@ -110,7 +110,18 @@ ClientEndpoints::ClientEndpoints(std::string path, ListenerTable& listeners, Add
       address_(std::move(address)),
       thread_(std::bind_front(&ClientEndpoints::maintain_file, this), should_reset) {}
 
+ClientEndpoints::~ClientEndpoints() {
+  thread_.request_stop();
+  start_tracking();
+}
+
+void ClientEndpoints::start_tracking() {
+  if (!start_latch_.try_wait()) start_latch_.count_down();
+}
+
 void ClientEndpoints::maintain_file(const std::stop_token& stop_token, bool should_reset) {
+  start_latch_.wait();
+  if (stop_token.stop_requested()) return;
   ::pthread_setname_np(::pthread_self(), "vrlog-endpoints");
   set_thread_class(ThreadClass::kComputation);
   std::vector<Endpoints> former_connections;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <latch>
 #include <thread>
 
 #include "io/linux/listener_table.h"
@@ -11,8 +12,13 @@ namespace vrlog::io {
 // ended its connection. The file is soft state: without it, clients wait for their timeouts.
 class ClientEndpoints {
  public:
-  // listeners must already listen on address. should_reset is false after a takeover.
+  // Starts an idle thread, so that a lack of threads fails the boot and not a serving node.
+  // should_reset is false after a takeover.
   ClientEndpoints(std::string path, ListenerTable& listeners, Address address, bool should_reset);
+  ~ClientEndpoints();
+
+  // listeners must listen on address by now.
+  void start_tracking();
 
  private:
   void maintain_file(const std::stop_token& stop_token, bool should_reset);
@@ -20,6 +26,7 @@ class ClientEndpoints {
   std::string path_;
   ListenerTable& listeners_;
   Address address_;
+  std::latch start_latch_{1};
   std::jthread thread_;
 };
 

@@ -87,11 +87,12 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
   if (predecessor) prefetch_peer_addresses(config.options);
 
   NodeProcess process{signals, NodeRuntime(source, std::move(config))};
-  TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));
   const NodeOptions& options = process.runtime.get_config().options;
-  const io::ClientEndpoints client_endpoints(options.data_directory + "/client-endpoints",
-                                             process.runtime.get_listeners(),
-                                             options.kafka_listen_address, !predecessor);
+  io::ClientEndpoints client_endpoints(options.data_directory + "/client-endpoints",
+                                       process.runtime.get_listeners(),
+                                       options.kafka_listen_address, !predecessor);
+  TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));
+  client_endpoints.start_tracking();
   predecessor.reset();
   return serve_until_stopped(process);
 }

@@ -87,11 +87,11 @@ def test_rollback_that_races_with_finalize_strands_no_group(start_release, has_p
 
 # Format 6 compresses all but the 80 random bytes of a value, and those where two values overlap in
 # the generator's random pool.
-@pytest.mark.parametrize("founder, binary, min_ratio", [
-    (RELEASE_1_2, RELEASE_1_2, 1), (RELEASE_1_2, VRLOG, 1), (VRLOG, VRLOG, 0.6)],
+@pytest.mark.parametrize("founder, binary, min_ratio, max_ratio", [
+    (RELEASE_1_2, RELEASE_1_2, 1, 1.15), (RELEASE_1_2, VRLOG, 1, 1.15), (VRLOG, VRLOG, 0.6, 1)],
     ids=["1.2.0", "this-build", "compressed"])
 def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, founder, binary,
-                                                               min_ratio):
+                                                               min_ratio, max_ratio):
     value_size = 100
     cluster = start_release(founder, load_flags={
         "rate": 2000, "max_batch": 1, "producers": 200, "record_size": value_size})
@@ -102,4 +102,4 @@ def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, fo
     cluster.run_dev("stop", 1)
     paths = cluster.get_data_directory(1).glob("**/segments/*")
     stored_size = sum(path.stat().st_size for path in paths)
-    assert min_ratio < stored_size / (record_count * value_size) <= 1.15
+    assert min_ratio < stored_size / (record_count * value_size) <= max_ratio
