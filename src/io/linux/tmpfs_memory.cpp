@@ -10,6 +10,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "base/checksum.h"
 #include "io/linux/linux_event_loop.h"
@@ -23,6 +24,9 @@ constexpr std::size_t kHeaderSize = 8192;
 constexpr std::size_t kWordSize = sizeof(std::uint64_t);
 constexpr std::string_view kFileSuffix = ".region";
 constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
+// The mapping of a killed process, and so its lock, can outlast the lock of its data directory.
+constexpr Duration kLockTimeout = 3s;
+constexpr Duration kLockRetryDelay = 2ms;
 
 struct Header {
   std::string boot_id;
@@ -64,10 +68,13 @@ Result<> ensure_private_directory(const std::string& path) {
   return {};
 }
 
-Result<Descriptor> open_locked_file(const std::string& path, int flags) {
+Result<Descriptor> open_locked_file(const std::string& path, int flags, Duration timeout = {}) {
   Descriptor file = TRY(own_descriptor(
       ::open(path.c_str(), O_RDWR | O_CLOEXEC | flags, S_IRUSR | S_IWUSR), "open", path));
-  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) return make_system_error("lock", path);
+  for (; ::flock(file.get(), LOCK_EX | LOCK_NB) != 0; timeout -= kLockRetryDelay) {
+    if (errno != EWOULDBLOCK || timeout <= Duration{}) return make_system_error("lock", path);
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
   return file;
 }
 
@@ -130,7 +137,8 @@ Result<std::unique_ptr<VolatileRegion>> TmpfsMemory::open_region(const std::stri
   const std::string path =
       fmt::format("{}/{:016x}-{}{}", directory_, compute_checksum(to_bytes(header.owner_directory)),
                   region_index, kFileSuffix);
-  auto region = std::make_unique<TmpfsRegion>(TRY(open_locked_file(path, O_CREAT)), path);
+  auto region =
+      std::make_unique<TmpfsRegion>(TRY(open_locked_file(path, O_CREAT, kLockTimeout)), path);
   // A file of another kernel boot was restored from a backup of the whole machine.
   if (read_header(path) != header) TRY(region->reset_file(header));
   return region;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <thread>
 
 #include "../temporary_directory.h"
 
@@ -56,6 +57,16 @@ TEST_F(TmpfsMemoryTest, DeletesTheFilesOfDeletedOwners) {
 TEST_F(TmpfsMemoryTest, RefusesARegionThatIsOpen) {
   const auto region = memory.open_region(owner.get_path(), 0).value();
   EXPECT_FALSE(memory.open_region(owner.get_path(), 0));
+}
+
+TEST_F(TmpfsMemoryTest, WaitsForTheLockOfAnExitingProcess) {
+  exchange_first_word(owner.get_path(), 7);
+  auto region = memory.open_region(owner.get_path(), 0).value();
+  const std::jthread exiting_process([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    region.reset();
+  });
+  EXPECT_EQ(exchange_first_word(owner.get_path(), 0), 7);
 }
 
 TEST_F(TmpfsMemoryTest, RefusesADirectoryThatOthersCanWriteTo) {
