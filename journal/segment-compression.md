@@ -97,3 +97,9 @@ A seek takes 0.3 to 0.5 ms at p50 instead of 0.2, and 0.6 to 0.9 ms by time. Its
 - Compress deferred blocks before a transfer sends them, and free a replaced file gradually, as a deleted one is.
 - A shard that is always overloaded never compresses, and no metric shows its deferred bytes.
 - `stored_bytes`, and with it placement, count restored bytes and not the files.
+
+## A hard limit on blocks
+
+The figures above are from blocks that could grow to 384 KiB, to take a remainder. One damaged byte then cost 3,331 records in
+`test_reports_damaged_range`, whose limit is 2,500. A write is now split into equal blocks of at most 256 KiB, so one just
+above that size gives two of 128 KiB. The sizes were not measured again.

@@ -12,7 +12,8 @@ namespace vrlog::storage {
 namespace {
 
 // journal/segment-compression.md has the measurements behind these values.
-constexpr std::size_t kTargetRestoredSize = std::size_t{256} << 10U;
+// Damage costs a whole block. Only a block of one batch is larger than this.
+constexpr std::size_t kMaxRestoredSize = std::size_t{256} << 10U;
 constexpr int kCompressionLevel = 1;
 constexpr std::size_t kMinCompressedColumnSize = 64;
 constexpr std::size_t kSampleSize = std::size_t{4} << 10U;
@@ -165,16 +166,17 @@ Buffer compress_batches(std::span<const Buffer> pieces, GroupId group,
   BufferBuilder output(remaining_size + kSampleSize);
   std::optional<ColumnEncoder> encoder;
   BlockHeader header;
+  std::size_t target_size = 0;
   for (Bytes rest : pieces) {
     while (!rest.empty()) {
       const BatchView batch(rest);
-      // A full block still takes a remainder that would compress badly by itself.
-      const std::size_t added_size =
-          header.restored_size < kTargetRestoredSize ? batch.get_size() : remaining_size;
-      if (!encoder || header.restored_size + added_size > kTargetRestoredSize * 3 / 2) {
+      if (!encoder || header.restored_size >= target_size ||
+          header.restored_size + batch.get_size() > kMaxRestoredSize) {
         if (encoder) append_block(output, *encoder, header, group, {options.is_deferred});
-        encoder.emplace(
-            std::max(batch.get_size(), std::min(remaining_size, kTargetRestoredSize * 3 / 2)));
+        // Equal blocks leave no remainder that would compress badly by itself.
+        const std::size_t block_count = (remaining_size + kMaxRestoredSize - 1) / kMaxRestoredSize;
+        target_size = remaining_size / block_count;
+        encoder.emplace(std::max(batch.get_size(), std::min(remaining_size, kMaxRestoredSize)));
         header = {.start = batch.get_base_offset()};
       }
       encoder->add_batch(batch);
