@@ -31,7 +31,13 @@ void run_input(Bytes input, storage::SegmentLayout layout) {
   const Buffer batches = make_batches();
   const auto file =
       disk.open_file(name.get_data_path(), {.is_writable = true, .should_create = true});
-  CHECK(storage::write_batches(**file, name, {}, {&batches, 1}));
+  // Each write is one block of the block layout, which needs several for an index file.
+  const std::size_t piece_size = batches.size() / 4;
+  storage::Cursor end;
+  for (std::size_t position = 0; position < batches.size(); position += piece_size) {
+    const Buffer piece = batches.slice(position, piece_size);
+    end = storage::write_batches(**file, name, end, {&piece, 1}).value();
+  }
   CHECK(storage::load_index(disk, name, kEndOffset, kIndexInterval));
 
   // Each edit is a file selector, a 2-byte position and the new byte.

@@ -154,14 +154,15 @@ void CoordinatorState::decrement_offset_count(TopicId topic) {
 
 void CoordinatorState::erase_offsets(Row& row, const std::vector<TopicId>& topics) {
   GroupContent& content = *row.content;
-  absl::erase_if(content.offsets, [&](const auto& entry) {
-    const GroupId partition = entry.first;
-    if (!std::ranges::binary_search(topics, partition.topic)) return false;
-    row.content_summary.replace_part(summarize_offset(content, partition), {});
-    content.origins.erase(partition);
-    decrement_offset_count(partition.topic);
-    return true;
-  });
+  for (const TopicId topic : topics) {
+    auto offset = content.offsets.lower_bound(GroupId{.topic = topic});
+    while (offset != content.offsets.end() && offset->first.topic == topic) {
+      row.content_summary.replace_part(summarize_offset(content, offset->first), {});
+      content.origins.erase(offset->first);
+      decrement_offset_count(topic);
+      offset = content.offsets.erase(offset);
+    }
+  }
 }
 
 void CoordinatorState::erase_topics(const std::vector<TopicId>& topics) {
