@@ -23,6 +23,14 @@ LIST_BROKEN_WORDS = """[...document.querySelectorAll("td, th")].flatMap(({firstC
     }).map(String))"""
 
 
+class UncachedHandler(SimpleHTTPRequestHandler):
+    """Like the admin server. Last-Modified would hide a change within the same second."""
+
+    def end_headers(self):
+        self.send_header("Cache-Control", "no-store")
+        super().end_headers()
+
+
 class MockAdmin:
     def __init__(self, directory, url):
         self.directory, self.url = directory, url
@@ -71,7 +79,7 @@ class MockAdmin:
 @pytest.fixture
 def admin(tmp_path):
     directory = shutil.copytree(SOURCE_DIRECTORY / "src/node/admin/page", tmp_path / "page")
-    handler = functools.partial(SimpleHTTPRequestHandler, directory=directory)
+    handler = functools.partial(UncachedHandler, directory=directory)
     with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         admin = MockAdmin(directory, f"http://127.0.0.1:{server.server_port}/")

@@ -1,6 +1,7 @@
 """Crashes of each party, competing mirrors, and sources that no longer match their copy."""
 
 import random
+import signal
 import time
 
 import pytest
@@ -51,7 +52,12 @@ def test_renumbering_mirrors_duplicate_nothing(kafka, target):
           repeat_in_background(append_values, 0.02)):
         for _ in range(3):
             with Follower(kafka, target, "--renumber") as competitor:
+                # One mirror can win every race, so only a pause makes both of them append.
+                competitor.wait_for_report(bool)
+                follower.send_signal(signal.SIGSTOP)
                 competitor.wait_for_report(lambda report: report["copied_record_count"] > 0)
+                follower.send_signal(signal.SIGCONT)
+                wait_for_more_records(target)
         assert follower.poll() is None
     run_mirror(kafka, target, "--renumber")
     assert read_values(target) == list(enumerate(values))
