@@ -86,7 +86,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 - [process-takeover](process-takeover.md): replacing a process under its clients.
 - [paced-rolls](paced-rolls.md): rolls with thousands of partitions, and fetch sessions.
-- [first-quiet-runs-of-1.4](first-quiet-runs-of-1.4.md): Which targets of 1.4.0 an unloaded guest met and missed
+- [first-quiet-runs-of-1.4](first-quiet-runs-of-1.4.md): which targets of 1.4.0 an unloaded guest met and missed.
 - [side-by-side-releases](side-by-side-releases.md): keeping older binaries with dpkg.
 - [revert](revert.md): bytes of the newer format that outlive a revert.
 - [rollback-after-divergence](rollback-after-divergence.md): recovering from a build that derived another state.
