@@ -85,6 +85,7 @@ class ShardServer final : public Server, public ConnectionOwner {
   }
 
   const ServerStatistics& get_statistics() const override { return context_.statistics; }
+  TrafficSample take_traffic_sample() override { return context_.traffic.take_sample(); }
 
   void schedule_timeout_check(std::uint64_t connection_id) override {
     timeout_checks_.add_connection(connection_id);

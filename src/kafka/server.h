@@ -7,6 +7,7 @@
 #include "io/event_loop.h"
 #include "kafka/backend.h"
 #include "kafka/quota_ledger.h"
+#include "kafka/traffic_meter.h"
 #include "vsr/request.h"
 
 namespace vrlog::kafka {
@@ -83,6 +84,7 @@ class Server {
   virtual void expect_bootstrap_client(BootstrapClient client) = 0;
 
   virtual const ServerStatistics& get_statistics() const = 0;
+  virtual TrafficSample take_traffic_sample() = 0;
 };
 
 // loop, router and backend must outlive the Server, and router must not call back after it.

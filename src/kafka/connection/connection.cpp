@@ -122,6 +122,7 @@ Result<> Connection::start_request(Buffer bytes) {
                            ? RequestFrame{{}, std::move(bytes)}
                            : TRY(parse_request_frame(std::move(bytes)));
   if (!session_.sasl.expects_bare_token) hints_.record_request(frame.correlation_id);
+  update_identity(identity_, session_.sasl.user_name, frame.client_id);
   if (throttle_ || context_.backend.get_quotas()) [[unlikely]]
     apply_quotas(frame.client_id);
   if (frame.api_key == ProduceRequest::kApi.key && is_authenticated() &&

@@ -50,6 +50,10 @@ class Connection final : public io::StreamHandler {
   std::optional<MonotonicTime> exchange_metadata_time(MonotonicTime now) {
     return std::exchange(metadata_time_, now);
   }
+  // Attributes traffic to the user and the client ID of the latest request.
+  void record_traffic(GroupId partition, const Traffic& traffic) {
+    context_.traffic.record_traffic(partition, identity_, traffic);
+  }
 
   // Sends the response to the current Call.
   void finish_call(const Buffer& header, const std::vector<Buffer>& body);
@@ -104,6 +108,7 @@ class Connection final : public io::StreamHandler {
   // Null until the first Fetch.
   std::unique_ptr<FetchWaits> fetch_waits_;
   std::unique_ptr<ClientThrottle> throttle_;
+  ClientIdentityPointer identity_;
 
   // This connection's parts of the shard's gauges.
   std::size_t buffered_input_size_ = 0;

@@ -260,6 +260,9 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
     ++statistics.appended_batch_count;
     statistics.appended_record_count += append.batch.record_count;
     statistics.appended_byte_count += append.batch_size;
+    connection_.record_traffic(
+        append.batch.group,
+        {append.batch_size, static_cast<std::uint64_t>(append.batch.record_count)});
     const MonotonicTime now = context_.get_coarse_time();
     statistics.append_latency.record_latency(now - append.dispatch_time);
     if (append.dispatch_time >= light_since_)

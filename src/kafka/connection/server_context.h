@@ -94,6 +94,7 @@ class ServerContext {
   vsr::RequestRouter& router;
   Backend& backend;
   ServerStatistics statistics;
+  TrafficMeter traffic;
   MetadataBarrier metadata_barrier{backend};
   MigrationPolicy migration{options.node_id};
   PasswordChecker password_checker{loop};

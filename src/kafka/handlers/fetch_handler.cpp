@@ -315,6 +315,7 @@ class FetchOperation final : public FetchWaits::Listener,
       if (size == 0) continue;
       response_size += static_cast<std::int64_t>(size);
       cursor.result->records = batches.slice(0, size);
+      call_->get_connection().record_traffic(cursor.group, {.fetched_bytes = size});
       start_next_wait(cursor);
     }
     context_.statistics.fetched_byte_count += response_size;
