@@ -91,6 +91,12 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: The p99 of appends exceeds 50 ms.}
+      # An example. Set the threshold for each group, and exclude groups that are stopped on purpose.
+      - alert: VrlogConsumerGroupLagging
+        expr: max by (job, group) (last_over_time(vrlog_consumer_group_lag_records[3m])) > 1e6
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: A consumer group is more than a million records behind.}
       - alert: VrlogViewChangesFrequent
         expr: increase(vrlog_view_changes_total[10m]) > 10 * sum without (role) (vrlog_replicas)
         for: 10m

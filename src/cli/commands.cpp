@@ -29,6 +29,7 @@ Command make_root_command() {
               make_dev_command(),
               make_node_command(),
               make_cluster_command(),
+              make_top_command(),
               make_topic_command(),
               make_produce_command(),
               make_consume_command(),

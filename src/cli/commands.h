@@ -23,6 +23,7 @@ Command make_quota_command();
 Command make_rebalance_command();
 Command make_salvage_command();
 Command make_storage_command();
+Command make_top_command();
 Command make_topic_command();
 Command make_upgrade_command();
 Command make_user_command();

@@ -48,6 +48,9 @@ class AgentHost {
   virtual void handle_disk_rollback(const std::string& reason) = 0;
   // An operator states that this node's disk was not rolled back.
   virtual void attest_disk(Function<void(Result<>)> on_done) = 0;
+  // Merges the recent load of nodes, which include this one, into JSON text.
+  virtual void report_load(const std::vector<NodeId>& nodes,
+                           Function<void(std::string)> on_done) = 0;
 };
 
 struct AgentOptions {
@@ -136,6 +139,9 @@ class Agent {
                                      MetadataVersion base_version, AdminCallback on_done) = 0;
   // Calls AgentHost::attest_disk on node, which may be this one. It needs no control quorum.
   virtual void request_attestation(NodeId node, Function<void(Result<>)> on_done) = 0;
+  // Calls AgentHost::report_load on nodes.front(). It needs no control quorum.
+  virtual void request_load(const std::vector<NodeId>& nodes, Duration timeout,
+                            Function<void(Result<std::string>)> on_done) = 0;
 
   // The node leaves its data directory to a successor process. The Agent writes no more files and
   // sends no more heartbeats or reports. call_admin keeps working.

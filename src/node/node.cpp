@@ -14,6 +14,7 @@
 #include "node/freshness/attestation.h"
 #include "node/freshness/peer_generations.h"
 #include "node/health/health_monitor.h"
+#include "node/load/load_survey.h"
 #include "node/load_meter.h"
 #include "node/node_status.h"
 #include "node/preflight_peers.h"
@@ -112,6 +113,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     health_monitor_.emplace(options_, identity_.process_id, all_shards_,
                             static_cast<NodeServices&>(*this), [this] { publish_draining(); });
     first_shard.set_health_monitor(*health_monitor_);
+    load_survey_.emplace(options_, all_shards_, *agent_, load_);
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
     if (agent_->check_identity_verified()) {
@@ -154,6 +156,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     } else if (operation == "partition.seal_replicas") {
       seal_replicas(get_shard(0).get_caller(), *agent_->get_metadata(), arguments,
                     std::move(on_done));
+    } else if (operation == "cluster.top") {
+      load_survey_->survey_cluster(arguments, std::move(on_done));
     } else if (operation == "cluster.verify") {
       verifier_->verify_cluster(std::move(on_done));
     } else if (operation == "partition.read_replica") {
@@ -174,6 +178,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                    .control_primary = agent_->get_control_primary(),
                    .problems = problem_monitor_->get_problems()});
         });
+  }
+
+  void collect_usage(Function<void(NodeUsage)> on_done) override {
+    load_survey_->collect_usage(std::move(on_done));
   }
 
   void check_readiness(Function<void(bool)> on_done) override {
@@ -434,6 +442,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     attest_local_disk(shards_, std::move(on_done));
   }
 
+  void report_load(const std::vector<NodeId>& nodes, Function<void(std::string)> on_done) override {
+    load_survey_->report_load(nodes, std::move(on_done));
+  }
+
   void handle_disk_rollback(const std::string& reason) override {
     if (!store_ || std::exchange(is_rolled_back_, true)) return;
     store_->mark_restored([this, reason] {
@@ -468,6 +480,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::optional<ClientBalancer> balancer_;
   std::optional<ClientMigration> client_migration_;
   std::optional<HealthMonitor> health_monitor_;
+  std::optional<LoadSurvey> load_survey_;
   std::size_t client_count_ = 0;
   bool is_drain_requested_ = false;
   bool is_rolled_back_ = false;

@@ -9,6 +9,7 @@
 #include "base/function.h"
 #include "base/result.h"
 #include "io/event_loop.h"
+#include "node/load/usage.h"
 #include "node/options.h"
 #include "node/statistics.h"
 
@@ -57,6 +58,7 @@ class Node {
                           AdminCallback on_done) = 0;
 
   virtual void collect_statistics(Function<void(NodeStatistics)> on_done) = 0;
+  virtual void collect_usage(Function<void(NodeUsage)> on_done) = 0;
   // Reports whether this node's restart is over, so that the next node may restart.
   virtual void check_readiness(Function<void(bool)> on_done) = 0;
 

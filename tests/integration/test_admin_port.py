@@ -34,7 +34,8 @@ def test_metrics_count_appends_and_have_bounded_labels(shared_cluster):
     assert sum(samples["vrlog_appended_records_total"] for samples in metrics) == 500
     assert sum(samples["vrlog_append_latency_seconds_count"] for samples in metrics) >= 30
     assert sum(samples.get("vrlog_cluster_groups", 0) for samples in metrics) == 31
-    assert set().union(*metrics) == initial_names
+    assert {name for name in set().union(*metrics)
+            if not name.endswith('{topic="measured"}')} == initial_names
     for address in addresses:
         _, text = send_request(address, "GET", "/metrics")
         run_command(PROMTOOL, "check", "metrics", input_text=text)
@@ -51,8 +52,9 @@ def test_every_alert_has_its_metrics_and_a_runbook_entry(shared_cluster):
     samples = set().union(*map(read_metrics, shared_cluster.admin.split(",")))
     names = {sample.split("{")[0] for sample in samples}
     missing = set(re.findall(r"vrlog_\w+\b(?!\*)", rules)) - names
-    # test_security.py covers the metric that only a node with TLS has.
-    assert missing == {"vrlog_certificate_expiry_timestamp_seconds"}
+    # test_security.py covers the metric that only a node with TLS has, and test_top.py the lag.
+    assert missing == {"vrlog_certificate_expiry_timestamp_seconds",
+                       "vrlog_consumer_group_lag_records"}
     runbook = (SOURCE_DIRECTORY / "docs/operations.md").read_text()
     assert set(re.findall(r"alert: (\w+)", rules)) == set(re.findall(r"`(Vrlog\w+)`", runbook))
 

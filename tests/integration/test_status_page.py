@@ -63,6 +63,7 @@ def test_page_works_over_tls_and_reports_a_hung_node(start_cluster, tmp_path):
     with Browser(tmp_path) as browser:
         browser.open_tab(origin)
         browser.wait_for_text("#verdict", "Healthy")
+        browser.wait_for_text("#lagging-groups", "No group lags")
         os.kill(cluster.get_pid(1), signal.SIGSTOP)
         try:
             browser.wait_for_text("#verdict", "The request has no response yet")

@@ -47,12 +47,14 @@ class MockAdmin:
             moving_group_count=0, builds=[dict(OLD_BUILD, node_count=30)])
         self.upgrade = dict(groups_by_format=[], blocked_builds=[], permit_holders=[],
                             waiting_nodes=[], builds=self.cluster["builds"])
+        self.top = dict(topics=[], groups=[], missing_nodes=[], is_lag_complete=True)
 
     def publish_status(self):
         (self.directory / "v1").mkdir(exist_ok=True)
-        for name, status in (("upgrade", self.upgrade), ("cluster", self.cluster)):
+        for name, status in (("upgrade.status", self.upgrade), ("cluster.status", self.cluster),
+                             ("cluster.top", self.top)):
             (self.directory / "next").write_text(json.dumps(status))
-            (self.directory / "next").replace(self.directory / f"v1/{name}.status")
+            (self.directory / "next").replace(self.directory / f"v1/{name}")
 
     def start_roll(self):
         for node in self.nodes[:20]:
@@ -125,6 +127,22 @@ def test_outage_comes_first_and_every_group_is_legible(admin, browser, width):
     assert browser.evaluate_script(LIST_BROKEN_WORDS) == []
     assert browser.evaluate_script("""[...document.querySelectorAll("html, #unhealthy")]
         .every((element) => element.scrollWidth <= element.clientWidth)""")
+
+
+def test_rankings_show_names_as_text_and_state_omissions(admin, browser):
+    admin.top.update(
+        topics=[dict(topic="t" * 249, appended_records_per_second=1_500_000,
+                     appended_bytes_per_second=3 << 29, fetched_bytes_per_second=0)],
+        groups=[dict(group="<img src=x>", lag=1234), dict(group="current", lag=0)],
+        missing_nodes=[dict(node_id=node_id, reason="down") for node_id in (4, 5)],
+        is_lag_complete=False)
+    admin.publish_status()
+    browser.open_tab(admin.url, 390)
+    browser.wait_for_text("#busiest-topics", "1,500,000\t1.5 GiB\t0 B")
+    assert "Without nodes 4, 5: down" in browser.get_text("#busiest-topics")
+    text = browser.get_text("#lagging-groups")
+    assert "<img src=x>\t1,234" in text and "incomplete" in text and "current" not in text
+    assert browser.evaluate_script("document.documentElement.scrollWidth") <= 390
 
 
 def test_refresh_keeps_node_details_focus_and_text_selection(admin, browser):

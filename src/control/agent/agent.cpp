@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "control/admin/arguments.h"
 #include "control/agent/admin_client.h"
 #include "control/agent/clone_check.h"
 #include "control/agent/founding.h"
@@ -14,8 +15,14 @@
 namespace vrlog::control {
 namespace {
 
-// The only operation of an AdminRequest that any node executes, and not just the control primary.
+// The only operations of an AdminRequest that any node executes, and not just the control primary.
 constexpr std::string_view kAttestationOperation = "node.attest_local_disk";
+constexpr std::string_view kLoadOperation = "node.report_load";
+
+Result<std::vector<NodeId>> parse_node_ids(const std::string& arguments_json) {
+  const Json json = TRY(parse_json(arguments_json));
+  return TRY(Arguments::parse_object(json, "node_ids")).get_value<std::vector<NodeId>>("node_ids");
+}
 
 // Connects the parts of an Agent, and passes each message to the part that handles it.
 class NodeAgent final : public Agent, private ControlStateMachine::Listener {
@@ -137,6 +144,16 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
         context_.options.control.admin_timeout,
         [on_done = std::move(on_done)](const Result<Acknowledgement>& reply) mutable {
           on_done(reply ? Result<>() : tl::make_unexpected(reply.error()));
+        });
+  }
+
+  void request_load(const std::vector<NodeId>& nodes, Duration timeout,
+                    Function<void(Result<std::string>)> on_done) override {
+    transport_.call_node<AdminReply>(
+        nodes.front(),
+        AdminRequest{std::string(kLoadOperation), serialize_json({{"node_ids", nodes}})}, timeout,
+        [on_done = std::move(on_done)](const Result<AdminReply>& reply) mutable {
+          on_done(reply.map([](const AdminReply& body) { return body.result_json; }));
         });
   }
 
@@ -283,6 +300,12 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     if (request.operation == kAttestationOperation) {
       context_.host.attest_disk([on_reply = std::move(on_reply)](const Result<>& result) mutable {
         on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
+      });
+    } else if (request.operation == kLoadOperation) {
+      const Result<std::vector<NodeId>> nodes = parse_node_ids(request.arguments_json);
+      if (!nodes) return on_reply(make_failure(nodes.error()));
+      context_.host.report_load(*nodes, [on_reply = std::move(on_reply)](std::string text) mutable {
+        on_reply(AdminReply{.result_json = std::move(text)});
       });
     } else if (is_primary()) {
       primary_->handle_admin(caller, request, std::move(on_reply));

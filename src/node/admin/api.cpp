@@ -45,7 +45,7 @@ std::string encode_json(const Json& value) {
 
 bool is_read_only_operation(std::string_view operation) {
   return operation.ends_with(".status") || operation.ends_with(".describe") ||
-         operation == "topic.list" || operation == "rebalance.plan";
+         operation == "topic.list" || operation == "rebalance.plan" || operation == "cluster.top";
 }
 
 HttpRequest encode_admin_request(std::string_view operation, const Json& arguments) {

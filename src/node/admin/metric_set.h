@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -10,17 +11,25 @@
 
 namespace vrlog::node {
 
+// value must be valid UTF-8.
+inline std::string format_label(std::string_view name, const std::string& value) {
+  return fmt::format(
+      R"({}="{}")", name,
+      absl::StrReplaceAll(value, {{"\\", R"(\\)"}, {"\"", R"(\")"}, {"\n", R"(\n)"}}));
+}
+
 // Writes the Prometheus text format.
 // Samples with the same name and labels add up, which sums the shards of a node.
 class MetricSet {
  public:
-  void add_counter(std::string_view name, std::string_view help, double value) {
-    add_sample(fmt::format("{}_total", name), {"counter", help}, "", value);
+  void add_counter(std::string_view name, std::string_view help, double value,
+                   const std::string& labels = "") {
+    add_sample(fmt::format("{}_total", name), {"counter", help}, enclose_labels(labels), value);
   }
 
   void add_gauge(const std::string& name, std::string_view help, double value,
                  const std::string& labels = "") {
-    add_sample(name, {"gauge", help}, labels.empty() ? "" : "{" + labels + "}", value);
+    add_sample(name, {"gauge", help}, enclose_labels(labels), value);
   }
 
   void add_histogram(const std::string& name, std::string_view help,
@@ -61,7 +70,12 @@ class MetricSet {
     std::string_view type;
     std::string_view help;
     std::vector<Sample> samples;
+    std::map<std::string, std::size_t> sample_indexes;
   };
+
+  static std::string enclose_labels(const std::string& labels) {
+    return labels.empty() ? "" : "{" + labels + "}";
+  }
 
   static double to_seconds(Duration duration) {
     return std::chrono::duration<double>(duration).count();
@@ -69,13 +83,10 @@ class MetricSet {
 
   void add_sample(const std::string& name, const Family& family, const std::string& suffix,
                   double value) {
-    std::vector<Sample>& samples = families_.try_emplace(name, family).first->second.samples;
-    const auto sample = std::ranges::find(samples, suffix, &Sample::suffix);
-    if (sample == samples.end()) {
-      samples.push_back({suffix, value});
-    } else {
-      sample->value += value;
-    }
+    Family& stored = families_.try_emplace(name, family).first->second;
+    const auto [entry, is_new] = stored.sample_indexes.try_emplace(suffix, stored.samples.size());
+    if (is_new) stored.samples.push_back({suffix});
+    stored.samples[entry->second].value += value;
   }
 
   std::map<std::string, Family> families_;

@@ -138,6 +138,29 @@ std::string format_node_metrics(const NodeStatistics& statistics) {
   return set.format_text();
 }
 
+std::string format_usage_metrics(const NodeUsage& usage) {
+  MetricSet set;
+  for (const auto& [topic, traffic] : usage.topic_traffic) {
+    const std::string label = format_label("topic", topic);
+    set.add_counter("topic_appended_bytes", "Bytes acknowledged.", traffic.appended_bytes, label);
+    set.add_counter("topic_appended_records", "Records acknowledged.", traffic.appended_records,
+                    label);
+    set.add_counter("topic_fetched_bytes", "Record bytes sent to consumers.", traffic.fetched_bytes,
+                    label);
+  }
+  for (const auto& [topic, size] : usage.topic_sizes) {
+    set.add_gauge("topic_stored_bytes", "Retained record bytes of this node's replicas.", size,
+                  format_label("topic", topic));
+  }
+  for (const auto& [lag, group_id] : usage.lags.groups) {
+    set.add_gauge("consumer_group_lag_records", "Records after the group's committed offsets.", lag,
+                  format_label("group", group_id));
+  }
+  set.add_gauge("consumer_group_lag_complete", "0 if lags omit a partition that did not answer.",
+                usage.lags.is_complete);
+  return set.format_text();
+}
+
 // A gauge whose value is a field of a response: a number, a boolean or the size of an array.
 struct StatusGauge {
   const char* name;
@@ -186,9 +209,7 @@ void merge_responses(Node& node, std::span<const char* const> operations, Json s
                   });
 }
 
-}  // namespace
-
-void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_done) {
+void collect_fixed_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_done) {
   static constexpr std::array kOperations{"cluster.status", "upgrade.status"};
   node.collect_statistics(
       [=, &node, on_done = std::move(on_done)](NodeStatistics statistics) mutable {
@@ -200,6 +221,16 @@ void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_
             [text = format_node_metrics(statistics), on_done = std::move(on_done)](
                 const Json& status) mutable { on_done(text + format_cluster_metrics(status)); });
       });
+}
+
+}  // namespace
+
+void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_done) {
+  node.collect_usage([=, &node, on_done = std::move(on_done)](const NodeUsage& usage) mutable {
+    collect_fixed_metrics(node, node_id,
+                          [usage_text = format_usage_metrics(usage), on_done = std::move(on_done)](
+                              const std::string& text) mutable { on_done(text + usage_text); });
+  });
 }
 
 }  // namespace vrlog::node

@@ -8,8 +8,8 @@
 
 namespace vrlog::node {
 
-// Passes the node's metrics to on_done, in the Prometheus text format. No label depends on topics,
-// clients or other nodes. Call it on the node's first event loop.
+// Passes the node's metrics to on_done, in the Prometheus text format. Call it on the node's first
+// event loop.
 void collect_metrics(Node& node, NodeId node_id, Function<void(std::string)> on_done);
 
 // Returns the metrics of the process, in the same format. It reads files, so no event loop may

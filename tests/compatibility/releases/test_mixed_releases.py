@@ -113,3 +113,15 @@ def test_verify_waits_for_the_repair_of_scattered_damage(start_cluster, damaged_
     result = cluster.query_admin("cluster", "verify", node_id=3)
     assert result["record_count"] == segment_count
     assert cluster.read_log(1).count("event=segment_damaged") >= segment_count
+
+
+def test_top_names_nodes_of_an_older_release(start_release):
+    def is_load_reported():
+        top = cluster.query_admin("top", node_id=1)
+        return top["topics"] and top["missing_nodes"] == [
+            {"node_id": 3, "reason": "release 1.2.4 reports no load"}]
+
+    cluster = start_release(get_binary("1.2.4"))
+    cluster.roll_nodes(VRLOG, 1, 2)
+    wait_until(is_load_reported, "the load of nodes 1 and 2")
+    assert "before 1.4.0" in cluster.run_admin("top", node_id=3, expected_status=1).stderr

@@ -35,6 +35,8 @@ class FakeHost final : public AgentHost, public net::PeerHost {
   void publish_leaders(std::vector<LeaderInfo> /*changes*/) override {}
   void publish_down_nodes(std::set<NodeId> /*down_nodes*/) override {}
   void handle_join_refusal(const Error& error) override { FAIL() << error.message; }
+  void report_load(const std::vector<NodeId>& /*nodes*/,
+                   Function<void(std::string)> /*on_done*/) override {}
   void attest_disk(Function<void(Result<>)> on_done) override { on_done({}); }
   void handle_disk_rollback(const std::string& reason) override { FAIL() << reason; }
 

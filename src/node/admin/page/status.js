@@ -1,6 +1,8 @@
 // Text from the cluster reaches the document only as text nodes and attribute values.
 
 const POLL_INTERVAL_MS = 2000;
+// Each request for the busiest topics reaches every node.
+const TOP_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 10000;
 const HISTORY_LENGTH = 90;
 const MAX_DATA_AGE_MS = 4000;
@@ -73,6 +75,10 @@ function replaceContent(id, ...children) {
 
 const formatCount = (count) => Math.round(count).toLocaleString("en");
 const formatLatency = (us) => (us > 0 ? `${Number((us / 1000).toPrecision(2))} ms` : "none");
+const formatBytes = (size) => {
+  const index = Math.floor(Math.log2(size || 1) / 10);
+  return `${(size / 1024 ** index).toFixed(index && 1)} ${["B", "KiB", "MiB", "GiB", "TiB"][index]}`;
+};
 const formatBuild = (build) => `${build.build_version}+${build.build_id.slice(0, 8)}`;
 const formatNodes = (ids) => `${ids.length === 1 ? "node" : "nodes"} ${ids.join(", ")}`;
 
@@ -102,6 +108,10 @@ function createBar(parts) {
 
 function createList(lines) {
   return createElement("ul", "", ...lines.map((line) => setKey(createElement("li", "", line), line)));
+}
+
+function createRow(tag, cells) {
+  return createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
 }
 
 function showVerdict(color, title, lines) {
@@ -220,8 +230,6 @@ function showNodes(cluster) {
 }
 
 function showUnhealthyGroups({ unhealthy_groups: groups, unhealthy_group_count: count }) {
-  const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   const rows = groups.map(({ topic, partition, health, replicas, reason }) => setKey(
     createRow("td", [topic, partition, health, replicas.join(", "), reason]), `${topic}/${partition}`));
   const header = createRow("th", ["Topic", "Partition", "Health", "Nodes", "Reason"]);
@@ -272,6 +280,28 @@ function showLoad({ nodes }, time) {
   showChart("latency", samples.map(({ latency }) => latency), formatLatency, period);
 }
 
+// The first cell of a row is its key.
+function showRanking(id, headers, rows, notes) {
+  const table = createElement("table", "", createRow("th", headers),
+    ...rows.map((cells) => setKey(createRow("td", cells), cells[0])));
+  replaceContent(id, ...(rows.length > 0 ? [table] : []),
+    ...notes.filter(Boolean).map((note) => createElement("p", "legend", note)));
+}
+
+function showTop({ topics, groups, missing_nodes: missingNodes, is_lag_complete: isLagComplete }) {
+  const omissions = [...Map.groupBy(missingNodes, (node) => node.reason)].map(([reason, nodes]) =>
+    `Without ${formatNodes(nodes.map((node) => node.node_id))}: ${reason}`);
+  showRanking("busiest-topics", ["Topic", "Records/s", "In/s", "Out/s"],
+    topics.map((row) => [row.topic, formatCount(row.appended_records_per_second),
+      formatBytes(row.appended_bytes_per_second), formatBytes(row.fetched_bytes_per_second)]),
+    [topics.length === 0 && "No traffic is reported.", ...omissions]);
+  const lagging = groups.filter(({ lag }) => lag > 0);
+  showRanking("lagging-groups", ["Group", "Lag in records"],
+    lagging.map(({ group, lag }) => [group, formatCount(lag)]),
+    [isLagComplete ? lagging.length === 0 && "No group lags."
+      : "The lag is incomplete: a coordinator or a partition did not answer."]);
+}
+
 async function fetchStatus(operation) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(`v1/${operation}`, { signal });
@@ -298,6 +328,18 @@ async function refreshPage() {
   showFreshness();
 }
 
+// Has its own schedule, so that a slow node does not delay the health of the cluster.
+async function refreshTop() {
+  try {
+    showTop(await fetchStatus("cluster.top"));
+  } catch (error) {
+    for (const id of ["busiest-topics", "lagging-groups"]) showRanking(id, [], [], [error.message]);
+  }
+  // A hidden tab gets no animation frames.
+  setTimeout(() => requestAnimationFrame(refreshTop), TOP_INTERVAL_MS);
+}
+
 document.getElementById("racks").addEventListener("click", selectNode);
 setInterval(showFreshness, 250);
 refreshPage();
+refreshTop();

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "node/load/usage.h"
+#include "node/shard_set.h"
+
+namespace vrlog::node {
+
+// Measures the lag of the consumer groups that this node coordinates, on demand. It runs on shard
+// 0, and reads frozen copies of the coordinators' states off the event loop.
+class LagMeter {
+ public:
+  // After this time, a caller gets the previous result or an incomplete one.
+  static constexpr Duration kMaxWait = 1200ms;
+
+  explicit LagMeter(const ShardSet& shards) : shards_(shards) {}
+
+  // on_done may run inside the call.
+  void measure_lags(Function<void(const GroupLags&)> on_done);
+
+ private:
+  struct Measurement;
+
+  void list_partitions();
+  void query_next_partitions();
+  void compute_lags();
+  void answer_callers();
+  bool has_result_within(Duration max_age) const;
+
+  const ShardSet& shards_;
+  io::EventLoop& loop_ = shards_.loop;
+  std::unique_ptr<io::DiskQueue> queue_ = loop_.create_disk_queue(io::DiskPriority::kSnapshot);
+  std::unique_ptr<io::Timer> wait_timer_ = loop_.create_timer([this] { answer_callers(); });
+  std::unique_ptr<io::Timer> batch_timer_ = loop_.create_timer([this] { query_next_partitions(); });
+  std::uint64_t batch_number_ = 0;
+  // Null unless one is in progress.
+  std::shared_ptr<Measurement> measurement_;
+  std::vector<Function<void(const GroupLags&)>> callers_;
+  GroupLags result_;
+  std::optional<MonotonicTime> result_time_;
+};
+
+}  // namespace vrlog::node

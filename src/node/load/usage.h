@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "kafka/traffic_meter.h"
+
+namespace vrlog::node {
+
+// Limits the topics, and separately the consumer groups, that one metric of a node names.
+inline constexpr std::size_t kMaxLabelValueCount = 500;
+// Stands for the topics beyond that limit. It is not a valid topic name.
+inline constexpr const char* kOtherTopics = "(other)";
+
+struct GroupLag {
+  std::uint64_t lag = 0;
+  std::string group_id;
+
+  auto operator<=>(const GroupLag&) const = default;
+};
+
+// The consumer groups that one node coordinates.
+struct GroupLags {
+  // The kMaxLabelValueCount highest, in descending order.
+  std::vector<GroupLag> groups;
+  // If false, groups may be absent and their lags too low.
+  bool is_complete = true;
+};
+
+// The metrics of a node that have a topic or a consumer group as a label.
+struct NodeUsage {
+  // Cumulative.
+  std::map<std::string, kafka::Traffic> topic_traffic;
+  std::map<std::string, std::uint64_t> topic_sizes;
+  GroupLags lags;
+};
+
+}  // namespace vrlog::node
