@@ -105,11 +105,12 @@ Result<Json> request_permit(ClusterView& view, const Arguments& arguments) {
   }
   const std::string blocker = acquire_permit(
       view, node->id, build_id, TRY(arguments.get_value<std::string>("build_version", "")));
-  return Json{{"state", blocker.empty() ? "granted" : "waiting"},
-              {"reason", blocker},
-              // All waiting nodes together then send at most 1,000 requests a second.
-              {"poll_interval_ms", std::clamp<std::size_t>(view.permit_requests.size(), 100, 1000)},
-              {"abort_count", abort_count}};
+  return Json{
+      {"state", blocker.empty() ? "granted" : "waiting"},
+      {"reason", blocker},
+      // Up to 500 waiting nodes together then send at most 250 requests a second.
+      {"poll_interval_ms", std::clamp<std::size_t>(4 * view.permit_requests.size(), 100, 2000)},
+      {"abort_count", abort_count}};
 }
 
 Result<Json> return_permit(ClusterView& view, const Arguments& arguments) {

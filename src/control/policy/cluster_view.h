@@ -11,6 +11,9 @@
 
 namespace vrlog::control {
 
+// From this many nodes on, the control group has its nodes to itself and limits its message rate.
+inline constexpr std::size_t kMinLargeClusterSize = 128;
+
 // kUnknown: the observer has not had the time to hear from the node.
 enum class Liveness : std::uint8_t { kUnknown, kUp, kDown };
 
@@ -102,6 +105,8 @@ class ClusterView {
   // NodeId{} in the view that a node builds while it reaches no control primary.
   NodeId control_primary;
   std::map<NodeId, PermitRequest> permit_requests;
+  // In a large cluster, no upgrade gets a permit before this time.
+  MonotonicTime next_permit_time = MonotonicTime::min();
   // Set while nodes are being upgraded. Only a later failure pauses the roll.
   std::optional<MonotonicTime> roll_start_time;
   // The builds that nodes have left by a rollback during the present pause.

@@ -3,17 +3,22 @@
 namespace vrlog::control {
 namespace {
 
+std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<NodeId>& excluded) {
+  std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(excluded, node) > 0; });
+  return nodes;
+}
+
 std::vector<NodeId> list_eligible_nodes(const ClusterView& view, std::size_t replica_count) {
   const ClusterMetadata& metadata = view.get_metadata();
-  std::vector<NodeId> active_nodes = list_active_nodes(metadata);
-  std::vector<NodeId> usable_nodes = active_nodes;
+  std::vector<NodeId> data_nodes = list_data_nodes(metadata);
+  std::vector<NodeId> usable_nodes = data_nodes;
   std::erase_if(usable_nodes, [&](NodeId node) {
     return view.is_down(node) || view.get_observation(node).report.is_disk_full;
   });
   if (usable_nodes.size() < replica_count ||
       count_racks(metadata, usable_nodes) <
-          std::min(replica_count, count_racks(metadata, active_nodes))) {
-    return active_nodes;
+          std::min(replica_count, count_racks(metadata, data_nodes))) {
+    return data_nodes;
   }
   return usable_nodes;
 }
@@ -193,6 +198,22 @@ std::vector<NodeId> list_active_nodes(const ClusterMetadata& metadata) {
     if (node->state == NodeState::kActive) nodes.push_back(id);
   }
   return nodes;
+}
+
+std::vector<NodeId> list_dedicated_nodes(const ClusterMetadata& metadata) {
+  const std::vector<NodeId> nodes = list_active_nodes(metadata);
+  const Assignment* control = metadata.find_assignment(kControlGroup);
+  if (control == nullptr || nodes.size() < kMinLargeClusterSize) return {};
+  // Rack diversity comes first.
+  constexpr std::size_t kMaxReplicaCount = 5;
+  if (count_racks(metadata, subtract_nodes(nodes, control->target_nodes)) <
+      std::min(kMaxReplicaCount, count_racks(metadata, nodes)))
+    return {};
+  return control->target_nodes;
+}
+
+std::vector<NodeId> list_data_nodes(const ClusterMetadata& metadata) {
+  return subtract_nodes(list_active_nodes(metadata), list_dedicated_nodes(metadata));
 }
 
 }  // namespace vrlog::control

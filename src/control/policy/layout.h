@@ -27,8 +27,8 @@ class Layout {
     std::vector<NodeId> targets;
   };
 
-  // The ring holds the active nodes that are neither down nor full. If those are too few, or in too
-  // few racks, for required_replica_count, it holds all active nodes.
+  // The ring holds the data nodes that are neither down nor full. If those are too few, or in too
+  // few racks, for required_replica_count, it holds all data nodes.
   // User topics are balanced together and each internal topic by itself; the layout holds the
   // groups that are balanced with topic.
   Layout(const ClusterView& view, TopicId topic, std::size_t required_replica_count = 0);
@@ -62,5 +62,12 @@ class Layout {
 std::size_t count_racks(const ClusterMetadata& metadata, const std::vector<NodeId>& nodes);
 
 std::vector<NodeId> list_active_nodes(const ClusterMetadata& metadata);
+
+// Returns the control nodes of a large cluster, which get no other replica: their restarts and
+// failovers cause work for each node of the cluster, and that would delay appends.
+std::vector<NodeId> list_dedicated_nodes(const ClusterMetadata& metadata);
+
+// Returns the active nodes that are not dedicated.
+std::vector<NodeId> list_data_nodes(const ClusterMetadata& metadata);
 
 }  // namespace vrlog::control

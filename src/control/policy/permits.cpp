@@ -11,6 +11,9 @@ namespace vrlog::control {
 namespace {
 
 constexpr Duration kRequestLifetime = 5s;
+// Each upgrade costs every control node a TLS handshake, and the primary dozens of messages.
+constexpr Duration kPermitInterval = 50ms;
+constexpr int kMaxPermitBurstCount = 25;
 
 bool has_permit(const ClusterMetadata& metadata, NodeId node) {
   return metadata.find_node(node)->permit.has_value();
@@ -116,7 +119,10 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
     std::string blocker = find_group_blocker(view, group, node.id);
     if (!blocker.empty()) return blocker;
   }
-  return build_id.empty() ? "" : find_canary_blocker(metadata, node.id, build_id);
+  if (build_id.empty()) return {};
+  if (metadata.nodes.size() >= kMinLargeClusterSize && view.now < view.next_permit_time)
+    return fmt::format("at most {} nodes a second start an upgrade", 1s / kPermitInterval);
+  return find_canary_blocker(metadata, node.id, build_id);
 }
 
 // Primaries need a moment to report that the previous process has left.
@@ -192,6 +198,9 @@ std::string acquire_permit(ClusterView& view, NodeId node, const std::string& ta
   request.last_poll_time = view.now;
   request.waiting_reason = blocker;
   if (!is_held && blocker.empty()) {
+    view.next_permit_time =
+        std::max(view.next_permit_time, view.now - ((kMaxPermitBurstCount - 1) * kPermitInterval)) +
+        kPermitInterval;
     if (is_new_rollback) view.rolled_back_builds.insert(info.build_id);
     log_info("event=permit_granted node={} target_build_id={:?}", node, target_build_id);
     view.change_node(node, [&](NodeInfo& changed) {

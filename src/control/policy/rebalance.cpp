@@ -24,6 +24,17 @@ class Rebalancer {
     }
   }
 
+  // node is not in the ring.
+  void vacate_node(NodeId node) {
+    for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
+      if (std::ranges::count(layout_.groups[index].targets, node) == 0) continue;
+      std::vector<NodeId> remaining = layout_.groups[index].targets;
+      std::erase(remaining, node);
+      const std::optional<NodeId> sink = layout_.choose_additional_node(remaining);
+      if (sink && get_diversity_gain(index, node, *sink) >= 0) move_replica(index, node, *sink);
+    }
+  }
+
   void restore_rack_diversity() {
     for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
       const std::vector<NodeId>& targets = layout_.groups[index].targets;
@@ -162,6 +173,8 @@ std::vector<Move> plan_rebalance(const ClusterView& view) {
   for (const TopicId topic : {kConsumerGroupTopic, kFirstUserTopic}) {
     Layout layout(view, topic);
     Rebalancer rebalancer(layout);
+    for (const NodeId node : list_dedicated_nodes(view.get_metadata()))
+      rebalancer.vacate_node(node);
     rebalancer.restore_rack_diversity();
     rebalancer.balance_counts();
     rebalancer.balance_sizes();

@@ -8,13 +8,18 @@ namespace {
 constexpr Duration kUrgentIntervalPerSession = 200us;
 constexpr Duration kDeferredIntervalPerSession = 1ms;
 constexpr int kMaxBurstCount = 3;
-// Covers the return of the primaries after a node has released its permit.
-constexpr Duration kRollLinger = 3s;
 
-bool changes_only_nodes(const MetadataDelta& delta) {
-  return !delta.can_delete_topics() && !delta.formats && !delta.roll && !delta.rebalance &&
-         delta.topics.empty() && delta.assignments.empty() && delta.users.empty() &&
-         delta.quotas.empty();
+// A client waits for a new partition, but neither for the start nor for the end of a move.
+bool is_urgent(const MetadataDelta& delta) {
+  const auto is_move = [](const auto& entry) {
+    const auto& [group, assignment] = entry;
+    return group != kControlGroup && !assignment.is_sealed &&
+           (assignment.is_moving() || assignment.membership.epoch > MembershipEpoch{});
+  };
+  return delta.can_delete_topics() || delta.formats || delta.roll || delta.rebalance ||
+         !delta.topics.empty() || !delta.users.empty() || !delta.quotas.empty() ||
+         !std::ranges::all_of(delta.assignments, is_move) ||
+         !std::ranges::all_of(delta.nodes, &NodeInfo::can_lead);
 }
 
 }  // namespace
@@ -25,13 +30,7 @@ bool BroadcastSchedule::is_upgrading(NodeId node) const {
 }
 
 void BroadcastSchedule::record_deltas(const std::vector<MetadataDelta>& deltas) {
-  for (const MetadataDelta& delta : deltas) {
-    has_urgent_change_ |= !changes_only_nodes(delta);
-    for (const NodeInfo& node : delta.nodes) {
-      has_urgent_change_ |= !node.can_lead();
-      if (is_upgrading(node.id)) roll_end_time_ = view_.now + kRollLinger;
-    }
-  }
+  has_urgent_change_ |= std::ranges::any_of(deltas, is_urgent);
 }
 
 void BroadcastSchedule::record_liveness_change(NodeId node) {
@@ -46,16 +45,18 @@ void BroadcastSchedule::record_leader_change(NodeId previous_leader, const Leade
   has_urgent_change_ |= !has_returned;
 }
 
-bool BroadcastSchedule::is_deferred() const {
-  return !has_urgent_change_ && view_.now < roll_end_time_;
+bool BroadcastSchedule::should_piggyback(std::size_t session_count) const {
+  return is_deferred() && session_count >= kMinLargeClusterSize;
 }
 
 void BroadcastSchedule::record_broadcast(MonotonicTime now, std::size_t session_count) {
   const auto count = static_cast<std::int64_t>(session_count);
   const Duration interval = kUrgentIntervalPerSession * count;
   // After a quiet period, a node's failure and its groups' new leaders are sent without a pause.
-  urgent_time_ = std::max(urgent_time_, now - ((kMaxBurstCount - 1) * interval)) + interval;
-  deferred_time_ = now + (kDeferredIntervalPerSession * count);
+  if (!should_piggyback(session_count))
+    urgent_time_ = std::max(urgent_time_, now - ((kMaxBurstCount - 1) * interval)) + interval;
+  deferred_time_ =
+      now + std::min(kDeferredIntervalPerSession * count, view_.options.heartbeat_interval);
   has_urgent_change_ = false;
 }
 

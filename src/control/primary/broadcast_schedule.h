@@ -4,9 +4,9 @@
 
 namespace vrlog::control {
 
-// Decides when the control primary sends its changes to all nodes. A roll changes permits,
-// registrations and leaders continuously, but no client waits for those changes, because a node
-// that is being upgraded forwards requests. They are sent about as rarely as keepalives.
+// Decides when the control primary sends its changes to all nodes. A roll, a rebalance or an
+// overload changes permits, registrations, leaders, members and in-sync sets continuously, but no
+// client waits for those changes, because a former primary forwards requests. They are deferred.
 class BroadcastSchedule {
  public:
   explicit BroadcastSchedule(const ClusterView& view) : view_(view) {}
@@ -17,8 +17,10 @@ class BroadcastSchedule {
   // previous_leader is NodeId{} for a new group.
   void record_leader_change(NodeId previous_leader, const LeaderInfo& leader);
 
-  // Whether the next broadcast has only changes of a roll.
-  bool is_deferred() const;
+  // Whether the next broadcast has only changes that no client waits for.
+  bool is_deferred() const { return !has_urgent_change_; }
+  // Whether each node gets the next broadcast as the answer to a heartbeat, at no cost in packets.
+  bool should_piggyback(std::size_t session_count) const;
   MonotonicTime get_due_time() const { return is_deferred() ? deferred_time_ : urgent_time_; }
   void record_broadcast(MonotonicTime now, std::size_t session_count);
 
@@ -27,8 +29,6 @@ class BroadcastSchedule {
 
   const ClusterView& view_;
   bool has_urgent_change_ = false;
-  // A roll is in progress until this time, which each change of an upgrading node extends.
-  std::optional<MonotonicTime> roll_end_time_;
   MonotonicTime urgent_time_;
   MonotonicTime deferred_time_;
 };

@@ -18,6 +18,8 @@ constexpr Duration kRepairInterval = 500ms;
 constexpr Duration kWitnessInterval = 10s;
 // In a larger cluster, a read runs on a copy of the view off the event loop.
 constexpr std::size_t kMaxInlineReadNodeCount = 32;
+// In a large cluster, the requests of kProposalInterval share one round of the control group.
+constexpr Duration kProposalInterval = 20ms;
 
 }  // namespace
 
@@ -203,6 +205,8 @@ void Primary::wait_for_commit(vsr::ProposalCallback on_outcome) {
 void Primary::schedule_proposal() {
   if (!view_.has_changes() && witnesses_to_propose_.empty() && commit_waiters_.empty()) return;
   if (std::exchange(is_proposal_scheduled_, true)) return;
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (now < next_proposal_time_) return proposal_timer_->start_timer(next_proposal_time_ - now);
   loop_.defer_task(lifetime_.guard_callback([this] { propose_changes(); }));
 }
 
@@ -213,6 +217,8 @@ void Primary::propose_changes() {
     is_proposal_scheduled_ = false;
     return;
   }
+  if (view_.get_metadata().nodes.size() >= kMinLargeClusterSize)
+    next_proposal_time_ = loop_.get_monotonic_time() + kProposalInterval;
   const Command command = take_command();
   // The waiters go with the entry that holds the last of their changes.
   std::vector<vsr::ProposalCallback> waiters;

@@ -55,6 +55,8 @@ class Primary {
     MonotonicTime last_send_time;
     // The registration is committed and SessionStart is sent.
     bool is_started = false;
+    // Updates that wait for the node's next heartbeat, oldest first.
+    std::vector<Buffer> pending_frames;
   };
 
   // A process that wants the node ID of one that may still run.
@@ -74,7 +76,7 @@ class Primary {
   void expire_sessions();
   void end_all_sessions();
   void schedule_broadcast();
-  void enqueue_update(Session& session, const Buffer& frame);
+  void send_pending_frames(Session& session);
   void broadcast_update();
   void send_deferred_deltas(NodeId node);
   void announce_process_to_peers(NodeId node);
@@ -106,6 +108,8 @@ class Primary {
 
   std::vector<vsr::ProposalCallback> commit_waiters_;
   bool is_proposal_scheduled_ = false;
+  MonotonicTime next_proposal_time_ = MonotonicTime::min();
+  std::unique_ptr<io::Timer> proposal_timer_ = loop_.create_timer([this] { propose_changes(); });
   MonotonicTime quorum_time_;
   bool is_confirming_quorum_ = false;
   // Nodes that have no session are unknown until session_timeout after this, and then down.

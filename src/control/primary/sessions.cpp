@@ -117,8 +117,12 @@ bool Primary::handle_heartbeat(Sender sender, const Heartbeat& heartbeat) {
   refresh_view();
   session->second.last_heard_time = view_.now;
   merge_reports(sender.node, heartbeat.changes);
-  if (view_.now - session->second.last_send_time > view_.options.heartbeat_interval / 2) {
+  if (view_.now - session->second.last_send_time <= view_.options.heartbeat_interval / 2)
+    return true;
+  if (session->second.pending_frames.empty()) {
     send_keepalive(session->second);
+  } else {
+    send_pending_frames(session->second);
   }
   return true;
 }
@@ -205,13 +209,13 @@ void Primary::schedule_broadcast() {
 // A node finishes an admin call only once it has the metadata of the reply.
 void Primary::send_deferred_deltas(NodeId node) {
   const auto session = sessions_.find(node);
-  if (session == sessions_.end() || !session->second.is_started || !broadcasts_.is_deferred() ||
-      broadcast_version_ == state_.get_metadata().version)
-    return;
-  const Buffer frame =
-      transport_.encode_frame(Update{.deltas = state_.list_deltas(broadcast_version_)},
-                              state_.get_metadata().get_format_version());
-  enqueue_update(session->second, frame);
+  if (session == sessions_.end() || !session->second.is_started) return;
+  if (broadcasts_.is_deferred() && broadcast_version_ != state_.get_metadata().version) {
+    session->second.pending_frames.push_back(
+        transport_.encode_frame(Update{.deltas = state_.list_deltas(broadcast_version_)},
+                                state_.get_metadata().get_format_version()));
+  }
+  send_pending_frames(session->second);
 }
 
 // The permit of node ends unless its groups soon report that they compare digests with its build.
@@ -227,16 +231,23 @@ void Primary::announce_process_to_peers(NodeId node) {
   for (const NodeId peer : peers) send_deferred_deltas(peer);
 }
 
-void Primary::enqueue_update(Session& session, const Buffer& frame) {
+void Primary::send_pending_frames(Session& session) {
+  if (session.pending_frames.empty()) return;
   session.last_send_time = view_.now;
-  sends_.enqueue_send([this, connection = session.connection, frame] {
-    transport_.send_encoded_reply(connection, frame);
-    return frame.size();
-  });
+  sends_.enqueue_send(
+      [this, connection = session.connection, frames = std::exchange(session.pending_frames, {})] {
+        std::size_t size = 0;
+        for (const Buffer& frame : frames) {
+          transport_.send_encoded_reply(connection, frame);
+          size += frame.size();
+        }
+        return size;
+      });
 }
 
 void Primary::broadcast_update() {
   broadcast_time_ = MonotonicTime::min();
+  const bool should_piggyback = broadcasts_.should_piggyback(sessions_.size());
   broadcasts_.record_broadcast(loop_.get_monotonic_time(), sessions_.size());
   Update update{.deltas = state_.list_deltas(broadcast_version_)};
   broadcast_version_ = state_.get_metadata().version;
@@ -249,7 +260,9 @@ void Primary::broadcast_update() {
   const Buffer frame =
       transport_.encode_frame(std::move(update), state_.get_metadata().get_format_version());
   for (auto& [node, session] : sessions_) {
-    if (session.is_started) enqueue_update(session, frame);
+    if (!session.is_started) continue;
+    session.pending_frames.push_back(frame);
+    if (!should_piggyback) send_pending_frames(session);
   }
   // Changes accumulate until this broadcast has been sent.
   sends_.enqueue_send([this]() -> std::size_t {

@@ -3,13 +3,13 @@
 namespace vrlog::control {
 namespace {
 
-// The last node takes and returns a restart permit as fast as it can.
+// Node kNodeCount takes and returns a restart permit as fast as it can.
 class Broadcast : public testing::Test {
  protected:
   static constexpr std::uint32_t kNodeCount = 100;
   static constexpr std::uint32_t kObserver = 50;
 
-  Broadcast() {
+  explicit Broadcast(std::uint32_t node_count = kNodeCount) : cluster(node_count, 24) {
     cluster.initialize_cluster(1);
     cluster.world.run_for(5s);
   }
@@ -30,7 +30,7 @@ class Broadcast : public testing::Test {
     return cluster.get_statistics(node).metadata->version;
   }
 
-  NodeCluster cluster{kNodeCount, 24};
+  NodeCluster cluster;
   std::set<MetadataVersion> observed_versions;
   int cycle_count = 0;
 };
@@ -49,6 +49,50 @@ TEST_F(Broadcast, DoesNotDeferAnotherChangeDuringARoll) {
   cluster.call_admin(kNodeCount, "upgrade.pause");
   cluster.world.run_for(10ms);
   EXPECT_EQ(get_version(kObserver), get_version(kNodeCount));
+}
+
+class LargeBroadcast : public Broadcast {
+ protected:
+  LargeBroadcast() : Broadcast(130) {}
+
+  // Counts what all nodes send to kObserver, which has no replica.
+  std::size_t count_packets(const auto& action) {
+    std::size_t packet_count = 0;
+    const std::string host = cluster.get_node(kObserver).options.peer_advertised_address.host;
+    cluster.world.get_fabric().set_tap([&](const environment::Transmission& transmission) {
+      if (transmission.destination.host == host) ++packet_count;
+    });
+    action();
+    cluster.world.get_fabric().set_tap(nullptr);
+    return packet_count;
+  }
+};
+
+TEST_F(LargeBroadcast, SendsTheChangesOfARollAsAnswersToHeartbeats) {
+  const std::size_t idle_count = count_packets([&] { cluster.world.run_for(3s); });
+  ASSERT_GT(idle_count, 0);
+  const std::size_t roll_count = count_packets([&] {
+    for (const MonotonicTime end_time = get_time() + 3s; get_time() < end_time;) {
+      cycle_permits(1ns);
+      cluster.world.run_for(50ms);
+    }
+  });
+  EXPECT_LE(roll_count, idle_count + 1);
+  EXPECT_GE(observed_versions.size(), 5);
+  cluster.world.run_for(1100ms);
+  EXPECT_EQ(get_version(kObserver), get_version(kNodeCount));
+}
+
+TEST_F(LargeBroadcast, SendsPendingChangesBeforeAnUrgentOne) {
+  for (int round = 0; round < 6; ++round) {
+    cycle_permits(1ns);
+    cluster.world.run_for(round * 150ms);
+    cluster.call_admin(kNodeCount, "topic.create", {{"name", fmt::format("topic-{}", round)}});
+    cluster.world.run_for(30ms);
+    EXPECT_EQ(get_version(kObserver), get_version(kNodeCount));
+    cluster.wait_until_healthy();
+  }
+  EXPECT_EQ(cluster.get_statistics(kObserver).agent.session_count, 1);
 }
 
 }  // namespace

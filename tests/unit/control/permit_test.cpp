@@ -14,6 +14,7 @@ TEST(Permits, RollAFleetInFewRoundsWithAMajorityInEveryGroup) {
   for (std::size_t rolled_count = 0; rolled_count < 600; rolled_count += round_sizes.back()) {
     ASSERT_LT(round_sizes.size(), 10);
     for (const auto& node : cluster.view.list_nodes()) {
+      cluster.view.now += 50ms;
       if (node->build_id == "old") request_permit(cluster, node->id.value);
     }
     const std::vector<NodeId> holders = list_permit_holders(metadata);
@@ -30,6 +31,22 @@ TEST(Permits, RollAFleetInFewRoundsWithAMajorityInEveryGroup) {
   }
   RecordProperty("round_sizes", testing::PrintToString(round_sizes));
   EXPECT_EQ(round_sizes.front(), 1);
+}
+
+TEST(Permits, LimitTheRateOfUpgrades) {
+  ModelCluster cluster(200, 24);
+  cluster.start_node(4, "new");
+  const auto count_permits = [&] {
+    for (std::uint32_t node = 5; node <= 200; ++node)
+      acquire_permit(cluster.view, NodeId{node}, "new", "");
+    return list_permit_holders(cluster.get_metadata()).size();
+  };
+  EXPECT_EQ(count_permits(), 25);
+  EXPECT_THAT(request_permit(cluster, 200), ContainsText("at most 20 nodes a second"));
+  cluster.view.now += 1s;
+  EXPECT_EQ(count_permits(), 45);
+  // A drain has no target build.
+  EXPECT_EQ(acquire_permit(cluster.view, NodeId{200}, "", ""), "");
 }
 
 TEST(Permits, EndOnlyWhenTheNextProcessIsInSync) {

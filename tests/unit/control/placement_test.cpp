@@ -10,7 +10,7 @@ namespace {
 
 using Counts = std::map<NodeId, std::uint64_t>;
 
-// The targets of the user topics, over the active nodes.
+// The targets of the user topics, over the data nodes and any other node that is a target.
 struct Distribution {
   Counts replicas;
   Counts primaries;
@@ -19,7 +19,7 @@ struct Distribution {
   std::size_t shared_rack_count = 0;
 
   explicit Distribution(const ModelCluster& cluster) {
-    for (const NodeId node : list_active_nodes(cluster.get_metadata()))
+    for (const NodeId node : list_data_nodes(cluster.get_metadata()))
       replicas[node] = primaries[node] = sizes[node] = 0;
     cluster.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
       const std::vector<NodeId>& targets = assignment.target_nodes;
@@ -89,6 +89,30 @@ TEST(Placement, KeepsPeerSetsSmallAtTheDesignLimit) {
     ASSERT_GE(peers.size(), 5) << node.value;
     ASSERT_LE(peers.size(), 20) << node.value;
   }
+}
+
+TEST(Placement, DedicatesTheControlNodesOfALargeCluster) {
+  ModelCluster cluster(127, 24);
+  cluster.create_topic("old", 254, 3);
+  ASSERT_EQ(Distribution(cluster).replicas[NodeId{1}], 6);
+  cluster.start_node(128);
+  cluster.create_topic("new", 250, 5);
+  EXPECT_EQ(Distribution(cluster).replicas[NodeId{1}], 6);
+  EXPECT_LE(cluster.call_operation("rebalance.plan")["move_count"], 3 * 6);
+  run_rebalance(cluster);
+  for (const std::uint32_t node : {1, 2, 3})
+    EXPECT_EQ(cluster.view.list_groups(NodeId{node}), std::vector{kControlGroup});
+  const Distribution distribution(cluster);
+  EXPECT_EQ(distribution.replicas.size(), 125);
+  EXPECT_LE(get_spread(distribution.replicas), 1);
+  EXPECT_EQ(distribution.shared_rack_count, 0);
+}
+
+TEST(Placement, UsesAControlNodeWhoseRackIsNeeded) {
+  ModelCluster cluster(128, 2);
+  cluster.view.change_node(NodeId{3}, [](NodeInfo& node) { node.rack = "third"; });
+  cluster.create_topic("events", 8, 3);
+  EXPECT_EQ(Distribution(cluster).shared_rack_count, 0);
 }
 
 TEST(Placement, PrefersRackDiversityToEvenCounts) {
