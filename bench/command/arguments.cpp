@@ -140,7 +140,8 @@ void add_client_options(CLI::App& command, Arguments& arguments,
   std::ranges::transform(drivers, names.begin(), &NamedDriver::name);
   group.add_text("--driver", arguments.driver.name, "The client")->check(CLI::IsMember(names));
   if (arguments.driver.name == "rdkafka") {
-    group.add_text("-X,--property", client.properties, "A librdkafka setting, as KEY=VALUE");
+    group.add_text("-X,--property", client.properties,
+                   "A librdkafka setting, as KEY=VALUE; KEY= restores its default");
   } else {
     group.add_duration("--request-timeout", client.request_timeout,
                        "Reconnect and retry after this long without a response");

@@ -41,7 +41,9 @@ Result<rd_kafka_t*> create_handle(rd_kafka_type_t type, const ClientOptions& opt
     properties.emplace_back("sasl.password", options.sasl_password);
   }
   for (const std::string& property : options.properties) {
-    properties.push_back(absl::StrSplit(property, absl::MaxSplits('=', 1)));
+    const Properties::value_type added = absl::StrSplit(property, absl::MaxSplits('=', 1));
+    std::erase_if(properties, [&](const auto& earlier) { return earlier.first == added.first; });
+    properties.push_back(added);
   }
   Owned<rd_kafka_conf_t, rd_kafka_conf_destroy> config(rd_kafka_conf_new());
   rd_kafka_conf_set_events(config.get(),

@@ -3,24 +3,29 @@
 import argparse
 import inspect
 import os
+import signal
 import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import fleet
-from fleet import background, cluster, faults, generator, plan, report, roofline, server
+from fleet import background, cluster, faults, generator, plan, report, roofline, scenario, server
 from suite.processes import BenchmarkError
 
 # A command does nothing on a machine without its role, so it can be sent to all machines.
 COMMANDS: dict[str, tuple[str, Callable[..., None]]] = {
     "prepare": ("workstation", plan.prepare_plan),
+    "deploy": ("servers", scenario.deploy_cluster),
+    "run": ("all", scenario.run_scenario),
+    "finish": ("all", scenario.finish_run),
     "start": ("servers", server.start_node),
     "init": ("last server", cluster.initialize_cluster),
     "create-topics": ("last server", cluster.create_topics),
     "roofline": ("servers", roofline.measure_roofline),
     "load": ("generators", generator.generate_load),
     "roll": ("servers", server.roll_node),
+    "inject": ("servers", faults.inject_fault),
     "freeze": ("servers", faults.freeze_node),
     "tear": ("servers", faults.tear_records),
     "crash-control": ("servers", faults.crash_control_primary),
@@ -57,6 +62,8 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "binary": {"help": "the vrlog that new nodes boot and that runs commands"},
     "bench_binary": {"help": "vrlog-bench"},
     "target_binary": {"help": "the vrlog to switch to"},
+    "second_binary": {"help": "another build of the target binary's code"},
+    "stock_binary": {"default": None, "help": "vrlog-bench-rdkafka"},
     "volume": {"help": "an existing directory on the disk under test"},
     "servers": {"help": "a file with one `HOST RACK` a line"},
     "generators": {"help": "a file with one HOST a line"},
@@ -68,6 +75,12 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "start_time": {"type": float, "default": 0, "help": "a Unix time; default: now"},
     "duration": {"type": float, "default": 10, "help": "seconds"},
     "rates": {"type": parse_positive, "nargs": "*", "default": [], "help": "appends/s a server"},
+    "rate": {"type": parse_positive, "default": 2500, "help": "appends/s a server"},
+    "steps": {"type": str, "nargs": "*", "choices": scenario.STEP_NAMES,
+              "default": list(scenario.STEP_NAMES), "help": "default: all"},
+    "gap": {"type": float, "default": 6, "help": "seconds between two steps"},
+    "fault": {"type": str, "choices": list(faults.FAULTS), "default": "cut"},
+    "target": {"type": str, "help": "a server or a rack"},
     "threads": {"type": parse_positive, "default": 1, "help": "producer threads"},
     "background": {"action": "store_true", "default": False, "help": "repeat until `stop-load`"},
     "every": {"type": parse_positive, "default": 1, "help": "only multiples of this node_id"},
@@ -114,11 +127,16 @@ def run_command(arguments: dict[str, Any]) -> None:
     machine = plan.Machine(*(arguments.pop(name) for name in MACHINE_OPTIONS))
     if "rack" in arguments and arguments["rack"] not in machine.plan.servers.values():
         raise BenchmarkError(f"rack={arguments['rack']!r} has no server")
+    targets = [*machine.plan.servers, *machine.plan.list_racks()]
+    if "target" in arguments and arguments["target"] not in targets:
+        raise BenchmarkError(f"target={arguments['target']!r} is neither a server nor a rack")
     if role in machine.roles:
         function(machine, **arguments)
 
 
 if __name__ == "__main__":
+    # A fault is then undone as after SIGINT.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         run_command(vars(build_parser().parse_args()))
     except (BenchmarkError, OSError) as error:

@@ -38,7 +38,7 @@ def stop_process(machine: Machine, name: str, signal_number: int = signal.SIGTER
 
 def stop_machine(machine: Machine) -> None:
     """Kill every process that these commands started."""
-    for name in ("load", "node", "monitor"):
+    for name in ("load", "stock", "node", "monitor"):
         stop_process(machine, name, signal.SIGKILL)
 
 

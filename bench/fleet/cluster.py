@@ -1,9 +1,12 @@
 """Operations on the whole cluster."""
 
+import socket
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 
-from fleet.plan import TOPIC_PREFIX, USER, Machine, sleep_until
+from fleet.plan import ADMIN_PORT_OFFSET, TOPIC_PREFIX, USER, Machine, sleep_until
 from suite.processes import poll_until
 
 CONCURRENT_TOPIC_COUNT = 20
@@ -18,9 +21,17 @@ def wait_until_healthy(machine: Machine) -> None:
     poll_until(is_healthy, "a healthy cluster")
 
 
+def is_listening(address: tuple[str, int]) -> bool:
+    with suppress(OSError), socket.create_connection(address, timeout=5):
+        return True
+    return False
+
+
 def initialize_cluster(machine: Machine) -> None:
     """Create the cluster and the generators' user."""
     plan = machine.plan
+    poll_until(lambda: all(is_listening(plan.get_address(host, ADMIN_PORT_OFFSET))
+                           for host in plan.list_control_hosts()), "the control nodes to listen")
     control_nodes = ",".join(str(plan.get_node_id(host)) for host in plan.list_control_hosts())
     start_time = time.time()
     machine.call_admin("cluster", "init", "--control-nodes", control_nodes)
@@ -51,13 +62,33 @@ def create_topics(machine: Machine, partitions_per_server: int) -> None:
     machine.record_event("operation", label="create topics", start=start_time, end=time.time())
 
 
-def finalize_upgrade(machine: Machine, start_time: float) -> None:
-    """Run `upgrade finalize`."""
-    sleep_until(start_time)
+@contextmanager
+def record_operation(machine: Machine, label: str) -> Iterator[None]:
     start_time = time.time()
-    machine.call_admin("upgrade", "finalize")
+    yield
     for kind in ("operation", "phase"):
-        machine.record_event(kind, label="finalize", start=start_time, end=time.time())
+        machine.record_event(kind, label=label, start=start_time, end=time.time())
+
+
+def finalize_upgrade(machine: Machine, start_time: float) -> None:
+    """Run `upgrade finalize`, once no node is being upgraded."""
+    def has_roll_ended() -> bool:
+        status = machine.call_admin("upgrade", "status")
+        return not status["permit_holders"] and not status["waiting_nodes"]
+
+    sleep_until(start_time)
+    poll_until(has_roll_ended, "the end of the roll")
+    with record_operation(machine, "finalize"):
+        machine.call_admin("upgrade", "finalize")
+
+
+def rebalance_cluster(machine: Machine, start_time: float) -> None:
+    """Run `rebalance start`, and wait for its end."""
+    sleep_until(start_time)
+    with record_operation(machine, "rebalance"):
+        print(f"move_count={machine.call_admin('rebalance', 'start')['move_count']}")
+        poll_until(lambda: machine.call_admin("rebalance", "status")["is_complete"],
+                   "the end of the rebalance")
 
 
 def mark_phase(machine: Machine, label: str, start_time: float, excluded_nodes: list[int]) -> None:

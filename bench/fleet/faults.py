@@ -1,4 +1,4 @@
-"""Faults of one server: a stop during view changes, torn durable records, and a crash."""
+"""Faults of one server: silence, slowness, a stop during view changes, torn records, a crash."""
 
 import json
 import os
@@ -6,10 +6,11 @@ import random
 import signal
 import struct
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from fleet.background import find_process, stop_process
-from fleet.plan import Machine, sleep_until
+from fleet.plan import ADMIN_PORT_OFFSET, Machine, sleep_until
 from fleet.server import VIEW_EVENTS, boot_node, get_data_directory, read_log
 from suite.processes import BenchmarkError, capture_output
 
@@ -20,6 +21,66 @@ COPY_COUNT = 4
 ENVELOPE = struct.Struct("<4s4xI8x")
 
 
+def get_node_pid(machine: Machine) -> int:
+    if pid := find_process(machine, "node"):
+        return pid
+    raise BenchmarkError(f"the node of host={machine.host} is not running")
+
+
+def drop_packets(machine: Machine, end_time: float) -> None:
+    """Drops the packets of the plan's ports between this machine and all others."""
+    plan = machine.plan
+    table = f"inet fleet{plan.get_node_id(machine.host)}"
+    ports = ",".join(f"{port}-{port + ADMIN_PORT_OFFSET}"
+                     for port in {plan.get_address(host)[1] for host in plan.servers})
+    chains = "".join(
+        f"chain {hook} {{ type filter hook {hook} priority 0; {interface} lo accept; "
+        f"tcp sport {{ {ports} }} drop; tcp dport {{ {ports} }} drop; }}; "
+        for hook, interface in (("input", "iifname"), ("output", "oifname")))
+    capture_output("nft", f"table {table} {{ {chains} }}")
+    try:
+        sleep_until(end_time)
+    finally:
+        capture_output("nft", f"delete table {table}")
+
+
+def pause_node(machine: Machine, end_time: float) -> None:
+    pid = get_node_pid(machine)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        sleep_until(end_time)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def limit_processor(machine: Machine, end_time: float) -> None:
+    while time.time() < end_time:
+        pause_node(machine, time.time() + 0.095)
+        time.sleep(0.005)
+
+
+FAULTS: dict[str, Callable[[Machine, float], None]] = {
+    "cut": drop_packets, "pause": pause_node, "slow": limit_processor}
+
+
+def inject_fault(machine: Machine, label: str, fault: str, target: str, start_time: float,
+                 duration: float) -> None:
+    """Cut off, pause or slow the node of a host, or each node of a rack, for the duration.
+
+    `cut` drops packets with nft, as root. `slow` lets the node run for 5 ms of every 100.
+    """
+    if target not in (machine.host, machine.plan.servers[machine.host]):
+        return
+    sleep_until(start_time)
+    start_time = time.time()
+    FAULTS[fault](machine, start_time + duration)
+    end_time = time.time()
+    for suffix, start, end in (("", start_time, end_time),
+                               (", second half", end_time - duration / 2, end_time - 0.3),
+                               (", recovery", end_time, end_time + duration / 2)):
+        machine.record_event("fault", label=label + suffix, start=start, end=max(start, end))
+
+
 def freeze_node(machine: Machine, rack: str, start_time: float) -> None:
     """Stop each node of a rack with SIGSTOP during a view change. Cut the power afterwards.
 
@@ -28,9 +89,7 @@ def freeze_node(machine: Machine, rack: str, start_time: float) -> None:
     """
     if machine.plan.servers[machine.host] != rack:
         return
-    pid = find_process(machine, "node")
-    if pid is None:
-        raise BenchmarkError(f"the node of host={machine.host} is not running")
+    pid = get_node_pid(machine)
     status = machine.call_admin("node", "status")
     remaining_count = sum(replica["role"] == "primary" for replica in status["replicas"])
     sleep_until(start_time - 3)

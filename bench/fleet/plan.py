@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import re
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -37,8 +38,20 @@ class Plan:
             first_hosts.setdefault(rack, host)
         return list(first_hosts.values())[:5 if len(first_hosts) >= 5 else 3]
 
+    def list_racks(self) -> list[str]:
+        return list(dict.fromkeys(self.servers.values()))
+
+    def get_address(self, host: str, port_offset: int = 0) -> tuple[str, int]:
+        """A host is NAME, or NAME:BASE_PORT if several share a machine."""
+        name, _, base_port = host.partition(":")
+        return name, int(base_port or self.base_port) + port_offset
+
+    def get_listen_address(self, host: str, port_offset: int) -> tuple[str, int]:
+        name, port = self.get_address(host, port_offset)
+        return self.listen_host or name, port
+
     def format_addresses(self, hosts: list[str], port_offset: int) -> str:
-        return ",".join(f"{host}:{self.base_port + port_offset}" for host in hosts)
+        return ",".join("{}:{}".format(*self.get_address(host, port_offset)) for host in hosts)
 
 
 def load_plan(plan_directory: Path) -> Plan:
@@ -63,9 +76,11 @@ def prepare_plan(plan_directory: Path, binary: Path, servers: Path, generators: 
     hosts = [host for host, _ in server_rows] + generator_hosts
     if repeated_hosts := sorted({host for host in hosts if hosts.count(host) > 1}):
         raise BenchmarkError(f"hosts={repeated_hosts} are listed more than once")
+    if invalid_hosts := [host for host in hosts if not re.fullmatch(r"[^:]+(:\d+)?", host)]:
+        raise BenchmarkError(f"hosts={invalid_hosts} are neither NAME nor NAME:BASE_PORT")
     plan = Plan({host: rack for host, rack in server_rows}, generator_hosts, base_port,
                 listen_host, setting)
-    rack_count = len(set(plan.servers.values()))
+    rack_count = len(plan.list_racks())
     if rack_count < 3 or not generator_hosts:
         raise BenchmarkError(f"rack_count={rack_count} must be at least 3, and "
                              f"generator_count={len(generator_hosts)} at least 1")
@@ -78,7 +93,7 @@ def prepare_plan(plan_directory: Path, binary: Path, servers: Path, generators: 
     issue_certificate("admin")
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda host: issue_certificate("node", plan.get_node_id(host), "--host",
-                                                     host), plan.servers))
+                                                     plan.get_address(host)[0]), plan.servers))
     (plan_directory / "ca.key").unlink()
     (plan_directory / "password").write_text(secrets.token_hex(16))
     (plan_directory / "plan.json").write_text(json.dumps(asdict(plan), indent=1))

@@ -11,10 +11,13 @@ from typing import Any
 
 from fleet.histogram import compute_quantiles, merge_histograms
 from fleet.plan import load_plan
+from fleet.table import format_phases
 from suite.processes import BenchmarkError
 
 # A view that a node starts to lead within this time after its upgrade is part of the upgrade.
 PRIMARY_RETURN_TIMEOUT_S = 3
+# librdkafka reports a retry with its next statistics.
+RETRY_REPORT_DELAY_S = 2
 UNAFFECTED_LABEL = "power cut, other partitions"
 
 
@@ -44,7 +47,7 @@ def sum_field(rows: list[Any], key: str) -> Any:
 def list_windows(servers: list[Any]) -> list[Any]:
     windows = list_events(servers, "phase")
     for server in servers:
-        for kind in ("preflight", "roll", "freeze", "restart"):
+        for kind in ("preflight", "roll", "freeze", "restart", "fault"):
             for event in list_events([server], kind):
                 return_times = [time for time, _, primary in server["views"]
                                 if primary == server["node_id"] and kind in ("roll", "restart")
@@ -81,6 +84,8 @@ def summarize_appends(summaries: list[Any]) -> dict[str, Any]:
     return counts | compute_quantiles(histogram, counts["failed_count"]) | {
         "longest_stall_ms": None if counts["failed_count"] else max(
             summary["longest_stall_ms"] or 0 for summary in summaries),
+        "longest_consumer_stall_ms": max(
+            summary["longest_consumer_stall_ms"] or 0 for summary in summaries),
         "median_lateness_p99_ms": statistics.median_high(
             summary["lateness"]["p99_ms"] or 0 for summary in summaries)}
 
@@ -96,27 +101,59 @@ def summarize_usage(results: list[Any], start: float, end: float) -> dict[str, A
                   for key in ("time", "process_s", "machine_s", "stolen_s")}
         for name in ("process", "machine", "stolen") if pairs else ():
             cores[f"{name}_cores"].append(totals[f"{name}_s"] / totals["time"])
+        if pairs:
+            cores["peak_machine_cores"].append(max(
+                (second["machine_s"] - first["machine_s"]) / (second["time"] - first["time"])
+                for first, second in pairs))
     return {name: {"mean": round(statistics.mean(values), 3), "max": round(max(values), 3)}
             for name, values in cores.items()}
 
 
-def summarize_phases(servers: list[Any], generators: list[Any]) -> dict[str, Any]:
-    summaries = group_rows(row for generator in generators for row in generator["summaries"])
-    phases = {label: summarize_appends(rows) for label, rows in summaries.items()}
-    for label, steps in group_rows(list_events(generators, "step")).items():
-        start, end = (statistics.median(step[key] for step in steps) for key in ("start", "end"))
-        phases[label] |= {
-            "start": start, "end": end,
-            "appends_per_second": sum_field(summaries[label], "appends_per_second"),
-            "servers": summarize_usage(servers, start, end),
-            "generators": summarize_usage(generators, start, end)}
-    for label, windows in group_rows(list_windows(servers)).items():
-        if label in phases:
-            phases[label] |= {"start": min(window["start"] for window in windows),
-                              "end": max(window["end"] for window in windows)}
+def list_clients(generators: list[Any], name: str) -> list[Any]:
+    return [generator[name] for generator in generators if name in generator]
+
+
+def summarize_clients(clients: list[Any], label: str, start: float, end: float) -> dict[str, Any]:
+    """Returns nothing if the phase covers no partition."""
+    rows = [row | {"generator": index} for index, client in enumerate(clients)
+            for row in client["summaries"] if row["label"] == label]
+    if not rows:
+        return {}
+    rows.sort(key=lambda row: -float(row["longest_stall_ms"] or 0))
+    return summarize_appends(rows) | {
+        "fleet_retry_count": sum(
+            point["retry_count"] for client in clients for point in client["timeline"]
+            if start - 1 <= point["time"] <= end + RETRY_REPORT_DELAY_S),
+        "median_stall_ms": rows[len(rows) // 2]["longest_stall_ms"],
+        "longest_stalls": [{key: row[key] for key in (
+            "longest_stall_ms", "generator", "partitions", "start_ms")} for row in rows[:5]]}
+
+
+def summarize_phases(servers: list[Any], generators: list[Any],
+                     control_hosts: list[str]) -> dict[str, Any]:
+    steps = group_rows(list_events(generators, "step"))
+    intervals = {label: [statistics.median(row[key] for row in rows) for key in ("start", "end")]
+                 for label, rows in steps.items()}
+    intervals |= {label: [min(row["start"] for row in rows), max(row["end"] for row in rows)]
+                  for label, rows in group_rows(list_windows(servers)).items()}
+    machines = {"servers": servers, "generators": generators,
+                "control_nodes": [server for server in servers if server["host"] in control_hosts]}
+    loads = list_clients(generators, "load")
+    phases = {}
+    for label, (start, end) in intervals.items():
+        if summary := summarize_clients(loads, label, start, end):
+            phases[label] = summary | {
+                "start": start, "end": end,
+                "stock": summarize_clients(list_clients(generators, "stock"), label, start, end),
+                **{name: summarize_usage(rows, start, end) for name, rows in machines.items()}}
+    for label in steps:
+        phases[label]["appends_per_second"] = sum(
+            row["appends_per_second"] for load in loads for row in load["summaries"]
+            if row["label"] == label)
     for label, rolls in group_rows(list_events(servers, "roll")).items():
         duration_s = max(roll["end"] for roll in rolls) - min(roll["request"] for roll in rolls)
-        phases[label] |= {"node_count": len(rolls), "duration_s": round(duration_s, 1)}
+        if label in phases:
+            phases[label] |= {"node_count": len(rolls), "duration_s": round(duration_s, 1)}
     return dict(sorted(phases.items(), key=lambda item: float(item[1]["start"])))
 
 
@@ -144,9 +181,9 @@ def summarize_power_cut(servers: list[Any]) -> dict[str, Any]:
             sorted((round((event["end"] - event["start"]) * 1000), 1) for event in restarts))}
 
 
-def merge_timelines(generators: list[Any]) -> list[dict[str, Any]]:
+def merge_timelines(clients: list[Any]) -> list[dict[str, Any]]:
     timeline = []
-    all_points = (point for generator in generators for point in generator["timeline"])
+    all_points = (point for client in clients for point in client["timeline"])
     for time, points in sorted(group_rows(all_points, "time").items()):
         histogram = merge_histograms(point["histogram"] for point in points)
         timeline.append({"time": time, "acknowledged_count": sum(count for _, count in histogram),
@@ -159,24 +196,29 @@ def list_failures(servers: list[Any], generators: list[Any]) -> list[str]:
                 for server in servers if not server["is_running"]]
     failures += [f"host={result['host']}: {result['error'] or result['check']['examples']}"
                  for result in generators if not result["ok"]]
+    failures += [f"host={result['host']}: step={event['label']!r}: {event['error']}"
+                 for result in servers + generators for event in list_events([result], "error")]
     if not list_events(servers, "verification"):
         failures.append("`verify` has not succeeded")
     return failures
 
 
 def write_report(plan_directory: Path, results_directory: Path, output_directory: Path) -> None:
-    """Merge all results into report.json and timeline.json. Fail if any check failed."""
+    """Merge all results into report.json, timeline.json and a table. Fail if any check failed."""
     plan = load_plan(plan_directory)
     servers = load_results(results_directory, plan.servers)
     generators = load_results(results_directory, plan.generators)
     checks = [generator["check"] for generator in generators]
+    loads, stocks = list_clients(generators, "load"), list_clients(generators, "stock")
+    phases = summarize_phases(servers, generators, plan.list_control_hosts())
     failures = list_failures(servers, generators)
     report = {
         "failures": failures, "server_count": len(servers), "generator_count": len(generators),
         "partition_count": sum_field(generators, "partition_count"),
         "check": {key: sum_field(checks, key) for key in checks[0] if key.endswith("_count")},
         "verifications": list_events(servers, "verification"),
-        "total": summarize_appends([generator["total"] for generator in generators]),
+        "total": summarize_appends([load["total"] for load in loads]),
+        "stock_total": summarize_appends([stock["total"] for stock in stocks]) if stocks else None,
         "max_load_delay_s": max(event["delay_s"] for event in list_events(generators, "load")),
         "max_resident_mib": max((sample["resident_mib"] for server in servers
                                  for sample in server["usage"]), default=None),
@@ -185,10 +227,11 @@ def write_report(plan_directory: Path, results_directory: Path, output_directory
                               for event in list_events(servers, "operation")},
         "rooflines": {label: summarize_roofline(events)
                       for label, events in group_rows(list_events(servers, "roofline")).items()},
-        "phases": summarize_phases(servers, generators),
+        "phases": phases,
         "power_cut": summarize_power_cut(servers)}
     output_directory.mkdir(parents=True, exist_ok=True)
     (output_directory / "report.json").write_text(json.dumps(report, indent=1) + "\n")
-    (output_directory / "timeline.json").write_text(json.dumps(merge_timelines(generators)))
+    (output_directory / "timeline.json").write_text(json.dumps(merge_timelines(loads)))
+    print(format_phases(phases))
     if failures:
         raise BenchmarkError("\n".join(failures))

@@ -65,13 +65,12 @@ def measure_roofline(machine: Machine, volume: Path, label: str, start_time: flo
                      duration: float) -> None:
     """Measure round trips to the next server, and then durable 4 KiB writes."""
     plan = machine.plan
-    port = plan.base_port + ECHO_PORT_OFFSET
-    listener = socket.create_server((plan.listen_host or machine.host, port))
+    listener = socket.create_server(plan.get_listen_address(machine.host, ECHO_PORT_OFFSET))
     responder = threading.Thread(target=answer_requests, args=[listener], daemon=True)
     responder.start()
     next_host = list(plan.servers)[plan.get_node_id(machine.host) % len(plan.servers)]
     sleep_until(start_time)
-    with connect_with_retries((next_host, port)) as connection:
+    with connect_with_retries(plan.get_address(next_host, ECHO_PORT_OFFSET)) as connection:
         def exchange_request(_: int) -> None:
             connection.sendall(REQUEST)
             if not connection.recv(len(RESPONSE)):

@@ -42,8 +42,8 @@ def write_config(machine: Machine, data_directory: Path) -> Path:
         "tls_key_file": machine.plan_directory / f"node-{node_id}.key"}
     for name, offset in [("kafka", KAFKA_PORT_OFFSET), ("peer", PEER_PORT_OFFSET),
                          ("admin", ADMIN_PORT_OFFSET)]:
-        settings[f"{name}_listen_address"] = plan.format_addresses(
-            [plan.listen_host or machine.host], offset)
+        settings[f"{name}_listen_address"] = "{}:{}".format(
+            *plan.get_listen_address(machine.host, offset))
         settings[f"{name}_advertised_address"] = plan.format_addresses([machine.host], offset)
     lines = [f"{key} = {json.dumps(value, default=str)}" for key, value in settings.items()]
     path = machine.work_directory / "node.toml"
@@ -88,11 +88,10 @@ def roll_node(machine: Machine, target_binary: Path, label: str, every: int,
     if (machine.plan.get_node_id(machine.host) % every != 0
             or target_binary.samefile(machine.work_directory / "vrlog")):
         return
-    racks = list(dict.fromkeys(machine.plan.servers.values()))
-    rack_index = racks.index(machine.plan.servers[machine.host])
+    rack_index = machine.plan.list_racks().index(machine.plan.servers[machine.host])
     sleep_until((start_time or time.time()) + rack_index * rack_interval)
     request_time = time.time()
-    capture_output(machine.binary, "node", "upgrade", "--binary", target_binary,
+    capture_output(machine.work_directory / "vrlog", "node", "upgrade", "--binary", target_binary,
                    "--config", machine.work_directory / "node.toml", "--timeout", "10m")
     end_time = time.time()
     steps = [entry for entry in read_log(machine)

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import json
+import multiprocessing
 import os
 import signal
 import statistics
@@ -11,10 +12,11 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from harness.commands import copy_as_new_build
 from suite.metadata_clients import Credentials, MetadataClient, run_client_burst
 from suite.processes import (BenchmarkError, capture_output, format_flags, measure_seconds,
                              poll_until, read_cpu_seconds, read_peak_resident_mib)
@@ -168,12 +170,33 @@ def measure_client_burst(fleet: Fleet) -> None:
     # Real clients have their own CPUs, so these run at a lower priority.
     # With TLS, a process that gets no CPU would exceed the nodes' authentication_timeout.
     process_count = max(1, len(os.sched_getaffinity(0)) // 3) if fleet.credentials else len(starts)
-    with ProcessPoolExecutor(process_count, initializer=os.nice, initargs=(10,)) as pool:
+    # A fork would inherit the pipes of a command that another thread is starting.
+    context = multiprocessing.get_context("forkserver")
+    with ProcessPoolExecutor(process_count, context, initializer=os.nice, initargs=(10,)) as pool:
         for burst in [pool.submit(run_client_burst, addresses[start:start + CLIENTS_PER_PROCESS],
                                   fleet.credentials, "three") for start in starts]:
             burst.result()
     print_figure(f"Until {len(addresses)} new clients have the metadata, s",
                  time.monotonic() - start_time)
+
+
+def measure_roll(fleet: Fleet, has_burst: bool) -> None:
+    def roll_racks() -> None:
+        for first_index in range(min(fleet.arguments.racks, len(fleet.node_ids))):
+            fleet.run_dev("roll", "--binary", binary,
+                          *fleet.node_ids[first_index::fleet.arguments.racks])
+
+    def roll_fleet() -> None:
+        with ThreadPoolExecutor(1) as pool:
+            roll = pool.submit(measure_seconds, roll_racks)
+            if has_burst:
+                time.sleep(IDLE_SECONDS)
+                measure_client_burst(fleet)
+            print_figure("Roll of all nodes, one rack at a time, s", roll.result())
+
+    binary = copy_as_new_build(fleet.arguments.vrlog, fleet.directory / f"vrlog-{time.time_ns()}")
+    fleet.run_under_load("a roll and a burst of clients" if has_burst else "a roll", roll_fleet)
+    fleet.wait_until_healthy()
 
 
 async def measure_leader_change(fleet: Fleet) -> None:
@@ -242,6 +265,7 @@ def measure_growth(fleet: Fleet) -> None:
                      / (total_size * (1 - len(fleet.node_ids) / node_count)))
 
     fleet.run_under_load("the rebalance", rebalance_fleet)
+    measure_placement(fleet)
 
 
 def measure_rebuild(fleet: Fleet) -> None:
@@ -257,6 +281,28 @@ def measure_rebuild(fleet: Fleet) -> None:
                  f"{len(moves)}; {len(primaries)}; {len(targets)}")
 
 
+def run_control_failover(fleet: Fleet) -> None:
+    primary = fleet.query_admin("cluster", "status")["control_primary"]
+    fleet.run_under_load("the control failover", lambda: measure_control_failover(fleet, primary),
+                         excluded_node=primary)
+
+
+STEPS: dict[str, Callable[[Fleet], None]] = {
+    "idle": measure_idle_nodes,
+    "placement": measure_placement,
+    "steady": lambda fleet: fleet.run_under_load("no event", lambda: time.sleep(IDLE_SECONDS)),
+    "failover": run_control_failover,
+    "burst": lambda fleet: fleet.run_under_load("the burst of clients",
+                                                lambda: measure_client_burst(fleet)),
+    "roll": lambda fleet: measure_roll(fleet, has_burst=False),
+    "roll-burst": lambda fleet: measure_roll(fleet, has_burst=True),
+    "leader-change": lambda fleet: asyncio.run(measure_leader_change(fleet)),
+    "cold-start": measure_cold_start,
+    "growth": measure_growth,
+    "rebuild": measure_rebuild,
+}
+
+
 def measure_fleet(fleet: Fleet) -> None:
     arguments = fleet.arguments
     print(f"| {arguments.nodes} nodes, {arguments.partitions} partitions | |\n|---|---|")
@@ -268,18 +314,8 @@ def measure_fleet(fleet: Fleet) -> None:
         fleet.create_user()
     print_figure("Create all partitions until all replicas are in sync, s",
                  measure_seconds(fleet.create_topics))
-    measure_idle_nodes(fleet)
-    measure_placement(fleet)
-    fleet.run_under_load("no event", lambda: time.sleep(IDLE_SECONDS))
-    primary = fleet.query_admin("cluster", "status")["control_primary"]
-    fleet.run_under_load("the control failover", lambda: measure_control_failover(fleet, primary),
-                         excluded_node=primary)
-    fleet.run_under_load("the burst of clients", lambda: measure_client_burst(fleet))
-    asyncio.run(measure_leader_change(fleet))
-    measure_cold_start(fleet)
-    measure_growth(fleet)
-    measure_placement(fleet)
-    measure_rebuild(fleet)
+    for name in arguments.steps:
+        STEPS[name](fleet)
     fleet.query_admin("cluster", "verify")
 
 
@@ -292,7 +328,9 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=Path, default=BUILD_DIRECTORY / "release" / name)
     parser.add_argument("--data-directory", type=Path, default=BUILD_DIRECTORY)
     parser.add_argument("--secure", action="store_true", help="use TLS and SCRAM")
+    parser.add_argument("--steps", nargs="+", choices=STEPS, default=list(STEPS))
     arguments = parser.parse_args()
+    multiprocessing.set_forkserver_preload(["suite.fleet"])
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="fleet-", dir=arguments.data_directory) as directory:
         fleet = Fleet(arguments, Path(directory))

@@ -45,8 +45,7 @@ def fleet(tmp_path, base_port):
     fleet = Fleet(tmp_path)
     fleet.run_script("prepare", "--base-port", base_port, "--setting", 'profile = "small"')
     try:
-        for command in ("start", "init", "create-topics"):
-            fleet.run_on_hosts(command)
+        fleet.run_on_hosts("deploy")
         yield fleet
     finally:
         fleet.run_on_hosts("stop")
@@ -111,9 +110,34 @@ def test_roll_and_rack_failure_give_a_merged_report(fleet, second_binary):
     assert f"host={GENERATORS[1]}: injected" in fleet.run_script("report", expected_status=1).stderr
 
 
+def test_scenario_reports_stock_clients_in_each_phase(fleet, second_binary):
+    fleet.run_on_hosts("run", "--target-binary", second_binary, "--second-binary", VRLOG,
+                       "--stock-binary", VRLOG_BENCH.with_name("vrlog-bench-rdkafka"),
+                       "--rate", 400, "--rack", "c", "--fault", "pause", "--duration", 2,
+                       "--gap", 1.5, "--rack-interval", 0.5, "--start-time", time.time() + 4,
+                       "--steps", "roll-control", "rebalance", "silent-rack", "slow-node")
+    fleet.run_on_hosts("finish")
+    fleet.run_script("list-windows")
+    fleet.run_on_hosts("check")
+    assert "| silent-rack, recovery |" in fleet.run_script("report").stdout
+
+    report = json.loads((fleet.directory / "results/report.json").read_text())
+    counts = [report[key]["acknowledged_count"] for key in ("stock_total", "total")]
+    assert 0 < counts[0] < counts[1]
+    assert report["check"]["verified_count"] == sum(counts)
+    assert report["verifications"][0]["record_count"] == sum(counts)
+    phases = report["phases"]
+    assert phases["roll-control"]["node_count"] == 3
+    assert phases["steady 400"]["stock"]["acknowledged_count"] > 0
+    assert {"rebalance", "slow-node, second half"} <= set(phases)
+    # The partitions of the paused node wait for the failure timeout.
+    assert phases["silent-rack"]["stock"]["longest_stall_ms"] > 200
+
+
 @pytest.mark.parametrize("servers, expected_message", [
     ("a 1\nb\n", "servers.txt:2: expected HOST RACK"),
     ("a 1\nb 2\na 3\n", "hosts=['a'] are listed more than once"),
+    ("a 1\nb 2\nc:x 3\n", "hosts=['c:x'] are neither NAME nor NAME:BASE_PORT"),
     ("a 1\nb 2\nc 2\n", "rack_count=2 must be at least 3")])
 def test_invalid_host_list_is_refused(tmp_path, servers, expected_message):
     fleet = Fleet(tmp_path)
