@@ -17,6 +17,8 @@ constexpr Duration kLeaderCheckInterval = 50ms;
 // How long after a hint a Metadata request counts as its effect.
 constexpr Duration kHintLifetime = 5s;
 constexpr Duration kBootstrapIdleTimeout = 1s;
+// Above the time between two steps of a rebootstrap.
+constexpr Duration kObsoleteBootstrapIdleTimeout = 300ms;
 // For a connection that has only negotiated, and on which a batch may be about to follow.
 constexpr Duration kUnusedConnectionTimeout = 5s;
 // A Java producer connects to two bootstrap servers. It sends at least ApiVersions and Metadata
@@ -45,7 +47,11 @@ void ClientHints::record_call(const protocol::RequestFrame& frame) {
 std::optional<MonotonicTime> ClientHints::get_close_time() const {
   if (role_ != Role::kUnknown || software_ != Software::kJava || use_ == Use::kOther) return {};
   // While it is open, kOpenBootstrapConnection from other nodes costs only a Metadata request.
-  if (use_ == Use::kRebootstrap) return call_time_ + kHintLifetime;
+  // After a further failure it would prevent the next rebootstrap.
+  if (use_ == Use::kRebootstrap) {
+    const bool is_obsolete = accept_time_ < context_.migration.get_avoidance_time();
+    return call_time_ + (is_obsolete ? kObsoleteBootstrapIdleTimeout : kHintLifetime);
+  }
   // An idempotent producer retries a batch that crosses the close.
   if (use_ == Use::kProducerId || min_correlation_id_ <= kMaxBootstrapCorrelationId) {
     return call_time_ + kBootstrapIdleTimeout;
@@ -93,6 +99,27 @@ bool ClientHints::is_refresh_expected() const {
   return context_.get_coarse_time() < hint_time_ + kMinSheddingInterval;
 }
 
+std::optional<protocol::LeaderHint> ClientHints::add_leader_hint(
+    GroupId group, std::vector<protocol::Broker>& endpoints) {
+  if (rebootstrap_ && rebootstrap_->should_list_nodes()) {
+    endpoints = list_rebootstrap_brokers(context_);
+    // Java ignores endpoints unless the hint has a newer epoch, and kListLocalNode gave it none.
+    return protocol::LeaderHint{endpoints.front().node_id, 0};
+  }
+  // With a leader hint, librdkafka would move one partition and request no Metadata, and Java would
+  // list another broker.
+  if (rebootstrap_ || is_refresh_expected()) return std::nullopt;
+  return context_.add_leader_hint(group, endpoints);
+}
+
+void ClientHints::expire_rebootstrap() {
+  if (context_.migration.get_avoidance_time().value_or(MonotonicTime::max()) > repetition_time_ ||
+      context_.get_coarse_time() >= repetition_time_ + kHintLifetime) {
+    // Connection::check_timeouts releases a held request first.
+    if (!rebootstrap_->is_holding_request()) rebootstrap_.reset();
+  }
+}
+
 void ClientHints::record_hint(Duration shedding_interval) {
   ++context_.statistics.hint_count;
   hint_time_ = context_.get_coarse_time();
@@ -100,6 +127,7 @@ void ClientHints::record_hint(Duration shedding_interval) {
 }
 
 bool ClientHints::take_hint(GroupId group) {
+  if (rebootstrap_) return rebootstrap_->should_refuse_batch();
   const std::optional<MonotonicTime> avoidance_time = context_.migration.get_avoidance_time();
   const MonotonicTime now = context_.get_coarse_time();
   if (!avoidance_time || std::max(accept_time_, refusal_time_) > *avoidance_time ||
@@ -144,19 +172,18 @@ MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> 
   const MonotonicTime avoidance_time = context_.migration.get_avoidance_time().value();
   const MonotonicTime now = context_.get_coarse_time();
   const BootstrapClient client = identify_client();
-  if (const auto correlation_id = std::exchange(opening_correlation_id_, std::nullopt)) {
-    if (context_.migration.take_bootstrap_client(
-            {true, client.host, client.client_id, *correlation_id}) &&
-        now < repetition_time_ + kHintLifetime) {
-      return MetadataHint::kRebootstrap;
-    }
+  if (rebootstrap_) {
+    const bool is_connected = rebootstrap_->poll_bootstrap_connection();
+    if (is_connected && rebootstrap_->claim_node_listing()) return MetadataHint::kListAvoidedNodes;
+    rebootstrap_.reset();
+    if (is_connected) return MetadataHint::kRebootstrap;
   } else if (auto expected = role_ == Role::kUnknown
                                  ? context_.migration.take_bootstrap_client(client)
                                  : std::nullopt) {
     use_ = std::max(use_, Use::kRebootstrap);
     expected->is_connected = true;
     context_.backend.announce_bootstrap_client(*expected);
-    return MetadataHint::kSelectConnections;
+    return MetadataHint::kListLocalNode;
   }
   if (accept_time_ > avoidance_time || repetition_time_ >= avoidance_time ||
       now > std::max(avoidance_time, refusal_time_) + kHintLifetime) {
@@ -165,7 +192,8 @@ MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> 
   repetition_time_ = now;
   // Only a connection that has carried batches shows whether the producer is idempotent.
   if (role_ == Role::kUnknown) return MetadataHint::kRepeatElsewhere;
-  opening_correlation_id_ = client.correlation_id;
+  refusal_time_ = now;
+  rebootstrap_ = std::make_unique<JavaRebootstrap>(context_, client);
   context_.backend.announce_bootstrap_client(client);
   return MetadataHint::kOpenBootstrapConnection;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "kafka/connection/server_context.h"
+#include "kafka/connection/java_rebootstrap.h"
 #include "kafka/protocol/frame.h"
 
 namespace vrlog::kafka {
@@ -22,10 +22,12 @@ enum class MetadataHint : std::uint8_t {
   kChangeAddresses,
   // Java repeats the request on another connection.
   kRepeatElsewhere,
-  // The three steps that make a Java producer close its connections to them. It connects to this
-  // node as to its first bootstrap server; lists only this node and them; and bootstraps again.
+  // The steps that make a Java producer close its connections to them. It connects to this node as
+  // to its first bootstrap server; lists only this node; lists them too, unless a Produce response
+  // has done that; and bootstraps again.
   kOpenBootstrapConnection,
-  kSelectConnections,
+  kListLocalNode,
+  kListAvoidedNodes,
   kRebootstrap,
 };
 
@@ -54,9 +56,19 @@ class ClientHints {
   bool should_refuse_heartbeat(GroupId group);
   // Whether one of them has just returned true.
   bool is_refresh_expected() const;
+  // For a batch that gets NOT_LEADER_OR_FOLLOWER. See ServerContext::add_leader_hint.
+  std::optional<protocol::LeaderHint> add_leader_hint(GroupId group,
+                                                      std::vector<protocol::Broker>& endpoints);
 
   MetadataHint choose_metadata_hint(protocol::ApiVersion version,
                                     absl::FunctionRef<BootstrapClient()> identify_client);
+
+  // Returns null unless a rebootstrap is in progress.
+  JavaRebootstrap* find_rebootstrap() {
+    if (rebootstrap_) [[unlikely]]
+      expire_rebootstrap();
+    return rebootstrap_.get();
+  }
 
   // When to close a bootstrap connection, which Java would reuse even if this node were silent.
   std::optional<MonotonicTime> get_close_time() const;
@@ -76,6 +88,7 @@ class ClientHints {
   bool take_hint(GroupId group);
   void record_hint(Duration shedding_interval);
   bool take_shedding_hint(GroupId group);
+  void expire_rebootstrap();
   MetadataHint choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client);
 
   ServerContext& context_;
@@ -89,8 +102,7 @@ class ClientHints {
   // Both follow record_call until use_ is kOther.
   MonotonicTime call_time_;
   std::int32_t min_correlation_id_ = INT32_MAX;
-  // Of the request that got kOpenBootstrapConnection, until the next Metadata request.
-  std::optional<std::int32_t> opening_correlation_id_;
+  std::unique_ptr<JavaRebootstrap> rebootstrap_;
   std::optional<std::int64_t> last_correlation_id_;
   Role role_ = Role::kUnknown;
   Software software_ = Software::kUnknown;

@@ -93,6 +93,11 @@ std::size_t Connection::dispatch_frames(Bytes input) {
       incomplete_frame_size_ = frame_size;
       break;
     }
+    if (JavaRebootstrap* rebootstrap = hints_.find_rebootstrap();
+        rebootstrap != nullptr && rebootstrap->should_hold_request(remainder, frame_size)) {
+      schedule_timeout_check();
+      break;
+    }
     if (is_bulk_request(remainder.first(frame_size)) && !pipeline_.admit_bulk_request(frame_size))
       break;
     Buffer frame = context_.frame_allocator.copy_frame(remainder.first(frame_size));
@@ -311,6 +316,11 @@ void Connection::check_timeouts() {
     is_closing_ |=
         !call_ && is_authenticated() && *close_time <= context_.loop.get_monotonic_time();
     if (!is_closing_) schedule_timeout_check();
+  }
+  if (JavaRebootstrap* rebootstrap = hints_.find_rebootstrap(); rebootstrap != nullptr && stream_) {
+    // When update_state resumes the input, the stream passes the held request again.
+    if (rebootstrap->expire_held_request()) stream_->set_input_paused(is_input_paused_ = true);
+    if (rebootstrap->is_holding_request()) schedule_timeout_check();
   }
   update_state();
   if (!stream_ || is_removal_scheduled_) return;

@@ -175,10 +175,9 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
     result.error = kNotLeaderOrFollower;
   }
   result.error = record_result(batch, result.error, request.acks != 0);
-  // With a leader hint, librdkafka would move one partition and request no Metadata.
-  if (result.error == kNotLeaderOrFollower && !connection_.get_hints().is_refresh_expected()) {
-    result.current_leader =
-        context_.add_leader_hint(batch.group, context_.produce_response.node_endpoints);
+  if (result.error == kNotLeaderOrFollower) {
+    result.current_leader = connection_.get_hints().add_leader_hint(
+        batch.group, context_.produce_response.node_endpoints);
   }
 }
 

@@ -43,24 +43,23 @@ void request_repetition(MetadataResponse& response) {
                      [](MetadataPartition& partition) { partition.error = kLeaderNotAvailable; });
 }
 
-// Lists only this node, as broker_id. Without leader epochs, Java's back-off does not grow.
-void list_only_local_node(const ServerContext& context, std::int32_t broker_id,
-                          MetadataResponse& response) {
-  const auto is_avoided = [&](std::int32_t id) {
-    return context.migration.get_avoided_nodes().contains(NodeId(id));
-  };
-  response.brokers = {to_protocol_broker(*context.backend.find_broker(context.options.node_id))};
-  response.brokers.front().node_id = response.controller_id = broker_id;
+// Without leader epochs, Java's back-off does not grow.
+void replace_brokers(std::vector<Broker> brokers, MetadataResponse& response) {
+  response.brokers = std::move(brokers);
+  response.controller_id = response.brokers.front().node_id;
   for_each_partition(response, [&](MetadataPartition& partition) {
-    // The first replica usually led. Batches behind those that it left unanswered would be held or
-    // refused, and delay the next Metadata response.
-    const bool is_available =
-        partition.leader_id >= 0 && !is_avoided(partition.leader_id) &&
-        (partition.replicas.empty() || !is_avoided(partition.replicas.front()));
-    partition.leader_id = is_available ? broker_id : -1;
+    // kFirstBootstrapBrokerId also means that there is no leader.
+    partition.leader_id = response.controller_id;
     partition.leader_epoch = -1;
   });
   request_repetition(response);
+}
+
+void list_only_local_node(const ServerContext& context, std::int32_t broker_id,
+                          MetadataResponse& response) {
+  Broker broker = list_rebootstrap_brokers(context).front();
+  broker.node_id = broker_id;
+  replace_brokers({std::move(broker)}, response);
 }
 
 }  // namespace
@@ -83,15 +82,10 @@ void apply_metadata_hint(const ServerContext& context, MetadataHint hint,
       return request_repetition(response);
     case MetadataHint::kOpenBootstrapConnection:
       return list_only_local_node(context, kFirstBootstrapBrokerId, response);
-    case MetadataHint::kSelectConnections:
-      list_only_local_node(context, static_cast<std::int32_t>(local_node.value), response);
-      for (const NodeId node : avoided_nodes) {
-        // A connection that Java opens under this ID must not wait for the avoided node.
-        Broker alias = response.brokers.front();
-        alias.node_id = static_cast<std::int32_t>(node.value);
-        response.brokers.push_back(std::move(alias));
-      }
-      return;
+    case MetadataHint::kListLocalNode:
+      return list_only_local_node(context, static_cast<std::int32_t>(local_node.value), response);
+    case MetadataHint::kListAvoidedNodes:
+      return replace_brokers(list_rebootstrap_brokers(context), response);
     case MetadataHint::kRebootstrap:
       // With metadata.recovery.strategy=none, Java ignores the error and uses the response.
       response.error = kRebootstrapRequired;

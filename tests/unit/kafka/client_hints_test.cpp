@@ -109,29 +109,84 @@ TEST_F(ClientHint, RefusesNothingOnConnectionThatIsNewerThanTheFailure) {
   EXPECT_EQ(get_first_partition(new_client.call_broker(request)).error, kNoError);
 }
 
-TEST_F(ClientHint, MakesJavaProducerBootstrapFromThisNode) {
-  name_software("apache-kafka-java");
-  EXPECT_EQ(append_batch(0), kNoError);
-  avoid_second_node();
-  const MetadataResponse first_response = request_metadata();
-  EXPECT_THAT(list_brokers(first_response), ElementsAre("-1=node-1"));
-  EXPECT_EQ(get_first_partition(first_response).error, kLeaderNotAvailable);
-  server->expect_bootstrap_client(backend.bootstrap_clients.at(0));
+// The Java producer has opened its bootstrap connection to this node.
+class JavaHint : public ClientHint {
+ protected:
+  JavaHint() {
+    name_software("apache-kafka-java");
+    EXPECT_EQ(append_batch(0), kNoError);
+    avoid_second_node();
+    const MetadataResponse response = request_metadata();
+    EXPECT_THAT(list_brokers(response), ElementsAre("-1=node-1"));
+    EXPECT_EQ(get_first_partition(response).error, kLeaderNotAvailable);
+    server->expect_bootstrap_client(backend.bootstrap_clients.at(0));
 
-  TestClient bootstrap_client(*this);
-  for (int count = 0; count < 3; ++count) {
-    bootstrap_client.call_broker(ApiVersionsRequest{"apache-kafka-java"});
+    bootstrap_client = std::make_unique<TestClient>(*this);
+    for (int count = 0; count < 3; ++count) {
+      bootstrap_client->call_broker(ApiVersionsRequest{"apache-kafka-java"});
+    }
+    EXPECT_THAT(list_brokers(bootstrap_client->call_broker(MetadataRequest{})),
+                ElementsAre("1=node-1"));
+    server->expect_bootstrap_client(backend.bootstrap_clients.at(1));
   }
-  EXPECT_THAT(list_brokers(bootstrap_client.call_broker(MetadataRequest{})),
+
+  void expect_ordinary_metadata() {
+    for (TestClient* connection : {bootstrap_client.get(), &client}) {
+      const MetadataResponse response = connection->call_broker(MetadataRequest{});
+      EXPECT_EQ(response.error, kNoError);
+      EXPECT_THAT(list_brokers(response), ElementsAre("1=node-1"));
+      EXPECT_EQ(get_first_partition(response).error, kNoError);
+    }
+  }
+
+  std::unique_ptr<TestClient> bootstrap_client;
+};
+
+TEST_F(JavaHint, ListsAvoidedNodeOnlyOnceTheLastMetadataRequestHasArrived) {
+  send_batch(1);
+  send_batch(2);
+  const ProduceResponse first_response = client.receive_response<ProduceRequest>();
+  EXPECT_EQ(get_first_partition(first_response).error, kNotLeaderOrFollower);
+  EXPECT_TRUE(first_response.node_endpoints.empty());
+
+  world.run_for(120ms);
+  client.send_request(MetadataRequest{});
+  const ProduceResponse second_response = client.receive_response<ProduceRequest>();
+  EXPECT_EQ(get_first_partition(second_response).current_leader.value().leader_id, 1);
+  EXPECT_THAT(list_brokers({.brokers = second_response.node_endpoints}),
               ElementsAre("1=node-1", "2=node-1"));
-  server->expect_bootstrap_client(backend.bootstrap_clients.at(1));
+  EXPECT_EQ(client.receive_response<MetadataRequest>().error, kRebootstrapRequired);
+
+  expect_ordinary_metadata();
+  EXPECT_EQ(client.get_end_offset(0), 1);
+  EXPECT_EQ(append_batch(1), kNoError);
+}
+
+TEST_F(JavaHint, ListsAvoidedNodeInMetadataIfNoBatchPrecedesTheRequest) {
+  EXPECT_THAT(list_brokers(request_metadata()), ElementsAre("1=node-1", "2=node-1"));
   EXPECT_EQ(request_metadata().error, kRebootstrapRequired);
-  for (TestClient* connection : {&bootstrap_client, &client}) {
-    const MetadataResponse response = connection->call_broker(MetadataRequest{});
-    EXPECT_EQ(response.error, kNoError);
-    EXPECT_THAT(list_brokers(response), ElementsAre("1=node-1"));
-    EXPECT_EQ(get_first_partition(response).error, kNoError);
-  }
+  expect_ordinary_metadata();
+}
+
+TEST_F(JavaHint, StoresHeldBatchIfNoRequestFollowsIt) {
+  EXPECT_EQ(append_batch(1), kNoError);
+  EXPECT_THAT(list_brokers(request_metadata()), ElementsAre("1=node-1", "2=node-1"));
+  EXPECT_EQ(request_metadata().error, kRebootstrapRequired);
+}
+
+TEST_F(JavaHint, StoresHeldBatchAfterTheAvoidedNodeHasReturned) {
+  send_batch(1);
+  world.run_for(10ms);
+  server->move_clients({}, false);
+  EXPECT_EQ(receive_error(), kNoError);
+}
+
+TEST_F(JavaHint, ClosesBootstrapConnectionAfterFurtherFailure) {
+  world.run_for(2s);
+  EXPECT_FALSE(bootstrap_client->is_closed);
+  server->move_clients({NodeId(2), NodeId(3)}, false);
+  world.run_for(300ms);
+  EXPECT_TRUE(bootstrap_client->is_closed);
 }
 
 TEST_F(ClientHint, RequestsNoRebootstrapWithoutBootstrapConnection) {
