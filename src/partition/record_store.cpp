@@ -145,13 +145,22 @@ std::optional<vsr::OffsetRange> SegmentRecordStore::find_damaged_range(Offset st
   return interval ? std::optional(to_range(*interval)) : std::nullopt;
 }
 
-void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
-  on_done = defer_callback(std::move(on_done));
-  if (const Result<> result = check_chunk(chunk, context_.group); !result) return on_done(result);
-  auto on_repaired = [this, on_done = std::move(on_done)](const Result<>& result) mutable {
+Function<void(Result<>)> SegmentRecordStore::make_repair_callback(
+    Function<void(Result<>)> on_done) {
+  return [this, on_done = defer_callback(std::move(on_done))](const Result<>& result) mutable {
     fetch_handler_.retry_fetches();
     on_done(result);
   };
+}
+
+void SegmentRecordStore::repair_from_parity(Offset start, Function<void(Result<>)> on_done) {
+  segments_.repair_from_parity(start, make_repair_callback(std::move(on_done)));
+}
+
+void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
+  auto on_repaired = make_repair_callback(std::move(on_done));
+  if (const Result<> result = check_chunk(chunk, context_.group); !result)
+    return on_repaired(result);
   if (holds_blocks(chunk.bytes)) {
     return segments_.repair_from_blocks(std::move(chunk.bytes), std::move(on_repaired));
   }

@@ -27,6 +27,7 @@ class SegmentRecordStore final : public vsr::RecordStore {
   }
   std::optional<vsr::OffsetRange> find_damaged_range(Offset start) const override;
   void repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
+  void repair_from_parity(Offset start, Function<void(Result<>)> on_done) override;
   void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) override;
   vsr::RecordDigest get_scrub_digest() const override;
 
@@ -34,6 +35,7 @@ class SegmentRecordStore final : public vsr::RecordStore {
   Result<> append_chunk(const vsr::RecordChunk& chunk);
   storage::SegmentLog::ReadCallback make_chunk_callback(
       Offset start, Function<void(Result<vsr::RecordChunk>)> on_done);
+  Function<void(Result<>)> make_repair_callback(Function<void(Result<>)> on_done);
   // Returns a callback that runs on_done at the end of the iteration that calls it.
   template <typename Value>
   Function<void(Value)> defer_callback(Function<void(Value)> on_done);

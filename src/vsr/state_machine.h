@@ -132,6 +132,8 @@ class RecordStore {
   virtual std::optional<OffsetRange> find_damaged_range(Offset start = {}) const = 0;
   // Replaces the damaged records that a peer's chunk covers.
   virtual void repair_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
+  // Restores the first damaged records from start with the parity that is stored beside them.
+  virtual void repair_from_parity(Offset start, Function<void(Result<>)> on_done) = 0;
   // Verifies about max_size more bytes on disk, and reports the count, or 0 at the end of a pass.
   virtual void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) = 0;
   // Describes the records that the last scrub_records found intact. The range may be empty.

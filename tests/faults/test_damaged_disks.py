@@ -161,6 +161,23 @@ def test_every_wal_is_damaged_in_another_record(start_fault_cluster):
         cluster.wait_until_recovered()
 
 
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_every_replica_loses_a_sector_of_one_block(start_cluster, node_count):
+    cluster = start_cluster(node_count)
+    cluster.create_topic("events", replica_count=node_count)
+    lines = [make_filler_bytes(100).hex() for _ in range(500)]
+    cluster.produce_lines("events", lines)
+    cluster.run_admin("cluster", "verify")
+    cluster.run_dev("stop", *cluster.node_ids)
+    for node_id in cluster.node_ids:
+        path, = cluster.get_data_directory(node_id).glob("shard-*/*/segments/*.3.segment")
+        damage.overwrite_bytes(path, node_id * damage.BLOCK_SIZE, bytes(damage.BLOCK_SIZE))
+    cluster.run_dev("start", *cluster.node_ids)
+    assert cluster.consume_lines("events") == lines
+    assert any("event=segment_repaired" in cluster.read_log(node_id)
+               for node_id in cluster.node_ids)
+
+
 def test_two_of_five_nodes_are_damaged_at_once(start_fault_cluster):
     cluster = start_fault_cluster(5, 4, 5, checkpoint_interval="1s")
     generator = random.Random(1)

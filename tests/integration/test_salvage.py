@@ -3,6 +3,7 @@
 from harness.commands import run_command, wait_until
 from harness.filler import make_filler_lines
 
+BLOCK_MARKER = b"\xd7vr3"
 LINES = make_filler_lines(20_000, 107)
 
 
@@ -87,8 +88,9 @@ def test_reports_damaged_range(start_cluster):
     wait_until(lambda: len(list(data_directory.rglob("*.segment"))) > 1, "a sealed segment")
     cluster.run_dev("stop", 1)
     with min(data_directory.rglob("*.segment")).open("r+b") as segment:
-        segment.seek(500_000)
-        segment.write(b"damage")
+        # More than the parity of one block corrects.
+        segment.seek(segment.read(500_000).rindex(BLOCK_MARKER) + 100)
+        segment.write(b"damage" * 1000)
     cluster.run_dev("start", 1)
     cluster.produce_lines("events", ["last"])
     report = cluster.query_admin(*make_salvage_arguments(cluster), "--force")

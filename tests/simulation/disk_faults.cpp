@@ -7,14 +7,11 @@
 namespace vrlog::simulation {
 namespace {
 
-std::optional<storage::LocatedBlock> find_block(Bytes file, std::string_view text,
-                                                Offset min_offset) {
-  bool is_text_found = false;
+std::optional<storage::LocatedBlock> find_block(Bytes file, std::string_view text) {
   for (Bytes rest = file; const auto header = storage::parse_block_header(rest);) {
     BufferBuilder batches;
     if (header->size > rest.size() || !storage::expand_block(batches, rest)) break;
-    is_text_found |= to_string_view(batches).find(text) != std::string::npos;
-    if (is_text_found && header->start >= min_offset)
+    if (to_string_view(batches).find(text) != std::string::npos)
       return storage::LocatedBlock{*header, file.size() - rest.size()};
     rest = rest.subspan(header->size);
   }
@@ -69,22 +66,19 @@ void UnreliableDisk::damage_file() {
   } while (files.has_path(path) && position < files.get_file_size(path));
 }
 
-std::optional<Offset> UnreliableDisk::damage_record(std::string_view text, Offset min_offset) {
-  std::optional<Offset> end;
+void UnreliableDisk::damage_record(std::string_view text) {
   environment::FileSystem& files = begin_damage("record", text);
   for (const std::string& path : files.list_files()) {
     if (path.find("/segments/") == std::string::npos) continue;
     if (path.ends_with(".3.segment")) {
-      if (const auto block = find_block(files.read_file(path), text, min_offset)) {
-        files.flip_bit(path, block->position + (block->header.size / 2));
-        end = std::max(end.value_or(min_offset), block->header.end);
+      if (const auto block = find_block(files.read_file(path), text)) {
+        files.flip_bit(path, block->position + random_.generate_below(block->header.size));
       }
       continue;
     }
     const std::size_t position = to_string_view(files.read_file(path)).find(text);
     if (position != std::string::npos) files.flip_bit(path, position);
   }
-  return end;
 }
 
 void UnreliableDisk::misplace_write() {

@@ -13,9 +13,8 @@ class UnreliableDisk {
 
   // These leave a running node running.
   void damage_file();
-  // In a compressed segment, it damages the first block from the record's own that starts at
-  // min_offset or above. Returns the end of that block.
-  std::optional<Offset> damage_record(std::string_view text, Offset min_offset);
+  // In a compressed segment, it flips any bit of the record's block.
+  void damage_record(std::string_view text);
   void misplace_write();
   void capture_image();
   // Cuts the power, or only kills the process, so that the witness remains.

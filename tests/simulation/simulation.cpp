@@ -182,18 +182,16 @@ class Simulation {
     });
   }
 
-  // Each node loses a different batch of one partition, or a block with other offsets.
+  // Each node loses a different batch of one partition.
   void damage_every_replica() {
     world_.run_for(plan_.node.segments.write_interval);
     const History& history = random_.choose_element(histories_);
     Offset offset(
         static_cast<std::int64_t>(random_.generate_below(history.get_end_offset().value)));
-    Offset min_offset;
     for (SimulatedNode& node : cluster_.get_nodes()) {
       if (offset >= history.get_end_offset()) return;
-      const std::optional<Offset> block_end =
-          UnreliableDisk(node, random_).damage_record(history.get_record_name(offset), min_offset);
-      min_offset = offset = std::max(offset + kMaxBatchRecordCount, block_end.value_or(offset));
+      UnreliableDisk(node, random_).damage_record(history.get_record_name(offset));
+      offset += kMaxBatchRecordCount;
     }
   }
 

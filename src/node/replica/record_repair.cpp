@@ -49,8 +49,7 @@ void RecordRepair::read_chunk() {
   std::erase_if(peers, [&](format::Member peer) { return peer.node == context_.options.node_id; });
   if (peers.empty()) {
     permit_.reset();
-    retry_timer_->start_timer(kRetryDelay);
-    return;
+    return repair_from_parity();
   }
   const NodeId donor = peers[member_index_ % peers.size()].node;
   if (donor != verified_donor_) return verify_donor(donor);
@@ -99,7 +98,17 @@ void RecordRepair::finish_chunk(const Result<>& result) {
     log_warning("event=repair_waiting group={} reason={:?}", protocol_.get_durable_state().group,
                 result.error().message);
   }
-  retry_timer_->start_timer(failure_count_ % member_count == 0 ? kRetryDelay : Duration::zero());
+  if (failure_count_ % member_count == 0) return repair_from_parity();
+  retry_timer_->start_timer(Duration::zero());
+}
+
+void RecordRepair::repair_from_parity() {
+  const std::optional<vsr::OffsetRange> damage = records_.find_damaged_range();
+  if (!damage) return stop_repair();
+  records_.repair_from_parity(damage->start,
+                              lifetime_->guard_callback([this](const Result<>& result) {
+                                retry_timer_->start_timer(result ? Duration::zero() : kRetryDelay);
+                              }));
 }
 
 }  // namespace vrlog::node

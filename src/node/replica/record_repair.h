@@ -7,6 +7,7 @@
 namespace vrlog::node {
 
 // Replaces a replica's damaged records with copies from the other members, which it tries in turn.
+// If none supplies them, it tries the parity of the replica's own segment.
 class RecordRepair {
  public:
   RecordRepair(ReplicaContext& context, const vsr::Replica& protocol, vsr::RecordStore& records,
@@ -22,6 +23,7 @@ class RecordRepair {
   void read_chunk();
   void verify_donor(NodeId donor);
   void finish_chunk(const Result<>& result);
+  void repair_from_parity();
 
   ReplicaContext& context_;
   const vsr::Replica& protocol_;

@@ -7,13 +7,15 @@
 #include "base/checksum.h"
 #include "base/memory.h"
 #include "storage/segment/batch_columns.h"
+#include "storage/segment/block_parity.h"
 
 namespace vrlog::storage {
 namespace {
 
 // journal/segment-compression.md has the measurements behind these values.
-// Damage costs a whole block. Only a block of one batch is larger than this.
+// Damage beyond the parity costs a whole block. Only a block of one batch is larger than this.
 constexpr std::size_t kMaxRestoredSize = std::size_t{256} << 10U;
+constexpr std::size_t kMinBlockSize = 9 * kBlockWordSize;
 constexpr int kCompressionLevel = 1;
 constexpr std::size_t kMinCompressedColumnSize = 64;
 constexpr std::size_t kSampleSize = std::size_t{4} << 10U;
@@ -28,7 +30,7 @@ enum BlockFlag : std::uint8_t {
 
 namespace field {
 using Flags = BatchField<std::uint8_t, kBlockMarker.size()>;
-// Covers the bytes that follow this field, and the flags.
+// Covers the flags, and the bytes from this field's end to the trailer.
 using BlockChecksum = BatchField<std::uint64_t, Flags::kEnd>;
 using MaxTimestamp = BatchField<std::int64_t, BlockChecksum::kEnd>;
 using Size = BatchField<std::uint32_t, MaxTimestamp::kEnd>;
@@ -40,9 +42,30 @@ static_assert(BatchDigest::kEnd == kBlockHeaderSize);
 }  // namespace field
 
 std::uint64_t compute_block_checksum(Bytes block, GroupId group) {
-  return compute_checksum(block.subspan(field::BlockChecksum::kEnd), get_checksum_seed(group))
+  const Bytes data = block.first(get_data_size(block.size()));
+  return compute_checksum(data.subspan(field::BlockChecksum::kEnd), get_checksum_seed(group))
              .value +
          field::Flags::load(block.data());
+}
+
+void pad_with_zeros(BufferBuilder& output, std::size_t size) {
+  const std::size_t padding_size = size - output.size();
+  std::fill_n(output.extend(padding_size), padding_size, 0);
+}
+
+bool has_intact_data(Bytes block, GroupId group) {
+  const std::optional<BlockHeader> header = parse_block_header(block);
+  return header && header->size == block.size() &&
+         field::BlockChecksum::load(block.data()) == compute_block_checksum(block, group);
+}
+
+std::optional<Buffer> correct_block_of_size(Bytes bytes, std::size_t size, GroupId group) {
+  BufferBuilder block(size);
+  block.append(bytes.first(std::min(size, bytes.size())));
+  pad_with_zeros(block, size);
+  if (!correct_burst(block, [&] { return has_intact_data(block, group); })) return std::nullopt;
+  write_trailer(block, kBlockMarker);
+  return block.finish();
 }
 
 SharedBytes allocate_workspace(std::size_t size) {
@@ -114,7 +137,6 @@ constexpr std::string_view kEscapedMarker(kBlockMarker.data(), kBlockMarker.size
 
 void append_block(BufferBuilder& output, const ColumnEncoder& encoder, const BlockHeader& header,
                   GroupId group, const BlockOptions& options) {
-  const std::size_t padded_size = options.padded_size;
   const std::size_t start = output.size();
   output.extend(kBlockHeaderSize);
   Compressor compressor;
@@ -129,10 +151,10 @@ void append_block(BufferBuilder& output, const ColumnEncoder& encoder, const Blo
     output.truncate(start + kBlockHeaderSize);
     output.append(*escaped);
   }
-  if (output.size() < padded_size && padded_size - start <= kMaxBlockSize) {
-    const std::size_t padding_size = padded_size - output.size();
-    std::fill_n(output.extend(padding_size), padding_size, 0);
-  }
+  const std::size_t end = start + get_block_size(output.size() - start);
+  const bool is_padded = end < options.padded_size && options.padded_size % kBlockWordSize == 0 &&
+                         options.padded_size - start <= kMaxBlockSize;
+  pad_with_zeros(output, is_padded ? options.padded_size : end);
   const MutableBytes block = MutableBytes(output).subspan(start);
   std::ranges::copy(to_bytes(kBlockMarker), block.data());
   field::Flags::store(block.data(),
@@ -144,6 +166,7 @@ void append_block(BufferBuilder& output, const ColumnEncoder& encoder, const Blo
   field::RestoredSize::store(block.data(), header.restored_size);
   field::BatchDigest::store(block.data(), encoder.get_digest());
   field::BlockChecksum::store(block.data(), compute_block_checksum(block, group));
+  write_trailer(block, kBlockMarker);
 }
 
 // Reads the next column, which refers either to the reader's bytes or to memory.
@@ -163,7 +186,7 @@ Buffer compress_batches(std::span<const Buffer> pieces, GroupId group,
                         const BlockOptions& options) {
   std::size_t remaining_size = 0;
   for (const Buffer& piece : pieces) remaining_size += piece.size();
-  BufferBuilder output(remaining_size + kSampleSize);
+  BufferBuilder output(remaining_size + (remaining_size / 16) + kSampleSize);
   std::optional<ColumnEncoder> encoder;
   BlockHeader header;
   std::size_t target_size = 0;
@@ -203,17 +226,33 @@ std::optional<BlockHeader> parse_block_header(Bytes bytes) {
                            .restored_size = field::RestoredSize::load(bytes.data()),
                            .is_deferred = (flags & kDeferred) != 0};
   const bool is_valid = (flags & ~(kEscaped | kDeferred)) == kHeader && Offset{0} <= header.start &&
-                        header.start < header.end && header.size > kBlockHeaderSize &&
+                        header.start < header.end && header.size >= kMinBlockSize &&
+                        header.size % kBlockWordSize == 0 &&
                         std::max(header.size, header.restored_size) <= kMaxBlockSize;
   return is_valid ? std::optional(header) : std::nullopt;
 }
 
 std::optional<BlockHeader> verify_block(Bytes bytes, GroupId group) {
   const std::optional<BlockHeader> header = parse_block_header(bytes);
-  const bool is_intact = header && header->size <= bytes.size() &&
-                         field::BlockChecksum::load(bytes.data()) ==
-                             compute_block_checksum(bytes.first(header->size), group);
-  return is_intact ? header : std::nullopt;
+  if (!header || header->size > bytes.size()) return std::nullopt;
+  const Bytes block = bytes.first(header->size);
+  return has_intact_data(block, group) && has_valid_trailer(block) ? header : std::nullopt;
+}
+
+std::optional<Buffer> correct_block(Bytes bytes, GroupId group) {
+  // Records can imitate the end of a trailer, so the attempts are limited.
+  constexpr int kMaxAttemptCount = 64;
+  // One burst damages the size in the header or that in the trailer, but not both.
+  const std::optional<BlockHeader> header = parse_block_header(bytes);
+  std::optional<Buffer> block =
+      header ? correct_block_of_size(bytes, header->size, group) : std::nullopt;
+  std::optional<std::size_t> size = 0;
+  for (int count = 0; !block && count < kMaxAttemptCount; ++count) {
+    size = find_trailer_end(bytes, *size);
+    if (!size) break;
+    block = correct_block_of_size(bytes, *size, group);
+  }
+  return block;
 }
 
 std::vector<BlockHeader> list_blocks(Bytes blocks) {
@@ -242,7 +281,7 @@ Result<> check_block_sequence(Bytes blocks, GroupId group) {
 
 bool expand_block(BufferBuilder& output, Bytes bytes) {
   const BlockHeader header = parse_block_header(bytes).value();
-  VarintReader reader{bytes.first(header.size).subspan(kBlockHeaderSize)};
+  VarintReader reader{bytes.first(get_data_size(header.size)).subspan(kBlockHeaderSize)};
   std::optional<Buffer> unescaped;
   if ((field::Flags::load(bytes.data()) & kEscaped) != 0) {
     unescaped = replace_pattern(reader.rest, kEscapedMarker, kBlockMarker);

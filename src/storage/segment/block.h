@@ -19,7 +19,7 @@ struct BlockHeader {
   Offset start;
   Offset end;
   std::int64_t max_timestamp = INT64_MIN;
-  // Includes the header.
+  // Includes the header and the trailer.
   std::size_t size = 0;
   std::size_t restored_size = 0;
   // The payloads are compressible, and stored uncompressed.
@@ -41,6 +41,8 @@ Buffer compress_batches(std::span<const Buffer> pieces, GroupId group,
 std::optional<BlockHeader> parse_block_header(Bytes bytes);
 // Returns the header if bytes start with an intact block of group.
 std::optional<BlockHeader> verify_block(Bytes bytes, GroupId group);
+// Returns the block of group at the start of bytes, if its parity corrects its damage.
+std::optional<Buffer> correct_block(Bytes bytes, GroupId group);
 // Returns the headers of blocks, which must be whole.
 std::vector<BlockHeader> list_blocks(Bytes blocks);
 // Returns kInvalidArgument unless blocks are intact, consecutive and of group.

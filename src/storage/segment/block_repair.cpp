@@ -142,4 +142,32 @@ Result<RepairResult> BlockRepairJob::operator()(io::Disk& disk) const {
   return result;
 }
 
+Result<Buffer> read_corrected_block(io::Disk& disk, const SegmentName& name, Cursor start,
+                                    Offset offset) {
+  BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
+  while (true) {
+    const std::optional<LocatedBlock> next = scanner.find_block(start, Offset{INT64_MAX});
+    if (next && next->header.end <= offset) {
+      start = next->get_end();
+      continue;
+    }
+    if (next && next->header.start <= offset) {
+      const std::size_t size = next->header.size;
+      return Buffer::copy_from(scanner.read_bytes(next->position, size).first(size));
+    }
+    const std::size_t size =
+        next ? std::min(next->position - start.position, kMaxBlockSize) : kMaxBlockSize;
+    std::optional<Buffer> block =
+        correct_block(scanner.read_bytes(start.position, size), name.group);
+    if (!block) break;
+    const LocatedBlock corrected{parse_block_header(*block).value(), start.position};
+    if (!corrected.continues_at(start)) break;
+    hit_probe<"segment.block_corrected">();
+    if (corrected.header.end > offset) return *std::move(block);
+    start = corrected.get_end();
+  }
+  return make_error(ErrorCode::kCorruption, "the damage at position={} of {} exceeds its parity",
+                    start.position, name.get_data_path());
+}
+
 }  // namespace vrlog::storage

@@ -33,4 +33,9 @@ struct BlockRepairJob {
   Result<RepairResult> operator()(io::Disk& disk) const;
 };
 
+// Blocks. Returns the block that contains offset, corrected with its parity if necessary, or
+// kCorruption. start is at or before that block.
+Result<Buffer> read_corrected_block(io::Disk& disk, const SegmentName& name, Cursor start,
+                                    Offset offset);
+
 }  // namespace vrlog::storage

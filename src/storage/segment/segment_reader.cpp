@@ -58,18 +58,6 @@ SegmentReader::SegmentReader(SegmentCache& cache, SegmentTable& table, const Seg
       damage_(damage),
       queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kRead)) {}
 
-template <typename Value>
-Function<void(Result<Value>)> SegmentReader::fail_after_truncation(
-    Function<void(Result<Value>)> on_done) const {
-  return [this, count = table_.get_truncation_count(),
-          on_done = std::move(on_done)](Result<Value> result) mutable {
-    if (count == table_.get_truncation_count()) return on_done(std::move(result));
-    on_done(make_error(ErrorCode::kUnavailable,
-                       "the unapplied records of group={} were discarded during the read",
-                       table_.get_group()));
-  };
-}
-
 void SegmentReader::read_file(Offset offset, std::size_t max_size, ReadSource source,
                               ReadCallback on_done) {
   locate_offset(offset, [this, offset, max_size, source,

@@ -62,6 +62,9 @@ class SegmentReader {
   // Records that the batch at damaged_offset is unreadable, and so are its successors up to the
   // first known boundary above needed_offset.
   void record_damage(Offset damaged_offset, Offset needed_offset);
+  // Returns a callback that passes its result to on_done, or an error after a truncation.
+  template <typename Value>
+  Function<void(Result<Value>)> fail_after_truncation(Function<void(Result<Value>)> on_done) const;
 
  private:
   // Reports the index of the segment that contains offset. It ends at or below offset only if the
@@ -75,9 +78,6 @@ class SegmentReader {
   Result<FileBatches> finish_read(Location location, Offset offset, Offset limit,
                                   Result<VerifiedBatches> result);
   Result<> check_retained(Offset offset) const;
-  // Returns a callback that passes its result to on_done, or an error after a truncation.
-  template <typename Value>
-  Function<void(Result<Value>)> fail_after_truncation(Function<void(Result<Value>)> on_done) const;
 
   SegmentCache& cache_;
   SegmentTable& table_;
@@ -92,5 +92,17 @@ class SegmentReader {
   float stored_ratio_ = 1;
   Lifetime lifetime_;
 };
+
+template <typename Value>
+Function<void(Result<Value>)> SegmentReader::fail_after_truncation(
+    Function<void(Result<Value>)> on_done) const {
+  return [this, count = table_.get_truncation_count(),
+          on_done = std::move(on_done)](Result<Value> result) mutable {
+    if (count == table_.get_truncation_count()) return on_done(std::move(result));
+    on_done(make_error(ErrorCode::kUnavailable,
+                       "the unapplied records of group={} were discarded during the read",
+                       table_.get_group()));
+  };
+}
 
 }  // namespace vrlog::storage

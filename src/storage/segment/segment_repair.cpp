@@ -55,6 +55,30 @@ void SegmentLog::repair_from_blocks(Buffer blocks, Function<void(Result<>)> on_d
       });
 }
 
+void SegmentLog::repair_from_parity(Offset offset, Function<void(Result<>)> on_done) {
+  if (offset < table_.get_start() || offset >= table_.get_end() ||
+      table_.get_name(offset).layout != kBlockLayout) {
+    return on_done(make_error(ErrorCode::kCorruption, "offset={} of group={} has no parity", offset,
+                              table_.get_group()));
+  }
+  auto on_read = reader_.fail_after_truncation<Buffer>(
+      [this, on_done = std::move(on_done)](Result<Buffer> batches) mutable {
+        if (!batches) return on_done(tl::make_unexpected(batches.error()));
+        repair_batches(*std::move(batches), std::move(on_done));
+      });
+  reader_.locate_offset(offset, [this, offset, on_read = std::move(on_read)](
+                                    const Result<SegmentReader::Location>& location) mutable {
+    if (!location) return on_read(tl::make_unexpected(location.error()));
+    maintenance_queue_->submit_job(
+        [name = table_.get_name(offset), start = location->cursor, offset](io::Disk& disk) {
+          return read_corrected_block(disk, name, start, offset).and_then([](const Buffer& block) {
+            return expand_blocks(block);
+          });
+        },
+        std::move(on_read));
+  });
+}
+
 void SegmentLog::repair_batches(Buffer batches, Function<void(Result<>)> on_done) {
   const std::optional<OffsetInterval> damaged =
       batches.empty() ? std::nullopt : damage_.find_range(BatchView(batches).get_base_offset());

@@ -49,6 +49,13 @@ Buffer make_telemetry_batches(int batch_count) {
   return sequence.finish_batches();
 }
 
+Buffer make_block(std::string_view value) {
+  BatchSequence sequence;
+  sequence.add_batch({{.value = value}});
+  const Buffer batches = sequence.finish_batches();
+  return compress_batches({&batches, 1}, kGroup);
+}
+
 RC_GTEST_PROP(Block, RestoresAnyBatches, (std::uint64_t seed, std::uint8_t batch_count)) {
   std::mt19937_64 random(seed);
   const auto pick_integer = [&] { return random() % 2 == 0 ? (random() % 3) - 1 : random(); };
@@ -77,12 +84,13 @@ RC_GTEST_PROP(Block, RestoresAnyBatches, (std::uint64_t seed, std::uint8_t batch
 // Layout 3 is frozen, so every build must expand these bytes.
 TEST(Block, ExpandsStoredSample) {
   const std::string block = absl::HexStringToBytes(
-      "d776723301ef616062efc2de6e00000000000013930000010c00000000000003e800000000000003f40000051a"
+      "d776723301221a98e861b2642700000000000013930000013800000000000003e800000000000003f40000051a"
       "8eac5e320c0c0212121212121212121212120c0c2829292929292929292929280c0c0303030303030303030303"
       "030d0d904e02020202020202020202021616000200030001000200030001000200030001000200030000ea0384"
       "0128b52ffd60ea00d5030084046b65797b22646576696365223a2273656e736f722d30222c2274656d70657261"
       "74757265223a307d313337323734333131343438353835363232303539313936323333333730347d1600601640"
-      "418030a0348008a0204018501a40045010200c280d20022808100694061001140408634a690011589f2a03");
+      "418030a0348008a0204018501a40045010200c280d20022808100694061001140408634a690011589f2a030000"
+      "00002b4ae04f873c093e3675606cc5d57e08680c911f75106ee2ff48dfa23536b5d72700001a8f4d0000");
   ASSERT_TRUE(storage::verify_block(to_bytes(block), kGroup));
   EXPECT_EQ(expand_blocks(to_bytes(block)).value(), make_telemetry_batches(12));
 }
@@ -102,6 +110,52 @@ TEST(Block, DetectsEachBitFlipAndAnotherGroup) {
     }
     block.data()[bit / 8] ^= 1U << (bit % 8);
   }
+}
+
+TEST(Block, CorrectsEachBitFlip) {
+  const Buffer batches = make_telemetry_batches(12);
+  const Buffer expected = compress_batches({&batches, 1}, kGroup);
+  for (std::size_t bit = 0; bit < 8 * expected.size(); ++bit) {
+    std::vector block(expected.begin(), expected.end());
+    block[bit / 8] ^= 1U << (bit % 8);
+    EXPECT_EQ(storage::correct_block(block, kGroup), expected) << "bit=" << bit;
+  }
+}
+
+RC_GTEST_PROP(Block, CorrectsOneBurstOf4KiB, (std::uint64_t seed)) {
+  constexpr std::size_t kBurstSize = 4096;
+  std::mt19937_64 random(seed);
+  const Buffer expected = make_block(make_random_text(random, 30'000 + (random() % 30'000)));
+  std::string file = std::string(kBurstSize, '\0').append(to_string_view(expected));
+  const std::size_t position = random() % file.size() / 8 * 8;
+  file += make_random_text(random, kBurstSize);
+  file.replace(
+      position, kBurstSize,
+      seed % 2 == 0 ? make_random_text(random, kBurstSize) : std::string(kBurstSize, '\0'));
+  RC_ASSERT(storage::correct_block(to_bytes(file).subspan(kBurstSize), kGroup).value() == expected);
+}
+
+TEST(Block, CorrectsNeitherTwoDistantFlipsNorAnotherGroup) {
+  std::mt19937_64 random;
+  std::string block(to_string_view(make_block(make_random_text(random, 30'000))));
+  EXPECT_FALSE(storage::correct_block(to_bytes(block), {kGroup.topic, kGroup.partition + 1}));
+  block[100] ^= 1;
+  block[10'000] ^= 1;
+  EXPECT_FALSE(storage::correct_block(to_bytes(block), kGroup));
+}
+
+TEST(Block, ParityContainsNoMarker) {
+  std::mt19937_64 random;
+  std::string value = make_random_text(random, 40'000);
+  const std::string block(to_string_view(make_block(value)));
+  const std::size_t parity_position = block.size() - 2000;
+  const std::size_t value_index = parity_position - (2 * 4096) - block.find(value);
+  for (std::size_t index = 0; index < storage::kBlockMarker.size(); ++index)
+    value[value_index + index] ^= block[parity_position + index] ^ storage::kBlockMarker[index];
+  const Buffer masked = make_block(value);
+  EXPECT_EQ(*(masked.end() - 2), 1) << "the first mask would have left a marker";
+  EXPECT_EQ(to_string_view(masked).rfind(storage::kBlockMarker), 0);
+  EXPECT_TRUE(storage::verify_block(masked, kGroup));
 }
 
 TEST(Block, RecordCannotImitateABlock) {

@@ -191,6 +191,26 @@ TEST_F(CompressedSegment, ReplicasRepairEachOther) {
   expect_intact(backup);
 }
 
+TEST_F(CompressedSegment, ParityRepairsWhatEveryReplicaHasLost) {
+  const std::vector<std::size_t> positions = list_block_positions(primary);
+  // A marker, a body and a trailer in adjacent blocks, and the size of the last block.
+  for (const std::size_t position :
+       {positions[2], positions[3] + 60, positions[5] - 1, positions[11] + 23})
+    primary.file_system.flip_bit(path, position);
+  backup.file_system.truncate_file(path, 0);
+  for (TestReplica* replica : {&primary, &backup}) replica->run_scrub_pass();
+  for (int block_count = 0; block_count < 4; ++block_count) {
+    const Offset start = primary.get_store().find_damaged_range().value().start;
+    EXPECT_FALSE(backup.export_chunk(start));
+    primary.get_store().repair_from_parity(start,
+                                           [](const Result<>& result) { EXPECT_TRUE(result); });
+    world.run_for(1s);
+  }
+  expect_intact(primary);
+  for (int attempt = 0; attempt < 5; ++attempt) backup.repair_from(primary);
+  expect_intact(backup);
+}
+
 TEST_F(CompressedSegment, TransferCopiesBlocksFromTheFirstBoundary) {
   TestReplica learner{world, "learner"};
   while (learner.get_store().get_stored_range().end < Offset{13}) {
