@@ -29,6 +29,7 @@ enum class NodeProblem : std::uint8_t {
   kCertificateFile = 133,
   kProducerTable = 134,
   kLowDiskSpace = 135,
+  kDiskFailure = 139,
   kSlow = 140,
 };
 
@@ -48,6 +49,7 @@ inline constexpr auto kNodeProblemNames = std::to_array<std::pair<NodeProblem, c
     {NodeProblem::kCertificateFile, "certificate_file"},
     {NodeProblem::kProducerTable, "producer_table"},
     {NodeProblem::kLowDiskSpace, "low_disk_space"},
+    {NodeProblem::kDiskFailure, "disk_failure"},
     {NodeProblem::kSlow, "slow"},
 });
 

@@ -30,13 +30,19 @@ bool has_unapplied_format_change(const vsr::Replica& protocol) {
 
 ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& metadata,
                               bool should_check_conversion) {
-  ReplicaSet* replicas = shard.get_replicas();
+  const ShardReplicas* replicas = shard.get_replicas();
   if (replicas == nullptr) return {};
-  const storage::ShardStore& store = replicas->get_context().store;
   FormatVersion lowest_version = control::get_active_versions(metadata).min;
-  should_check_conversion |= store.has_writes_below(lowest_version);
-  ShardReport report{store.get_wal_position(), store.is_disk_full(), should_check_conversion,
-                     store.get_newest_version()};
+  const auto has_older_writes = [&](ReplicaSet& set) {
+    return set.get_context().store.has_writes_below(lowest_version);
+  };
+  should_check_conversion |= replicas->search_sets(has_older_writes);
+  ShardReport report{replicas->get_wal_position(), replicas->are_all_disks_full(),
+                     should_check_conversion};
+  replicas->for_each_set([&](ReplicaSet& set) {
+    report.newest_version =
+        std::max(report.newest_version, set.get_context().store.get_newest_version());
+  });
   if (!should_check_conversion) return report;
   replicas->for_each_replica([&](HostedReplica& replica) {
     const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
@@ -58,14 +64,14 @@ ShardReport make_shard_report(Shard& shard, const control::ClusterMetadata& meta
       report.is_converted = false;
     }
   });
-  report.has_older_writes = store.has_writes_below(lowest_version);
+  report.has_older_writes = replicas->search_sets(has_older_writes);
   return report;
 }
 
 }  // namespace
 
 FormatLevels::FormatLevels(const ShardSet& shards, const ShardSet& all_shards,
-                           storage::NodeStore& store, control::NodeReport report)
+                           storage::MirroredNodeStore& store, control::NodeReport report)
     : shards_(shards), all_shards_(all_shards), store_(store), report_(std::move(report)) {
   report_.format_level = store.get_record().format_level;
   report_.format_floor = store.get_record().format_floor;
@@ -129,9 +135,9 @@ void FormatLevels::purge_shards(FormatVersion floor) {
   const auto purged_count = std::make_shared<std::atomic<std::size_t>>();
   const auto purge = [floor, purged_count](Shard& shard, Task on_done) {
     if (shard.get_replicas() == nullptr) return;
-    shard.get_replicas()->get_context().store.purge_newer_formats(
-        floor, [purged_count, on_done = std::move(on_done)](const Result<>& result) mutable {
-          if (result) ++*purged_count;
+    shard.get_replicas()->purge_newer_formats(
+        floor, [purged_count, on_done = std::move(on_done)](bool is_purged) mutable {
+          if (is_purged) ++*purged_count;
           on_done();
         });
   };

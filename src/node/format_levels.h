@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/shard_set.h"
-#include "storage/node_store.h"
+#include "storage/mirrored_node_store.h"
 
 namespace vrlog::node {
 
@@ -9,8 +9,8 @@ namespace vrlog::node {
 // for the control group.
 class FormatLevels {
  public:
-  FormatLevels(const ShardSet& shards, const ShardSet& all_shards, storage::NodeStore& store,
-               control::NodeReport report);
+  FormatLevels(const ShardSet& shards, const ShardSet& all_shards,
+               storage::MirroredNodeStore& store, control::NodeReport report);
 
   const control::NodeReport& get_report() const { return report_; }
 
@@ -25,7 +25,7 @@ class FormatLevels {
   const ShardSet& shards_;
   // Includes the frontends.
   const ShardSet& all_shards_;
-  storage::NodeStore& store_;
+  storage::MirroredNodeStore& store_;
   control::NodeReport report_;
   std::shared_ptr<const control::ClusterMetadata> latest_metadata_;
   bool is_busy_ = false;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "control/text.h"
 #include "node/client_balancer.h"
 #include "node/client_migration.h"
 #include "node/cluster_verifier.h"
@@ -17,6 +18,7 @@
 #include "node/load/load_survey.h"
 #include "node/load_meter.h"
 #include "node/node_status.h"
+#include "node/node_volumes.h"
 #include "node/preflight_peers.h"
 #include "node/problem_monitor.h"
 #include "node/record_operations.h"
@@ -66,8 +68,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     for (const auto& shard : shards_.shards) shard->destroy_storage();
   }
 
-  Result<> start_shards(const std::vector<io::EventLoop*>& loops,
-                        storage::DataDirectory& directory) {
+  Result<> start_shards(const std::vector<io::EventLoop*>& loops, storage::VolumeSet& volumes) {
+    const storage::DataDirectory& directory = volumes.directories.front();
+    const std::uint32_t shard_count = directory.node.shard_count;
     identity_ = {.cluster_id = directory.node.cluster_id,
                  .node_id = options_.node_id,
                  .disk_id = directory.node.disk_id,
@@ -77,12 +80,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                  .build_version = options_.build_version,
                  .build_id = options_.build_id,
                  .format_support = directory.options.support};
-    store_.emplace(loop_, directory, [this](const Error& error) { stop_node(error); });
+    TRY(volumes_.open_volumes(options_.list_data_directories(), volumes,
+                              std::span(loops).first(shard_count)));
+    store_ = volumes_.get_store();
     store_->start_scrubbing(options_.scrub_interval);
 
     std::vector<RequestExchange*> exchanges;
     control::NodeReport report;
-    const std::uint32_t shard_count = directory.node.shard_count;
     for (std::uint32_t index = 0; index < loops.size(); ++index) {
       owned_shards_.push_back(
           std::make_unique<Shard>(options_, identity_, net::PeerNetwork::Shard{index, shard_count},
@@ -91,7 +95,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       exchanges.push_back(&get_shard(index).get_exchange());
       if (index >= shard_count) continue;
       shards_.shards.push_back(&get_shard(index));
-      report.wal_positions.push_back(directory.shards[index].wal_position);
+      report.wal_positions.push_back(0);
+      for (const storage::DataDirectory& volume : volumes.directories)
+        report.wal_positions.back() += volume.shards[index].wal_position;
     }
     Shard& first_shard = get_shard(0);
     levels_.emplace(shards_, all_shards_, *store_, report);
@@ -99,7 +105,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     agent_ = control::Agent::create_agent(make_agent_options(directory, report.wal_positions),
                                           loop_, first_shard.get_network(), *this);
     for (Shard* shard : shards_.shards) {
-      TRY(shard->open_storage(directory.shards[shard->get_index()]));
+      TRY(shard->open_storage(volumes_.list_shard_volumes(volumes, shard->get_index())));
     }
     for (Shard* shard : all_shards_.shards) {
       if (shard->get_replicas() == nullptr) shard->set_max_command_size(get_max_command_size());
@@ -107,7 +113,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard->set_format_level(directory.node.format_level);
     }
     load_peer_generations(directory);
-    problem_monitor_.emplace(all_shards_, environment_, *agent_);
+    problem_monitor_.emplace(all_shards_, volumes_, environment_, *agent_);
     readiness_.emplace(shards_, *problem_monitor_);
     client_migration_.emplace(options_, identity_.process_id, all_shards_);
     health_monitor_.emplace(options_, identity_.process_id, all_shards_,
@@ -136,10 +142,11 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void call_admin(const std::string& operation, const nlohmann::json& arguments,
                   AdminCallback on_done) override {
     if (operation == "node.status") {
-      readiness_->check_readiness(*agent_, [this, on_done = std::move(on_done)](
-                                               Readiness readiness) mutable {
-        collect_node_status(shards_, options_, *agent_, std::move(readiness), std::move(on_done));
-      });
+      readiness_->check_readiness(
+          *agent_, [this, on_done = std::move(on_done)](Readiness readiness) mutable {
+            collect_node_status(shards_, options_, *agent_, std::move(readiness),
+                                volumes_.list_statuses(), std::move(on_done));
+          });
     } else if (operation == "topic.alter") {
       alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
                   std::move(on_done));
@@ -169,15 +176,18 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void collect_statistics(Function<void(NodeStatistics)> on_done) override {
-    all_shards_.query_all(
-        std::mem_fn(&Shard::get_statistics),
-        [this, on_done = std::move(on_done)](std::vector<ShardStatistics> shards) mutable {
-          on_done({.shards = std::move(shards),
-                   .agent = agent_->get_statistics(),
-                   .metadata = agent_->get_metadata(),
-                   .control_primary = agent_->get_control_primary(),
-                   .problems = problem_monitor_->get_problems()});
-        });
+    all_shards_.query_all(std::mem_fn(&Shard::list_statistics),
+                          [this, on_done = std::move(on_done)](auto parts_by_shard) mutable {
+                            std::vector<ShardStatistics> shards;
+                            for (auto& parts : parts_by_shard)
+                              std::ranges::move(parts, std::back_inserter(shards));
+                            on_done({.shards = std::move(shards),
+                                     .volumes = volumes_.list_statuses(),
+                                     .agent = agent_->get_statistics(),
+                                     .metadata = agent_->get_metadata(),
+                                     .control_primary = agent_->get_control_primary(),
+                                     .problems = problem_monitor_->get_problems()});
+                          });
   }
 
   void collect_usage(Function<void(NodeUsage)> on_done) override {
@@ -228,7 +238,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                              [this, on_released = std::move(on_released)]() mutable {
                                levels_.reset();
                                peer_generations_.reset();
-                               store_.reset();
+                               store_ = nullptr;
+                               volumes_.release_store();
                                on_released();
                              });
     };
@@ -319,7 +330,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void publish_draining() const {
     const bool is_draining = is_drain_requested_ || health_monitor_->is_slow();
     shards_.post_to_all([is_draining](Shard& shard) {
-      if (ReplicaSet* replicas = shard.get_replicas()) replicas->set_draining(is_draining);
+      if (const ShardReplicas* replicas = shard.get_replicas())
+        replicas->for_each_set([=](ReplicaSet& set) { set.set_draining(is_draining); });
     });
   }
 
@@ -412,8 +424,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     const MonotonicTime deadline = loop_.get_monotonic_time() + options_.control.session_timeout;
     all_shards_.post_to_all([deadline](Shard& shard) {
       shard.get_backend().confirm_metadata(deadline);
-      if (ReplicaSet* replicas = shard.get_replicas())
-        replicas->get_context().settings_deadline = deadline;
+      if (const ShardReplicas* replicas = shard.get_replicas())
+        replicas->for_each_set([=](auto& set) { set.get_context().settings_deadline = deadline; });
     });
   }
 
@@ -430,8 +442,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     // The release that the cluster accepts might refuse the directory that this one formatted.
     if (error.code == ErrorCode::kUnsupportedVersion && store_ &&
         store_->get_record().cluster_id == ClusterId{}) {
-      const Result<> erased = storage::erase_directory(loop_.get_disk(), options_.data_directory);
-      if (!erased) log_warning("event=directory_not_erased reason={:?}", erased.error().message);
+      for (const VolumeStatus& volume : volumes_.list_statuses()) {
+        if (!volume.failure.empty()) continue;
+        if (const Result<> erased = storage::erase_directory(loop_.get_disk(), volume.path);
+            !erased)
+          log_warning("event=directory_not_erased reason={:?}", erased.error().message);
+      }
     }
     stop_node(error);
   }
@@ -451,7 +467,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     store_->mark_restored([this, reason] {
       stop_node(make_error(ErrorCode::kRestartRequired,
                            "data_directory={:?} has lost completed writes: {}",
-                           options_.data_directory, reason)
+                           control::join_values(options_.list_data_directories(), ","), reason)
                     .value());
     });
   }
@@ -460,15 +476,16 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   io::EventLoop& loop_;
   NodeEnvironment& environment_;
   net::PeerIdentity identity_;
-  std::vector<std::unique_ptr<Shard>> owned_shards_;
   // The shards that host replicas, and those followed by the frontends.
   ShardSet shards_;
   ShardSet all_shards_;
+  NodeVolumes volumes_{shards_, environment_};
+  std::vector<std::unique_ptr<Shard>> owned_shards_;
   ConditionWaiter waiter_{shards_};
   DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
   LoadMeter load_;
   // These three are absent once the storage is released.
-  std::optional<storage::NodeStore> store_;
+  storage::MirroredNodeStore* store_ = nullptr;
   std::optional<PeerGenerationStore> peer_generations_;
   std::optional<FormatLevels> levels_;
   std::optional<ClusterVerifier> verifier_;
@@ -494,24 +511,19 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
   CHECK(loops.size() > options.frontend_count, "loop count={}", loops.size());
   const auto shard_count = static_cast<std::uint32_t>(loops.size() - options.frontend_count);
   io::EventLoop& loop = *loops.front();
-  storage::DataDirectory directory = TRY(storage::inspect_directory(
-      loop.get_disk(), {.path = options.data_directory,
-                        .node_id = options.node_id,
-                        .shard_count = shard_count,
-                        .support = make_format_support(options.format_versions),
-                        .storage = options.storage,
-                        .volatile_memory = &environment.get_volatile_memory(),
-                        .has_voting_predecessor = environment.has_voting_predecessor()}));
-  TRY(check_replicas(loop.get_disk(), directory));
-  if (!directory.is_empty && directory.shards.size() != shard_count) {
-    return make_error(ErrorCode::kRefused,
-                      "data_directory={:?} was formatted with shard_count={}, not {}; restore that "
-                      "setting",
-                      options.data_directory, directory.shards.size(), shard_count);
-  }
-  TRY(storage::start_directory(loop, directory));
+  storage::VolumeSet volumes =
+      TRY(storage::start_volumes(loop,
+                                 {.node_id = options.node_id,
+                                  .shard_count = shard_count,
+                                  .support = make_format_support(options.format_versions),
+                                  .storage = options.storage,
+                                  .volatile_memory = &environment.get_volatile_memory(),
+                                  .has_voting_predecessor = environment.has_voting_predecessor()},
+                                 options.list_data_directories(), [&](const auto& directory) {
+                                   return check_replicas(loop.get_disk(), directory);
+                                 }));
   auto node = std::make_unique<RunningNode>(options, loop, environment);
-  TRY(node->start_shards(loops, directory));
+  TRY(node->start_shards(loops, volumes));
   return node;
 }
 

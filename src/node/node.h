@@ -23,6 +23,10 @@ class NodeEnvironment {
   // It may return; the shard then acknowledges nothing more.
   virtual void stop_node(const Error& error) = 0;
   virtual io::VolatileMemory& get_volatile_memory() = 0;
+  // Returns a view of loop with disk threads of its own, or null if loop has no threads to share.
+  virtual Result<std::unique_ptr<io::EventLoop>> create_volume_loop(io::EventLoop& /*loop*/) {
+    return nullptr;
+  }
   // See storage::DirectoryOptions.
   virtual bool has_voting_predecessor() const { return false; }
   // The problems of the process and its machine.
@@ -44,6 +48,7 @@ class Node {
 
   // Inspects the data directory, and then recovers it, listens and starts one shard on each loop.
   // It blocks, and no loop may run during the call. A refusal changes no byte on disk.
+  // kFailedPrecondition means that the data directories have kept another shard count.
   static Result<std::unique_ptr<Node>> boot_node(const NodeOptions& options,
                                                  const std::vector<io::EventLoop*>& loops,
                                                  NodeEnvironment& environment);

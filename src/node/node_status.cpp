@@ -38,12 +38,29 @@ nlohmann::json describe_replica(const HostedReplica& replica,
       {"is_damaged", status.has_holes || (records != nullptr && records->find_damaged_range())}};
 }
 
+nlohmann::json describe_disks(const std::vector<VolumeStatus>& volumes) {
+  nlohmann::json disks = nlohmann::json::array();
+  for (const VolumeStatus& volume : volumes) {
+    const char* state = volume.is_full ? "full" : "ok";
+    disks.push_back({{"data_directory", volume.path},
+                     {"state", volume.failure.empty() ? state : "failed"},
+                     {"failure", volume.failure},
+                     {"replica_count", volume.replica_count},
+                     {"total_bytes", volume.space.total_bytes},
+                     {"available_bytes", volume.space.available_bytes}});
+  }
+  return disks;
+}
+
 ShardStatus make_shard_status(Shard& shard) {
   ShardStatus status;
   if (shard.get_replicas() == nullptr) return status;
-  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
-    status.is_voting = status.is_voting || replica.is_voting();
-    status.replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
+  shard.get_replicas()->for_each_set([&](const ReplicaSet& set) {
+    set.for_each_replica([&](const HostedReplica& replica) {
+      status.is_voting = status.is_voting || replica.is_voting();
+      status.replicas.push_back(describe_replica(replica, *shard.get_view().metadata));
+      status.replicas.back()["data_directory"] = set.get_volume().get_path();
+    });
   });
   return status;
 }
@@ -57,8 +74,10 @@ std::string_view get_role_name(vsr::Role role) {
 
 void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                          const control::Agent& agent, Readiness readiness,
+                         const std::vector<VolumeStatus>& volumes,
                          Function<void(Result<nlohmann::json>)> on_done) {
   shards.query_all(make_shard_status, [&options, &agent, readiness = std::move(readiness),
+                                       disks = describe_disks(volumes),
                                        on_done = std::move(on_done)](
                                           std::vector<ShardStatus> statuses) mutable {
     ShardStatus total;
@@ -77,6 +96,7 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                            {"waiting_for", readiness.waiting_for},
                            {"restart_blocker", readiness.restart_blocker},
                            {"is_voting", total.is_voting},
+                           {"disks", disks},
                            {"replicas", total.replicas}});
   });
 }

@@ -22,6 +22,8 @@ struct NodeOptions {
   std::string rack;
   // Must exist. An empty directory is formatted.
   std::string data_directory;
+  // If it is not empty, it replaces data_directory.
+  std::vector<std::string> data_directories;
   // Peer addresses of some nodes of the cluster.
   std::vector<io::Address> seeds;
   io::Address kafka_listen_address;
@@ -55,6 +57,8 @@ struct NodeOptions {
   Duration checkpoint_interval = 60s;
   // How long a preferred primary must be caught up before it takes a group back.
   Duration primary_return_delay = 500ms;
+  // One of several volumes has failed if a write takes this long while another volume works.
+  Duration disk_failure_timeout = 30s;
   // No latency below this makes a node slow.
   Duration slow_node_threshold = 20ms;
   // A process is not slow for this long after its boot, while it catches up.
@@ -74,6 +78,10 @@ struct NodeOptions {
   std::size_t replica_batch_size = 32;
   // A larger snapshot is encoded and decoded off the event loop. The simulator lowers it.
   std::size_t max_inline_snapshot_size = 32 << 10;
+
+  std::vector<std::string> list_data_directories() const {
+    return data_directories.empty() ? std::vector{data_directory} : data_directories;
+  }
 };
 
 }  // namespace vrlog::node

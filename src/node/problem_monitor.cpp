@@ -16,6 +16,36 @@ struct ShardProblems {
   std::uint64_t refused_connection_count = 0;
 };
 
+void add_disk_problems(ReplicaSet& set, NodeProblems& problems) {
+  const ReplicaContext& context = set.get_context();
+  const bool has_several_disks = context.options.data_directories.size() > 1;
+  const std::string disk =
+      has_several_disks ? fmt::format("its disk {:?}", set.get_volume().get_path()) : "its disk";
+  const bool is_full = context.store.is_disk_full();
+  if (is_full)
+    problems[NodeProblem::kDiskSpace] = disk + " is full: " + context.store.get_space_shortage();
+  // NodeReport::is_disk_full has the same effect, but only once all disks are full.
+  if (is_full ? has_several_disks : context.store.is_disk_nearly_full()) {
+    problems[NodeProblem::kLowDiskSpace] =
+        disk +
+        " is nearly full, so deleting its topics or shortening their retention cannot be undone";
+  }
+  if (context.store.has_write_older_than(context.loop.get_monotonic_time() - kMaxWriteDuration)) {
+    problems[NodeProblem::kDiskStall] = fmt::format(
+        "{} has not completed within {} s",
+        has_several_disks ? "a write to " + disk : "a disk write", kMaxWriteDuration / 1s);
+  }
+}
+
+void add_disk_failures(const NodeVolumes& volumes, NodeProblems& problems) {
+  for (const VolumeStatus& volume : volumes.list_statuses()) {
+    if (volume.failure.empty()) continue;
+    std::string& description = problems[NodeProblem::kDiskFailure];
+    description += fmt::format("{}its disk {:?} has failed: {}", description.empty() ? "" : "; ",
+                               volume.path, volume.failure);
+  }
+}
+
 ShardProblems list_shard_problems(Shard& shard) {
   ShardProblems result{.refused_connection_count =
                            shard.get_server().get_statistics().refused_connection_count};
@@ -23,19 +53,8 @@ ShardProblems list_shard_problems(Shard& shard) {
   if (const HealthMonitor* health = shard.get_health_monitor();
       health != nullptr && health->is_slow())
     result.problems[NodeProblem::kSlow] = health->describe_problem();
-  const ReplicaContext& context = shard.get_replicas()->get_context();
-  if (context.store.is_disk_full()) {
-    result.problems[NodeProblem::kDiskSpace] =
-        "its disk is full: " + context.store.get_space_shortage();
-  } else if (context.store.is_disk_nearly_full()) {
-    result.problems[NodeProblem::kLowDiskSpace] =
-        "its disk is nearly full, so deleting its topics or shortening their retention cannot be "
-        "undone";
-  }
-  if (context.store.has_write_older_than(context.loop.get_monotonic_time() - kMaxWriteDuration)) {
-    result.problems[NodeProblem::kDiskStall] =
-        fmt::format("a disk write has not completed within {} s", kMaxWriteDuration / 1s);
-  }
+  shard.get_replicas()->for_each_set(
+      [&](ReplicaSet& set) { add_disk_problems(set, result.problems); });
   shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
     if (!replica.is_leading()) return;
     const auto* partition = dynamic_cast<const partition::Partition*>(&replica.get_machine());
@@ -51,9 +70,10 @@ ShardProblems list_shard_problems(Shard& shard) {
 
 }  // namespace
 
-ProblemMonitor::ProblemMonitor(const ShardSet& all_shards, NodeEnvironment& environment,
-                               control::Agent& agent)
+ProblemMonitor::ProblemMonitor(const ShardSet& all_shards, const NodeVolumes& volumes,
+                               NodeEnvironment& environment, control::Agent& agent)
     : shards_(all_shards),
+      volumes_(volumes),
       environment_(environment),
       agent_(agent),
       refusal_expiry_time_(all_shards.loop.get_monotonic_time()),
@@ -71,6 +91,7 @@ void ProblemMonitor::poll_problems() {
   shards_.query_all(list_shard_problems, [this](std::vector<ShardProblems> shards) {
     timer_->start_timer(kPollInterval);
     NodeProblems problems = environment_.list_problems();
+    add_disk_failures(volumes_, problems);
     std::uint64_t refused_count = 0;
     for (ShardProblems& shard : shards) {
       problems.merge(shard.problems);

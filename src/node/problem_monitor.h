@@ -2,7 +2,7 @@
 
 #include "base/node_problem.h"
 #include "control/agent.h"
-#include "node/node.h"
+#include "node/node_volumes.h"
 #include "node/shard_set.h"
 
 namespace vrlog::node {
@@ -11,7 +11,8 @@ namespace vrlog::node {
 // control group. It runs on shard 0.
 class ProblemMonitor {
  public:
-  ProblemMonitor(const ShardSet& all_shards, NodeEnvironment& environment, control::Agent& agent);
+  ProblemMonitor(const ShardSet& all_shards, const NodeVolumes& volumes,
+                 NodeEnvironment& environment, control::Agent& agent);
 
   const NodeProblems& get_problems() const { return problems_; }
   // Returns the description of a problem that can fail appends, or an empty string.
@@ -22,6 +23,7 @@ class ProblemMonitor {
   void publish_problems(NodeProblems problems);
 
   const ShardSet& shards_;
+  const NodeVolumes& volumes_;
   NodeEnvironment& environment_;
   control::Agent& agent_;
   NodeProblems problems_;

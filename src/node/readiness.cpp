@@ -26,8 +26,7 @@ bool has_spare_member(const ClusterView& view, GroupId group, NodeId local_node)
 ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
   ShardReadiness readiness{.waiting_for = check_caught_up(shard)};
   if (!readiness.waiting_for.empty()) return readiness;
-  if (shard.get_replicas()->get_context().store.is_disk_full())
-    return {.waiting_for = "the disk is full"};
+  if (shard.get_replicas()->are_all_disks_full()) return {.waiting_for = "the disk is full"};
   const ClusterView& view = shard.get_view();
   shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
     const GroupId group = replica.get_group();

@@ -39,7 +39,7 @@ Json confirm_shard(Shard& shard) {
     if (protocol.needs_loss_confirmation())
       replica.send_event(std::mem_fn(&vsr::Replica::confirm_loss));
   });
-  shard.get_replicas()->confirm_restore();
+  shard.get_replicas()->for_each_set(std::mem_fn(&ReplicaSet::confirm_restore));
   return confirmed;
 }
 

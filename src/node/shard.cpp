@@ -6,16 +6,13 @@
 #include "node/health/health_monitor.h"
 #include "node/loop_callback.h"
 #include "node/replica/replica_service.h"
-#include "node/sharding.h"
+#include "storage/sharding.h"
 
 namespace vrlog::node {
 
 Shard::Storage::Storage(const ReplicaSet::Dependencies& dependencies, const PeerSender& peers,
-                        storage::RecoveredShard& recovered)
-    : replicas(dependencies, recovered),
-      heartbeats(dependencies.shard_index, replicas.get_context().store, peers),
-      scrubber(replicas.get_context(), replicas,
-               dependencies.options.scrub_rate / dependencies.shard_count) {}
+                        const std::vector<ShardVolume>& volumes)
+    : replicas(dependencies, volumes), heartbeats(dependencies.shard_index, replicas, peers) {}
 
 Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
              net::PeerNetwork::Shard position, io::EventLoop& loop, NodeServices& node)
@@ -35,7 +32,7 @@ Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
       backend_(options, loop, view_, node, std::bind_front(&Shard::check_peers, this)),
       server_(kafka::create_server(options.kafka, loop, router_, backend_)) {}
 
-Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
+Result<> Shard::open_storage(const std::vector<ShardVolume>& volumes) {
   const auto send_heartbeats = [this](ReplicaSet::HeartbeatsByNode heartbeats) {
     storage_->heartbeats.send_heartbeats(std::move(heartbeats), position_.count);
   };
@@ -51,11 +48,14 @@ Result<> Shard::open_storage(storage::RecoveredShard& recovered) {
                                               .shard_index = position_.index,
                                               .shard_count = position_.count,
                                               .send_heartbeats = send_heartbeats};
-  storage_ = std::make_unique<Storage>(dependencies, peers_, recovered);
+  storage_ = std::make_unique<Storage>(dependencies, peers_, volumes);
   storage_->tick_timer = loop_.create_timer([this] { handle_tick(); });
   storage_->tick_timer->start_timer(Duration::zero());
-  max_command_size_ = storage_->replicas.get_context().max_command_size;
-  return storage_->replicas.open_replicas(std::move(recovered.replicas));
+  max_command_size_ = SIZE_MAX;
+  storage_->replicas.for_each_set([this](ReplicaSet& set) {
+    max_command_size_ = std::min(max_command_size_, set.get_context().max_command_size);
+  });
+  return storage_->replicas.open_replicas(volumes);
 }
 
 void Shard::release_storage(Task on_released) {
@@ -108,7 +108,8 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
         [this](GroupId group) { return view_.metadata->is_topic_deleted(group.topic); });
   }
   if (!storage_) return;
-  storage_->replicas.set_max_command_size(max_command_size);
+  storage_->replicas.for_each_set(
+      [=](ReplicaSet& set) { set.set_max_command_size(max_command_size); });
   storage_->replicas.apply_metadata(view_.metadata);
 }
 
@@ -132,20 +133,23 @@ void Shard::apply_peer_generations(std::shared_ptr<const PeerGenerations> genera
 
 void Shard::set_format_level(FormatVersion level) {
   peers_.format_level = level;
-  if (storage_) storage_->replicas.get_context().store.set_format_level(level);
+  if (!storage_) return;
+  storage_->replicas.for_each_set(
+      [=](ReplicaSet& set) { set.get_context().store.set_format_level(level); });
 }
 
-ShardStatistics Shard::get_statistics() const {
-  ShardStatistics statistics{.kafka = server_->get_statistics(),
-                             .peers = network_->get_statistics(),
-                             .router = router_.get_statistics()};
-  if (storage_) storage_->replicas.add_statistics(statistics);
+std::vector<ShardStatistics> Shard::list_statistics() const {
+  std::vector statistics =
+      storage_ ? storage_->replicas.list_statistics() : std::vector<ShardStatistics>(1);
+  statistics.front().kafka = server_->get_statistics();
+  statistics.front().peers = network_->get_statistics();
+  statistics.front().router = router_.get_statistics();
   return statistics;
 }
 
 template <typename Action>
 void Shard::run_on_home_shard(GroupId group, Action action) {
-  const std::size_t index = get_shard_index(group, position_.count);
+  const std::size_t index = storage::get_shard_index(group, position_.count);
   if (index == position_.index) {
     action(*this);
   } else {
@@ -270,7 +274,8 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
   post_to_all_loops([node = peer.node_id](Shard& shard) {
     if (shard.view_.reset_times.erase(node) > 0) ++shard.view_.generation;
   });
-  storage_->replicas.handle_peer_connected(peer.node_id);
+  storage_->replicas.for_each_set(
+      [&](ReplicaSet& set) { set.handle_peer_connected(peer.node_id); });
 }
 
 void Shard::handle_disconnected(const net::Disconnection& disconnection) {
@@ -287,7 +292,8 @@ void Shard::handle_disconnected(const net::Disconnection& disconnection) {
     caller_.handle_disconnection(disconnection.node);
   } else if (disconnection.was_reset && storage_) {
     post_to_all_loops([disconnection](Shard& shard) { shard.record_reset(disconnection); });
-    storage_->replicas.handle_peer_reset(disconnection.node);
+    storage_->replicas.for_each_set(
+        [&](ReplicaSet& set) { set.handle_peer_reset(disconnection.node); });
   }
 }
 

@@ -7,8 +7,7 @@
 #include "node/health/messages.h"
 #include "node/kafka_backend.h"
 #include "node/replica/heartbeat_exchange.h"
-#include "node/replica/replica_set.h"
-#include "node/replica/scrubber.h"
+#include "node/replica/shard_replicas.h"
 #include "node/routing/router.h"
 #include "node/silence_detector.h"
 #include "node/silence_notice.h"
@@ -27,7 +26,7 @@ class Shard final : net::PeerHost, RequestHandler {
         net::PeerNetwork::Shard position, io::EventLoop& loop, NodeServices& node);
 
   // Blocks. The replicas start with the first apply_metadata.
-  Result<> open_storage(storage::RecoveredShard& recovered);
+  Result<> open_storage(const std::vector<ShardVolume>& volumes);
   void release_storage(Task on_released);
   void destroy_storage() { storage_.reset(); }
 
@@ -45,7 +44,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void set_format_level(FormatVersion level);
 
   // Returns null on a frontend, and once the storage is released.
-  ReplicaSet* get_replicas() { return storage_ ? &storage_->replicas : nullptr; }
+  ShardReplicas* get_replicas() { return storage_ ? &storage_->replicas : nullptr; }
   std::size_t get_index() const { return position_.index; }
   const ClusterView& get_view() const { return view_; }
   net::PeerNetwork& get_network() { return *network_; }
@@ -60,7 +59,8 @@ class Shard final : net::PeerHost, RequestHandler {
   // Only shard 0 has one.
   void set_health_monitor(HealthMonitor& monitor) { health_monitor_ = &monitor; }
   const HealthMonitor* get_health_monitor() const { return health_monitor_; }
-  ShardStatistics get_statistics() const;
+  // See NodeStatistics::shards.
+  std::vector<ShardStatistics> list_statistics() const;
   // Returns the nodes that this shard has a replication connection to.
   std::vector<NodeId> list_replica_peers() const;
   // Returns all other nodes of a small cluster, or else list_replica_peers().
@@ -70,14 +70,13 @@ class Shard final : net::PeerHost, RequestHandler {
   void set_max_command_size(std::size_t size) { max_command_size_ = size; }
 
  private:
-  // The parts that need the data directory.
+  // The parts that need the data directories.
   struct Storage {
     Storage(const ReplicaSet::Dependencies& dependencies, const PeerSender& peers,
-            storage::RecoveredShard& recovered);
+            const std::vector<ShardVolume>& volumes);
 
-    ReplicaSet replicas;
+    ShardReplicas replicas;
     HeartbeatExchange heartbeats;
-    Scrubber scrubber;
     FreshnessWaitLogger wait_logger;
     std::unique_ptr<io::Timer> tick_timer;
   };

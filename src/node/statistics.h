@@ -7,6 +7,7 @@
 #include "control/agent.h"
 #include "kafka/server.h"
 #include "net/peer_network.h"
+#include "node/volume.h"
 #include "storage/segment/segment_cache.h"
 #include "storage/statistics.h"
 #include "vsr/state_machine.h"
@@ -57,7 +58,9 @@ struct ShardStatistics {
 };
 
 struct NodeStatistics {
+  // One element for each event loop, and one more for each further volume of a shard.
   std::vector<ShardStatistics> shards;
+  std::vector<VolumeStatus> volumes;
   control::AgentStatistics agent;
   std::shared_ptr<const control::ClusterMetadata> metadata;
   // NodeId{} while this node is registered with none.

@@ -12,6 +12,15 @@ constexpr std::size_t kHintSize = 16;
 constexpr std::size_t kChecksumPosition = 8;
 constexpr Duration kWriteInterval = 500ms;
 
+Result<> write_hint_file(io::Disk& disk, const std::string& directory, Bytes image,
+                         bool is_name_durable) {
+  const auto file =
+      TRY(disk.open_file(directory + kFileSuffix, {.is_writable = true, .should_create = true}));
+  TRY(file->write_at(0, image));
+  TRY(file->sync_data());
+  return is_name_durable ? Result<>() : disk.sync_directory(directory);
+}
+
 }  // namespace
 
 CommitHints::CommitHints(io::EventLoop& loop, std::string shard_path)
@@ -39,6 +48,10 @@ void CommitHints::set_hint(std::uint32_t slot_index, format::EntryId id) {
     timer_->start_timer(kWriteInterval);
 }
 
+Result<> CommitHints::write_hints(io::Disk& disk) const {
+  return write_hint_file(disk, directory_, image_, false);
+}
+
 void CommitHints::stop_writing(Task on_stopped) {
   timer_.reset();
   if (!is_writing_) return on_stopped();
@@ -51,11 +64,7 @@ void CommitHints::start_write() {
   queue_->submit_job(
       [directory = directory_, image = image_,
        is_name_durable = std::exchange(is_name_durable_, true)](io::Disk& disk) -> Result<> {
-        const auto file = TRY(
-            disk.open_file(directory + kFileSuffix, {.is_writable = true, .should_create = true}));
-        TRY(file->write_at(0, image));
-        TRY(file->sync_data());
-        return is_name_durable ? Result<>() : disk.sync_directory(directory);
+        return write_hint_file(disk, directory, image, is_name_durable);
       },
       [this](const Result<>& /*result*/) { handle_write_done(); });
 }

@@ -20,6 +20,8 @@ class CommitHints {
 
   format::EntryId get_hint(std::uint32_t slot_index) const;
   void set_hint(std::uint32_t slot_index, format::EntryId id);
+  // Blocks to write the hints at once.
+  Result<> write_hints(io::Disk& disk) const;
   // Starts no further write, and reports when the one in flight has ended.
   void stop_writing(Task on_stopped);
 

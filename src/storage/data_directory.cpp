@@ -2,9 +2,9 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "storage/node_store.h"
+#include "storage/files.h"
+#include "storage/resharding.h"
 #include "storage/shard_recovery.h"
-#include "storage/space_reserve.h"
 
 namespace vrlog::storage {
 namespace {
@@ -131,79 +131,24 @@ Result<> read_node_file(io::Disk& disk, DataDirectory& directory, const std::str
   return {};
 }
 
-Result<> write_node_record(DataDirectory& directory) {
-  directory.node_table->put_slot(0, directory.node, directory.node.format_level);
-  return directory.node_table->take_batch().write_copies();
+std::string get_marker_path(const std::string& path) {
+  return fmt::format("{}/{}", path, kFormatMarkerName);
 }
 
-// Returns the path of the format marker.
-Result<std::string> replace_files_with_marker(io::Disk& disk, const std::string& path) {
-  std::string marker_path = fmt::format("{}/{}", path, kFormatMarkerName);
-  TRY(disk.open_file(marker_path, {.is_writable = true, .should_create = true}));
+Result<> replace_files_with_marker(io::Disk& disk, const std::string& path) {
+  // Another user may own an existing marker.
+  if (!is_formatting_allowed(disk, path))
+    TRY(disk.open_file(get_marker_path(path), {.is_writable = true, .should_create = true}));
   TRY(disk.sync_directory(path));
   for (const std::string& name : TRY(disk.list_directory(path))) {
     if (is_storage_name(name)) TRY(remove_tree(disk, fmt::format("{}/{}", path, name)));
   }
-  return marker_path;
-}
-
-Result<> format_directory(io::EventLoop& loop, DataDirectory& directory) {
-  io::Disk& disk = loop.get_disk();
-  const DirectoryOptions& options = directory.options;
-  const std::string marker_path = TRY(replace_files_with_marker(disk, options.path));
-  const FormatVersion level = options.support.versions.min;
-  directory.node = {.node_id = options.node_id,
-                    .disk_id = generate_disk_id(loop),
-                    .directory_id = loop.generate_random(),
-                    .shard_count = options.shard_count,
-                    .format_level = level,
-                    .format_floor = level,
-                    .support = limit_support(options.support, level)};
-  for (std::uint32_t index = 0; index < options.shard_count; ++index) {
-    directory.shards.push_back(make_empty_shard(directory, index));
-    TRY(start_shard(loop, directory.shards.back()));
-    // A new disk has founded nothing, whatever the metadata.
-    directory.shards.back().image->table->get_witness().set_founding_proof(0);
-  }
-  TRY(directory.node_table->repair_copies(disk));
-  TRY(write_node_record(directory));
-  TRY(disk.sync_directory(options.path));
-  log_info("event=directory_formatted path={:?} disk_id={:#x} shard_count={} wal_size={}",
-           options.path, directory.node.disk_id, options.shard_count, options.storage.wal_size);
-  return disk.remove_path(marker_path);
-}
-
-// The generation is durable before a witness exists that could prove the next boot.
-Result<> advance_generation(io::EventLoop& loop, DataDirectory& directory) {
-  if (std::ranges::any_of(directory.shards, &RecoveredShard::has_proof)) return {};
-  const DiskGeneration previous = get_disk_generation(directory);
-  const std::uint32_t step =
-      make_next_generation(previous, loop.generate_random()).value - previous.value;
-  RecordTable& table = *directory.node_table;
-  table.raise_sequence(((table.get_sequence() >> kGenerationShift) + step) << kGenerationShift);
-  TRY(write_node_record(directory));
-  return loop.get_disk().sync_directory(directory.options.path);
-}
-
-Result<> recover_directory(io::EventLoop& loop, DataDirectory& directory) {
-  for (const std::string& finding : directory.findings) {
-    log_warning("event=storage_damage_found finding={:?}", finding);
-  }
-  TRY(directory.node_table->repair_copies(loop.get_disk()));
-  // A disk that may have forgotten a replica must not derive its founding incarnation again.
-  const auto has_unknown_replica = [](const RecoveredShard& shard) {
-    return shard.image->has_unknown_replica;
-  };
-  if (directory.is_restored || std::ranges::any_of(directory.shards, has_unknown_replica)) {
-    directory.node.disk_id = generate_disk_id(loop);
-    TRY(write_node_record(directory));
-    TRY(loop.get_disk().sync_directory(directory.options.path));
-    log_warning("event=disk_id_replaced disk_id={:#x} is_restored={}", directory.node.disk_id,
-                directory.is_restored);
-  }
-  TRY(advance_generation(loop, directory));
-  for (RecoveredShard& shard : directory.shards) TRY(start_shard(loop, shard));
   return {};
+}
+
+Result<> check_no_storage_files(io::Disk& disk, const std::string& path) {
+  if (std::ranges::none_of(TRY(disk.list_directory(path)), is_storage_name)) return {};
+  return make_error(ErrorCode::kAlreadyExists, "data_directory={} holds the files of a node", path);
 }
 
 Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& options) {
@@ -226,13 +171,55 @@ bool RecoveredShard::has_proof() const {
   return is_current || std::ranges::any_of(replicas, &RecoveredReplica::is_fresh);
 }
 
+bool DataDirectory::has_proof() const {
+  return std::ranges::any_of(shards, &RecoveredShard::has_proof);
+}
+
+Result<> write_node_record(DataDirectory& directory) {
+  directory.node_table->put_slot(0, directory.node, directory.node.get_frame_version());
+  return directory.node_table->take_batch().write_copies();
+}
+
+void set_disk_generation(DataDirectory& directory, DiskGeneration generation) {
+  const std::uint32_t step = generation.value - get_disk_generation(directory).value;
+  RecordTable& table = *directory.node_table;
+  table.raise_sequence(((table.get_sequence() >> kGenerationShift) + step) << kGenerationShift);
+}
+
+Result<> format_directory(io::EventLoop& loop, DataDirectory& directory) {
+  io::Disk& disk = loop.get_disk();
+  const DirectoryOptions& options = directory.options;
+  TRY(replace_files_with_marker(disk, options.path));
+  for (std::uint32_t index = 0; index < directory.node.shard_count; ++index) {
+    directory.shards.push_back(make_empty_shard(directory, index));
+    TRY(start_shard(loop, directory.shards.back()));
+    // A new disk has founded nothing, whatever the metadata.
+    directory.shards.back().image->table->get_witness().set_founding_proof(0);
+  }
+  TRY(directory.node_table->repair_copies(disk));
+  TRY(write_node_record(directory));
+  TRY(disk.sync_directory(options.path));
+  log_info("event=directory_formatted path={:?} disk_id={:#x} shard_count={} wal_size={}",
+           options.path, directory.node.disk_id, directory.node.shard_count,
+           options.storage.wal_size);
+  TRY(disk.remove_path(get_marker_path(options.path)));
+  return disk.sync_directory(options.path);
+}
+
+void mark_directory_restored(DataDirectory& directory) {
+  if (std::exchange(directory.is_restored, true)) return;
+  ++directory.node.restore_count;
+  for (RecoveredShard& shard : directory.shards)
+    publish_states(shard, directory.node.restore_count);
+}
+
 DiskGeneration get_disk_generation(const DataDirectory& directory) {
   return DiskGeneration(
       static_cast<std::uint32_t>(directory.node_table->get_sequence() >> kGenerationShift));
 }
 
 bool is_storage_name(std::string_view name) {
-  return name.starts_with("shard-") || name.ends_with(kNodeFileSuffix) ||
+  return name.starts_with("shard-") || name == kStagingName || name.ends_with(kNodeFileSuffix) ||
          (name.starts_with("node-") && name.size() == std::string_view("node-0").size());
 }
 
@@ -264,11 +251,19 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
   for (const std::string& name : TRY(disk.list_directory(options.path))) {
     if (name.ends_with(kNodeFileSuffix)) TRY(read_node_file(disk, directory, name));
   }
+  if (directory.node.next_shard_count != 0) {
+    directory.findings.push_back(
+        fmt::format("{}: the next boot completes a change to shard_count={}", options.path,
+                    directory.node.next_shard_count));
+    return directory;
+  }
   std::uint32_t& restore_count = directory.node.restore_count;
   for (std::uint32_t index = 0; index < directory.node.shard_count; ++index) {
     directory.shards.push_back(TRY(inspect_shard(disk, directory, index)));
     const ShardImage& image = *directory.shards.back().image;
     directory.is_restored |= image.is_restored || image.record.restore_count > restore_count;
+    directory.has_pending_restore |=
+        !image.is_restored && image.record.restore_count < restore_count;
     restore_count = std::max(restore_count, image.record.restore_count);
   }
   if (directory.is_restored) ++restore_count;
@@ -276,24 +271,27 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
   return directory;
 }
 
-Result<> erase_directory(io::Disk& disk, const std::string& path) {
-  const std::string marker_path = TRY(replace_files_with_marker(disk, path));
+bool is_formatting_allowed(io::Disk& disk, const std::string& path) {
+  const Result<std::vector<std::string>> names = disk.list_directory(path);
+  return names && std::ranges::count(*names, kFormatMarkerName) > 0;
+}
+
+Result<> allow_formatting(io::Disk& disk, const std::string& path) {
+  if (is_formatting_allowed(disk, path)) return {};
+  TRY(check_no_storage_files(disk, path));
+  return replace_files_with_marker(disk, path);
+}
+
+Result<> forbid_formatting(io::Disk& disk, const std::string& path) {
+  TRY(check_no_storage_files(disk, path));
   TRY(disk.sync_directory(path));
-  TRY(disk.remove_path(marker_path));
+  TRY(disk.remove_path(get_marker_path(path)));
   return disk.sync_directory(path);
 }
 
-Result<> start_directory(io::EventLoop& loop, DataDirectory& directory) {
-  CHECK(directory.lock, "path={} was inspected without its lock", directory.options.path);
-  const Result<> result =
-      directory.is_empty ? format_directory(loop, directory) : recover_directory(loop, directory);
-  if (!result && result.error().code == ErrorCode::kNoSpace) {
-    for (const RecoveredShard& shard : directory.shards)
-      release_reserve(loop.get_disk(), shard.image->path,
-                      directory.options.storage.kept_reserve_size / 2);
-  }
-  TRY(result);
-  return loop.get_disk().sync_directory(directory.options.path);
+Result<> erase_directory(io::Disk& disk, const std::string& path) {
+  TRY(replace_files_with_marker(disk, path));
+  return forbid_formatting(disk, path);
 }
 
 }  // namespace vrlog::storage

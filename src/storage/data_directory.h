@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,7 @@
 #include "storage/checkpoint_format.h"
 #include "storage/options.h"
 
-// Boot. Both phases block:
+// The boot of one data directory; volume_set.h has that of several. Both phases block:
 //
 //   DataDirectory directory = TRY(inspect_directory(disk, options));
 //   TRY(start_directory(loop, directory));
@@ -64,7 +65,10 @@ struct DataDirectory {
   bool is_empty = false;
   // The directory is a copy or an old state. start_directory assigns a new DiskId.
   bool is_restored = false;
+  // The node record announces a restore that the replicas do not show yet.
+  bool has_pending_restore = false;
   NodeRecord node;
+  // Empty while node.next_shard_count is set.
   std::vector<RecoveredShard> shards;
   // The intact files of NodeStore::write_file, by name.
   std::map<std::string, VersionedContent> files;
@@ -74,6 +78,8 @@ struct DataDirectory {
   std::shared_ptr<RecordTable> node_table;
   // Each store shares the lock, so it is released when this and all stores are destroyed.
   std::shared_ptr<io::DirectoryLock> lock;
+
+  bool has_proof() const;
 };
 
 // Whether an entry of the data directory belongs to the node.
@@ -95,8 +101,20 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
 // It releases the reserves before it fails with kNoSpace, so another boot may succeed.
 Result<> start_directory(io::EventLoop& loop, DataDirectory& directory);
 
+// The same for the data directories of one node. The first one has the current node record.
+// failed_path receives the path of the directory that caused the error.
+Result<> start_directories(io::EventLoop& loop, std::span<DataDirectory> directories,
+                           std::string& failed_path);
+
 // start_directory starts a new generation if nothing proves any of the files current.
 DiskGeneration get_disk_generation(const DataDirectory& directory);
+
+// Lets the next boot format an empty directory although the node has data in others. Fails with
+// kAlreadyExists if the directory holds a node's files.
+Result<> allow_formatting(io::Disk& disk, const std::string& path);
+// Undoes allow_formatting, unless a boot has begun to format the directory.
+Result<> forbid_formatting(io::Disk& disk, const std::string& path);
+bool is_formatting_allowed(io::Disk& disk, const std::string& path);
 
 // Empties the directory of a node that has joined no cluster, so that any build can format it.
 Result<> erase_directory(io::Disk& disk, const std::string& path);

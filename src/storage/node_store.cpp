@@ -56,8 +56,13 @@ void NodeStore::set_format_levels(FormatVersion level, FormatVersion floor, Task
   });
 }
 
-void NodeStore::mark_restored(Task on_durable) {
-  record_.disk_id = generate_disk_id(loop_);
+void NodeStore::set_volumes(VolumeList volumes, Task on_durable) {
+  record_.volumes = std::move(volumes);
+  write_record(std::move(on_durable));
+}
+
+void NodeStore::mark_restored(DiskId disk_id, Task on_durable) {
+  record_.disk_id = disk_id;
   ++record_.restore_count;
   write_record(std::move(on_durable));
 }
@@ -75,6 +80,17 @@ void NodeStore::write_file(const std::string& name, VersionedContent content, Ta
 void NodeStore::write_unversioned_file(const std::string& name, Buffer content, Task on_durable) {
   unversioned_contents_[name] = content;
   write_file(name, {std::move(content), record_.format_level}, std::move(on_durable));
+}
+
+void NodeStore::remove_file(const std::string& name, Task on_durable) {
+  const std::string file_name = name + std::string(kNodeFileSuffix);
+  frames_.erase(file_name);
+  files_.submit_work(
+      [path = options_.path, file_name](io::Disk& disk) -> Result<> {
+        TRY(remove_tree(disk, fmt::format("{}/{}", path, file_name)));
+        return disk.sync_directory(path);
+      },
+      std::move(on_durable));
 }
 
 void NodeStore::adopt_unversioned_file(const std::string& name, const VersionedContent& file) {
@@ -106,7 +122,7 @@ void NodeStore::scrub_files() {
 }
 
 void NodeStore::write_record(Task on_durable) {
-  records_.write_slot(0, record_, record_.format_level, std::move(on_durable));
+  records_.write_slot(0, record_, record_.get_frame_version(), std::move(on_durable));
 }
 
 void NodeStore::handle_error(const Error& error) {

@@ -11,8 +11,8 @@ DiskId generate_disk_id(io::EventLoop& loop);
 // Returns support without the versions above floor, which no byte of the directory uses.
 format::FormatSupport limit_support(format::FormatSupport support, FormatVersion floor);
 
-// The node record and small node-wide files. Each kind becomes durable in call order. After a
-// failed write it calls on_fatal_error once and completes nothing more.
+// One directory's node record and small node-wide files. Each kind becomes durable in call order.
+// After a failed write it calls on_fatal_error once and completes nothing more.
 class NodeStore {
  public:
   // directory has been started.
@@ -27,9 +27,10 @@ class NodeStore {
   // Requires level <= floor, both in this build's range. Before lowering the floor, rewrite every
   // node file and complete ShardStore::purge_newer_formats on every shard.
   void set_format_levels(FormatVersion level, FormatVersion floor, Task on_durable);
-  // For a rollback that a peer detected. Assigns a new DiskId; the next boot sets
+  // For a rollback that a peer detected. disk_id is new; the next boot sets
   // LogDamage::is_restored in all replicas.
-  void mark_restored(Task on_durable);
+  void mark_restored(DiskId disk_id, Task on_durable);
+  void set_volumes(VolumeList volumes, Task on_durable);
 
   // Replaces a file atomically. name is a constant of the program, such as "metadata". While the
   // disk has no space the write waits.
@@ -39,6 +40,8 @@ class NodeStore {
   // level from now on.
   void write_unversioned_file(const std::string& name, Buffer content, Task on_durable);
 
+  // In order with the writes. A missing file is no error.
+  void remove_file(const std::string& name, Task on_durable);
   // Declares that a file which boot found is such a file.
   void adopt_unversioned_file(const std::string& name, const VersionedContent& file);
 

@@ -40,7 +40,7 @@ struct DirectoryOptions {
   std::string path;
   // NodeId{} accepts the directory of any node.
   NodeId node_id;
-  // Used only to format an empty directory.
+  // An empty directory is formatted with it, and start_volumes applies it to the others.
   std::uint32_t shard_count = 1;
   // What the running build reads and writes.
   format::FormatSupport support;

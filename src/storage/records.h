@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <map>
 #include <variant>
 #include <vector>
 
@@ -16,6 +18,39 @@ using WalPosition = std::uint64_t;
 inline constexpr std::size_t kMaxLostHeadCount = 6;
 inline constexpr std::size_t kMaxReportedDamageCount = 32;
 
+inline constexpr FormatVersion kFirstVolumeVersion{5};
+// It keeps a NodeRecord within one slot.
+inline constexpr std::size_t kMaxVolumeCount = 24;
+
+// What each data directory of a node knows about one of them.
+struct VolumeRecord {
+  // It has durably reached a DiskGeneration with this boot count.
+  std::uint16_t boot_count = 0;
+  // Writes of the node record and the node files have completed without it.
+  bool is_stale = false;
+
+  bool operator==(const VolumeRecord&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("boot_count", self.boot_count);
+    field("is_stale", self.is_stale);
+  }
+};
+
+struct VolumeList {
+  // Increases with each change.
+  std::uint32_t revision = 0;
+  // By directory_id: the data directories that the last boot used. Empty if it used only one.
+  std::map<std::uint64_t, VolumeRecord> records;
+
+  bool operator==(const VolumeList&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("revision", self.revision);
+    field("records", self.records);
+  }
+};
+
 struct NodeRecord {
   NodeId node_id;
   ClusterId cluster_id;
@@ -31,6 +66,15 @@ struct NodeRecord {
   FormatVersion format_floor;
   // The fingerprints of the versions up to format_floor. Storage maintains it.
   format::FormatSupport support;
+  // Not 0 while the shards of a committed change of shard_count are being renamed.
+  std::uint32_t next_shard_count = 0;
+  VolumeList volumes;
+
+  // The version of the record's frame. A build that would misread the directory cannot decode it.
+  FormatVersion get_frame_version() const {
+    const bool is_plain = next_shard_count == 0 && volumes == VolumeList{};
+    return is_plain ? format_level : std::max(format_level, kFirstVolumeVersion);
+  }
 
   bool operator==(const NodeRecord&) const = default;
 
@@ -44,6 +88,8 @@ struct NodeRecord {
     field("format_level", self.format_level);
     field("format_floor", self.format_floor);
     field("support", self.support);
+    field("next_shard_count", self.next_shard_count, {.min = kFirstVolumeVersion});
+    field("volumes", self.volumes, {.min = kFirstVolumeVersion});
   }
 };
 
@@ -189,6 +235,8 @@ struct NodeFile {
 struct VersionedContent {
   Buffer content;
   FormatVersion version;
+
+  bool operator==(const VersionedContent&) const = default;
 };
 
 }  // namespace vrlog::storage

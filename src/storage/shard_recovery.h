@@ -53,6 +53,14 @@ struct ShardImage {
   std::string unproven_reason;
 };
 
+// These are the steps of a boot that concern a whole directory. Those with a Result block.
+Result<> write_node_record(DataDirectory& directory);
+// The next write_node_record stores it.
+void set_disk_generation(DataDirectory& directory, DiskGeneration generation);
+// Writes directory.node, and its empty shards.
+Result<> format_directory(io::EventLoop& loop, DataDirectory& directory);
+void mark_directory_restored(DataDirectory& directory);
+
 // Returns the image of a shard that has no files.
 RecoveredShard make_empty_shard(const DataDirectory& directory, std::uint32_t shard_index);
 
@@ -72,5 +80,7 @@ void publish_states(RecoveredShard& shard, std::uint32_t restore_count);
 // The writing phase of boot. A crash at any point leaves files from which the next boot derives at
 // least the same damage.
 Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard);
+
+Result<> write_shard_record(ShardImage& image, WalPhase phase);
 
 }  // namespace vrlog::storage

@@ -35,16 +35,10 @@ Result<> write_replica_records(ShardImage& image) {
     if (replica.record) {
       table.put_slot(replica.slot, *replica.record, replica.record->state.format_version);
     } else {
-      table.put_slot(replica.slot, ReplicaTombstone{.group = group}, image.format_level);
+      table.put_slot(replica.slot, ReplicaTombstone{group, replica.is_removed}, image.format_level);
     }
   }
   return table.take_batch().write_copies();
-}
-
-Result<> write_shard_record(ShardImage& image, WalPhase phase) {
-  image.record.wal.phase = phase;
-  image.table->put_slot(0, image.record, image.format_level);
-  return image.table->take_batch().write_copies();
 }
 
 Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
@@ -103,6 +97,12 @@ Result<> prepare_replica_directories(io::Disk& disk, ShardImage& image) {
 }
 
 }  // namespace
+
+Result<> write_shard_record(ShardImage& image, WalPhase phase) {
+  image.record.wal.phase = phase;
+  image.table->put_slot(0, image.record, image.format_level);
+  return image.table->take_batch().write_copies();
+}
 
 Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard) {
   io::Disk& disk = loop.get_disk();

@@ -91,6 +91,7 @@ class ShardStore {
 
   // While true, the host admits no client request for the group. append_entry still works.
   bool is_backlogged(GroupId group);
+  const io::DiskSpace& get_disk_space() const { return context_.space.get_space(); }
   bool is_disk_nearly_full() const { return context_.space.is_nearly_full(); }
   bool is_disk_full() const { return context_.space.is_full(); }
   // Keeps is_disk_full current while segments grow.

@@ -97,8 +97,15 @@ void ShardWitness::clear_proofs() {
     store_word(get_stamp_word(index) + kIncarnationOffset, 0);
 }
 
+void ShardWitness::clear_replicas() {
+  for (std::uint32_t index = 0; get_stamp_word(index) < words_.size(); ++index)
+    record_replica(index, {});
+}
+
+void ShardWitness::invalidate_positions() { store_word(kLayoutWord, 0); }
+
 void ShardWitness::record_positions(const ShardPositions& files) {
-  if (load_word(kDirectoryIdWord) != files.directory_id) store_word(kLayoutWord, 0);
+  if (load_word(kDirectoryIdWord) != files.directory_id) invalidate_positions();
   store_word(kDirectoryIdWord, files.directory_id);
   store_word(kRestoreCountWord, files.restore_count);
   record_wal_start(files.wal_head);

@@ -53,6 +53,12 @@ struct WitnessVerdict {
   std::string reason;
 };
 
+// Returns the founding proof for the replicas of two witnesses together.
+inline std::optional<std::uint64_t> combine_founding_proofs(std::optional<std::uint64_t> left,
+                                                            std::optional<std::uint64_t> right) {
+  return left && right ? std::max(left, right) : std::nullopt;
+}
+
 // A shard's positions, and which of its replicas are fresh, in io::VolatileMemory. The next process
 // compares them with the files. Each update is one store, so a process may die at any point.
 class ShardWitness {
@@ -68,6 +74,10 @@ class ShardWitness {
 
   // Forgets the fresh replicas and the founding proof.
   void clear_proofs();
+  // Forgets what it has about each slot's replica.
+  void clear_replicas();
+  // Until record_positions, every verdict is kUnknown.
+  void invalidate_positions();
   // Replaces all positions with those of a finished boot.
   void record_positions(const ShardPositions& files);
 

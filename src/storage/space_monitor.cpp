@@ -26,6 +26,7 @@ struct SpaceMonitor::PollJob {
     half.available_bytes /= 2;
     half.available_inodes /= 2;
     Status result = update_reserve(disk, *space);
+    result.space = *space;
     result.is_nearly_full = !describe_shortage(half, true).empty();
     return result;
   }
@@ -74,6 +75,7 @@ SpaceMonitor::SpaceMonitor(io::EventLoop& loop, std::string shard_path,
       on_change_(std::move(on_change)),
       queue_(loop.create_disk_queue(io::DiskPriority::kBackground)),
       timer_(loop.create_timer([this] { poll_space(); })) {
+  status_.space = loop.get_disk().get_space(path_).value_or(io::DiskSpace{});
   poll_space();
 }
 

@@ -9,12 +9,15 @@ namespace vrlog::storage {
 // disk becomes full, and the disk stays full until the reserve has been restored.
 class SpaceMonitor {
  public:
+  // Blocks.
   SpaceMonitor(io::EventLoop& loop, std::string shard_path, const StorageOptions& options,
                std::uint32_t shard_count, Function<void(bool is_full)> on_change);
 
   bool is_full() const { return !status_.shortage.empty(); }
   // Whether the disk has less than twice the bytes or inodes that end a shortage.
   bool is_nearly_full() const { return status_.is_nearly_full; }
+  // As of the last poll.
+  const io::DiskSpace& get_space() const { return status_.space; }
   // What the disk lacks, or an empty string.
   const std::string& get_shortage() const { return status_.shortage; }
   // Polls whenever the reported sizes add up to a small fraction of min_available_bytes.
@@ -29,6 +32,7 @@ class SpaceMonitor {
     std::string shortage;
     bool has_reserve = false;
     bool is_nearly_full = false;
+    io::DiskSpace space;
   };
   struct PollJob;
 

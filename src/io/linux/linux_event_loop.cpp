@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "base/node_problem.h"
+#include "io/linux/disk_pools.h"
 #include "io/linux/file_writer.h"
 #include "io/linux/linux_network.h"
 #include "io/linux/timer_queue.h"
@@ -50,7 +51,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   std::unique_ptr<DiskQueue> create_disk_queue(DiskPriority priority) override {
-    return create_serial_queue(disk_pools_.at(static_cast<std::size_t>(priority)), *this);
+    return disk_pools_.create_queue(priority, *this);
   }
 
   void start_write(std::shared_ptr<File> file, std::uint64_t position, Buffer bytes,
@@ -79,7 +80,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   Result<> reserve_threads() override {
-    for (WorkerPool& pool : disk_pools_) TRY(pool.reserve_thread());
+    TRY(disk_pools_.reserve_threads());
     TRY(write_pool_.reserve_thread());
     return network_.reserve_threads();
   }
@@ -179,13 +180,7 @@ class EpollEventLoop final : public LinuxEventLoop {
   // Last, because their threads post tasks until they are joined.
   NetworkWorkers network_workers_;
   WorkerPool write_pool_{"vrlog-wal", 8, ThreadClass::kDurableWriter};
-  std::array<WorkerPool, 7> disk_pools_{{{"vrlog-durable", 16, ThreadClass::kDurableWriter},
-                                         {"vrlog-read", 4},
-                                         {"vrlog-bulk", 4},
-                                         {"vrlog-codec", 2},
-                                         {"vrlog-segment", 4},
-                                         {"vrlog-snapshot", 1, ThreadClass::kComputation},
-                                         {"vrlog-inflate", 2, ThreadClass::kComputation}}};
+  DiskPools disk_pools_;
 };
 
 }  // namespace

@@ -26,7 +26,7 @@ Result<> check_attestable(Shard& shard) {
 }
 
 void attest_shard(Shard& shard, Task on_done) {
-  if (ReplicaSet* replicas = shard.get_replicas()) {
+  if (ShardReplicas* replicas = shard.get_replicas()) {
     replicas->get_founding_proof().establish_proof(shard.get_view().metadata->version);
     replicas->broadcast_event(std::mem_fn(&vsr::Replica::confirm_freshness));
   }

@@ -9,8 +9,12 @@ namespace vrlog::node {
 // replica existed founds it a second time, and that founder may have forgotten acknowledgements.
 class FoundingProof {
  public:
-  explicit FoundingProof(storage::ShardWitness& witness)
-      : witness_(witness), min_version_(witness.get_founding_proof()) {}
+  // Call it for the shard's witness on each volume, before any other method.
+  void add_witness(storage::ShardWitness& witness);
+  // The volume of witness has failed, with the replicas of groups.
+  void record_lost_volume(const storage::ShardWitness& witness, const std::vector<GroupId>& groups);
+  // Such a group must not be founded again. A boot without the volume has a new DiskId.
+  bool is_replica_lost(GroupId group) const { return lost_groups_.contains(group); }
 
   // Whether a founder that this version of the metadata names, and that the shard does not have,
   // has never existed.
@@ -31,8 +35,9 @@ class FoundingProof {
  private:
   void update_witness();
 
-  storage::ShardWitness& witness_;
-  std::optional<std::uint64_t> min_version_;
+  std::vector<storage::ShardWitness*> witnesses_;
+  std::set<GroupId> lost_groups_;
+  std::optional<std::uint64_t> min_version_ = 0;
   std::size_t unproven_founding_count_ = 0;
 };
 

@@ -17,7 +17,7 @@ std::optional<DiskGeneration> PeerGenerations::find_generation(NodeId node, Disk
 }
 
 PeerGenerationStore::PeerGenerationStore(const storage::DataDirectory& directory,
-                                         storage::NodeStore& store, Publisher publish)
+                                         storage::MirroredNodeStore& store, Publisher publish)
     : store_(store), publish_(std::move(publish)) {
   const auto file = directory.files.find(kFileName);
   if (file == directory.files.end()) return;

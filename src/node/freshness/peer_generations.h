@@ -7,7 +7,7 @@
 #include "control/metadata.h"
 #include "net/peer_network.h"
 #include "net/process_id.h"
-#include "storage/node_store.h"
+#include "storage/mirrored_node_store.h"
 
 namespace vrlog::node {
 
@@ -28,7 +28,7 @@ class PeerGenerationStore {
   using Publisher = Function<void(std::shared_ptr<const PeerGenerations>)>;
 
   // publish receives each content once it is durable.
-  PeerGenerationStore(const storage::DataDirectory& directory, storage::NodeStore& store,
+  PeerGenerationStore(const storage::DataDirectory& directory, storage::MirroredNodeStore& store,
                       Publisher publish);
 
   // Includes changes that are not durable yet.
@@ -38,7 +38,7 @@ class PeerGenerationStore {
  private:
   void write_file();
 
-  storage::NodeStore& store_;
+  storage::MirroredNodeStore& store_;
   Publisher publish_;
   PeerGenerations generations_;
   bool is_changed_ = false;

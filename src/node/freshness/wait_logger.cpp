@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "control/text.h"
-#include "node/replica/replica_set.h"
+#include "node/replica/shard_replicas.h"
 
 namespace vrlog::node {
 namespace {
@@ -13,7 +13,7 @@ constexpr Duration kRepetitionInterval = 30s;
 
 }  // namespace
 
-void FreshnessWaitLogger::handle_tick(NodeId local_node, const ReplicaSet& replicas,
+void FreshnessWaitLogger::handle_tick(NodeId local_node, const ShardReplicas& replicas,
                                       MonotonicTime now) {
   if (!next_check_time_) next_check_time_ = now + kCheckInterval;
   if (now < *next_check_time_) return;

@@ -7,12 +7,12 @@
 
 namespace vrlog::node {
 
-class ReplicaSet;
+class ShardReplicas;
 
 // Logs which members the replicas of a shard wait for because they are not fresh.
 class FreshnessWaitLogger {
  public:
-  void handle_tick(NodeId local_node, const ReplicaSet& replicas, MonotonicTime now);
+  void handle_tick(NodeId local_node, const ShardReplicas& replicas, MonotonicTime now);
 
  private:
   std::optional<MonotonicTime> next_check_time_;

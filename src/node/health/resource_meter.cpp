@@ -48,14 +48,14 @@ ResourceMeter::Counters ResourceMeter::read_counters(Shard& shard) {
   const net::PeerStatistics network = shard.get_network().get_statistics();
   Counters counters{.transferred_bytes = network.sent_bytes + network.received_bytes +
                                          shard.get_server().get_statistics().fetched_byte_count};
-  if (ReplicaSet* replicas = shard.get_replicas()) {
-    counters.peers = replicas->list_heartbeat_peers();
-    const LatencyHistogram& writes =
-        replicas->get_context().store.get_statistics().wal_write_latency;
-    counters.write_count =
+  if (shard.get_replicas() == nullptr) return counters;
+  shard.get_replicas()->for_each_set([&](ReplicaSet& set) {
+    std::ranges::copy(set.list_heartbeat_peers(), std::back_inserter(counters.peers));
+    const LatencyHistogram& writes = set.get_context().store.get_statistics().wal_write_latency;
+    counters.write_count +=
         static_cast<std::int64_t>(std::reduce(writes.buckets.begin(), writes.buckets.end()));
-    counters.write_duration = writes.sum;
-  }
+    counters.write_duration += writes.sum;
+  });
   return counters;
 }
 
@@ -79,9 +79,13 @@ void ResourceMeter::finish_sample(const std::vector<Counters>& shards, bool shou
 }
 
 void ResourceMeter::probe_disk() {
-  if (std::exchange(is_probing_, true)) return;
+  const ShardReplicas* replicas = shards_.shards.front()->get_replicas();
+  if (replicas == nullptr || std::exchange(is_probing_, true)) return;
+  std::vector<std::string> directories;
+  replicas->for_each_set(
+      [&](ReplicaSet& set) { directories.push_back(set.get_volume().get_path()); });
   probe_queue_->submit_job(
-      [path = options_.data_directory + kProbeFileSuffix](io::Disk& disk) {
+      [path = directories[probe_count_++ % directories.size()] + kProbeFileSuffix](io::Disk& disk) {
         return write_probe_file(disk, path);
       },
       [this, start_time = shards_.loop.get_monotonic_time()](const Result<>& result) {

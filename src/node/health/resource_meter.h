@@ -50,6 +50,7 @@ class ResourceMeter {
   std::set<NodeId> peers_;
   bool is_sampling_ = false;
   bool is_probing_ = false;
+  std::size_t probe_count_ = 0;
   std::unique_ptr<io::DiskQueue> probe_queue_ =
       shards_.loop.create_disk_queue(io::DiskPriority::kRead);
 };

@@ -4,12 +4,12 @@
 
 namespace vrlog::node {
 
-HeartbeatExchange::HeartbeatExchange(std::uint32_t shard_index, const storage::ShardStore& store,
+HeartbeatExchange::HeartbeatExchange(std::uint32_t shard_index, const ShardReplicas& replicas,
                                      const PeerSender& peers)
     : shard_index_(shard_index),
-      store_(store),
+      replicas_(replicas),
       peers_(peers),
-      boot_position_(store.get_wal_position()) {}
+      boot_position_(replicas.get_wal_position()) {}
 
 void HeartbeatExchange::send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node,
                                         std::uint32_t shard_count) {
@@ -18,7 +18,7 @@ void HeartbeatExchange::send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_
                         HeartbeatBundle{.shard_index = shard_index_,
                                         .shard_count = shard_count,
                                         .boot_wal_position = boot_position_,
-                                        .wal_position = store_.get_wal_position(),
+                                        .wal_position = replicas_.get_wal_position(),
                                         .heartbeats = std::move(heartbeats)});
   }
 }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "node/replica/replica_set.h"
+#include "node/replica/shard_replicas.h"
 
 namespace vrlog::node {
 
@@ -10,7 +10,7 @@ namespace vrlog::node {
 // positions that other nodes send with theirs.
 class HeartbeatExchange {
  public:
-  HeartbeatExchange(std::uint32_t shard_index, const storage::ShardStore& store,
+  HeartbeatExchange(std::uint32_t shard_index, const ShardReplicas& replicas,
                     const PeerSender& peers);
 
   void send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node, std::uint32_t shard_count);
@@ -28,7 +28,7 @@ class HeartbeatExchange {
   };
 
   std::uint32_t shard_index_;
-  const storage::ShardStore& store_;
+  const ShardReplicas& replicas_;
   const PeerSender& peers_;
   storage::WalPosition boot_position_;
   // Keyed by the sender's node and shard index.

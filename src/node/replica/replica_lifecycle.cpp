@@ -3,7 +3,6 @@
 #include "control/metadata_changes.h"
 #include "kafka/coordinator/coordinator.h"
 #include "node/replica/replica_set.h"
-#include "node/sharding.h"
 #include "storage/replica_files.h"
 
 // The part of ReplicaSet that opens, creates, replaces and removes replicas.
@@ -127,22 +126,13 @@ void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> 
   if (is_process_registered()) context_.disk_check_deadline.reset();
   topic_names_.record_topics(*metadata_);
   update_willingness();
-  const control::RebalanceState& rebalance = metadata_->rebalance;
-  const bool has_limit = rebalance.bytes_per_second > 0;
-  limiter_.set_rate((has_limit ? rebalance.bytes_per_second : context_.options.transfer_rate) /
-                    dependencies_.shard_count);
-
   if (!previous && !is_closing_) start_recovered_replicas();
   if (!previous || was_registered != is_process_registered() ||
       control::affects_all_groups(*previous, *metadata_)) {
     for (const auto& [group, slot] : slots_) reconcile_replica(group);
   }
-  const auto reconcile_if_local = [this](GroupId group, const control::Assignment* assignment) {
-    if (slots_.contains(group) ||
-        (assignment != nullptr && assignment->includes_node(context_.options.node_id) &&
-         get_shard_index(group, dependencies_.shard_count) == dependencies_.shard_index)) {
-      reconcile_replica(group);
-    }
+  const auto reconcile_if_local = [this](GroupId group, const control::Assignment* /*assignment*/) {
+    if (slots_.contains(group)) reconcile_replica(group);
   };
   control::for_each_changed_group(previous.get(), *metadata_, reconcile_if_local);
   // A primary compares digests when a member has another build, and may have to hand over.
@@ -153,7 +143,6 @@ void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> 
     activation_sweep_.start_sweep(
         [this](GroupId group) { find_replica(group)->activate_replica(); });
   }
-  if (is_process_registered() && !is_closing_) founding_proof_.establish_proof(metadata_->version);
 }
 
 // Only metadata with this process's registration includes every change from before the boot.
@@ -168,7 +157,8 @@ void ReplicaSet::create_assigned_replica(GroupId group, const control::Assignmen
   const format::Membership& membership = assignment.membership;
   // A late founder missed the founding, or its disk was rolled back. It starts as after a boot.
   const bool is_late = membership.epoch != MembershipEpoch{};
-  if (!membership.contains(founder) || (is_late && membership.members.size() == 1))
+  if (!membership.contains(founder) || founding_proof_.is_replica_lost(group) ||
+      (is_late && membership.members.size() == 1))
     return create_learner(group);
   if (is_late) hit_probe<"node.late_founder_created">();
   const FormatVersion version = is_late ? metadata_->find_topic(group.topic)->format_version
@@ -488,6 +478,20 @@ void ReplicaSet::close_replicas(Task on_closed) {
       close_replica(replica.get_group(), [] {});
   });
   closing_sweep_.start_sweep([this](GroupId group) { close_replica(group, [] {}); });
+  finish_closing();
+}
+
+void ReplicaSet::abandon_replicas(Task on_closed) {
+  is_closing_ = true;
+  for (auto& [group, slot] : slots_) {
+    if (slot.state == SlotState::kChanging) continue;
+    close_replica(group, [] {});
+    if (slot.replica) report_group(slot);
+  }
+  dependencies_.node.call_agent([problems = reported_problems_](control::Agent& agent) {
+    for (const auto& [group, reason] : problems) agent.report_replica_problem(group, {});
+  });
+  on_replicas_closed_ = std::move(on_closed);
   finish_closing();
 }
 

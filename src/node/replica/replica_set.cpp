@@ -8,20 +8,22 @@ constexpr std::size_t kEntryOverhead = 256;
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard& recovered)
+ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resources,
+                       storage::RecoveredShard& recovered)
     : dependencies_(dependencies),
-      store_(dependencies.loop, recovered, *this),
+      store_(resources.loop, recovered, *this),
+      volume_(resources.volume),
+      founding_proof_(resources.founding_proof),
       segment_cache_(
-          dependencies.loop, dependencies.options.segments,
+          resources.loop, dependencies.options.segments,
           [this](std::size_t size) { store_.report_segment_write(size); },
           [this](const Error& error) { store_.report_no_space(error); }),
-      limiter_(dependencies.loop, dependencies.options.transfer_rate / dependencies.shard_count),
       context_{.options = dependencies.options,
-               .loop = dependencies.loop,
+               .loop = resources.loop,
                .network = dependencies.network,
                .caller = dependencies.caller,
                .store = store_,
-               .limiter = limiter_,
+               .limiter = resources.limiter,
                .owner = *this,
                .entry_cache_share = dependencies.options.entry_cache_size,
                .max_command_size = store_.get_max_entry_size() - kEntryOverhead},
@@ -62,7 +64,14 @@ void ReplicaSet::handle_backlog_cleared(GroupId group) {
   if (HostedReplica* replica = find_replica(group)) replica->schedule_advance();
 }
 
-void ReplicaSet::handle_fatal_error(const Error& error) { dependencies_.node.stop_node(error); }
+void ReplicaSet::handle_fatal_error(const Error& error) {
+  // A read-only file system is kRefused, and the errors of a disk name their path.
+  const bool is_disk_error = error.code == ErrorCode::kIo || error.code == ErrorCode::kNotFound ||
+                             (error.code != ErrorCode::kUnsupportedVersion &&
+                              error.message.find(volume_.get_path()) != std::string::npos);
+  if (is_disk_error) return volume_.report_failure(error);
+  dependencies_.node.stop_node(error);
+}
 
 void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
   if (HostedReplica* replica = find_replica(heartbeat.group)) {

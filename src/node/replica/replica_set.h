@@ -19,6 +19,7 @@
 #include "node/replica/unusable_segments.h"
 #include "node/routing/router.h"
 #include "node/statistics.h"
+#include "node/volume.h"
 #include "partition/partition.h"
 #include "storage/data_directory.h"
 #include "storage/segment/segment_cache.h"
@@ -26,7 +27,8 @@
 
 namespace vrlog::node {
 
-// One shard's store and replicas. It creates and removes replicas as the cluster metadata says.
+// One shard's store and replicas on one volume. It changes and removes replicas as the cluster
+// metadata says.
 class ReplicaSet final : storage::ShardListener, ReplicaOwner {
  public:
   using HeartbeatsByNode = std::map<NodeId, std::vector<vsr::Heartbeat>>;
@@ -47,18 +49,42 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::function<void(HeartbeatsByNode)> send_heartbeats;
   };
 
-  ReplicaSet(const Dependencies& dependencies, storage::RecoveredShard& recovered);
+  struct Resources {
+    Volume& volume;
+    // The shard's loop, with the volume's disk scheduler.
+    io::EventLoop& loop;
+    // All sets of a shard share these two.
+    TransferLimiter& limiter;
+    FoundingProof& founding_proof;
+  };
+
+  ReplicaSet(const Dependencies& dependencies, const Resources& resources,
+             storage::RecoveredShard& recovered);
 
   // replica_lifecycle.cpp
   Result<> open_replicas(std::vector<storage::RecoveredReplica> recovered);
   // The first call also starts the recovered replicas.
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
+  // Also creates the group's replica if the metadata assigns one and the set has none.
+  void reconcile_replica(GroupId group);
+  bool is_process_registered() const;
   // Lets the waiting sole members resume, unless a later epoch is known.
   void confirm_restore();
   // Closes every replica and the store. The set can then only be destroyed.
   void close_replicas(Task on_closed);
   // Follows close_replicas. Returns what would take long to destroy.
   std::vector<std::shared_ptr<const void>> take_closed_objects();
+  // Like close_replicas, but at once, and without a write to the store.
+  void abandon_replicas(Task on_closed);
+  bool is_closing() const { return is_closing_; }
+
+  // These include the replicas that do not run.
+  bool has_group(GroupId group) const { return slots_.contains(group); }
+  std::size_t count_groups() const { return slots_.size(); }
+  std::vector<GroupId> list_groups() const {
+    const auto groups = std::views::keys(slots_);
+    return {groups.begin(), groups.end()};
+  }
 
   // Returns a running replica, or null.
   HostedReplica* find_replica(GroupId group) const {
@@ -118,7 +144,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
       absl::FunctionRef<bool(GroupId)> is_relevant) const;
   void add_statistics(ShardStatistics& statistics) const;
   ReplicaContext& get_context() { return context_; }
-  FoundingProof& get_founding_proof() { return founding_proof_; }
+  const Volume& get_volume() const { return volume_; }
 
  private:
   enum class SlotState : std::uint8_t {
@@ -205,12 +231,10 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
                         const std::optional<storage::RecoveredCheckpoint>& checkpoint);
   void start_replica(Slot& slot);
   void start_recovered_replicas();
-  void reconcile_replica(GroupId group);
   void create_assigned_replica(GroupId group, const control::Assignment& assignment);
   void observe_departed_group(NodeId sender, const vsr::Heartbeat& heartbeat);
   void apply_assignment(Slot& slot, const control::Assignment& assignment);
   void configure_partition(const Slot& slot) const;
-  bool is_process_registered() const;
   bool is_epoch_current(Slot& slot) const;
   void confirm_current_epoch(Slot& slot) const;
   void create_learner(GroupId group);
@@ -226,9 +250,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
 
   Dependencies dependencies_;
   storage::ShardStore store_;
-  FoundingProof founding_proof_{store_.get_witness()};
+  Volume& volume_;
+  FoundingProof& founding_proof_;
   storage::SegmentCache segment_cache_;
-  TransferLimiter limiter_;
   ReplicaContext context_;
   // Ticks and sweeps visit this many replicas in one iteration of the event loop.
   const std::size_t batch_size_;

@@ -1,6 +1,6 @@
 #include "node/routing/request_exchange.h"
 
-#include "node/sharding.h"
+#include "storage/sharding.h"
 
 namespace vrlog::node {
 namespace {
@@ -39,7 +39,7 @@ void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchan
 
 void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
   if (node == node_id_) {
-    const std::size_t index = get_shard_index(request.group, host_count_);
+    const std::size_t index = storage::get_shard_index(request.group, host_count_);
     shard_requests_[index]->add_message(std::move(request));
     return;
   }
@@ -73,7 +73,7 @@ void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
   const std::int64_t now_ms = get_time_ms();
   for (RoutedRequest& request : forwarded.requests) {
     request.has_expired = request.deadline_ms != 0 && request.deadline_ms < now_ms;
-    const std::size_t index = get_shard_index(request.group, host_count_);
+    const std::size_t index = storage::get_shard_index(request.group, host_count_);
     requests_by_shard[index].push_back(std::move(request));
   }
   for (std::size_t index = 0; index < exchanges_.size(); ++index) {

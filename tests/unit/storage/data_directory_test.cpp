@@ -195,7 +195,7 @@ TEST_F(DataDirectoryTest, DetectsRecordsThatAreOlderThanTheWal) {
 TEST_F(DataDirectoryTest, RollbackReportedByAPeerMarksReplicas) {
   restart_node();
   EXPECT_FALSE(get_damage(0).is_restored);
-  host->get_node_store().mark_restored(nullptr);
+  host->get_node_store().mark_restored(generate_disk_id(process->get_loop()), nullptr);
   world.run_for(1s);
   restart_node();
   EXPECT_TRUE(get_damage(0).is_restored);

@@ -4,7 +4,7 @@
 
 #include "base/ids.h"
 
-namespace vrlog::node {
+namespace vrlog::storage {
 
 // Returns the shard that hosts a node's replica of group. Data directories depend on this mapping.
 constexpr std::size_t get_shard_index(GroupId group, std::size_t shard_count) {
@@ -13,4 +13,4 @@ constexpr std::size_t get_shard_index(GroupId group, std::size_t shard_count) {
 
 static_assert(get_shard_index(kControlGroup, 4) == 0);
 
-}  // namespace vrlog::node
+}  // namespace vrlog::storage

@@ -1,0 +1,46 @@
+#include "io/linux/volume_loop.h"
+
+#include "io/linux/disk_pools.h"
+
+namespace vrlog::io {
+namespace {
+
+class VolumeLoop final : public EventLoop {
+ public:
+  explicit VolumeLoop(EventLoop& loop) : loop_(loop) {}
+
+  Result<> reserve_threads() { return pools_.reserve_threads(); }
+
+  std::unique_ptr<DiskQueue> create_disk_queue(DiskPriority priority) override {
+    return pools_.create_queue(priority, loop_);
+  }
+
+  MonotonicTime get_monotonic_time() const override { return loop_.get_monotonic_time(); }
+  WallTime get_wall_time() const override { return loop_.get_wall_time(); }
+  void post_task(Task task) override { loop_.post_task(std::move(task)); }
+  void defer_task(Task task) override { loop_.defer_task(std::move(task)); }
+  std::unique_ptr<Timer> create_timer(Task on_expiry) override {
+    return loop_.create_timer(std::move(on_expiry));
+  }
+  void start_write(std::shared_ptr<File> file, std::uint64_t position, Buffer bytes,
+                   Function<void(Result<>)> on_done) override {
+    loop_.start_write(std::move(file), position, std::move(bytes), std::move(on_done));
+  }
+  Disk& get_disk() override { return loop_.get_disk(); }
+  Network& get_network() override { return loop_.get_network(); }
+  std::uint64_t generate_random() override { return loop_.generate_random(); }
+
+ private:
+  EventLoop& loop_;
+  DiskPools pools_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<EventLoop>> create_volume_loop(EventLoop& loop) {
+  auto volume_loop = std::make_unique<VolumeLoop>(loop);
+  TRY(volume_loop->reserve_threads());
+  return volume_loop;
+}
+
+}  // namespace vrlog::io

@@ -1,0 +1,124 @@
+#include "storage/superseded_replicas.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "storage/files.h"
+#include "storage/replica_files.h"
+#include "storage/shard_recovery.h"
+
+namespace vrlog::storage {
+namespace {
+
+struct Candidate {
+  const std::string* directory_path = nullptr;
+  RecoveredReplica* replica = nullptr;
+  ReplicaImage* image = nullptr;
+
+  bool is_usable() const { return replica->state && !replica->is_checkpoint_lost; }
+  bool is_member_of(const format::Membership& membership) const {
+    return replica->state && membership.contains(replica->state->identity);
+  }
+  bool is_empty_learner() const {
+    return replica->state && !is_member_of(replica->state->membership) &&
+           replica->state->checkpoint == format::CheckpointId{} && replica->entries.empty();
+  }
+};
+
+format::Membership find_newest_membership(const std::vector<Candidate>& candidates) {
+  format::Membership newest;
+  for (const Candidate& candidate : candidates) {
+    const std::optional<format::DurableState>& state = candidate.replica->state;
+    if (state && (newest.members.empty() || state->membership.epoch > newest.epoch))
+      newest = state->membership;
+  }
+  return newest;
+}
+
+// Whether a committed reconfiguration has replaced other with kept, which is undamaged.
+bool has_replaced(const Candidate& kept, const Candidate& other) {
+  if (!kept.is_usable() || !other.replica->state) return false;
+  const format::DurableState& state = *kept.replica->state;
+  return state.damage == format::LogDamage{} && kept.is_member_of(state.membership) &&
+         state.membership.epoch > other.replica->state->membership.epoch;
+}
+
+// After a rollback, a founder can have been created twice. Either may lack what the other promised.
+void mark_restored_if_same_member(const Candidate& kept, const Candidate& other) {
+  std::optional<format::DurableState>& state = kept.replica->state;
+  if (!state || !other.replica->state || state->identity != other.replica->state->identity) return;
+  state->damage.is_restored = true;
+  kept.replica->is_fresh = false;
+  kept.image->record->state = *state;
+  kept.image->is_changed = true;
+}
+
+Result<> remove_replica(io::Disk& disk, ShardImage& image, const RecoveredReplica& replica,
+                        bool should_archive) {
+  const std::string path = get_replica_path(image.path, replica.group);
+  should_archive =
+      (should_archive || TRY(read_fork_marker(disk, path))) && !TRY(list_names(disk, path)).empty();
+  hit_probe<"storage.replica_superseded">();
+  log_info("event=replica_superseded path={:?} is_archived={}", path, should_archive);
+  if (should_archive) {
+    format::EntryId head = replica.state ? replica.state->checkpoint.entry : format::EntryId{};
+    BufferBuilder frames;
+    for (const format::Entry& entry : replica.entries) {
+      frames.append(entry.frame);
+      head = std::max(head, entry.get_id());
+    }
+    TRY(archive_replica(disk, path, head, frames));
+  }
+  ReplicaImage& slot = image.replicas.at(replica.group);
+  slot = {.slot = slot.slot, .is_removed = true, .is_changed = true};
+  return {};
+}
+
+}  // namespace
+
+SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories) {
+  if (directories.size() == 1) return {};
+  std::map<GroupId, std::vector<Candidate>> groups;
+  for (DataDirectory& directory : directories) {
+    for (RecoveredShard& shard : directory.shards) {
+      for (RecoveredReplica& replica : shard.replicas) {
+        groups[replica.group].push_back(
+            {&directory.options.path, &replica, &shard.image->replicas.at(replica.group)});
+      }
+    }
+  }
+  SupersededReplicas superseded;
+  for (const auto& [group, candidates] : groups) {
+    const format::Membership membership = find_newest_membership(candidates);
+    const Candidate& kept = *std::ranges::max_element(candidates, {}, [&](const Candidate& other) {
+      return std::pair(other.is_usable(), other.is_member_of(membership));
+    });
+    for (const Candidate& other : candidates) {
+      if (&other == &kept) continue;
+      mark_restored_if_same_member(kept, other);
+      superseded[*other.directory_path].push_back(
+          {group, !other.is_empty_learner() && !has_replaced(kept, other)});
+    }
+  }
+  return superseded;
+}
+
+Result<> remove_superseded_replicas(io::Disk& disk, DataDirectory& directory,
+                                    const std::vector<SupersededReplica>& replicas) {
+  if (replicas.empty()) return {};
+  for (RecoveredShard& shard : directory.shards) {
+    ShardImage& image = *shard.image;
+    for (const auto& [group, should_archive] : replicas) {
+      const auto found =
+          std::ranges::lower_bound(shard.replicas, group, {}, &RecoveredReplica::group);
+      if (found != shard.replicas.end() && found->group == group)
+        TRY(remove_replica(disk, image, *found, should_archive));
+    }
+    const auto is_removed = [&](GroupId group) { return image.replicas.at(group).is_removed; };
+    std::erase_if(shard.replicas, [&](const auto& replica) { return is_removed(replica.group); });
+    std::erase_if(image.scan.entries,
+                  [&](const ScannedEntry& scanned) { return is_removed(scanned.entry.group); });
+  }
+  return {};
+}
+
+}  // namespace vrlog::storage

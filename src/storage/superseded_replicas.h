@@ -1,0 +1,26 @@
+#pragma once
+
+#include "storage/data_directory.h"
+
+// While a data directory is absent, its node refills the replicas in other directories. If it
+// returns, the node has two replicas of some groups, and can run only one.
+namespace vrlog::storage {
+
+struct SupersededReplica {
+  GroupId group;
+  // Nothing proves that its group has all of its records, so its files are kept as an archive.
+  bool should_archive = false;
+};
+
+// By the path of the data directory.
+using SupersededReplicas = std::map<std::string, std::vector<SupersededReplica>>;
+
+// Keeps the replica that the newest membership in any of them names, and otherwise the one in the
+// earliest directory. It changes no file.
+SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories);
+
+// Takes the replicas out of an inspected directory. start_shard then frees their slots. Blocks.
+Result<> remove_superseded_replicas(io::Disk& disk, DataDirectory& directory,
+                                    const std::vector<SupersededReplica>& replicas);
+
+}  // namespace vrlog::storage

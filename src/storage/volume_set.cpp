@@ -1,0 +1,105 @@
+#include "storage/volume_set.h"
+
+#include "base/probe.h"
+#include "storage/resharding.h"
+#include "storage/shard_recovery.h"
+
+namespace vrlog::storage {
+namespace {
+
+bool needs_resharding(const DataDirectory& directory) {
+  return !directory.is_empty && directory.node.shard_count != directory.options.shard_count;
+}
+
+// Stages all volumes before it commits any, so that they keep equal counts if one lacks space.
+Result<> apply_shard_count(io::EventLoop& loop, std::vector<DataDirectory>& directories,
+                           std::string& failed_path) {
+  io::Disk& disk = loop.get_disk();
+  for (const DataDirectory& directory : directories) {
+    failed_path = directory.options.path;
+    TRY(discard_staged_shards(disk, directory));
+    if (!needs_resharding(directory)) continue;
+    Result<> staged = check_shard_count_change(disk, directory).and_then([&] {
+      return stage_shards(loop, directory, directory.options.shard_count);
+    });
+    if (staged) continue;
+    for (const DataDirectory& other : directories) std::ignore = discard_staged_shards(disk, other);
+    const ErrorCode code = staged.error().code;
+    if (code != ErrorCode::kNoSpace && code != ErrorCode::kFailedPrecondition) return staged;
+    // Only a volume whose count differs from that of the first one has failed.
+    if (needs_resharding(directories.front())) failed_path.clear();
+    return make_error(
+        ErrorCode::kFailedPrecondition, "shard_count={} cannot be applied to data_directory={}: {}",
+        directory.options.shard_count, directory.options.path, staged.error().message);
+  }
+  for (DataDirectory& directory : directories) {
+    failed_path = directory.options.path;
+    if (needs_resharding(directory))
+      TRY(commit_staged_shards(loop, directory, directory.options.shard_count));
+  }
+  return {};
+}
+
+// Returns false if the volumes must be inspected again. An error of one volume sets failed_path.
+Result<bool> attempt_start(io::EventLoop& loop, std::vector<DataDirectory>& directories,
+                           absl::FunctionRef<Result<>(const DataDirectory&)> check,
+                           std::string& failed_path) {
+  for (const DataDirectory& directory : directories) {
+    TRY(check(directory).or_else([&](const Error& error) {
+      if (error.code != ErrorCode::kUnsupportedVersion) failed_path = directory.options.path;
+    }));
+  }
+  for (DataDirectory& directory : directories) {
+    if (directory.node.next_shard_count == 0) continue;
+    failed_path = directory.options.path;
+    TRY(resume_resharding(loop.get_disk(), directory));
+    return false;
+  }
+  TRY(start_directories(loop, directories, failed_path));
+  TRY(apply_shard_count(loop, directories, failed_path));
+  return true;
+}
+
+}  // namespace
+
+Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& options,
+                                const std::vector<std::string>& paths,
+                                absl::FunctionRef<Result<>(const DataDirectory&)> check) {
+  VolumeFailures failures;
+  std::set<std::string> released_paths;
+  while (true) {
+    VolumeSet volumes = TRY(inspect_volumes(loop.get_disk(), options, paths, failures));
+    std::string failed_path;
+    const Result<bool> is_started = attempt_start(loop, volumes.directories, check, failed_path);
+    if (is_started && *is_started) return volumes;
+    if (is_started) continue;
+    if (failed_path.empty() || volumes.directories.size() == 1)
+      return tl::make_unexpected(is_started.error());
+    // The failed attempt has released the reserves.
+    if (is_started.error().code == ErrorCode::kNoSpace && released_paths.insert(failed_path).second)
+      continue;
+    hit_probe<"storage.volume_failed_at_boot">();
+    failures.emplace(failed_path, is_started.error());
+  }
+}
+
+Result<> check_shard_count_change(io::Disk& disk, const DataDirectory& directory) {
+  const DirectoryOptions& options = directory.options;
+  if (!needs_resharding(directory)) return {};
+  if (options.support.versions.max < kFirstVolumeVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "this build lacks format version {}",
+                      kFirstVolumeVersion);
+  }
+  std::uint64_t size = options.shard_count * options.storage.wal_size;
+  for (const RecoveredShard& shard : directory.shards) {
+    for (const auto& [number, file] : shard.image->log_files) size += file->live_size;
+  }
+  // More shards must not fill the disk. Fewer shards free space in the end.
+  if (options.shard_count > directory.node.shard_count) size += options.storage.min_available_bytes;
+  const std::uint64_t available_size = TRY(disk.get_space(options.path)).available_bytes;
+  if (size <= available_size) return {};
+  return make_error(ErrorCode::kNoSpace, "{} new shards need {} bytes, and {} has {} available",
+                    options.shard_count, size, options.path, available_size);
+}
+
+}  // namespace vrlog::storage
