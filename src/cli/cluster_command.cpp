@@ -32,6 +32,20 @@ Result<> check_verification(const Json& result) {
                     result.at("differences").size());
 }
 
+void print_settings(const Json& result) {
+  for (const auto& [key, value] : result.at("config").items())
+    fmt::print("{}={}\n", key, value.get<std::string>());
+}
+
+Result<Json> alter_settings(AdminCall& call) {
+  if (!call.request.contains("config"))
+    return make_error(ErrorCode::kInvalidArgument, "pass --config");
+  for (Json& value : call.request["config"]) {
+    if (value.get<std::string>().empty()) value = nullptr;
+  }
+  return call_once(call);
+}
+
 }  // namespace
 
 Command make_cluster_command() {
@@ -54,6 +68,15 @@ Command make_cluster_command() {
         "Show whether a restart is safe, nodes, builds and unhealthy groups.",
         {max_groups},
         print_cluster_status},
+       {"cluster.settings", "Show the settings of the whole cluster.", {}, print_settings},
+       {"cluster.alter",
+        "Change settings of the whole cluster.",
+        {{"config", make_list("--config",
+                              "auto.create.topics.enable=true or num.partitions=N. An empty value "
+                              "restores the default.",
+                              ValueType::kKeyValue)}},
+        print_settings,
+        alter_settings},
        {"cluster.verify",
         "Compare the stored records of all replicas.",
         {},

@@ -1,4 +1,3 @@
-#include <absl/strings/escaping.h>
 #include <openssl/rand.h>
 
 #include "base/buffer.h"
@@ -6,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/password.h"
 #include "kafka/security/scram.h"
+#include "node/kafka_conversions.h"
 
 namespace vrlog::cli {
 namespace {
@@ -16,11 +16,7 @@ Json make_verifier(const std::string& mechanism, const std::string& password) {
   const kafka::ScramKeys keys =
       kafka::derive_keys(kafka::get_scram_hash(mechanism), password,
                          std::string(to_string_view(salt)), kafka::kIterationCount);
-  return {{"mechanism", mechanism},
-          {"iteration_count", keys.iteration_count},
-          {"salt", absl::Base64Escape(keys.salt)},
-          {"stored_key", absl::Base64Escape(keys.stored_key)},
-          {"server_key", absl::Base64Escape(keys.server_key)}};
+  return node::make_verifier_json(mechanism, keys);
 }
 
 // The password never leaves this process.
@@ -78,13 +74,13 @@ void print_deleted_user(const Json& user) {
 
 Command make_user_command() {
   const Parameter name{"name", make_positional("NAME", "The user.")};
-  Option rights = make_list("RIGHT", "read, write or administer.");
+  Option rights = make_list("RIGHT", "read, write, administer, describe or create.");
   rights.is_required = true;
   const std::vector<Parameter> grant{
       name,
       {"rights", rights},
       {"resource",
-       {.name = "--resource", .description = "topic or group.", .default_value = "topic"}},
+       {.name = "--resource", .description = "topic, group or cluster.", .default_value = "topic"}},
       {"resource_name", {"--name", "The rights cover exactly this topic or group."}},
       {"prefix",
        {"--prefix", "Instead of --name: all names that start with this. '' covers every name."}}};

@@ -2,6 +2,7 @@
 
 #include "control/mirror_state.h"
 #include "format/encoder.h"
+#include "format/entry_limits.h"
 
 namespace vrlog::control {
 
@@ -19,10 +20,17 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
     if (!kExactGrantVersions.contains(version) &&
         std::ranges::any_of(user->grants, &Grant::is_exact))
       return fmt::format("a right of user {:?} on an exact name; revoke it", name);
+    for (const Grant& grant : user->grants) {
+      if (version < get_first_version(grant.right))
+        return fmt::format("the right describe or create of user {:?}; revoke it", name);
+    }
   }
   for (const auto& [id, topic] : metadata.topics) {
     if (version < kFirstMirrorVersion && topic->config.is_mirror_target && !topic->config.deletion)
       return fmt::format("the mirror target {:?}; promote or delete it", topic->name);
+    if (version < format::kFirstLargeEntryVersion &&
+        topic->config.max_message_bytes > kLargeBatchThreshold && !topic->config.deletion)
+      return fmt::format("max.message.bytes of topic {:?}; lower it to 8MiB", topic->name);
   }
   MetadataDelta snapshot = metadata.make_snapshot();
   clear_newer_fields(snapshot, version);

@@ -143,7 +143,11 @@ struct TopicDefinition {
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(ScramMechanism, std::uint8_t, kSha256, kSha512)
 BOOST_DEFINE_FIXED_ENUM_CLASS(ResourceKind, std::uint8_t, kTopic, kGroup, kCluster)
-BOOST_DEFINE_FIXED_ENUM_CLASS(Right, std::uint8_t, kRead, kWrite, kAdminister)
+BOOST_DEFINE_FIXED_ENUM_CLASS(Right, std::uint8_t, kRead, kWrite, kAdminister, kDescribe, kCreate)
+
+constexpr FormatVersion get_first_version(Right right) {
+  return right <= Right::kAdminister ? format::kFormat1 : FormatVersion{5};
+}
 
 // The strings hold raw bytes.
 struct ScramVerifier {

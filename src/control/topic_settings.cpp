@@ -6,40 +6,17 @@
 #include <span>
 
 #include "base/topic_name.h"
-#include "control/text.h"
+#include "control/setting_rules.h"
 
 namespace vrlog::control {
 namespace {
 
-struct Unit {
-  std::string_view suffix;
-  std::int64_t factor;
-};
-
-constexpr auto kPlainUnits = std::to_array<Unit>({{"", 1}});
-constexpr auto kTimeUnits = std::to_array<Unit>(
-    {{"", 1}, {"ms", 1}, {"s", 1'000}, {"m", 60'000}, {"h", 3'600'000}, {"d", 86'400'000}});
-constexpr auto kSizeUnits = std::to_array<Unit>({{"", 1},
-                                                 {"B", 1},
-                                                 {"KiB", 1LL << 10},
-                                                 {"MiB", 1LL << 20},
-                                                 {"GiB", 1LL << 30},
-                                                 {"TiB", 1LL << 40}});
-
-// A key with units takes an integer in [min, max]. Any other takes one of its two values.
-struct SettingRule {
-  std::string_view name;
-  std::string_view default_value;
-  std::span<const Unit> units;
-  std::int64_t min = 0;
-  std::int64_t max = INT64_MAX;
-  std::string_view alternative_value;
-};
+constexpr std::string_view kMaxInteger = "9223372036854775807";
 
 constexpr auto kRules = std::to_array<SettingRule>({
     {.name = "cleanup.policy", .default_value = "delete"},
     {.name = "compression.type", .default_value = "producer"},
-    {"max.message.bytes", "1048588", kSizeUnits, 128, 8 << 20},
+    {"max.message.bytes", "1048588", kSizeUnits, 128, 11 << 20},
     {.name = "message.timestamp.type",
      .default_value = "CreateTime",
      .alternative_value = "LogAppendTime"},
@@ -51,24 +28,40 @@ constexpr auto kRules = std::to_array<SettingRule>({
     {"segment.ms", "604800000", kTimeUnits, 1},
 });
 
-Result<std::int64_t> parse_integer(const SettingRule& rule, std::string_view text) {
-  std::int64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  const auto unit = std::ranges::find(rule.units, std::string_view(end, text.end()), &Unit::suffix);
-  if (error != std::errc{} || unit == rule.units.end() ||
-      __builtin_mul_overflow(value, unit->factor, &value) || value < rule.min || value > rule.max) {
-    std::string suffixes;
-    for (const Unit& known : rule.units.subspan(1)) suffixes += fmt::format(" {}", known.suffix);
-    return make_error(ErrorCode::kInvalidArgument, "{}={:?} is not an integer in [{}, {}]{}{}",
-                      rule.name, text, rule.min, rule.max,
-                      suffixes.empty() ? "" : "; units:", suffixes);
-  }
-  return value;
-}
+// These are stored and reported, and nothing reads them.
+constexpr auto kInertRules = std::to_array<SettingRule>({
+    // Every append is flushed before it is acknowledged.
+    {"flush.messages", kMaxInteger, kPlainUnits, 1},
+    {"flush.ms", kMaxInteger, kTimeUnits},
+    // Only the value that turns the feature off.
+    {"follower.replication.throttled.replicas", ""},
+    {"leader.replication.throttled.replicas", ""},
+    {"message.downconversion.enable", "false"},
+    {"message.timestamp.after.max.ms", kMaxInteger},
+    {"message.timestamp.before.max.ms", kMaxInteger},
+    {"message.timestamp.difference.max.ms", kMaxInteger},
+    {"remote.storage.enable", "false"},
+    {"unclean.leader.election.enable", "false"},
+    // Kafka too ignores them without compaction, recompression and tiered storage.
+    {"compression.gzip.level", "-1", kPlainUnits, -1, 9},
+    {"compression.lz4.level", "9", kPlainUnits, 1, 17},
+    {"compression.zstd.level", "3", kPlainUnits, -131'072, 22},
+    {"delete.retention.ms", "86400000", kTimeUnits},
+    {"local.retention.bytes", "-2", kSizeUnits, -2},
+    {"local.retention.ms", "-2", kTimeUnits, -2},
+    {"max.compaction.lag.ms", kMaxInteger, kTimeUnits, 1},
+    {.name = "min.cleanable.dirty.ratio", .default_value = "0.5", .is_ratio = true},
+    {"min.compaction.lag.ms", "0", kTimeUnits},
+    // They tune Kafka's files, and change no response.
+    {"file.delete.delay.ms", "60000", kTimeUnits},
+    {"index.interval.bytes", "4096", kSizeUnits, 0, INT32_MAX},
+    {.name = "preallocate", .default_value = "false", .alternative_value = "true"},
+    {"segment.index.bytes", "10485760", kSizeUnits, 4, INT32_MAX},
+    {"segment.jitter.ms", "0", kTimeUnits},
+});
 
-const SettingRule* find_rule(std::string_view name) {
-  const auto* const rule = std::ranges::find(kRules, name, &SettingRule::name);
-  return rule == kRules.end() ? nullptr : rule;
+Result<const SettingRule*> get_topic_rule(std::string_view name) {
+  return is_inert_setting(name) ? get_rule(kInertRules, name) : get_rule(kRules, name);
 }
 
 std::string_view get_value(const TopicSettings& settings, const SettingRule& rule) {
@@ -78,24 +71,17 @@ std::string_view get_value(const TopicSettings& settings, const SettingRule& rul
 
 }  // namespace
 
-Result<> validate_setting_name(const std::string& name) {
-  if (find_rule(name) != nullptr) return {};
-  std::array<std::string_view, kRules.size()> names;
-  std::ranges::transform(kRules, names.begin(), &SettingRule::name);
-  return make_error(ErrorCode::kInvalidArgument,
-                    "configuration key {:?} is not supported; supported keys: {}", name,
-                    join_values(names, ", "));
+bool is_inert_setting(std::string_view name) {
+  return std::ranges::count(kInertRules, name, &SettingRule::name) > 0;
+}
+
+Result<> store_topic_setting(const std::string& name, const std::optional<std::string>& value,
+                             TopicSettings& settings) {
+  return TRY(get_topic_rule(name))->store_value(name, value, settings);
 }
 
 Result<std::string> normalize_setting(const std::string& name, const std::string& value) {
-  TRY(validate_setting_name(name));
-  const SettingRule* rule = find_rule(name);
-  if (!rule->units.empty()) return std::to_string(TRY(parse_integer(*rule, value)));
-  if (value == rule->default_value || (!value.empty() && value == rule->alternative_value))
-    return value;
-  return make_error(ErrorCode::kInvalidArgument, "{}={:?} is not supported; use {}{}{}", name,
-                    value, rule->default_value, rule->alternative_value.empty() ? "" : " or ",
-                    rule->alternative_value);
+  return TRY(get_topic_rule(name))->normalize_value(value);
 }
 
 std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& settings) {
@@ -104,11 +90,14 @@ std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& setti
     const std::string name(rule.name);
     effective.push_back({name, std::string(get_value(settings, rule)), !settings.contains(name)});
   }
+  for (const auto& [name, value] : settings) {
+    if (is_inert_setting(name)) effective.push_back({name, value, false});
+  }
   return effective;
 }
 
 std::string_view get_setting(const TopicSettings& settings, std::string_view name) {
-  return get_value(settings, *find_rule(name));
+  return get_value(settings, **get_topic_rule(name));
 }
 
 std::int64_t get_integer_setting(const TopicSettings& settings, std::string_view name) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,12 +22,20 @@ struct EffectiveSetting {
   bool is_default = true;
 };
 
-Result<> validate_setting_name(const std::string& name);
+// A higher max.message.bytes needs format::kFirstLargeEntryVersion.
+inline constexpr std::int64_t kLargeBatchThreshold = 8 << 20;
+
+// No value restores the default.
+Result<> store_topic_setting(const std::string& name, const std::optional<std::string>& value,
+                             TopicSettings& settings);
 
 // Returns value in Kafka's form ("30d" becomes "2592000000"), or kInvalidArgument.
 Result<std::string> normalize_setting(const std::string& name, const std::string& value);
 
-// Returns every supported key, ordered by name.
+// Returns whether vrlog satisfies every accepted value of the key without reading it.
+bool is_inert_setting(std::string_view name);
+
+// Returns every key that is not inert, and then the inert ones that settings has.
 std::vector<EffectiveSetting> list_effective_settings(const TopicSettings& settings);
 
 // Each returns the value of a supported key, or its default.

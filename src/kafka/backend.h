@@ -40,12 +40,15 @@ struct PartitionInfo {
   // response in which one partition has no leader. Empty only while every replica is offline.
   NodeId leader;
   LeaderEpoch leader_epoch;
+  // The first is the preferred primary, unless that is still to become a replica.
   std::vector<NodeId> replicas;
   std::vector<NodeId> in_sync_replicas;
   // The replicas that list_brokers omits.
   std::vector<NodeId> offline_replicas;
   // leader refused connections so recently that a client may still be backing off from it.
   bool was_leader_down = false;
+  // The group hands over to the first of replicas whenever that is in sync.
+  bool can_preferred_replica_lead = true;
 };
 
 struct TopicSetting {
@@ -58,10 +61,13 @@ struct TopicSetting {
 using SettingChanges = std::map<std::string, std::optional<std::string>>;
 
 struct TopicChange {
-  enum class Kind : std::uint8_t { kCreate, kAlter, kDelete };
+  // kAlterCluster changes the cluster settings for new topics, and has no name.
+  enum class Kind : std::uint8_t { kCreate, kAlter, kDelete, kAlterCluster };
 
   Kind kind = Kind::kCreate;
   std::string name;
+  // For kDelete: the topic must have this ID.
+  std::optional<TopicId> id;
   // Absent means the default for kCreate, and no change for kAlter.
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> replica_count;
@@ -83,6 +89,25 @@ struct QuotaChange {
   // By Kafka's key. No value removes the limit.
   std::map<std::string, std::optional<double>> limits;
   bool is_dry_run = false;
+};
+
+struct UserChange {
+  enum class Kind : std::uint8_t { kGrant, kRevoke, kSetVerifier, kDeleteVerifier };
+
+  Kind kind = Kind::kGrant;
+  std::string user_name;
+  Grant grant;
+  // The SASL name of the verifier's mechanism.
+  std::string mechanism;
+  ScramVerifier verifier;
+};
+
+struct DirectoryUsage {
+  std::string path;
+  bool has_failed = false;
+  std::uint64_t total_bytes = 0;
+  std::uint64_t available_bytes = 0;
+  std::map<GroupId, std::uint64_t> replica_sizes;
 };
 
 enum class MetadataState : std::uint8_t {
@@ -116,6 +141,7 @@ class Backend {
   // Omits the nodes that are down, because clients send some requests to every broker. Includes
   // this node, and every node that describe_partition names as a leader.
   virtual std::vector<BrokerInfo> list_brokers() const = 0;
+  virtual std::vector<BrokerInfo> list_offline_brokers() const = 0;
   virtual std::optional<BrokerInfo> find_broker(NodeId node) const = 0;
 
   virtual std::vector<const TopicInfo*> list_topics() const = 0;
@@ -124,6 +150,12 @@ class Backend {
   virtual const TopicInfo* find_topic_by_id(TopicId id) const = 0;
   // Returns every supported key with its effective value.
   virtual std::vector<TopicSetting> list_topic_settings(TopicId id) const = 0;
+  virtual std::vector<TopicSetting> list_default_topic_settings() const = 0;
+  virtual std::vector<TopicSetting> list_cluster_settings() const = 0;
+  virtual std::uint32_t get_default_replica_count() const = 0;
+  virtual bool is_topic_creation_automatic() const = 0;
+  // Reports those of this node.
+  virtual void list_data_directories(Function<void(std::vector<DirectoryUsage>)> on_done) = 0;
 
   // Runs on_done once describe_partition reflects the exit of any peer that preceded this call.
   virtual void check_peers(Task on_done) { on_done(); }
@@ -153,6 +185,10 @@ class Backend {
   virtual const std::shared_ptr<const QuotaTable>& get_quotas() const = 0;
   virtual void change_quota(const QuotaChange& change, Function<void(Result<>)> on_done) = 0;
 
+  virtual std::vector<std::string> list_user_names() const = 0;
+  // Reports kNotFound for a missing user, grant or verifier. Otherwise like change_topic.
+  virtual void change_user(const UserChange& change, Function<bool()> is_client_connected,
+                           Function<void(Result<>)> on_done) = 0;
   virtual std::optional<Account> find_account(std::string_view user_name) const = 0;
   // A secret that all nodes share and no client can learn. It derives the salts of unknown users.
   virtual std::string get_decoy_key() const = 0;

@@ -2,14 +2,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/cluster_settings.h"
 #include "control/decoy_key.h"
+#include "format/entry_limits.h"
+#include "node/kafka_conversions.h"
 #include "node/loop_callback.h"
 
 namespace vrlog::node {
 namespace {
 
-// The bytes that a partition adds to one batch to make it a command.
-constexpr std::size_t kCommandOverhead = 256;
 // Cached Metadata responses expire this often while they depend on the time, and while the control
 // group is silent, so that leaders are looked up again.
 constexpr Duration kMetadataCacheLifetime = 200ms;
@@ -25,58 +26,6 @@ kafka::BrokerInfo to_broker(const control::NodeInfo& node) {
   return {.node = node.id, .address = node.kafka_address, .rack = node.rack};
 }
 
-kafka::ScramVerifier find_verifier(const control::User& user, control::ScramMechanism mechanism) {
-  const auto found = user.verifiers.find(mechanism);
-  if (found == user.verifiers.end()) return {};
-  const control::ScramVerifier& verifier = found->second;
-  return {verifier.salt, verifier.iteration_count, verifier.stored_key, verifier.server_key};
-}
-
-kafka::Right to_kafka_right(control::Right right) {
-  if (right == control::Right::kRead) return kafka::Right::kRead;
-  return right == control::Right::kWrite ? kafka::Right::kWrite : kafka::Right::kAdminister;
-}
-
-std::pair<std::string, nlohmann::json> make_admin_call(const kafka::TopicChange& change) {
-  using Kind = kafka::TopicChange::Kind;
-  nlohmann::json arguments{{"name", change.name}, {"dry_run", change.is_dry_run}};
-  if (change.kind == Kind::kDelete) return {"topic.delete", arguments};
-  if (change.partition_count) arguments["partitions"] = *change.partition_count;
-  if (change.replica_count) arguments["replicas"] = *change.replica_count;
-  for (const auto& [name, value] : change.settings) {
-    arguments["config"][name] = value ? nlohmann::json(*value) : nlohmann::json();
-  }
-  return {change.kind == Kind::kCreate ? "topic.create" : "topic.alter", arguments};
-}
-
-std::vector<kafka::TopicSetting> to_kafka_settings(const control::TopicSettings& stored_settings) {
-  std::vector<kafka::TopicSetting> settings;
-  for (const auto& setting : control::list_effective_settings(stored_settings)) {
-    settings.push_back({setting.name, setting.value, setting.is_default});
-  }
-  return settings;
-}
-
-kafka::ChangedTopic parse_changed_topic(const nlohmann::json& topic) {
-  return {.id = TopicId(topic.at("topic_id").get<std::uint32_t>()),
-          .partition_count = topic.at("partition_count"),
-          .replica_count = topic.at("replica_count"),
-          .settings = to_kafka_settings(topic.at("config").get<control::TopicSettings>())};
-}
-
-nlohmann::json make_quota_arguments(const kafka::QuotaChange& change) {
-  nlohmann::json arguments{{"dry_run", change.is_dry_run}, {"limits", nlohmann::json::object()}};
-  for (const auto& [key, selector] :
-       {std::pair("user", change.entity.user), std::pair("client_id", change.entity.client_id)}) {
-    if (selector.scope == QuotaScope::kNamed) arguments[key] = selector.name;
-    arguments[fmt::format("default_{}", key)] = selector.scope == QuotaScope::kDefault;
-  }
-  for (const auto& [key, limit] : change.limits) {
-    arguments["limits"][key] = limit ? nlohmann::json(*limit) : nlohmann::json();
-  }
-  return arguments;
-}
-
 }  // namespace
 
 void KafkaBackend::index_topics(std::size_t max_command_size) {
@@ -88,7 +37,7 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
     const bool is_mirror_target = topic->config.is_mirror_target;
     const std::size_t max_batch_size =
         std::min<std::size_t>(is_mirror_target ? INT32_MAX : topic->config.max_message_bytes,
-                              max_command_size - kCommandOverhead);
+                              format::get_max_batch_size(topic->format_version, max_command_size));
     const kafka::TopicInfo& info =
         topics_[id] = {.id = id,
                        .name = topic->name,
@@ -149,6 +98,15 @@ std::vector<kafka::BrokerInfo> KafkaBackend::list_brokers() const {
   return brokers;
 }
 
+std::vector<kafka::BrokerInfo> KafkaBackend::list_offline_brokers() const {
+  std::vector<kafka::BrokerInfo> brokers;
+  for (const auto& [id, node] : view_.metadata->nodes) {
+    if (node->state != control::NodeState::kDecommissioned && is_offline(id))
+      brokers.push_back(to_broker(*node));
+  }
+  return brokers;
+}
+
 std::optional<kafka::BrokerInfo> KafkaBackend::find_broker(NodeId node) const {
   if (node == options_.node_id) {
     return kafka::BrokerInfo{node, options_.kafka_advertised_address, options_.rack};
@@ -177,7 +135,28 @@ const kafka::TopicInfo* KafkaBackend::find_topic_by_id(TopicId id) const {
 std::vector<kafka::TopicSetting> KafkaBackend::list_topic_settings(TopicId id) const {
   const control::Topic* topic = view_.metadata->find_topic(id);
   if (topic == nullptr) return {};
-  return to_kafka_settings(topic->settings);
+  return to_kafka_settings(control::list_effective_settings(topic->settings));
+}
+
+std::vector<kafka::TopicSetting> KafkaBackend::list_default_topic_settings() const {
+  return to_kafka_settings(control::list_effective_settings({}));
+}
+
+std::vector<kafka::TopicSetting> KafkaBackend::list_cluster_settings() const {
+  return to_kafka_settings(control::list_cluster_settings(*view_.metadata));
+}
+
+std::uint32_t KafkaBackend::get_default_replica_count() const {
+  return control::get_default_replica_count(*view_.metadata);
+}
+
+bool KafkaBackend::is_topic_creation_automatic() const {
+  return control::is_topic_creation_automatic(*view_.metadata);
+}
+
+void KafkaBackend::list_data_directories(
+    Function<void(std::vector<kafka::DirectoryUsage>)> on_done) {
+  node_.list_data_directories(bind_to_loop(loop_, std::move(on_done)));
 }
 
 kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
@@ -208,6 +187,12 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   const auto refusal = view_.refusal_times.find(info.leader);
   info.was_leader_down = !is_redirecting_ && refusal != view_.refusal_times.end() &&
                          loop_.get_monotonic_time() < refusal->second + kMaxClientReconnectBackoff;
+  // Kafka's tools take the first replica for the preferred leader.
+  const NodeId preferred = assignment->target_nodes.front();
+  std::ranges::rotate(info.replicas, std::ranges::find(info.replicas, preferred));
+  const control::NodeInfo* preferred_node = view_.metadata->find_node(preferred);
+  info.can_preferred_replica_lead =
+      info.replicas.front() == preferred && preferred_node != nullptr && preferred_node->can_lead();
   return info;
 }
 
@@ -270,30 +255,39 @@ void KafkaBackend::allocate_producer_id(Function<void(Result<std::int64_t>)> on_
 void KafkaBackend::change_topic(const kafka::TopicChange& change,
                                 Function<bool()> is_client_connected,
                                 Function<void(Result<kafka::ChangedTopic>)> on_done) {
-  send_topic_change(change, view_.metadata->version, std::move(is_client_connected),
-                    std::move(on_done));
+  send_change(make_control_call(change), view_.metadata->version, std::move(is_client_connected),
+              [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
+                on_done(result.map(parse_changed_topic));
+              });
 }
 
-void KafkaBackend::send_topic_change(const kafka::TopicChange& change,
-                                     control::MetadataVersion base_version,
-                                     Function<bool()> is_client_connected,
-                                     Function<void(Result<kafka::ChangedTopic>)> on_done) {
+void KafkaBackend::change_user(const kafka::UserChange& change,
+                               Function<bool()> is_client_connected,
+                               Function<void(Result<>)> on_done) {
+  send_change(make_control_call(change), view_.metadata->version, std::move(is_client_connected),
+              [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
+                on_done(result.map([](const nlohmann::json& /*user*/) {}));
+              });
+}
+
+void KafkaBackend::send_change(const ControlCall& call, control::MetadataVersion base_version,
+                               Function<bool()> is_client_connected,
+                               control::Agent::AdminCallback on_done) {
   if (!is_client_connected()) {
     return on_done(make_error(ErrorCode::kUnavailable, "the client has closed its connection"));
   }
   auto reply = bind_to_loop(
-      loop_, [this, change, is_client_connected = std::move(is_client_connected),
+      loop_, [this, call, is_client_connected = std::move(is_client_connected),
               on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
         if (!result || !result->contains(control::kRequiredVersionKey)) {
-          return on_done(result.map(parse_changed_topic));
+          return on_done(result);
         }
         const auto version = result->at(control::kRequiredVersionKey).get<std::uint64_t>();
-        send_topic_change(change, control::MetadataVersion(version), std::move(is_client_connected),
-                          std::move(on_done));
+        send_change(call, control::MetadataVersion(version), std::move(is_client_connected),
+                    std::move(on_done));
       });
-  node_.call_agent([call = make_admin_call(change), base_version,
-                    reply = std::move(reply)](control::Agent& agent) mutable {
-    agent.call_admin_at_version(call.first, call.second, base_version, std::move(reply));
+  node_.call_agent([call, base_version, reply = std::move(reply)](control::Agent& agent) mutable {
+    agent.call_admin_at_version(call.operation, call.arguments, base_version, std::move(reply));
   });
 }
 
@@ -312,22 +306,14 @@ void KafkaBackend::change_quota(const kafka::QuotaChange& change,
 std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_name) const {
   const control::User* user = view_.metadata->find_user(user_name);
   if (user == nullptr) return std::nullopt;
-  kafka::Account account{.sha256 = find_verifier(*user, control::ScramMechanism::kSha256),
-                         .sha512 = find_verifier(*user, control::ScramMechanism::kSha512)};
-  for (const control::Grant& grant : user->grants) {
-    // A right on the cluster applies to its topics and its groups.
-    const kafka::Right right = to_kafka_right(grant.right);
-    if (grant.resource == control::ResourceKind::kCluster) {
-      account.grants.push_back({kafka::ResourceKind::kCluster, "", right});
-    }
-    if (grant.resource != control::ResourceKind::kGroup) {
-      account.grants.push_back({kafka::ResourceKind::kTopic, grant.pattern, right, grant.is_exact});
-    }
-    if (grant.resource != control::ResourceKind::kTopic) {
-      account.grants.push_back({kafka::ResourceKind::kGroup, grant.pattern, right, grant.is_exact});
-    }
-  }
-  return account;
+  return to_kafka_account(*user);
+}
+
+std::vector<std::string> KafkaBackend::list_user_names() const {
+  std::vector<std::string> names;
+  names.reserve(view_.metadata->users.size());
+  for (const auto& [name, user] : view_.metadata->users) names.push_back(name);
+  return names;
 }
 
 std::string KafkaBackend::get_decoy_key() const { return control::get_decoy_key(*view_.metadata); }

@@ -8,6 +8,8 @@
 
 namespace vrlog::node {
 
+struct ControlCall;
+
 // Presents the cluster metadata and the control plane's operations to one shard's kafka::Server.
 class KafkaBackend final : public kafka::Backend {
  public:
@@ -37,11 +39,17 @@ class KafkaBackend final : public kafka::Backend {
   FormatVersion get_format_floor() const override { return view_.metadata->formats.floor; }
   std::uint64_t get_metadata_generation() const override;
   std::vector<kafka::BrokerInfo> list_brokers() const override;
+  std::vector<kafka::BrokerInfo> list_offline_brokers() const override;
   std::optional<kafka::BrokerInfo> find_broker(NodeId node) const override;
   std::vector<const kafka::TopicInfo*> list_topics() const override;
   const kafka::TopicInfo* find_topic(std::string_view name) const override;
   const kafka::TopicInfo* find_topic_by_id(TopicId id) const override;
   std::vector<kafka::TopicSetting> list_topic_settings(TopicId id) const override;
+  std::vector<kafka::TopicSetting> list_default_topic_settings() const override;
+  std::vector<kafka::TopicSetting> list_cluster_settings() const override;
+  std::uint32_t get_default_replica_count() const override;
+  bool is_topic_creation_automatic() const override;
+  void list_data_directories(Function<void(std::vector<kafka::DirectoryUsage>)> on_done) override;
   void check_peers(Task on_done) override { peer_check_(std::move(on_done)); }
   bool was_peer_down_since(MonotonicTime time) const override;
   kafka::PartitionInfo describe_partition(GroupId group) override;
@@ -57,6 +65,9 @@ class KafkaBackend final : public kafka::Backend {
     return view_.metadata->quotas;
   }
   void change_quota(const kafka::QuotaChange& change, Function<void(Result<>)> on_done) override;
+  std::vector<std::string> list_user_names() const override;
+  void change_user(const kafka::UserChange& change, Function<bool()> is_client_connected,
+                   Function<void(Result<>)> on_done) override;
   std::optional<kafka::Account> find_account(std::string_view user_name) const override;
   std::string get_decoy_key() const override;
 
@@ -67,9 +78,9 @@ class KafkaBackend final : public kafka::Backend {
   bool can_have_changed_since(MonotonicTime time) const;
   // Returns the replica to name in place of the unavailable info.leader.
   NodeId choose_substitute_leader(const kafka::PartitionInfo& info) const;
-  void send_topic_change(const kafka::TopicChange& change, control::MetadataVersion base_version,
-                         Function<bool()> is_client_connected,
-                         Function<void(Result<kafka::ChangedTopic>)> on_done);
+  void send_change(const ControlCall& call, control::MetadataVersion base_version,
+                   Function<bool()> is_client_connected, control::Agent::AdminCallback on_done);
+
   const NodeOptions& options_;
   io::EventLoop& loop_;
   const ClusterView& view_;

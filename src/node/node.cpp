@@ -10,6 +10,7 @@
 #include "node/condition_waiter.h"
 #include "node/deletion_confirmer.h"
 #include "node/directory_check.h"
+#include "node/directory_usage.h"
 #include "node/fork_resolution.h"
 #include "node/format_levels.h"
 #include "node/freshness/attestation.h"
@@ -368,6 +369,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
         [client](Shard& shard) { shard.get_server().expect_bootstrap_client(client); });
   }
 
+  void list_data_directories(Function<void(std::vector<kafka::DirectoryUsage>)> on_done) override {
+    loop_.post_task([this, on_done = std::move(on_done)]() mutable {
+      if (!usage_queue_) usage_queue_ = loop_.create_disk_queue(io::DiskPriority::kRead);
+      collect_directory_usage(shards_, options_, *usage_queue_, std::move(on_done));
+    });
+  }
+
   void report_disk_rollback(std::string reason) override {
     loop_.post_task([this, reason = std::move(reason)] { handle_disk_rollback(reason); });
   }
@@ -482,6 +490,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   NodeVolumes volumes_{shards_, environment_};
   std::vector<std::unique_ptr<Shard>> owned_shards_;
   ConditionWaiter waiter_{shards_};
+  std::unique_ptr<io::DiskQueue> usage_queue_;
   DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
   LoadMeter load_;
   // These three are absent once the storage is released.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/agent.h"
-#include "kafka/bootstrap_client.h"
+#include "kafka/backend.h"
 
 namespace vrlog::node {
 
@@ -31,6 +31,9 @@ class NodeServices {
   virtual void set_avoided_nodes(std::set<NodeId> nodes) = 0;
   // See kafka::Backend.
   virtual void announce_bootstrap_client(const kafka::BootstrapClient& client) = 0;
+  // on_done runs on shard 0.
+  virtual void list_data_directories(
+      Function<void(std::vector<kafka::DirectoryUsage>)> on_done) = 0;
 };
 
 }  // namespace vrlog::node

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "format/entry_limits.h"
 #include "node/health/health_monitor.h"
 #include "node/loop_callback.h"
 #include "node/replica/replica_service.h"
@@ -108,8 +109,9 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
         [this](GroupId group) { return view_.metadata->is_topic_deleted(group.topic); });
   }
   if (!storage_) return;
+  const std::size_t regular_size = std::min(max_command_size, format::kMaxRegularCommandSize);
   storage_->replicas.for_each_set(
-      [=](ReplicaSet& set) { set.set_max_command_size(max_command_size); });
+      [=](ReplicaSet& set) { set.set_max_command_size(regular_size); });
   storage_->replicas.apply_metadata(view_.metadata);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/entry_limits.h"
 #include "partition/retention.h"
 
 namespace vrlog::partition {
@@ -59,6 +60,10 @@ void AppendHandler::stop_leading() {
 
 void AppendHandler::handle_append(const vsr::Request& request, Responder responder) {
   using Verdict = ProducerTable::Verdict;
+  // The sender's metadata can be ahead of a finalize, or behind a revert.
+  if (request.body.size() > format::get_max_batch_size(context_.host.get_format_version()))
+      [[unlikely]]
+    return refuse_batch(BatchView(request.body), responder);
   if (context_.config.is_mirror_target || is_mirrored(request.body)) [[unlikely]]
     return handle_mirrored_append(request, std::move(responder));
   const BatchView batch(request.body);

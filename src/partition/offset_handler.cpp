@@ -1,5 +1,7 @@
 #include "partition/offset_handler.h"
 
+#include <numeric>
+
 namespace vrlog::partition {
 namespace {
 
@@ -59,14 +61,22 @@ void OffsetHandler::run_query(std::uint64_t id, ListOffsetRequest request) {
     return finish_query(
         id, ListOffsetReply{.offset = offset, .offset_epoch = log.find_epoch_of_offset(offset)});
   }
-  if (timestamp < 0) return finish_query(id, ListOffsetReply{.status = Status::kInvalidRequest});
-  time_queries_.emplace_back(id, timestamp);
+  if (timestamp == kMaxTimestamp) {
+    std::int64_t upper_bound = 0;
+    for (const RetentionSpan& span : log.spans)
+      upper_bound = std::max(upper_bound, span.max_timestamp);
+    time_queries_.push_back({id, upper_bound, upper_bound});
+  } else if (timestamp >= 0) {
+    time_queries_.push_back({id, timestamp});
+  } else {
+    return finish_query(id, ListOffsetReply{.status = Status::kInvalidRequest});
+  }
   if (time_queries_.size() == 1) start_time_query();
 }
 
 void OffsetHandler::start_time_query(Offset start) {
-  const auto [id, timestamp] = time_queries_.front();
-  if (!queries_.contains(id)) return finish_time_query({});
+  const std::int64_t timestamp = time_queries_.front().timestamp;
+  if (!queries_.contains(time_queries_.front().id)) return finish_time_query({});
   const auto search_batch = [this, timestamp](const Result<Buffer>& batch) {
     const Offset low_watermark = context_.state.log.get_low_watermark();
     const auto find_record = [=] { return find_record_by_time(batch, low_watermark, timestamp); };
@@ -90,13 +100,31 @@ void OffsetHandler::start_time_query(Offset start) {
   context_.segments.find_batch_by_time(start, timestamp, search_batch);
 }
 
+// The first lookup succeeds unless the record with the highest timestamp of a span is deleted.
+bool OffsetHandler::TimeQuery::narrow_search(const ListOffsetReply& reply) {
+  if (reply.offset >= Offset{0}) {
+    best = reply;
+  } else {
+    upper_bound = timestamp - 1;
+  }
+  if (best.timestamp >= *upper_bound) return false;
+  timestamp = std::midpoint(*upper_bound, best.timestamp);
+  return true;
+}
+
 void OffsetHandler::finish_time_query(ListOffsetReply reply) {
+  if (TimeQuery& query = time_queries_.front();
+      query.upper_bound && reply.status == Status::kOk && queries_.contains(query.id)) {
+    if (query.narrow_search(reply))
+      return context_.loop.post_task(lifetime_.guard_callback([this] { start_time_query(); }));
+    reply = query.best;
+  }
   // A cached batch is searched without any I/O, so the next query waits for another iteration.
   context_.loop.post_task(lifetime_.guard_callback([this] {
     time_queries_.pop_front();
     if (!time_queries_.empty()) start_time_query();
   }));
-  finish_query(time_queries_.front().first, reply);
+  finish_query(time_queries_.front().id, reply);
 }
 
 void OffsetHandler::run_query(std::uint64_t id, EpochEndRequest request) {

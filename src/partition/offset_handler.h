@@ -28,6 +28,17 @@ class OffsetHandler {
     Responder responder;
   };
 
+  struct TimeQuery {
+    std::uint64_t id = 0;
+    std::int64_t timestamp = 0;
+    // For kMaxTimestamp: no readable record exceeds upper_bound, and best is the highest found.
+    std::optional<std::int64_t> upper_bound;
+    ListOffsetReply best;
+
+    // Takes the reply for timestamp. Returns true if it has chosen another timestamp to look up.
+    bool narrow_search(const ListOffsetReply& reply);
+  };
+
   void run_query(std::uint64_t id, ListOffsetRequest request);
   void run_query(std::uint64_t id, EpochEndRequest request);
   // Runs the first of time_queries_, on the batches from start.
@@ -40,8 +51,8 @@ class OffsetHandler {
   std::map<std::uint64_t, PendingQuery> queries_;
   std::uint64_t next_id_ = 0;
   std::uint64_t first_unflushed_id_ = 0;
-  // IDs and timestamps. They run one at a time, because each holds a whole batch in memory.
-  std::list<std::pair<std::uint64_t, std::int64_t>> time_queries_;
+  // They run one at a time, because each holds a whole batch in memory.
+  std::list<TimeQuery> time_queries_;
   std::unique_ptr<io::DiskQueue> decompression_queue_;
   Lifetime lifetime_;
 };

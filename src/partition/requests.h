@@ -102,6 +102,8 @@ struct CancelFetchRequest {
 
 inline constexpr std::int64_t kLatestTimestamp = -1;
 inline constexpr std::int64_t kEarliestTimestamp = -2;
+// Selects the first record with the highest timestamp. Before release 1.4 it gets kInvalidRequest.
+inline constexpr std::int64_t kMaxTimestamp = -3;
 
 struct ListOffsetReply {
   Status status = Status::kOk;

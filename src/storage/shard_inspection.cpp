@@ -201,9 +201,9 @@ class ShardInspector {
                             write.range.start, write.range.end,
                             is_declared_durable ? "damaged" : "torn or damaged",
                             write.lost_heads ? "known" : "unknown"));
-    const bool may_be_torn =
-        !is_declared_durable && write.range.end - write.range.start <=
-                                    WalGeometry{.size = image_.record.wal.size}.get_window_size();
+    const bool may_be_torn = !is_declared_durable &&
+                             write.range.end - write.range.start <=
+                                 WalGeometry{.size = image_.record.wal.size}.get_max_write_size();
     if (!write.lost_heads) {
       hit_probe<"storage.wal_damage_of_unknown_extent">();
       for (auto& [group, replica] : image_.replicas) {

@@ -68,9 +68,13 @@ struct WalGeometry {
   std::uint64_t size = 0;
   std::uint32_t salt = 0;
 
-  // Bounds one write, and also the sum of the writes in flight.
+  // A write above the window size has one entry, of format 5 or later, and overlaps no other write.
+  std::uint64_t get_max_write_size() const {
+    return std::min<std::uint64_t>(size / 8 / io::kBlockSize * io::kBlockSize, 12 << 20);
+  }
+  // Otherwise this bounds the sum of the writes in flight.
   std::uint64_t get_window_size() const {
-    return std::min<std::uint64_t>(size / 8 / io::kBlockSize * io::kBlockSize, 8 << 20);
+    return std::min<std::uint64_t>(get_max_write_size(), 8 << 20);
   }
   // New entries use at most this much. The rest is for rewriting entries that are still needed.
   std::uint64_t get_capacity() const { return size - (2 * get_window_size()); }

@@ -74,11 +74,11 @@ class WalScanner {
     return blocks_[index];
   }
 
-  // A write that left no trace can be followed by one that did, at most one window later.
+  // Sectors that were in flight and left no trace can be followed by some that did.
   WalPosition get_scan_limit() const {
     // Damage that remained ahead of the head would look like a lost write after a later crash.
     if (record_.phase == WalPhase::kErasing || has_damage_) return get_ring_end();
-    const std::uint64_t lookahead = is_head_recorded_ ? 0 : geometry_.get_window_size();
+    const std::uint64_t lookahead = is_head_recorded_ ? 0 : geometry_.get_max_write_size();
     return std::min(get_ring_end(),
                     std::max(active_end_, declared_position_) + lookahead + io::kBlockSize);
   }

@@ -84,7 +84,7 @@ std::size_t WalWriter::get_summary_size(std::size_t head_count) const {
 }
 
 std::size_t WalWriter::get_max_entry_size() const {
-  return (wal_.geometry.get_window_size() / io::kBlockSize * kBlockPayloadSize) -
+  return (wal_.geometry.get_max_write_size() / io::kBlockSize * kBlockPayloadSize) -
          get_summary_size(get_max_entry_count() + 1);
 }
 
@@ -156,7 +156,10 @@ bool WalWriter::write_entries(Queue& queue, std::uint64_t usable_size) {
     payload_size += queue[count].entry.frame.size() + head_size;
     const std::size_t write_size = get_write_size(payload_size);
     if (count == 0) is_full_ = wal_.head + write_size > space_end;
-    if (wal_.head + write_size > std::min(space_end, window_end)) break;
+    const bool is_only_entry_in_flight = count == 0 && writes_.empty();
+    if (wal_.head + write_size >
+        (is_only_entry_in_flight ? space_end : std::min(space_end, window_end)))
+      break;
     if (count > 0 && write_size > size_limit) break;
   }
   if (count > 0) start_write(queue, count);

@@ -1,4 +1,4 @@
-#include "../unit/kafka/test_broker.h"
+#include "../unit/kafka/test_administrator.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -29,8 +29,9 @@ class ValueSource {
     } else if constexpr (std::same_as<Value, Uuid>) {
       value = {7, take_byte()};
     } else if constexpr (std::same_as<Value, std::string>) {
-      const std::array<std::string, 6> names{kTopic,          "",       "other", "PLAIN",
-                                             "SCRAM-SHA-256", member_id};
+      const std::array<std::string, 9> names{kTopic,          "",  "other",      "PLAIN",
+                                             "SCRAM-SHA-256", "*", "User:other", "kafka-cluster",
+                                             member_id};
       value = names[take_byte() % names.size()];
     } else if constexpr (std::same_as<Value, Buffer>) {
       const std::uint8_t choice = take_byte();
@@ -72,19 +73,20 @@ std::string find_member_id(TestBroker& broker, std::size_t index) {
 }
 
 void run_action(TestBroker& broker, TestClient& client, ValueSource& source) {
-  switch (const std::uint8_t action = source.take_byte() % 32) {
-    case 26:
+  constexpr std::size_t kRequestCount = boost::mp11::mp_size<Requests>::value;
+  switch (const std::uint8_t action = source.take_byte() % (kRequestCount + 6)) {
+    case kRequestCount:
       return client.stream->write_bytes(source.take_bytes(source.take_byte()));
-    case 27:
+    case kRequestCount + 1:
       return broker.world.run_for(source.take_byte() * 50ms);
-    case 28:
+    case kRequestCount + 2:
       return broker.router.fail_over_coordinator();
-    case 29:
+    case kRequestCount + 3:
       broker.router.held_groups.insert(get_partition(0));
       return;
-    case 30:
+    case kRequestCount + 4:
       return broker.router.fail_requests(vsr::Outcome::kUnknown);
-    case 31:
+    case kRequestCount + 5:
       source.member_id = find_member_id(broker, source.take_byte());
       return;
     default:
@@ -95,9 +97,12 @@ void run_action(TestBroker& broker, TestClient& client, ValueSource& source) {
 // Three clients send raw bytes and generated requests. Once they have left, nothing may remain.
 void run_input(Bytes input) {
   ValueSource source(input);
-  TestBroker broker({.requires_authentication = source.take_byte() == 1});
+  const std::uint8_t mode = source.take_byte() % 8;
+  TestBroker broker({.requires_authentication = mode == 1 || mode == 2});
+  broker.backend.creates_topics = mode == 2 || mode == 3;
   std::deque<TestClient> clients;
   while (clients.size() < 3) clients.emplace_back(broker);
+  if (mode == 2) authenticate_administrator(broker, clients.front(), "other");
   while (!source.is_empty()) {
     run_action(broker, clients[source.take_byte() % clients.size()], source);
     broker.world.run_for(1ms);

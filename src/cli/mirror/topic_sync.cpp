@@ -69,6 +69,7 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
   // Kafka ignores the retention limits of such a topic.
   if (policy == "compact") settings.insert({{"retention.ms", "-1"}, {"retention.bytes", "-1"}});
   for (const auto& [key, setting] : *source_settings) {
+    if (control::is_inert_setting(key) && !setting.is_explicit) continue;
     if (const auto value = control::normalize_setting(key, setting.value)) {
       settings.emplace(key, *value);
     } else if (setting.is_explicit && !settings.contains(key)) {

@@ -9,6 +9,8 @@ using Handler = Result<Json>(ClusterView& view, const Arguments& arguments);
 
 // cluster.cpp
 Handler get_cluster_status;
+// cluster_settings.cpp
+Handler get_cluster_settings, alter_cluster;
 // topics.cpp
 Handler create_topic, alter_topic, list_topics, describe_topic, create_consumer_offsets;
 // topic_deletion.cpp
@@ -27,7 +29,7 @@ Handler request_permit, return_permit, pause_upgrade, resume_upgrade, abort_upgr
 // quotas.cpp
 Handler set_quota, delete_quota, list_quotas;
 // users.cpp
-Handler set_user, delete_user, grant_rights, revoke_rights, list_users;
+Handler set_user, delete_verifier, delete_user, grant_rights, revoke_rights, list_users;
 
 // Returns kNotFound for an unknown name or ID.
 Result<std::shared_ptr<const Topic>> get_topic(const ClusterView& view, const std::string& name);

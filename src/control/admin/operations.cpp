@@ -22,10 +22,12 @@ Result<Json> get_metadata_version(ClusterView& view, const Arguments& /*argument
 constexpr auto kOperations = std::to_array<Operation>({
     {"cluster.status", get_cluster_status, kRead, "max_groups"},
     {"cluster.sync_metadata", get_metadata_version, kIdempotent, ""},
+    {"cluster.settings", get_cluster_settings, kRead, ""},
+    {"cluster.alter", alter_cluster, kIdempotent, "config dry_run"},
     {"topic.create", create_topic, kNonIdempotent,
      "name partitions replicas config dry_run mirror"},
     {"topic.alter", alter_topic, kIdempotent, "name partitions replicas config dry_run force"},
-    {"topic.delete", delete_topic, kNonIdempotent, "name dry_run purge force"},
+    {"topic.delete", delete_topic, kNonIdempotent, "name topic_id dry_run purge force"},
     {"topic.undelete", undelete_topic, kNonIdempotent, "name new_name force"},
     {"topic.promote", promote_topic, kIdempotent, "name"},
     {"topic.demote", demote_topic, kIdempotent, "name"},
@@ -53,7 +55,8 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"upgrade.status", get_upgrade_status, kRead, ""},
     {"upgrade.finalize", finalize_upgrade, kIdempotent, "topics format_version"},
     {"upgrade.revert", revert_upgrade, kIdempotent, "topics format_version"},
-    {"user.set", set_user, kIdempotent, "name verifiers"},
+    {"user.set", set_user, kIdempotent, "name verifiers keep_other_verifiers"},
+    {"user.delete_verifier", delete_verifier, kNonIdempotent, "name mechanism"},
     {"user.delete", delete_user, kNonIdempotent, "name"},
     {"user.grant", grant_rights, kIdempotent, "name resource resource_name prefix rights"},
     {"user.revoke", revoke_rights, kNonIdempotent, "name resource resource_name prefix rights"},
@@ -82,6 +85,7 @@ std::optional<ChangeSubject> find_change_subject(std::string_view name,
                                                  const std::string& arguments_json) {
   const Result<Json> json = parse_json(arguments_json);
   if (is_read_operation(name) || !json) return std::nullopt;
+  if (name == "cluster.alter") return serialize_json(kControlTopicName);
   if (json->contains("name")) return serialize_json(json->at("name"));
   if (!json->contains("node_id") || !json->at("node_id").is_number_unsigned()) return std::nullopt;
   return NodeId{json->at("node_id").get<std::uint32_t>()};

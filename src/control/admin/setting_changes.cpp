@@ -4,19 +4,17 @@
 
 namespace vrlog::control {
 
-Result<> apply_settings(TopicSettings& settings, const Json* changes) {
+Result<> apply_settings(TopicSettings& settings, const Json* changes,
+                        decltype(store_topic_setting)* store_setting) {
   if (changes == nullptr) return {};
   if (!changes->is_object())
     return make_error(ErrorCode::kInvalidArgument, "argument config must be an object");
   for (const auto& change : changes->items()) {
     const Json& value = change.value();
-    if (value.is_null()) {
-      TRY(validate_setting_name(change.key()));
-      settings.erase(change.key());
-    } else {
-      const std::string text = value.is_string() ? value.get<std::string>() : serialize_json(value);
-      settings[change.key()] = TRY(normalize_setting(change.key(), text));
-    }
+    std::optional<std::string> text;
+    if (!value.is_null())
+      text = value.is_string() ? value.get<std::string>() : serialize_json(value);
+    TRY(store_setting(change.key(), text, settings));
   }
   return {};
 }

@@ -6,7 +6,8 @@
 // The argument `config` of topic.create and topic.alter. changes is null if it is absent.
 namespace vrlog::control {
 
-Result<> apply_settings(TopicSettings& settings, const Json* changes);
+Result<> apply_settings(TopicSettings& settings, const Json* changes,
+                        decltype(store_topic_setting)* store_setting = store_topic_setting);
 bool has_retention_key(const Json* changes);
 
 }  // namespace vrlog::control

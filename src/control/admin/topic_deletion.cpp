@@ -55,6 +55,9 @@ Result<Json> delete_topic(ClusterView& view, const Arguments& arguments) {
   const auto topics =
       TRY(select_topics(view, TRY(arguments.get_value<std::string>("name")), should_purge));
   const Topic& newest = *topics.front();
+  if (const TopicId id = TRY(arguments.get_value("topic_id", newest.id)); id != newest.id)
+    return make_error(ErrorCode::kNotFound, "topic_id={} is not that of topic {:?}", id,
+                      newest.name);
   if (newest.is_internal()) {
     return make_error(ErrorCode::kInvalidArgument, "the internal topic {:?} cannot be deleted",
                       newest.name);

@@ -1,16 +1,38 @@
 #include "control/admin/handlers.h"
 #include "control/admin/setting_changes.h"
+#include "control/cluster_settings.h"
 #include "control/policy/layout.h"
 #include "control/policy/mirror_targets.h"
 #include "control/policy/placement.h"
 #include "control/policy/repair.h"
 #include "control/policy/topic_lifecycle.h"
+#include "format/entry_limits.h"
 
 namespace vrlog::control {
 namespace {
 
-constexpr std::uint32_t kMaxTopicPartitionCount = 10'000;
 constexpr std::size_t kMaxClusterPartitionCount = 50'000;
+
+Result<> check_max_batch_size(const ClusterView& view, const TopicDefinition& topic) {
+  const std::int64_t size = get_integer_setting(topic.settings, "max.message.bytes");
+  if (size <= kLargeBatchThreshold) return {};
+  if (!view.can_use_format(format::kFirstLargeEntryVersion) ||
+      topic.format_version < format::kFirstLargeEntryVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "max.message.bytes={} is above {} and needs format version {}; run `vrlog "
+                      "upgrade finalize`",
+                      size, kLargeBatchThreshold, format::kFirstLargeEntryVersion);
+  }
+  if (const std::size_t limit = format::get_max_batch_size(
+          topic.format_version, view.get_metadata().get_max_command_size());
+      std::cmp_greater(size, limit)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "max.message.bytes={} exceeds the limit={} of the node with the smallest wal_size", size,
+        limit);
+  }
+  return {};
+}
 
 // Applies the arguments replicas and config.
 Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
@@ -20,7 +42,10 @@ Result<> apply_arguments(const ClusterView& view, const Arguments& arguments,
   if (replica_count > topic.replica_count)
     TRY(check_node_count(view.get_metadata(), replica_count));
   topic.replica_count = replica_count;
-  TRY(apply_settings(topic.settings, arguments.find_json("config")));
+  const Json* config = arguments.find_json("config");
+  TRY(apply_settings(topic.settings, config));
+  if (config != nullptr && config->contains("max.message.bytes"))
+    TRY(check_max_batch_size(view, topic));
   const auto min_in_sync = topic.settings.find("min.insync.replicas");
   const std::uint32_t majority_size = (replica_count / 2) + 1;
   if (min_in_sync != topic.settings.end() && std::stoul(min_in_sync->second) > majority_size) {
@@ -87,7 +112,7 @@ TopicDefinition make_default_topic(const ClusterMetadata& metadata, TopicId id,
                                    std::string_view name) {
   return {.id = id,
           .name = std::string(name),
-          .replica_count = list_active_nodes(metadata).size() >= 3 ? 3U : 1U,
+          .replica_count = get_default_replica_count(metadata),
           .format_version = metadata.formats.level};
 }
 
@@ -156,7 +181,8 @@ Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
     store_mirror_state(MirrorState::kTarget, topic.settings);
   }
   TRY(apply_arguments(view, arguments, topic));
-  const std::uint32_t partition_count = TRY(arguments.get_value<std::uint32_t>("partitions", 1));
+  const std::uint32_t partition_count =
+      TRY(arguments.get_value<std::uint32_t>("partitions", get_default_partition_count(metadata)));
   return store_topic(view, topic, partition_count, TRY(arguments.get_value("dry_run", false)));
 }
 

@@ -13,7 +13,8 @@ namespace {
 constexpr std::array<std::string_view, 2> kMechanismNames{"SCRAM-SHA-256", "SCRAM-SHA-512"};
 constexpr std::array<std::size_t, 2> kKeySizes{32, 64};
 constexpr std::array<std::string_view, 3> kResourceNames{"topic", "group", "cluster"};
-constexpr std::array<std::string_view, 3> kRightNames{"read", "write", "administer"};
+constexpr std::array<std::string_view, 5> kRightNames{"read", "write", "administer", "describe",
+                                                      "create"};
 
 constexpr std::size_t kMaxNameLength = 255;
 constexpr std::size_t kMaxUserCount = 10'000;
@@ -126,6 +127,13 @@ Result<> check_new_grant(const ClusterView& view, const Grant& grant) {
       (grant.is_exact || !is_valid_topic_name(grant.pattern + "a"))) {
     return refuse_grant("no topic name matches it");
   }
+  if (grant.right == Right::kCreate && grant.resource == ResourceKind::kGroup)
+    return refuse_grant("only topics are created");
+  if (!view.can_use_format(get_first_version(grant.right))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} needs format version {}; run `vrlog upgrade finalize`",
+                      describe_grant(grant), get_first_version(grant.right));
+  }
   if (grant.is_exact && !view.can_use_format(kExactGrantVersions.min)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "a right on an exact name needs format version {}; run `vrlog upgrade "
@@ -167,8 +175,18 @@ Result<Json> set_user(ClusterView& view, const Arguments& arguments) {
                       "argument verifiers must be an array that is not empty");
   }
   User user = get_user(view, name).value_or(User{});
-  user.verifiers.clear();
+  if (!TRY(arguments.get_value("keep_other_verifiers", false))) user.verifiers.clear();
   for (const Json& verifier : *verifiers) TRY(add_verifier(user, verifier));
+  return store_user(view, name, user);
+}
+
+Result<Json> delete_verifier(ClusterView& view, const Arguments& arguments) {
+  const std::string name = TRY(arguments.get_value<std::string>("name"));
+  const std::string mechanism = TRY(arguments.get_value<std::string>("mechanism"));
+  User user = TRY(get_user(view, name));
+  if (user.verifiers.erase(TRY(parse_enum<ScramMechanism>(kMechanismNames, mechanism))) == 0)
+    return make_error(ErrorCode::kNotFound, "user {:?} has no verifier for {}", name, mechanism);
+  if (user.verifiers.empty() && user.grants.empty()) return delete_user(view, arguments);
   return store_user(view, name, user);
 }
 
@@ -183,7 +201,7 @@ Result<Json> grant_rights(ClusterView& view, const Arguments& arguments) {
   const std::string name = TRY(arguments.get_value<std::string>("name"));
   User user = TRY(get_user(view, name));
   const std::vector<Grant> grants = TRY(parse_grants(arguments));
-  TRY(check_new_grant(view, grants.front()));
+  for (const Grant& grant : grants) TRY(check_new_grant(view, grant));
   user.grants.insert(grants.begin(), grants.end());
   if (format::get_encoded_size(user.grants, format::kSupportedVersions.max) > kMaxGrantsSize) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -20,6 +20,12 @@ void Call::deactivate_call() {
 
 bool Call::is_client_connected() const { return is_active() && !connection_->has_peer_closed(); }
 
+bool Call::check_cluster_right(Right right) const {
+  if (has_right(right, ResourceKind::kCluster, "")) return true;
+  ++context.statistics.denied_access_count;
+  return false;
+}
+
 void Call::start_timer(Duration delay, Task task) {
   if (!is_active()) return;
   timer_task_ = std::move(task);

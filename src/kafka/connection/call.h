@@ -25,6 +25,8 @@ class Call {
   bool has_right(Right right, ResourceKind kind, std::string_view resource_name) const {
     return context.has_right(user_name, right, kind, resource_name);
   }
+  // Counts a denial.
+  bool check_cluster_right(Right right) const;
   TopicAccess access_topic(Right right, const auto& name_or_uuid) const {
     return context.access_topic(user_name, right, name_or_uuid);
   }

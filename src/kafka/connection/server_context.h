@@ -104,6 +104,8 @@ class ServerContext {
   std::uint64_t reserved_input_size = 0;
   // The latest time at which a Fetch had waited too long for options.output_budget.
   MonotonicTime output_wait_time = MonotonicTime::min();
+  // The names of the topics that Metadata requests are creating.
+  std::set<std::string> pending_topic_creations;
   // The calls of find_original_batch that are in progress.
   std::uint32_t duplicate_search_count = 0;
   // Every Produce request reuses these, so that it allocates no strings or vectors.

@@ -15,9 +15,14 @@ inline constexpr std::int32_t kDescribeConfigsOperation = 1 << 10;
 inline constexpr std::int32_t kAlterConfigsOperation = 1 << 11;
 inline constexpr std::int32_t kIdempotentWriteOperation = 1 << 12;
 
-// What every user may do on the cluster itself.
-inline constexpr std::int32_t kClusterOperations =
-    kDescribeOperation | kDescribeConfigsOperation | kIdempotentWriteOperation;
+inline std::int32_t get_cluster_operations(const Call& call) {
+  std::int32_t operations =
+      kDescribeOperation | kDescribeConfigsOperation | kIdempotentWriteOperation;
+  if (call.has_right(Right::kCreate, ResourceKind::kCluster, "")) operations |= kCreateOperation;
+  if (call.has_right(Right::kAdminister, ResourceKind::kCluster, ""))
+    operations |= kAlterOperation | kAlterConfigsOperation;
+  return operations;
+}
 
 inline std::int32_t get_authorized_operations(const Call& call, ResourceKind kind,
                                               std::string_view resource_name) {
@@ -28,8 +33,9 @@ inline std::int32_t get_authorized_operations(const Call& call, ResourceKind kin
       select_if_granted(Right::kDescribe, kDescribeOperation | kDescribeConfigsOperation) |
       select_if_granted(Right::kRead, kReadOperation) |
       select_if_granted(Right::kWrite, kWriteOperation) |
-      select_if_granted(Right::kAdminister, kCreateOperation | kDeleteOperation | kAlterOperation |
-                                                kAlterConfigsOperation);
+      select_if_granted(Right::kCreate, kCreateOperation) |
+      select_if_granted(Right::kAdminister,
+                        kDeleteOperation | kAlterOperation | kAlterConfigsOperation);
   return kind == ResourceKind::kTopic
              ? operations
              : operations & (kReadOperation | kDeleteOperation | kDescribeOperation);

@@ -31,6 +31,8 @@ class ChangeLog {
 inline void log_denied_change(const Call& call, std::string_view operation, std::string_view name,
                               protocol::KafkaError error) {
   constexpr std::size_t kMaxNameSize = 256;
+  if (error == protocol::kClusterAuthorizationFailed && call.context.admit_refusal_line())
+    return ChangeLog(call, operation).log_change("resource=cluster", error);
   const bool is_group = error == protocol::kGroupAuthorizationFailed;
   if (!is_group && error != protocol::kTopicAuthorizationFailed) return;
   if (!call.context.admit_refusal_line()) return;

@@ -2,6 +2,7 @@
 
 #include "kafka/connection/connection.h"
 #include "kafka/handlers/authorized_operations.h"
+#include "kafka/handlers/automatic_topics.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/metadata_hints.h"
@@ -80,20 +81,21 @@ bool names_missing_topic(const Call& call, const std::vector<MetadataRequestTopi
   });
 }
 
-std::vector<MetadataTopic> describe_named_topics(const Call& call,
-                                                 const std::vector<MetadataRequestTopic>& queries,
+std::vector<MetadataTopic> describe_named_topics(const Call& call, const MetadataRequest& request,
                                                  ClientState client) {
   std::vector<MetadataTopic> topics;
   // Repeating a name must not multiply the size of the response.
   std::set<TopicId> described_topics;
   std::set<std::string_view> refused_names;
-  for (const MetadataRequestTopic& query : queries) {
+  for (const MetadataRequestTopic& query : *request.topics) {
     const TopicAccess access = is_query_by_id(query)
                                    ? call.access_topic(Right::kDescribe, query.topic_id)
                                    : call.access_topic(Right::kDescribe, query.name);
     if (access.topic == nullptr) {
       if (!is_query_by_id(query) && !refused_names.insert(query.name).second) continue;
       KafkaError error = access.check_name(query.name);
+      if (error == kUnknownTopicOrPartition && should_create_topics(call, request))
+        error = call.access_topic(Right::kCreate, query.name).error;
       // librdkafka fails all queued records of a topic that any broker calls unknown.
       if (call.has_stale_metadata && is_retriable(error)) error = kLeaderNotAvailable;
       topics.push_back({.error = error, .name = query.name, .topic_id = query.topic_id});
@@ -114,14 +116,15 @@ MetadataResponse build_metadata(const Call& call, const MetadataRequest& request
     response.brokers.push_back(to_protocol_broker(broker));
   }
   if (!lists_all_topics(call, request)) {
-    response.topics = describe_named_topics(call, *request.topics, client);
+    response.topics = describe_named_topics(call, request, client);
   } else {
     for (const TopicInfo* topic : backend.list_topics()) {
       if (!call.has_right(Right::kDescribe, ResourceKind::kTopic, topic->name)) continue;
       response.topics.push_back(describe_topic(call, *topic, client));
     }
   }
-  if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;
+  if (request.includes_cluster_operations)
+    response.authorized_operations = get_cluster_operations(call);
   if (request.includes_topic_operations) {
     for (MetadataTopic& topic : response.topics) {
       topic.authorized_operations =
@@ -193,7 +196,9 @@ void handle_request(const CallPointer& call, const MetadataRequest& request) {
   if (lists_all_topics(*call, request)) {
     wait_for_current_metadata(call, kTopicListSyncTimeout, check_peers);
   } else if (names_missing_topic(*call, *request.topics)) {
-    wait_for_current_metadata(call, kMetadataSyncTimeout, check_peers);
+    wait_for_current_metadata(call, kMetadataSyncTimeout, [call, request, check_peers] {
+      create_missing_topics(call, request, check_peers);
+    });
   } else {
     check_peers();
   }
@@ -211,9 +216,14 @@ void handle_request(const CallPointer& call, const DescribeClusterRequest& reque
     const Backend& backend = call->context.backend;
     DescribeClusterResponse response{.cluster_id = format_cluster_id(backend)};
     response.controller_id = call->context.options.node_id.value;
-    if (request.includes_cluster_operations) response.authorized_operations = kClusterOperations;
+    if (request.includes_cluster_operations)
+      response.authorized_operations = get_cluster_operations(*call);
     for (const BrokerInfo& broker : backend.list_brokers()) {
       response.brokers.push_back({to_protocol_broker(broker)});
+    }
+    if (request.includes_fenced_brokers) {
+      for (const BrokerInfo& broker : backend.list_offline_brokers())
+        response.brokers.push_back({to_protocol_broker(broker), true});
     }
     call->send_response<DescribeClusterRequest>(response);
   });

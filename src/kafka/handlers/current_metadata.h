@@ -13,6 +13,12 @@ inline constexpr Duration kMetadataSyncTimeout = 1s;
 // before this call. Sets call->has_stale_metadata if that cannot be confirmed within timeout.
 void wait_for_current_metadata(const CallPointer& call, Duration timeout, Task on_done);
 
+// For a request that has no correct answer without current metadata.
+inline protocol::Outcome check_metadata_is_current(const Call& call) {
+  if (!call.has_stale_metadata) return {};
+  return {protocol::kRequestTimedOut, "this node has no contact with the control group"};
+}
+
 // Returns whether a later version of the metadata could add the topic.
 inline bool is_missing_topic(const Backend& backend, std::string_view name) {
   return backend.find_topic(name) == nullptr && is_valid_topic_name(name);

@@ -15,10 +15,13 @@ constexpr std::size_t kMaxCallSize = std::size_t{4} << 20U;
 using UnauthenticatedRequests =
     boost::mp11::mp_list<ApiVersionsRequest, SaslHandshakeRequest, SaslAuthenticateRequest>;
 
-// Their handlers decide from the node's copy of a topic's existence, partition count or settings.
-using TopicAdminRequests =
+// Their handlers decide from the node's copy of the topics, cluster settings or users.
+using AdminRequests =
     boost::mp11::mp_list<DeleteTopicsRequest, CreatePartitionsRequest, DescribeConfigsRequest,
-                         AlterConfigsRequest, IncrementalAlterConfigsRequest, DeleteRecordsRequest>;
+                         AlterConfigsRequest, IncrementalAlterConfigsRequest, DeleteRecordsRequest,
+                         ElectLeadersRequest, DescribeAclsRequest, CreateAclsRequest,
+                         DeleteAclsRequest, DescribeUserScramCredentialsRequest,
+                         AlterUserScramCredentialsRequest>;
 using PartitionRequests =
     boost::mp11::mp_list<ListOffsetsRequest, OffsetForLeaderEpochRequest, OffsetCommitRequest>;
 
@@ -28,7 +31,7 @@ bool needs_current_metadata(const Backend& backend, const Request& request) {
   if constexpr (boost::mp11::mp_contains<PartitionRequests, Request>::value) {
     return names_missing_partition(backend, request.topics);
   }
-  return boost::mp11::mp_contains<TopicAdminRequests, Request>::value;
+  return boost::mp11::mp_contains<AdminRequests, Request>::value;
 }
 
 // The body has version 0, which every client can parse, and names the versions to retry with.

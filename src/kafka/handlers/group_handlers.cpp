@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+
 #include <set>
 
 #include "base/checksum.h"
@@ -273,6 +275,13 @@ void handle_request(const CallPointer& call, const DeleteGroupsRequest& request)
 
 // Clients ask every broker and concatenate the answers, so each lists the partitions that it leads.
 void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
+  constexpr const char* kGroupType = "classic";
+  const auto is_supported = [](const std::string& type) {
+    return absl::EqualsIgnoreCase(type, kGroupType);
+  };
+  if (!request.types.empty() && std::ranges::none_of(request.types, is_supported))
+    return call->send_response<ListGroupsRequest>({});
+  const ListGroupsRequest query{.states = request.states};
   Backend& backend = call->context.backend;
   const auto response = std::make_shared<PartialResponse<ListGroupsRequest>>(call);
   for (std::uint32_t index = 0; index < backend.get_coordinator_partition_count(); ++index) {
@@ -281,10 +290,11 @@ void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
     if (leader == NodeId{}) response->message.error = kCoordinatorNotAvailable;
     if (leader != call->context.options.node_id) continue;
     response->start_part();
-    query_partition(*call, partition, {}, request, [call, response](ListGroupsResponse part) {
+    query_partition(*call, partition, {}, query, [call, response](ListGroupsResponse part) {
       if (part.error != kNoError) response->message.error = kCoordinatorNotAvailable;
       for (ListedGroup& group : part.groups) {
         if (!call->has_right(Right::kDescribe, ResourceKind::kGroup, group.group_id)) continue;
+        group.type = kGroupType;
         replace_invalid_utf8(group);
         response->message.groups.push_back(std::move(group));
       }

@@ -45,6 +45,21 @@ void handle_request(const CallPointer& call,
 void handle_request(const CallPointer& call, const protocol::DescribeClientQuotasRequest& request);
 void handle_request(const CallPointer& call, const protocol::AlterClientQuotasRequest& request);
 
+// acl_handlers.cpp
+void handle_request(const CallPointer& call, const protocol::DescribeAclsRequest& request);
+void handle_request(const CallPointer& call, const protocol::CreateAclsRequest& request);
+void handle_request(const CallPointer& call, const protocol::DeleteAclsRequest& request);
+
+// credential_handlers.cpp
+void handle_request(const CallPointer& call,
+                    const protocol::DescribeUserScramCredentialsRequest& request);
+void handle_request(const CallPointer& call,
+                    const protocol::AlterUserScramCredentialsRequest& request);
+
+// replica_handlers.cpp
+void handle_request(const CallPointer& call, const protocol::DescribeLogDirsRequest& request);
+void handle_request(const CallPointer& call, const protocol::ElectLeadersRequest& request);
+
 // sasl_handlers.cpp
 void handle_request(const CallPointer& call, const protocol::SaslHandshakeRequest& request);
 // Also receives the bare tokens that follow SaslHandshake version 0.

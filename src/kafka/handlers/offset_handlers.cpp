@@ -10,7 +10,8 @@ namespace {
 using namespace protocol;
 
 partition::ListOffsetRequest make_query(const ListOffsetsPartition& query) {
-  return {.timestamp = query.timestamp};
+  return {.timestamp =
+              query.timestamp == kEarliestLocalTimestamp ? kEarliestTimestamp : query.timestamp};
 }
 
 partition::EpochEndRequest make_query(const EpochPartition& query) {
@@ -68,12 +69,22 @@ void run_query(const CallPointer& call, GroupId group, const auto& query, auto& 
 
 void run_query(const CallPointer& call, GroupId group, const ListOffsetsPartition& query,
                ListOffsetsPartitionResponse& result, Task on_done) {
-  // The other negative timestamps belong to later versions of ListOffsets.
-  if (query.timestamp < kEarliestTimestamp) {
+  // For the timestamps -1, -2 and so on.
+  constexpr std::array kFirstVersions{1, 1, 7, 8, 9, 11};
+  if (query.timestamp < -std::ssize(kFirstVersions) ||
+      (query.timestamp < 0 && call->frame.version < kFirstVersions.at(-1 - query.timestamp))) {
     result.error = kUnsupportedVersion;
     return on_done();
   }
-  submit_query(call, group, query, result, std::move(on_done));
+  // Without tiered storage, these offsets are -1.
+  if (query.timestamp == kLatestTieredTimestamp ||
+      query.timestamp == kEarliestPendingUploadTimestamp)
+    return on_done();
+  submit_query(call, group, query, result, [&result, on_done = std::move(on_done)]() mutable {
+    // A primary before release 1.4 lacks kMaxTimestamp.
+    if (result.error == kInvalidRequest) result.error = kUnsupportedVersion;
+    on_done();
+  });
 }
 
 // The topic and the high watermark are resolved while the client is connected, so a deletion that

@@ -72,9 +72,7 @@ Result<QuotaChange> parse_alteration(const QuotaAlteration& alteration) {
   QuotaChange change;
   for (std::set<std::string> seen_types; const auto& [type, name] : alteration.entity) {
     const SelectorMember member = TRY(parse_entity_type(type, seen_types));
-    std::optional<std::string> valid_name = name;
-    replace_invalid_utf8(valid_name);
-    if (valid_name != name)
+    if (!is_valid_utf8(name))
       return make_error(ErrorCode::kInvalidArgument, "the name of the {} is not UTF-8", type);
     change.entity.*member = {name ? QuotaScope::kNamed : QuotaScope::kDefault, name.value_or("")};
   }
@@ -104,16 +102,10 @@ void set_error(AlteredQuota& result, const Error& error) {
   result.error_message = error.message;
 }
 
-bool check_cluster_right(const Call& call, Right right) {
-  const bool has_right = call.has_right(right, ResourceKind::kCluster, "");
-  if (!has_right) ++call.context.statistics.denied_access_count;
-  return has_right;
-}
-
 }  // namespace
 
 void handle_request(const CallPointer& call, const DescribeClientQuotasRequest& request) {
-  if (!check_cluster_right(*call, Right::kDescribe))
+  if (!call->check_cluster_right(Right::kDescribe))
     return call->send_response<DescribeClientQuotasRequest>({.error = kClusterAuthorizationFailed});
   wait_for_current_metadata(call, kMetadataSyncTimeout, [call, request] {
     const auto& quotas = call->context.backend.get_quotas();
@@ -126,7 +118,7 @@ void handle_request(const CallPointer& call, const DescribeClientQuotasRequest& 
 }
 
 void handle_request(const CallPointer& call, const AlterClientQuotasRequest& request) {
-  const bool has_right = check_cluster_right(*call, Right::kAdminister);
+  const bool has_right = call->check_cluster_right(Right::kAdminister);
   const ChangeLog log(*call, "AlterClientQuotas");
   const auto response = std::make_shared<PartialResponse<AlterClientQuotasRequest>>(call);
   response->message.entries.reserve(request.entries.size());

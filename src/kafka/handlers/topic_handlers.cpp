@@ -12,48 +12,23 @@ using namespace protocol;
 
 constexpr std::size_t kMaxLoggedSettingsSize = 1024;
 
-struct Refusal {
-  KafkaError error;
-  std::string message;
-};
+using ChangePlan = tl::expected<TopicChange, Outcome>;
 
-using ChangePlan = tl::expected<TopicChange, Refusal>;
-
-tl::unexpected<Refusal> refuse_change(KafkaError error, std::string message) {
-  return tl::unexpected(Refusal{error, std::move(message)});
+tl::unexpected<Outcome> refuse_change(KafkaError error, std::string message) {
+  return tl::unexpected(Outcome{error, std::move(message)});
 }
 
-tl::unexpected<Refusal> refuse_access(const TopicAccess& access, const std::string& name) {
+tl::unexpected<Outcome> refuse_access(const TopicAccess& access, const std::string& name) {
   return refuse_change(access.error, describe_access_error(access.error, name));
 }
 
-tl::unexpected<Refusal> refuse_assignments() {
+tl::unexpected<Outcome> refuse_assignments() {
   return refuse_change(kInvalidReplicaAssignment,
                        "vrlog places replicas itself; use `vrlog partition move` afterwards");
 }
 
-tl::unexpected<Refusal> refuse_null_value(KafkaError error, const std::string& key) {
+tl::unexpected<Outcome> refuse_null_value(KafkaError error, const std::string& key) {
   return refuse_change(error, fmt::format("key={:?} has a null value", key));
-}
-
-KafkaError to_kafka_error(const Error& error) {
-  switch (error.code) {
-    case ErrorCode::kAlreadyExists:
-      return kTopicAlreadyExists;
-    case ErrorCode::kNotFound:
-      return kUnknownTopicOrPartition;
-    case ErrorCode::kInvalidArgument:
-      // The message starts with the argument that the control group has refused.
-      if (error.message.starts_with("partitions=")) return kInvalidPartitions;
-      return error.message.starts_with("topic name") ? kInvalidTopic : kInvalidConfig;
-    case ErrorCode::kFailedPrecondition:
-      return kInvalidReplicationFactor;
-    case ErrorCode::kUnavailable:
-    case ErrorCode::kTimeout:
-      return kRequestTimedOut;
-    default:
-      return kUnknownServerError;
-  }
 }
 
 ChangePlan plan_creation(const NewTopic& topic) {
@@ -78,7 +53,7 @@ ChangePlan plan_creation(const NewTopic& topic) {
 }
 
 ChangePlan plan_change(const Call& call, const NewTopic& topic) {
-  const TopicAccess access = call.access_topic(Right::kAdminister, topic.name);
+  const TopicAccess access = call.access_topic(Right::kCreate, topic.name);
   if (access.error == kTopicAuthorizationFailed) return refuse_access(access, topic.name);
   ChangePlan change = plan_creation(topic);
   if (change || access.topic == nullptr) return change;
@@ -86,11 +61,18 @@ ChangePlan plan_change(const Call& call, const NewTopic& topic) {
   return refuse_change(kTopicAlreadyExists, fmt::format("topic={:?} already exists", topic.name));
 }
 
-// The elements of a DeleteTopics request are names.
-ChangePlan plan_change(const Call& call, const std::string& name) {
-  const TopicAccess access = call.access_topic(Right::kAdminister, name);
-  if (access.topic == nullptr) return refuse_access(access, name);
-  return TopicChange{.kind = TopicChange::Kind::kDelete, .name = name};
+ChangePlan plan_change(const Call& call, const TopicReference& topic) {
+  if (topic.name.has_value() == (topic.topic_id != Uuid{}))
+    return refuse_change(kInvalidRequest, "pass either a topic name or a topic ID");
+  if (topic.name) {
+    const TopicAccess access = call.access_topic(Right::kAdminister, *topic.name);
+    if (access.topic == nullptr) return refuse_access(access, *topic.name);
+    return TopicChange{.kind = TopicChange::Kind::kDelete, .name = *topic.name};
+  }
+  const TopicAccess access = call.access_topic(Right::kAdminister, topic.topic_id);
+  if (access.topic == nullptr) return tl::unexpected(Outcome{access.error});
+  return TopicChange{
+      .kind = TopicChange::Kind::kDelete, .name = access.topic->name, .id = access.topic->id};
 }
 
 ChangePlan plan_change(const Call& call, const NewPartitions& topic) {
@@ -107,13 +89,13 @@ ChangePlan plan_change(const Call& call, const NewPartitions& topic) {
                      .partition_count = topic.partition_count};
 }
 
-tl::expected<void, Refusal> add_setting(const ConfigValue& config, SettingChanges& settings) {
+tl::expected<void, Outcome> add_setting(const ConfigValue& config, SettingChanges& settings) {
   if (!config.value) return refuse_null_value(kInvalidRequest, config.name);
   settings[config.name] = config.value;
   return {};
 }
 
-tl::expected<void, Refusal> add_setting(const ConfigOperation& config, SettingChanges& settings) {
+tl::expected<void, Outcome> add_setting(const ConfigOperation& config, SettingChanges& settings) {
   if (config.operation == kDeleteConfigOperation) {
     settings[config.name] = std::nullopt;
     return {};
@@ -133,46 +115,64 @@ tl::expected<void, Refusal> add_setting(const ConfigOperation& config, SettingCh
                        fmt::format("{} must contain {}", kListSettingName, kListSettingElement));
 }
 
+// Returns the change that restores the default of every setting of a resource.
+ChangePlan plan_reset(const Call& call, std::int8_t resource_type, const std::string& name) {
+  TopicChange change{.kind = TopicChange::Kind::kAlter, .name = name};
+  std::vector<TopicSetting> settings;
+  if (resource_type == kTopicResource) {
+    const TopicAccess access = call.access_topic(Right::kAdminister, name);
+    if (access.topic == nullptr) return refuse_access(access, name);
+    settings = call.context.backend.list_topic_settings(access.topic->id);
+  } else if (resource_type == kBrokerResource && name.empty()) {
+    if (!call.check_cluster_right(Right::kAdminister))
+      return tl::unexpected(Outcome{kClusterAuthorizationFailed});
+    change.kind = TopicChange::Kind::kAlterCluster;
+    settings = call.context.backend.list_cluster_settings();
+  } else {
+    return refuse_change(
+        kInvalidRequest,
+        "only the settings of a topic or the defaults of all brokers can be altered");
+  }
+  for (const TopicSetting& setting : settings) change.settings[setting.name] = std::nullopt;
+  return change;
+}
+
 template <typename Config>
 ChangePlan plan_change(const Call& call, const ResourceChange<Config>& resource) {
-  if (resource.resource_type != kTopicResource) {
-    return refuse_change(kInvalidRequest, "only topic configurations can be altered");
-  }
-  const TopicAccess access = call.access_topic(Right::kAdminister, resource.name);
-  if (access.topic == nullptr) return refuse_access(access, resource.name);
-  TopicChange change{.kind = TopicChange::Kind::kAlter, .name = resource.name};
-  if constexpr (std::same_as<Config, ConfigValue>) {
-    // AlterConfigs restores the default of every key that it does not name.
-    for (const TopicSetting& setting : call.context.backend.list_topic_settings(access.topic->id)) {
-      change.settings[setting.name] = std::nullopt;
-    }
-  }
+  ChangePlan change = plan_reset(call, resource.resource_type, resource.name);
+  if (!change) return change;
+  // Only AlterConfigs restores the default of every key that it does not name.
+  if constexpr (!std::same_as<Config, ConfigValue>) change->settings.clear();
   std::set<std::string_view> keys;
   for (const Config& config : resource.configs) {
     if (!keys.insert(config.name).second) {
       return refuse_change(kInvalidRequest, fmt::format("key={:?} is repeated", config.name));
     }
-    if (auto added = add_setting(config, change.settings); !added) {
+    if (auto added = add_setting(config, change->settings); !added) {
       return tl::unexpected(added.error());
     }
   }
   return change;
 }
 
-// Returns the resource type and the name that an element of a request refers to.
+// The resource type, name and topic ID that an element of a request refers to.
+using ResourceKey = std::tuple<std::int8_t, std::string, Uuid>;
+
 template <typename Element>
-std::pair<std::int8_t, std::string_view> get_resource(const Element& element) {
-  if constexpr (std::same_as<Element, std::string>) {
-    return {kTopicResource, element};
+ResourceKey get_resource(const Element& element) {
+  if constexpr (std::same_as<Element, TopicReference>) {
+    return {kTopicResource, element.name.value_or(""), element.topic_id};
   } else if constexpr (requires { element.resource_type; }) {
-    return {element.resource_type, element.name};
+    return {element.resource_type, element.name, {}};
   } else {
-    return {kTopicResource, element.name};
+    return {kTopicResource, element.name, {}};
   }
 }
 
 std::string describe_change(const TopicChange& change) {
-  std::string text = fmt::format("topic={:?}", change.name);
+  std::string text = change.kind == TopicChange::Kind::kAlterCluster
+                         ? "resource=cluster"
+                         : fmt::format("topic={:?}", change.name);
   if (change.partition_count) text += fmt::format(" partitions={}", *change.partition_count);
   if (change.replica_count) text += fmt::format(" replicas={}", *change.replica_count);
   std::string settings;
@@ -200,7 +200,7 @@ void submit_change(const CallPointer& call, const TopicChange& change, auto& res
       [call, change, &result, log = ChangeLog(*call, Request::kApi.name),
        on_done = std::move(on_done)](const Result<ChangedTopic>& topic) mutable {
         if (!topic) {
-          result.error = to_kafka_error(topic.error());
+          result.error = to_topic_error(topic.error());
           result.error_message = topic.error().message;
         } else if constexpr (std::same_as<Request, CreateTopicsRequest>) {
           store_created_topic(*topic, result);
@@ -217,7 +217,7 @@ void submit_change(const CallPointer& call, const TopicChange& change, auto& res
 // A resource that the request repeats gets one error and no change.
 template <typename Request>
 void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_run) {
-  std::map<std::pair<std::int8_t, std::string_view>, int> element_counts;
+  std::map<ResourceKey, int> element_counts;
   for (const auto& element : elements) ++element_counts[get_resource(element)];
   const auto response = std::make_shared<PartialResponse<Request>>(call);
   // Callbacks refer to the elements, so the vector must not grow.
@@ -226,17 +226,23 @@ void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_ru
     const int element_count = std::exchange(element_counts[get_resource(element)], 0);
     if (element_count == 0) continue;
     auto& result = response->message.results.emplace_back();
-    result.name = get_resource(element).second;
+    result.name = element.name;
     if constexpr (std::same_as<typename Request::Response, AlterConfigsResponse>) {
       result.resource_type = element.resource_type;
     }
     ChangePlan change = element_count == 1
                             ? plan_change(*call, element)
                             : refuse_change(kInvalidRequest, "the request repeats this name");
+    if constexpr (std::same_as<Request, DeleteTopicsRequest>) {
+      result.topic_id = element.topic_id;
+      if (change) result.name = change->name;
+    }
     if (!change) {
       result.error = change.error().error;
-      result.error_message = change.error().message;
-      if (!is_dry_run) log_denied_change(*call, Request::kApi.name, result.name, result.error);
+      result.error_message = change.error().error_message;
+      if (!is_dry_run)
+        log_denied_change(*call, Request::kApi.name, std::get<std::string>(get_resource(element)),
+                          result.error);
       continue;
     }
     change->is_dry_run = is_dry_run;
@@ -253,7 +259,9 @@ void handle_request(const CallPointer& call, const CreateTopicsRequest& request)
 }
 
 void handle_request(const CallPointer& call, const DeleteTopicsRequest& request) {
-  apply_changes<DeleteTopicsRequest>(call, request.topics, false);
+  std::vector<TopicReference> topics = request.topics;
+  for (const std::string& name : request.names) topics.push_back({name});
+  apply_changes<DeleteTopicsRequest>(call, topics, false);
 }
 
 void handle_request(const CallPointer& call, const CreatePartitionsRequest& request) {

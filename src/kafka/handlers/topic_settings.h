@@ -24,4 +24,27 @@ inline std::string describe_access_error(protocol::KafkaError error, const std::
              : fmt::format("topic={:?} does not exist", name);
 }
 
+// error is that of Backend::change_topic.
+inline protocol::KafkaError to_topic_error(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::kAlreadyExists:
+      return protocol::kTopicAlreadyExists;
+    case ErrorCode::kNotFound:
+      return error.message.starts_with("topic_id=") ? protocol::kUnknownTopicId
+                                                    : protocol::kUnknownTopicOrPartition;
+    case ErrorCode::kInvalidArgument:
+      // The message starts with the argument that the control group has refused.
+      if (error.message.starts_with("partitions=")) return protocol::kInvalidPartitions;
+      return error.message.starts_with("topic name") ? protocol::kInvalidTopic
+                                                     : protocol::kInvalidConfig;
+    case ErrorCode::kFailedPrecondition:
+      return protocol::kInvalidReplicationFactor;
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kTimeout:
+      return protocol::kRequestTimedOut;
+    default:
+      return protocol::kUnknownServerError;
+  }
+}
+
 }  // namespace vrlog::kafka

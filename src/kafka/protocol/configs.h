@@ -7,14 +7,18 @@ namespace vrlog::kafka::protocol {
 inline constexpr std::int8_t kTopicResource = 2;
 inline constexpr std::int8_t kBrokerResource = 4;
 inline constexpr std::int8_t kTopicConfigSource = 1;
+inline constexpr std::int8_t kClusterConfigSource = 3;
+inline constexpr std::int8_t kStaticConfigSource = 4;
 inline constexpr std::int8_t kDefaultConfigSource = 5;
 inline constexpr std::int8_t kSetConfigOperation = 0;
 inline constexpr std::int8_t kDeleteConfigOperation = 1;
 inline constexpr std::int8_t kAppendConfigOperation = 2;
 inline constexpr std::int8_t kSubtractConfigOperation = 3;
+inline constexpr std::int8_t kBooleanConfigType = 1;
 inline constexpr std::int8_t kStringConfigType = 2;
 inline constexpr std::int8_t kIntConfigType = 3;
 inline constexpr std::int8_t kLongConfigType = 5;
+inline constexpr std::int8_t kDoubleConfigType = 6;
 inline constexpr std::int8_t kListConfigType = 7;
 
 struct ConfigSynonym {

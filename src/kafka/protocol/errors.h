@@ -54,6 +54,7 @@ using KafkaError = StrongInteger<struct KafkaErrorTag, std::int16_t>;
   ERROR(DuplicateSequenceNumber, 46, false)            \
   ERROR(InvalidProducerEpoch, 47, false)               \
   ERROR(TransactionalIdAuthorizationFailed, 53, false) \
+  ERROR(SecurityDisabled, 54, false)                   \
   ERROR(StorageError, 56, true)                        \
   ERROR(SaslAuthenticationFailed, 58, false)           \
   ERROR(UnknownProducerId, 59, false)                  \
@@ -65,9 +66,15 @@ using KafkaError = StrongInteger<struct KafkaErrorTag, std::int16_t>;
   ERROR(UnsupportedCompressionType, 76, false)         \
   ERROR(OffsetNotAvailable, 78, true)                  \
   ERROR(MemberIdRequired, 79, false)                   \
+  ERROR(PreferredLeaderNotAvailable, 80, true)         \
   ERROR(GroupMaxSizeReached, 81, false)                \
   ERROR(FencedInstanceId, 82, false)                   \
+  ERROR(EligibleLeadersNotAvailable, 83, true)         \
+  ERROR(ElectionNotNeeded, 84, true)                   \
   ERROR(InvalidRecord, 87, false)                      \
+  ERROR(ResourceNotFound, 91, false)                   \
+  ERROR(DuplicateResource, 92, false)                  \
+  ERROR(UnacceptableCredential, 93, false)             \
   ERROR(UnknownTopicId, 100, true)                     \
   ERROR(MismatchedEndpointType, 114, false)            \
   ERROR(UnsupportedEndpointType, 115, false)           \

@@ -73,11 +73,13 @@ struct ListedGroup {
   std::string group_id;
   std::string protocol_type;
   std::string state;
+  std::string type;
 
   static void visit_fields(auto& self, auto& field) {
     field("group_id", self.group_id);
     field("protocol_type", self.protocol_type);
     field("state", self.state, since(4));
+    field("type", self.type, client_only_since(5, FormatVersion{5}));
   }
 };
 
@@ -97,14 +99,18 @@ struct ListGroupsRequest {
   static constexpr Api kApi{.name = "ListGroups",
                             .key = 16,
                             .min_version = 0,
-                            .max_version = 4,
+                            .max_version = 5,
                             .first_flexible_version = 3};
   using Response = ListGroupsResponse;
 
-  // An empty list means all states.
+  // An empty list means all states, or all types.
   std::vector<std::string> states;
+  std::vector<std::string> types;
 
-  static void visit_fields(auto& self, auto& field) { field("states", self.states, since(4)); }
+  static void visit_fields(auto& self, auto& field) {
+    field("states", self.states, since(4));
+    field("types", self.types, client_only_since(5, FormatVersion{5}));
+  }
 };
 
 struct DeletedGroup {

@@ -4,11 +4,6 @@
 
 namespace vrlog::kafka::protocol {
 
-// For a field that only a client and its node exchange. It is empty between nodes.
-constexpr FieldVersions client_only_since(ApiVersion min) {
-  return {.min = min, .format_versions = {.min = FormatVersion{4}}};
-}
-
 struct GroupProtocol {
   std::string name;
   Buffer metadata;
@@ -49,7 +44,7 @@ struct JoinGroupResponse {
     field("protocol_type", self.protocol_type, since(7));
     field("protocol_name", self.protocol_name);
     field("leader_id", self.leader_id);
-    field("skips_assignment", self.skips_assignment, client_only_since(9));
+    field("skips_assignment", self.skips_assignment, client_only_since(9, FormatVersion{4}));
     field("member_id", self.member_id);
     field("members", self.members);
   }
@@ -80,7 +75,7 @@ struct JoinGroupRequest {
     field("instance_id", self.instance_id, since(5));
     field("protocol_type", self.protocol_type);
     field("protocols", self.protocols);
-    field("reason", self.reason, client_only_since(8));
+    field("reason", self.reason, client_only_since(8, FormatVersion{4}));
   }
 };
 

@@ -113,6 +113,9 @@ struct MetadataRequestTopic {
   }
 };
 
+// Earlier versions always allow the creation of topics.
+inline constexpr ApiVersion kFirstTopicCreationFlagVersion = 4;
+
 struct MetadataRequest {
   static constexpr Api kApi{.name = "Metadata",
                             .key = 3,
@@ -129,7 +132,8 @@ struct MetadataRequest {
 
   static void visit_fields(auto& self, auto& field) {
     field("topics", self.topics);
-    field("allows_topic_creation", self.allows_topic_creation, since(4));
+    field("allows_topic_creation", self.allows_topic_creation,
+          since(kFirstTopicCreationFlagVersion));
     field("includes_cluster_operations", self.includes_cluster_operations, between(8, 10));
     field("includes_topic_operations", self.includes_topic_operations, since(8));
   }
@@ -137,6 +141,13 @@ struct MetadataRequest {
 
 struct ClusterBroker : Broker {
   static constexpr ApiVersion kFirstVersionWithRack = 0;
+
+  bool is_fenced = false;
+
+  static void visit_fields(auto& self, auto& field) {
+    Broker::visit_fields(self, field);
+    field("is_fenced", self.is_fenced, since(2));
+  }
 };
 
 struct DescribeClusterResponse {
@@ -165,16 +176,18 @@ struct DescribeClusterRequest {
   static constexpr Api kApi{.name = "DescribeCluster",
                             .key = 60,
                             .min_version = 0,
-                            .max_version = 1,
+                            .max_version = 2,
                             .first_flexible_version = 0};
   using Response = DescribeClusterResponse;
 
   bool includes_cluster_operations = false;
   std::int8_t endpoint_type = 1;
+  bool includes_fenced_brokers = false;
 
   static void visit_fields(auto& self, auto& field) {
     field("includes_cluster_operations", self.includes_cluster_operations);
     field("endpoint_type", self.endpoint_type, since(1));
+    field("includes_fenced_brokers", self.includes_fenced_brokers, since(2));
   }
 };
 

@@ -6,6 +6,10 @@ namespace vrlog::kafka::protocol {
 
 inline constexpr std::int64_t kLatestTimestamp = -1;
 inline constexpr std::int64_t kEarliestTimestamp = -2;
+inline constexpr std::int64_t kMaxTimestamp = -3;
+inline constexpr std::int64_t kEarliestLocalTimestamp = -4;
+inline constexpr std::int64_t kLatestTieredTimestamp = -5;
+inline constexpr std::int64_t kEarliestPendingUploadTimestamp = -6;
 
 struct ListOffsetsPartitionResponse {
   std::int32_t index = 0;
@@ -49,18 +53,20 @@ struct ListOffsetsRequest {
   static constexpr Api kApi{.name = "ListOffsets",
                             .key = 2,
                             .min_version = 1,
-                            .max_version = 6,
+                            .max_version = 11,
                             .first_flexible_version = 6};
   using Response = ListOffsetsResponse;
 
   std::int32_t replica_id = -1;
   std::int8_t isolation_level = 0;
   TopicList<ListOffsetsPartition> topics;
+  std::int32_t remote_read_timeout_ms = 0;
 
   static void visit_fields(auto& self, auto& field) {
     field("replica_id", self.replica_id);
     field("isolation_level", self.isolation_level, since(2));
     field("topics", self.topics);
+    field("remote_read_timeout_ms", self.remote_read_timeout_ms, since(10));
   }
 };
 

@@ -2,7 +2,9 @@
 
 #include <boost/mp11/algorithm.hpp>
 
+#include "kafka/protocol/acls.h"
 #include "kafka/protocol/configs.h"
+#include "kafka/protocol/credentials.h"
 #include "kafka/protocol/fetch.h"
 #include "kafka/protocol/group_admin.h"
 #include "kafka/protocol/group_membership.h"
@@ -11,6 +13,7 @@
 #include "kafka/protocol/offsets.h"
 #include "kafka/protocol/produce.h"
 #include "kafka/protocol/quotas.h"
+#include "kafka/protocol/replica_admin.h"
 #include "kafka/protocol/sasl.h"
 #include "kafka/protocol/topic_admin.h"
 
@@ -25,7 +28,9 @@ using Requests = boost::mp11::mp_list<
     DeleteRecordsRequest, InitProducerIdRequest, OffsetForLeaderEpochRequest,
     DescribeConfigsRequest, AlterConfigsRequest, SaslAuthenticateRequest, CreatePartitionsRequest,
     DeleteGroupsRequest, IncrementalAlterConfigsRequest, DescribeClientQuotasRequest,
-    AlterClientQuotasRequest, DescribeClusterRequest>;
+    AlterClientQuotasRequest, DescribeClusterRequest, DescribeAclsRequest, CreateAclsRequest,
+    DeleteAclsRequest, DescribeLogDirsRequest, ElectLeadersRequest,
+    DescribeUserScramCredentialsRequest, AlterUserScramCredentialsRequest>;
 
 // Calls callback(std::type_identity<Request>) for each of Requests.
 void for_each_request_type(auto callback) {

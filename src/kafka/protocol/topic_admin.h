@@ -57,31 +57,7 @@ struct CreatedTopicConfig {
   }
 };
 
-template <ApiVersion kFirstMessageVersion>
-struct TopicResult {
-  std::string name;
-  KafkaError error;
-  std::optional<std::string> error_message;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("name", self.name);
-    field("error", self.error);
-    field("error_message", self.error_message, since(kFirstMessageVersion));
-  }
-};
-
-template <typename Element, ApiVersion kFirstThrottleVersion>
-struct TopicChangeResponse {
-  std::int32_t throttle_time_ms = 0;
-  std::vector<Element> results;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("throttle_time_ms", self.throttle_time_ms, since(kFirstThrottleVersion));
-    field("results", self.results);
-  }
-};
-
-struct CreatedTopic : TopicResult<1> {
+struct CreatedTopic : NamedResult {
   std::int32_t partition_count = -1;
   std::int16_t replica_count = -1;
   std::vector<CreatedTopicConfig> configs;
@@ -98,7 +74,7 @@ struct CreatedTopic : TopicResult<1> {
   }
 };
 
-using CreateTopicsResponse = TopicChangeResponse<CreatedTopic, 2>;
+using CreateTopicsResponse = ChangeResponse<CreatedTopic, 2>;
 
 struct CreateTopicsRequest {
   static constexpr Api kApi{.name = "CreateTopics",
@@ -119,21 +95,41 @@ struct CreateTopicsRequest {
   }
 };
 
-using DeleteTopicsResponse = TopicChangeResponse<TopicResult<5>, 1>;
+struct TopicReference {
+  std::optional<std::string> name;
+  Uuid topic_id;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("name", self.name);
+    field("topic_id", self.topic_id, since(6));
+  }
+};
+
+struct DeletedTopic : TopicReference, Outcome {
+  static void visit_fields(auto& self, auto& field) {
+    TopicReference::visit_fields(self, field);
+    field("error", self.error);
+    field("error_message", self.error_message, since(5));
+  }
+};
+
+using DeleteTopicsResponse = ChangeResponse<DeletedTopic, 1>;
 
 struct DeleteTopicsRequest {
   static constexpr Api kApi{.name = "DeleteTopics",
                             .key = 20,
                             .min_version = 0,
-                            .max_version = 5,
+                            .max_version = 6,
                             .first_flexible_version = 4};
   using Response = DeleteTopicsResponse;
 
-  std::vector<std::string> topics;
+  std::vector<TopicReference> topics;
+  std::vector<std::string> names;
   std::int32_t timeout_ms = 30'000;
 
   static void visit_fields(auto& self, auto& field) {
-    field("topics", self.topics);
+    field("topics", self.topics, since(6));
+    field("names", self.names, between(0, 5));
     field("timeout_ms", self.timeout_ms);
   }
 };
@@ -157,7 +153,7 @@ struct NewPartitions {
   }
 };
 
-using CreatePartitionsResponse = TopicChangeResponse<TopicResult<0>, 0>;
+using CreatePartitionsResponse = ChangeResponse<NamedResult, 0>;
 
 struct CreatePartitionsRequest {
   static constexpr Api kApi{.name = "CreatePartitions",

@@ -43,6 +43,11 @@ struct FieldVersions {
 
 constexpr FieldVersions since(ApiVersion min) { return {.min = min}; }
 constexpr FieldVersions between(ApiVersion min, ApiVersion max) { return {.min = min, .max = max}; }
+// For a field that only a client and its node exchange. It is empty between nodes. The format that
+// added it keeps the fingerprints of earlier ones unchanged.
+constexpr FieldVersions client_only_since(ApiVersion min, FormatVersion first_format) {
+  return {.min = min, .format_versions = {.min = first_format}};
+}
 constexpr FieldVersions tagged_since(ApiVersion min, int tag) { return {.min = min, .tag = tag}; }
 
 // Each request type has `static constexpr Api kApi` and `using Response`.
@@ -58,13 +63,55 @@ struct Uuid {
   std::uint64_t high = 0;
   std::uint64_t low = 0;
 
-  bool operator==(const Uuid&) const = default;
+  auto operator<=>(const Uuid&) const = default;
 };
 
 // A field of no bytes. The encoder stores its output position here, so that the fixed-size fields
 // that follow can be overwritten later.
 struct EncodedPosition {
   mutable std::size_t value = 0;
+};
+
+struct Outcome {
+  KafkaError error;
+  std::optional<std::string> error_message;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("error", self.error);
+    field("error_message", self.error_message);
+  }
+};
+
+struct NamedResult : Outcome {
+  std::string name;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("name", self.name);
+    Outcome::visit_fields(self, field);
+  }
+};
+
+template <typename Element>
+struct DescriptionResponse : Outcome {
+  std::int32_t throttle_time_ms = 0;
+  std::vector<Element> results;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("throttle_time_ms", self.throttle_time_ms);
+    Outcome::visit_fields(self, field);
+    field("results", self.results);
+  }
+};
+
+template <typename Element, ApiVersion kFirstThrottleVersion>
+struct ChangeResponse {
+  std::int32_t throttle_time_ms = 0;
+  std::vector<Element> results;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("throttle_time_ms", self.throttle_time_ms, since(kFirstThrottleVersion));
+    field("results", self.results);
+  }
 };
 
 template <typename Partition>

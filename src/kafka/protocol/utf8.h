@@ -28,4 +28,11 @@ void replace_invalid_utf8(Value& value) {
   }
 }
 
+template <typename Value>
+bool is_valid_utf8(const Value& value) {
+  Value replaced = value;
+  replace_invalid_utf8(replaced);
+  return replaced == value;
+}
+
 }  // namespace vrlog::kafka::protocol

@@ -22,8 +22,7 @@ struct ScramVerifier {
 
 enum class ResourceKind : std::uint8_t { kTopic, kGroup, kCluster };
 
-// Every other right implies kDescribe, and no right implies any other.
-enum class Right : std::uint8_t { kDescribe, kRead, kWrite, kAdminister };
+enum class Right : std::uint8_t { kDescribe, kRead, kWrite, kAdminister, kCreate };
 
 // One right on every resource of a kind whose name starts with pattern, or equals it.
 struct Grant {
@@ -31,6 +30,18 @@ struct Grant {
   std::string pattern;
   Right right = Right::kDescribe;
   bool is_exact = false;
+
+  // A right on the cluster, other than kDescribe, also applies to its topics and groups.
+  bool applies_to(ResourceKind other_kind) const {
+    return kind == other_kind || (kind == ResourceKind::kCluster && right != Right::kDescribe);
+  }
+
+  bool implies_right(Right other_right) const {
+    return right == other_right || (other_right == Right::kDescribe && right != Right::kCreate) ||
+           (other_right == Right::kCreate && right == Right::kAdminister);
+  }
+
+  auto operator<=>(const Grant&) const = default;
 };
 
 struct Account {
@@ -42,7 +53,7 @@ struct Account {
 inline bool is_granted(const std::vector<Grant>& grants, Right right, ResourceKind kind,
                        std::string_view resource_name) {
   return std::ranges::any_of(grants, [&](const Grant& grant) {
-    return grant.kind == kind && (grant.right == right || right == Right::kDescribe) &&
+    return grant.applies_to(kind) && grant.implies_right(right) &&
            (grant.is_exact ? resource_name == grant.pattern
                            : resource_name.starts_with(grant.pattern));
   });

@@ -43,6 +43,13 @@ std::string compute_hmac(ScramHash hash, std::string_view key, std::string_view 
   });
 }
 
+ScramKeys expand_salted_password(ScramHash hash, std::string_view salted_password) {
+  const std::string client_key = compute_hmac(hash, salted_password, "Client Key");
+  return {{.stored_key = compute_hash(hash, client_key),
+           .server_key = compute_hmac(hash, salted_password, "Server Key")},
+          client_key};
+}
+
 ScramKeys derive_keys(ScramHash hash, std::string_view password, const std::string& salt,
                       std::uint32_t iteration_count) {
   const std::string salted_password = make_digest(hash, [&](std::uint8_t* output) {
@@ -50,12 +57,10 @@ ScramKeys derive_keys(ScramHash hash, std::string_view password, const std::stri
                              iteration_count, get_algorithm(hash),
                              EVP_MD_get_size(get_algorithm(hash)), output);
   });
-  const std::string client_key = compute_hmac(hash, salted_password, "Client Key");
-  return {{.salt = salt,
-           .iteration_count = iteration_count,
-           .stored_key = compute_hash(hash, client_key),
-           .server_key = compute_hmac(hash, salted_password, "Server Key")},
-          client_key};
+  ScramKeys keys = expand_salted_password(hash, salted_password);
+  keys.salt = salt;
+  keys.iteration_count = iteration_count;
+  return keys;
 }
 
 std::string apply_client_signature(ScramHash hash, const ScramVerifier& verifier,

@@ -29,6 +29,9 @@ struct ScramKeys : ScramVerifier {
   std::string client_key;
 };
 
+// Leaves the salt and the iteration count empty.
+ScramKeys expand_salted_password(ScramHash hash, std::string_view salted_password);
+
 // Runs PBKDF2, which takes about a millisecond at 4096 iterations.
 ScramKeys derive_keys(ScramHash hash, std::string_view password, const std::string& salt,
                       std::uint32_t iteration_count);

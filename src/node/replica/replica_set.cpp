@@ -1,12 +1,8 @@
 #include "node/replica/replica_set.h"
 
+#include "format/entry_limits.h"
+
 namespace vrlog::node {
-namespace {
-
-// The bytes of an entry's frame that are not its body, with room for later format versions.
-constexpr std::size_t kEntryOverhead = 256;
-
-}  // namespace
 
 ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resources,
                        storage::RecoveredShard& recovered)
@@ -26,7 +22,7 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resour
                .limiter = resources.limiter,
                .owner = *this,
                .entry_cache_share = dependencies.options.entry_cache_size,
-               .max_command_size = store_.get_max_entry_size() - kEntryOverhead},
+               .max_command_size = store_.get_max_entry_size() - format::kEntryOverhead},
       batch_size_(dependencies.options.replica_batch_size) {
   if (!recovered.has_proof())
     context_.disk_check_deadline =

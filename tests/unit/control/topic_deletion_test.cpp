@@ -99,7 +99,9 @@ TEST_P(TopicDeletionTest, PurgesAfterTheDelay) {
 
 TEST_P(TopicDeletionTest, KafkaClientsReuseTheNameAtOnce) {
   const MonotonicTime start_time = client_loop.get_monotonic_time();
-  EXPECT_EQ(call_broker(2, protocol::DeleteTopicsRequest{.topics = {"events"}}).results.at(0).error,
+  EXPECT_EQ(call_broker(2, protocol::DeleteTopicsRequest{.topics = {{.name = "events"}}})
+                .results.at(0)
+                .error,
             protocol::KafkaError{});
   EXPECT_EQ(call_broker(5, protocol::CreateTopicsRequest{.topics = {{.name = "events"}}})
                 .results.at(0)

@@ -86,7 +86,7 @@ TEST_F(Admin, KnowsTopicThatAnotherNodeHasJustCreated) {
   EXPECT_EQ(client.call_broker(MetadataRequest{}).topics.size(), 3);
   const DescribeConfigsRequest description{{{.name = add_topic("described")}}};
   EXPECT_EQ(client.call_broker(description).results.at(0).error, kNoError);
-  const DeleteTopicsRequest deletion{{add_topic("deleted")}};
+  const DeleteTopicsRequest deletion{.topics = {{.name = add_topic("deleted")}}};
   EXPECT_EQ(client.call_broker(deletion).results.at(0).error, kNoError);
   const ListOffsetsRequest offsets{.topics = {{add_topic("queried"), {{0}}}}};
   EXPECT_EQ(get_first_partition(client.call_broker(offsets)).error, kNoError);
@@ -116,7 +116,7 @@ TEST_F(Admin, ChangesNothingForAmbiguousRequests) {
     EXPECT_EQ(results[0].error, kInvalidRequest);
   };
   expect_refusal(CreateTopicsRequest{{{"name", 1}, {"name", 2}}});
-  expect_refusal(DeleteTopicsRequest{std::vector<std::string>(2, kTopic)});
+  expect_refusal(DeleteTopicsRequest{.topics = {{.name = kTopic}, {.name = kTopic}}});
   expect_refusal(CreatePartitionsRequest{{{kTopic, 8}, {kTopic, 9}}});
   expect_refusal(AlterConfigsRequest{{{.name = kTopic}, {.name = kTopic}}});
   expect_refusal(AlterConfigsRequest{{{.name = kTopic, .configs = {{"retention.ms"}}}}});
@@ -154,9 +154,113 @@ TEST_F(Admin, RefusesUnknownKindsOfQuery) {
   EXPECT_EQ(client.call_broker(DescribeClusterRequest{false, 3}).error, kUnsupportedEndpointType);
   EXPECT_EQ(client.call_broker(FindCoordinatorRequest{"id", 2}).error, kInvalidRequest);
   ListOffsetsRequest request{.topics = {{kTopic, {{.timestamp = -3}}}}};
+  EXPECT_EQ(get_first_partition(client.call_broker(request, 6)).error, kUnsupportedVersion);
+  request.topics[0].partitions[0].timestamp = -7;
   EXPECT_EQ(get_first_partition(client.call_broker(request)).error, kUnsupportedVersion);
   request.topics[0].partitions = {{0}, {0}};
   EXPECT_EQ(get_first_partition(client.call_broker(request)).error, kInvalidRequest);
+}
+
+TEST_F(Admin, CreatesTopicsOnlyIfClusterAndClientAllowIt) {
+  const std::vector<MetadataRequestTopic> queries{
+      {.name = "new"}, {.name = "no pe"}, {.name = kTopic}};
+  client.call_broker(MetadataRequest{queries, true});
+  backend.creates_topics = true;
+  client.call_broker(MetadataRequest{queries, false});
+  EXPECT_TRUE(backend.changes.empty());
+  backend.change_result = make_error(ErrorCode::kTimeout, "unknown outcome");
+  EXPECT_EQ(client.call_broker(MetadataRequest{queries, true}).topics.at(0).error,
+            kLeaderNotAvailable);
+  EXPECT_EQ(backend.changes.size(), 1);
+  client.call_broker(MetadataRequest{queries}, 3);
+  EXPECT_EQ(backend.changes.size(), 2);
+}
+
+TEST_F(Admin, DeletesTopicById) {
+  const Uuid id{7, kFirstUserTopic.value};
+  const auto results =
+      client
+          .call_broker(DeleteTopicsRequest{
+              .topics = {{.topic_id = id}, {.topic_id = {7, 99}}, {kTopic, id}, {}}})
+          .results;
+  EXPECT_EQ(results.at(0).name, kTopic);
+  EXPECT_EQ(results.at(0).topic_id, id);
+  EXPECT_EQ(results.at(1).error, kUnknownTopicId);
+  EXPECT_EQ(results.at(2).error, kInvalidRequest);
+  EXPECT_EQ(results.at(3).error, kInvalidRequest);
+  ASSERT_EQ(backend.changes.size(), 1);
+  EXPECT_EQ(backend.changes[0].id, kFirstUserTopic);
+  EXPECT_EQ(client.call_broker(DeleteTopicsRequest{.names = {kTopic}}, 5).results.at(0).name,
+            kTopic);
+}
+
+TEST_F(Admin, DescribesOwnBrokerAndClusterSettings) {
+  const auto results =
+      client
+          .call_broker(DescribeConfigsRequest{
+              {{kBrokerResource, "1", std::vector<std::string>{"log.segment.bytes"}},
+               {kBrokerResource, ""},
+               {kBrokerResource, "2"}}})
+          .results;
+  EXPECT_EQ(results.at(0).configs.at(0).value, "4096");
+  EXPECT_TRUE(results.at(0).configs.at(0).is_read_only);
+  ASSERT_EQ(results.at(1).configs.size(), 1);
+  EXPECT_EQ(results[1].configs[0].source, kClusterConfigSource);
+  EXPECT_EQ(results.at(2).error, kInvalidRequest);
+}
+
+TEST_F(Admin, ListsOfflineBrokersOnRequest) {
+  EXPECT_EQ(client.call_broker(DescribeClusterRequest{}).brokers.size(), 2);
+  EXPECT_TRUE(client.call_broker(DescribeClusterRequest{.includes_fenced_brokers = true})
+                  .brokers.at(2)
+                  .is_fenced);
+}
+
+TEST_F(Admin, DescribesSelectedReplicasOfEachDirectory) {
+  const auto directories = client.call_broker(DescribeLogDirsRequest{}).directories;
+  ASSERT_EQ(directories.at(0).topics.size(), 1);
+  EXPECT_EQ(directories[0].topics[0].partitions.size(), 2);
+  EXPECT_EQ(directories[0].usable_bytes, 60);
+  EXPECT_EQ(directories.at(1).error, kStorageError);
+  const DescribeLogDirsRequest request{TopicList<std::int32_t>{{kTopic, {1, 2}}}};
+  EXPECT_EQ(get_first_partition(client.call_broker(request).directories.at(0)).size, 30);
+}
+
+TEST_F(Admin, ElectionWaitsForPreferredReplicaAndIsNeverUnclean) {
+  const std::vector replicas{NodeId(1), NodeId(2), NodeId(3)};
+  backend.partitions = {{get_partition(0), {NodeId(1), {}, replicas, replicas}},
+                        {get_partition(1), {NodeId(2), {}, replicas, replicas}},
+                        {get_partition(2), {NodeId(2), {}, replicas, {NodeId(2), NodeId(3)}}},
+                        {get_partition(3), {NodeId(1), {}, replicas, {NodeId(1)}}}};
+  const auto elect_leaders = [this](std::int8_t type) {
+    const auto response = client.call_broker(
+        ElectLeadersRequest{type, TopicList<std::int32_t>{{kTopic, {0, 1, 2, 3, 4}}}, 500});
+    std::vector<KafkaError> errors;
+    for (const auto& result : response.topics.at(0).partitions) errors.push_back(result.error);
+    return errors;
+  };
+  EXPECT_EQ(elect_leaders(kUncleanElection),
+            (std::vector{kElectionNotNeeded, kElectionNotNeeded, kElectionNotNeeded,
+                         kEligibleLeadersNotAvailable, kUnknownTopicOrPartition}));
+  EXPECT_EQ(elect_leaders(kPreferredElection),
+            (std::vector{kElectionNotNeeded, kRequestTimedOut, kPreferredLeaderNotAvailable,
+                         kPreferredLeaderNotAvailable, kUnknownTopicOrPartition}));
+  const auto timer =
+      loop.create_timer([this] { backend.partitions[get_partition(1)].leader = NodeId(1); });
+  timer->start_timer(200ms);
+  EXPECT_EQ(elect_leaders(kPreferredElection).at(1), kNoError);
+}
+
+TEST_F(Admin, ListsOffsetsOfLogWithoutTiers) {
+  const auto list_offset = [this](std::int64_t timestamp) {
+    const auto response =
+        client.call_broker(ListOffsetsRequest{.topics = {{kTopic, {{.timestamp = timestamp}}}}});
+    EXPECT_EQ(get_first_partition(response).error, kNoError);
+    return get_first_partition(response).offset;
+  };
+  EXPECT_EQ(list_offset(kEarliestLocalTimestamp), 0);
+  EXPECT_EQ(list_offset(kLatestTieredTimestamp), -1);
+  EXPECT_EQ(list_offset(kEarliestPendingUploadTimestamp), -1);
 }
 
 TEST_F(Admin, RefusesToRemovePartitions) {

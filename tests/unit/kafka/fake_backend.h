@@ -32,6 +32,10 @@ class FakeBackend : public Backend {
     return {*find_broker(NodeId(1)), *find_broker(NodeId(2))};
   }
 
+  std::vector<BrokerInfo> list_offline_brokers() const override {
+    return {*find_broker(NodeId(3))};
+  }
+
   std::optional<BrokerInfo> find_broker(NodeId node) const override {
     return BrokerInfo{node, {fmt::format("node-{}", node), 9092}, "rack"};
   }
@@ -55,7 +59,25 @@ class FakeBackend : public Backend {
     return {{"retention.ms", "1000", false}, {"segment.bytes", "4096", true}};
   }
 
+  std::vector<TopicSetting> list_default_topic_settings() const override {
+    return {{"segment.bytes", "4096"}};
+  }
+  std::vector<TopicSetting> list_cluster_settings() const override {
+    return {{"auto.create.topics.enable", "false", true}, {"num.partitions", "4", false}};
+  }
+  std::uint32_t get_default_replica_count() const override { return 1; }
+  bool is_topic_creation_automatic() const override { return creates_topics; }
+  void list_data_directories(Function<void(std::vector<DirectoryUsage>)> on_done) override {
+    on_done({{"/data",
+              false,
+              100,
+              60,
+              {{{kFirstUserTopic, 0}, 10}, {{kFirstUserTopic, 2}, 30}, {{TopicId(99), 0}, 5}}},
+             {"/failed", true}});
+  }
+
   PartitionInfo describe_partition(GroupId group) override {
+    if (partitions.contains(group)) return partitions.at(group);
     return {NodeId(should_serve(group, true) && !forwarded_groups.contains(group) ? 1 : 2),
             LeaderEpoch(3),
             {NodeId(1), NodeId(2)},
@@ -84,6 +106,23 @@ class FakeBackend : public Backend {
     on_done({});
   }
 
+  std::vector<std::string> list_user_names() const override {
+    std::vector<std::string> names;
+    names.reserve(accounts.size());
+    for (const auto& [name, account] : accounts) names.push_back(name);
+    return names;
+  }
+
+  void change_user(const UserChange& change, Function<bool()> /*is_client_connected*/,
+                   Function<void(Result<>)> on_done) override {
+    user_changes.push_back(change);
+    std::vector<Grant>& grants = accounts[change.user_name].grants;
+    if (change.kind == UserChange::Kind::kGrant) grants.push_back(change.grant);
+    if (change.kind == UserChange::Kind::kRevoke) std::erase(grants, change.grant);
+    ++generation;
+    on_done({});
+  }
+
   std::string get_decoy_key() const override { return decoy_key; }
   std::optional<Account> find_account(std::string_view user_name) const override {
     const auto account = accounts.find(std::string(user_name));
@@ -105,6 +144,9 @@ class FakeBackend : public Backend {
   std::map<std::string, Account> accounts;
   std::shared_ptr<const QuotaTable> quotas;
   std::vector<QuotaChange> quota_changes;
+  std::vector<UserChange> user_changes;
+  std::map<GroupId, PartitionInfo> partitions;
+  bool creates_topics = false;
   std::string decoy_key = "secret";
   FormatVersion format_floor = format::kSupportedVersions.max;
 

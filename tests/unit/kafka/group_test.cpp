@@ -359,6 +359,9 @@ TEST_F(Group, ListsStatesInAnyLetterCase) {
   first.join_group();
   EXPECT_EQ(outsider.call_broker(ListGroupsRequest{{"STABLE"}}).groups.size(), 1);
   EXPECT_EQ(outsider.call_broker(ListGroupsRequest{{"empty"}}).groups.size(), 0);
+  EXPECT_EQ(outsider.call_broker(ListGroupsRequest{.types = {"Classic"}}).groups.at(0).type,
+            "classic");
+  EXPECT_TRUE(outsider.call_broker(ListGroupsRequest{.types = {"consumer"}}).groups.empty());
 }
 
 TEST_F(Group, RefusesMemberRequestsForEmptyOrUnknownGroupId) {

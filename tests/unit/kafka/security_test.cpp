@@ -69,8 +69,9 @@ TEST_P(Security, GrantsOnlyListedRights) {
   EXPECT_EQ(topics[0].authorized_operations, 0b101'0001'0000);
   const FetchRequest fetch{.topics = {{kTopic, {7, kFirstUserTopic.value}, {{0}}}}};
   EXPECT_EQ(get_first_partition(client.call_broker(fetch)).error, kTopicAuthorizationFailed);
-  EXPECT_EQ(client.call_broker(DeleteTopicsRequest{{kTopic}}).results.at(0).error,
-            kTopicAuthorizationFailed);
+  EXPECT_EQ(
+      client.call_broker(DeleteTopicsRequest{.topics = {{.name = kTopic}}}).results.at(0).error,
+      kTopicAuthorizationFailed);
   EXPECT_EQ(client.call_broker(CreateTopicsRequest{{{"new"}}}).results.at(0).error,
             kTopicAuthorizationFailed);
   EXPECT_EQ(client.call_broker(OffsetFetchRequest{"own-group"}).error, kNoError);

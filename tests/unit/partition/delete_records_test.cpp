@@ -68,6 +68,20 @@ TEST_F(DeleteRecords, LookupByTimeSkipsDeletedMatch) {
   EXPECT_EQ(find_offset(7000), Offset{12});
 }
 
+TEST_F(DeleteRecords, MaxTimestampIsThatOfFirstReadableRecord) {
+  const std::array records{Record{.timestamp = INT64_MAX}, Record{.timestamp = 10},
+                           Record{.timestamp = 8000}};
+  primary.append_batch(build_batch(records));
+  primary.append_batch(make_batch(2, {}, 7999));
+  EXPECT_EQ(find_offset(kMaxTimestamp), Offset{10});
+  delete_below(11);
+  const ListOffsetReply reply = primary.run_query(ListOffsetRequest{kMaxTimestamp});
+  EXPECT_EQ(reply.offset, Offset{12});
+  EXPECT_EQ(reply.timestamp, 8000);
+  delete_below(15);
+  EXPECT_EQ(find_offset(kMaxTimestamp), Offset{-1});
+}
+
 TEST_F(DeleteRecords, BlocksRevertWhileProposedOrInsideBatch) {
   const auto call = primary.submit_query(DeleteRecordsRequest{Offset{3}});
   primary.commit_proposals();

@@ -1,0 +1,53 @@
+#include "control/cluster_settings.h"
+
+#include "control/policy/layout.h"
+#include "control/setting_rules.h"
+
+namespace vrlog::control {
+namespace {
+
+constexpr SettingRule kAutomaticCreation{
+    .name = "auto.create.topics.enable", .default_value = "false", .alternative_value = "true"};
+constexpr SettingRule kPartitionCount{"num.partitions", "1", kPlainUnits, 1,
+                                      kMaxTopicPartitionCount};
+constexpr std::array kRules{kAutomaticCreation, kPartitionCount};
+
+std::string make_stored_key(std::string_view name) {
+  return fmt::format("{}cluster.{}", kStatePrefix, name);
+}
+
+EffectiveSetting get_effective_setting(const ClusterMetadata& metadata, const SettingRule& rule) {
+  const Topic* topic = metadata.find_topic(kControlTopic);
+  const std::string key = make_stored_key(rule.name);
+  const bool is_default = topic == nullptr || !topic->settings.contains(key);
+  return {std::string(rule.name),
+          is_default ? std::string(rule.default_value) : topic->settings.at(key), is_default};
+}
+
+}  // namespace
+
+std::vector<EffectiveSetting> list_cluster_settings(const ClusterMetadata& metadata) {
+  std::vector<EffectiveSetting> settings;
+  settings.reserve(kRules.size());
+  for (const SettingRule& rule : kRules) settings.push_back(get_effective_setting(metadata, rule));
+  return settings;
+}
+
+Result<> store_cluster_setting(const std::string& name, const std::optional<std::string>& value,
+                               TopicSettings& control_settings) {
+  return TRY(get_rule(kRules, name))->store_value(make_stored_key(name), value, control_settings);
+}
+
+bool is_topic_creation_automatic(const ClusterMetadata& metadata) {
+  return get_effective_setting(metadata, kAutomaticCreation).value == "true";
+}
+
+std::uint32_t get_default_partition_count(const ClusterMetadata& metadata) {
+  return std::stoul(get_effective_setting(metadata, kPartitionCount).value);
+}
+
+std::uint32_t get_default_replica_count(const ClusterMetadata& metadata) {
+  return list_active_nodes(metadata).size() >= 3 ? 3 : 1;
+}
+
+}  // namespace vrlog::control

@@ -1,0 +1,214 @@
+#include "kafka/handlers/change_log.h"
+#include "kafka/handlers/current_metadata.h"
+#include "kafka/handlers/handlers.h"
+#include "kafka/handlers/user_changes.h"
+#include "kafka/security/acl_mapping.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+// Limits the ACLs that the filters of one DeleteAcls request match, as in Kafka.
+constexpr std::size_t kMaxMatchCount = 10'000;
+
+// The changes of one request, and the parts of its response that depend on each.
+class GrantChanges {
+ public:
+  explicit GrantChanges(UserChange::Kind kind) : kind_(kind) {}
+
+  void add_change(const std::string& user_name, const Grant& grant, Outcome& result) {
+    results_[{user_name, grant}].push_back(&result);
+  }
+
+  // response holds the results of add_change.
+  template <typename Request>
+  void apply_and_respond(const CallPointer& call,
+                         std::shared_ptr<typename Request::Response> response) {
+    std::vector<UserChange> changes;
+    changes.reserve(results_.size());
+    for (const auto& [key, results] : results_) changes.push_back({kind_, key.first, key.second});
+    apply_user_changes(
+        call, Request::kApi.name, std::move(changes),
+        [call, response, all_results = std::move(results_)](const std::vector<Outcome>& outcomes) {
+          for (auto outcome = outcomes.begin(); const auto& [key, results] : all_results) {
+            for (Outcome* result : results) {
+              if (result->error == kNoError) *result = *outcome;
+            }
+            ++outcome;
+          }
+          call->send_response<Request>(*response);
+        });
+  }
+
+ private:
+  UserChange::Kind kind_;
+  std::map<std::pair<std::string, Grant>, std::vector<Outcome*>> results_;
+};
+
+struct AclTable {
+  std::set<Acl> acls;
+  // The grants that provide each of acls.
+  std::multimap<Acl, Grant> grants;
+
+  void add_user(const Backend& backend, const std::string& user_name) {
+    const Account account = backend.find_account(user_name).value_or(Account{});
+    for (const Grant& grant : account.grants) {
+      for (const Acl& acl : list_equivalent_acls(user_name, grant)) {
+        acls.insert(acl);
+        grants.emplace(acl, grant);
+      }
+    }
+  }
+};
+
+// Loads the users that filters can match.
+AclTable load_acls(const Backend& backend, const std::vector<AclFilter>& filters) {
+  std::set<std::optional<std::string>> principals;
+  for (const AclFilter& filter : filters) principals.insert(filter.principal);
+  AclTable table;
+  for (const std::string& name : backend.list_user_names()) {
+    if (principals.contains(std::nullopt) || principals.contains(make_principal(name)))
+      table.add_user(backend, name);
+  }
+  return table;
+}
+
+Outcome check_security_is_enabled(const Call& call) {
+  if (call.context.options.requires_authentication) return {};
+  return {kSecurityDisabled, "rights are not enforced: kafka_security_protocol has no SASL"};
+}
+
+Outcome check_acl_changes(const Call& call, std::string_view operation, std::size_t element_count) {
+  const Outcome outcome = check_security_is_enabled(call);
+  return outcome.error != kNoError ? outcome : check_user_changes(call, operation, element_count);
+}
+
+Outcome check_filter(const AclFilter& filter) {
+  if (std::min({filter.resource_type, filter.pattern_type, filter.operation, filter.permission}) >=
+          kAclAny &&
+      filter.pattern_type <= kAclPrefixed && filter.permission <= kAclAllow) {
+    return {};
+  }
+  return {kInvalidRequest, "the filter has an unknown type or operation"};
+}
+
+Outcome check_description(const Call& call, const AclFilter& filter) {
+  if (!call.check_cluster_right(Right::kDescribe)) return {kClusterAuthorizationFailed};
+  for (const Outcome& outcome : {check_security_is_enabled(call), check_filter(filter)}) {
+    if (outcome.error != kNoError) return outcome;
+  }
+  return check_metadata_is_current(call);
+}
+
+std::vector<AclFilterResult> match_filters(const std::vector<AclFilter>& filters,
+                                           const std::set<Acl>& acls) {
+  std::vector<AclFilterResult> results;
+  std::size_t match_count = 0;
+  for (const AclFilter& filter : filters) {
+    results.push_back({check_filter(filter)});
+    if (results.back().error != kNoError) continue;
+    for (const Acl& acl : acls) {
+      if (matches_filter(filter, acl, acls)) results.back().acls.push_back({{}, acl});
+    }
+    match_count += results.back().acls.size();
+    if (match_count <= kMaxMatchCount) continue;
+    results.assign(
+        filters.size(),
+        {{kInvalidRequest, fmt::format("the filters match more than {} ACLs", kMaxMatchCount)}});
+    break;
+  }
+  return results;
+}
+
+// Revokes the grants that provide result.acl, unless one also provides an ACL that is to remain.
+void plan_deletion(const AclTable& table, const std::set<Acl>& deleted_acls, DeletedAcl& result,
+                   GrantChanges& changes) {
+  const std::string user_name = get_user_name(result.acl.principal);
+  const auto [first, last] = table.grants.equal_range(result.acl);
+  for (auto entry = first; entry != last; ++entry) {
+    std::vector<Acl> remaining_acls = list_equivalent_acls(user_name, entry->second);
+    std::erase_if(remaining_acls, [&](const Acl& acl) { return deleted_acls.contains(acl); });
+    if (remaining_acls.empty()) continue;
+    result.error = kInvalidRequest;
+    result.error_message = fmt::format("vrlog revokes {} only together with {}",
+                                       describe_acls({result.acl}), describe_acls(remaining_acls));
+    return;
+  }
+  for (auto entry = first; entry != last; ++entry)
+    changes.add_change(user_name, entry->second, result);
+}
+
+// Returns the requested ACLs, and those that their users have already.
+std::set<Acl> collect_allowed_acls(const Backend& backend, const std::vector<Acl>& requested_acls) {
+  AclTable table;
+  std::set<std::string> user_names;
+  for (const Acl& acl : requested_acls) {
+    const Result<std::string> user_name = parse_acl_user(acl);
+    if (user_name && user_names.insert(*user_name).second) table.add_user(backend, *user_name);
+    for (Acl& part : expand_acl(acl)) table.acls.insert(std::move(part));
+  }
+  return std::move(table.acls);
+}
+
+}  // namespace
+
+void handle_request(const CallPointer& call, const DescribeAclsRequest& request) {
+  DescribeAclsRequest::Response response{check_description(*call, request)};
+  if (response.error != kNoError) return call->send_response<DescribeAclsRequest>(response);
+  const AclTable table = load_acls(call->context.backend, {request});
+  const auto get_resource = [](const auto& value) {
+    return std::tie(value.resource_type, value.resource_name, value.pattern_type);
+  };
+  for (const Acl& acl : table.acls) {
+    if (!matches_filter(request, acl, table.acls)) continue;
+    if (response.results.empty() || get_resource(response.results.back()) != get_resource(acl))
+      response.results.push_back({acl.resource_type, acl.resource_name, acl.pattern_type});
+    response.results.back().entries.push_back(
+        {acl.principal, acl.host, acl.operation, acl.permission});
+  }
+  call->send_response<DescribeAclsRequest>(response);
+}
+
+void handle_request(const CallPointer& call, const CreateAclsRequest& request) {
+  const auto response = std::make_shared<CreateAclsRequest::Response>();
+  const Outcome refusal =
+      check_acl_changes(*call, CreateAclsRequest::kApi.name, request.acls.size());
+  response->results.assign(request.acls.size(), refusal);
+  if (refusal.error != kNoError) return call->send_response<CreateAclsRequest>(*response);
+  const std::set<Acl> allowed_acls = collect_allowed_acls(call->context.backend, request.acls);
+  GrantChanges changes(UserChange::Kind::kGrant);
+  for (auto result = response->results.begin(); const Acl& acl : request.acls) {
+    if (const auto grants = select_grants(acl, allowed_acls)) {
+      for (const Grant& grant : *grants)
+        changes.add_change(get_user_name(acl.principal), grant, *result);
+    } else {
+      *result = {kInvalidRequest, grants.error().message};
+    }
+    ++result;
+  }
+  changes.apply_and_respond<CreateAclsRequest>(call, response);
+}
+
+void handle_request(const CallPointer& call, const DeleteAclsRequest& request) {
+  const auto response = std::make_shared<DeleteAclsRequest::Response>();
+  const Outcome refusal =
+      check_acl_changes(*call, DeleteAclsRequest::kApi.name, request.filters.size());
+  if (refusal.error != kNoError) {
+    response->results.assign(request.filters.size(), {refusal});
+    return call->send_response<DeleteAclsRequest>(*response);
+  }
+  const AclTable table = load_acls(call->context.backend, request.filters);
+  response->results = match_filters(request.filters, table.acls);
+  std::set<Acl> deleted_acls;
+  for (const AclFilterResult& result : response->results) {
+    for (const DeletedAcl& deleted : result.acls) deleted_acls.insert(deleted.acl);
+  }
+  GrantChanges changes(UserChange::Kind::kRevoke);
+  for (AclFilterResult& result : response->results) {
+    for (DeletedAcl& deleted : result.acls) plan_deletion(table, deleted_acls, deleted, changes);
+  }
+  changes.apply_and_respond<DeleteAclsRequest>(call, response);
+}
+
+}  // namespace vrlog::kafka

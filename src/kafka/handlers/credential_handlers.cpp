@@ -1,0 +1,119 @@
+#include "kafka/handlers/current_metadata.h"
+#include "kafka/handlers/handlers.h"
+#include "kafka/handlers/user_changes.h"
+#include "kafka/security/scram.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+using ChangePlan = tl::expected<UserChange, Outcome>;
+
+std::vector<CredentialInfo> list_credentials(const Backend& backend, const std::string& user_name) {
+  const Account account = backend.find_account(user_name).value_or(Account{});
+  std::vector<CredentialInfo> credentials{
+      {kSha256Mechanism, static_cast<std::int32_t>(account.sha256.iteration_count)},
+      {kSha512Mechanism, static_cast<std::int32_t>(account.sha512.iteration_count)}};
+  std::erase_if(credentials, [](const CredentialInfo& info) { return info.iteration_count == 0; });
+  return credentials;
+}
+
+ChangePlan plan_deletion(const CredentialId& credential) {
+  if (credential.name.empty())
+    return tl::unexpected(Outcome{kUnacceptableCredential, "the user name is empty"});
+  if (credential.mechanism != kSha256Mechanism && credential.mechanism != kSha512Mechanism) {
+    return tl::unexpected(Outcome{kUnsupportedSaslMechanism,
+                                  fmt::format("mechanism={} is unknown", credential.mechanism)});
+  }
+  return UserChange{
+      .kind = UserChange::Kind::kDeleteVerifier,
+      .user_name = credential.name,
+      .mechanism = credential.mechanism == kSha256Mechanism ? kScramSha256 : kScramSha512};
+}
+
+// The control group checks the name, the salt and the iteration count.
+ChangePlan plan_upsertion(const NewCredential& credential) {
+  ChangePlan change = plan_deletion(credential);
+  if (!change) return change;
+  change->kind = UserChange::Kind::kSetVerifier;
+  const ScramKeys keys = expand_salted_password(get_scram_hash(change->mechanism),
+                                                to_string_view(credential.salted_password));
+  if (credential.salted_password.size() != keys.stored_key.size()) {
+    return tl::unexpected(
+        Outcome{kUnacceptableCredential,
+                fmt::format("salted password size={} is not {}", credential.salted_password.size(),
+                            keys.stored_key.size())});
+  }
+  change->verifier = {std::string(to_string_view(credential.salt)),
+                      static_cast<std::uint32_t>(std::max(credential.iteration_count, 0)),
+                      keys.stored_key, keys.server_key};
+  return change;
+}
+
+std::map<std::string, ChangePlan> plan_changes(const AlterUserScramCredentialsRequest& request) {
+  std::map<std::string, ChangePlan> plans;
+  const auto add_plan = [&](const std::string& name, ChangePlan plan) {
+    if (!plans.emplace(name, std::move(plan)).second)
+      plans.at(name) = tl::unexpected(Outcome{kDuplicateResource, "the request repeats this user"});
+  };
+  for (const auto& deletion : request.deletions) add_plan(deletion.name, plan_deletion(deletion));
+  for (const auto& upsertion : request.upsertions)
+    add_plan(upsertion.name, plan_upsertion(upsertion));
+  return plans;
+}
+
+}  // namespace
+
+void handle_request(const CallPointer& call, const DescribeUserScramCredentialsRequest& request) {
+  using Request = DescribeUserScramCredentialsRequest;
+  Request::Response response{call->check_cluster_right(Right::kDescribe)
+                                 ? check_metadata_is_current(*call)
+                                 : Outcome{kClusterAuthorizationFailed}};
+  if (response.error != kNoError) return call->send_response<Request>(response);
+  const Backend& backend = call->context.backend;
+  std::map<std::string, int> name_counts;
+  for (const UserName& user : request.users) ++name_counts[user.name];
+  if (request.users.empty()) {
+    for (const std::string& name : backend.list_user_names()) name_counts[name] = 0;
+  }
+  for (const auto& [name, count] : name_counts) {
+    std::vector<CredentialInfo> credentials = list_credentials(backend, name);
+    if (count > 1) {
+      response.results.push_back({{{kDuplicateResource, "the request repeats this user"}, name}});
+    } else if (!credentials.empty()) {
+      response.results.push_back({{{}, name}, std::move(credentials)});
+    } else if (count == 1) {
+      response.results.push_back({{{kResourceNotFound, "the user has no credential"}, name}});
+    }
+  }
+  call->send_response<Request>(response);
+}
+
+void handle_request(const CallPointer& call, const AlterUserScramCredentialsRequest& request) {
+  using Request = AlterUserScramCredentialsRequest;
+  const Outcome refusal = check_user_changes(*call, Request::kApi.name,
+                                             request.deletions.size() + request.upsertions.size());
+  Request::Response response;
+  if (refusal.error != kNoError) {
+    std::set<std::string> names;
+    for (const auto& deletion : request.deletions) names.insert(deletion.name);
+    for (const auto& upsertion : request.upsertions) names.insert(upsertion.name);
+    for (const std::string& name : names) response.results.push_back({refusal, name});
+    return call->send_response<Request>(response);
+  }
+  std::vector<UserChange> changes;
+  for (auto& [name, plan] : plan_changes(request)) {
+    response.results.push_back({plan ? Outcome{} : plan.error(), name});
+    if (plan) changes.push_back(*std::move(plan));
+  }
+  apply_user_changes(call, Request::kApi.name, std::move(changes),
+                     [call, response](const std::vector<Outcome>& outcomes) mutable {
+                       for (auto outcome = outcomes.begin(); Outcome & result : response.results) {
+                         if (result.error == kNoError) result = *outcome++;
+                       }
+                       call->send_response<Request>(response);
+                     });
+}
+
+}  // namespace vrlog::kafka

@@ -1,0 +1,90 @@
+#include "kafka/handlers/user_changes.h"
+
+#include "kafka/handlers/change_log.h"
+#include "kafka/handlers/current_metadata.h"
+#include "kafka/security/acl_mapping.h"
+
+namespace vrlog::kafka {
+namespace {
+
+using namespace protocol;
+
+constexpr std::size_t kMaxChangeCount = 1000;
+constexpr std::size_t kMaxLoggedSize = 2048;
+
+struct ChangeSequence {
+  CallPointer call;
+  ChangeLog log;
+  std::vector<UserChange> changes;
+  Function<void(std::vector<Outcome>)> on_done;
+  std::vector<Outcome> outcomes;
+};
+
+bool is_grant_change(const UserChange& change) {
+  return change.kind == UserChange::Kind::kGrant || change.kind == UserChange::Kind::kRevoke;
+}
+
+std::string describe_change(const UserChange& change) {
+  constexpr std::array kActionNames{"grant", "revoke", "set_credential", "delete_credential"};
+  const std::string object =
+      is_grant_change(change) ? describe_acls(list_equivalent_acls(change.user_name, change.grant))
+                              : change.mechanism;
+  return fmt::format("target_user={:?} {}={:?}", change.user_name.substr(0, kMaxLoggedSize),
+                     kActionNames.at(static_cast<std::size_t>(change.kind)),
+                     object.substr(0, kMaxLoggedSize));
+}
+
+Outcome make_outcome(const UserChange& change, const Result<>& result) {
+  if (result) return {};
+  const Error& error = result.error();
+  if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout)
+    return {kRequestTimedOut, error.message};
+  if (error.code == ErrorCode::kNotFound) {
+    // A concurrent request has revoked the grant.
+    if (change.kind == UserChange::Kind::kRevoke) return {};
+    return {kResourceNotFound, error.message};
+  }
+  return {is_grant_change(change) ? kInvalidRequest : kUnacceptableCredential, error.message};
+}
+
+void apply_next_change(const std::shared_ptr<ChangeSequence>& sequence) {
+  if (sequence->outcomes.size() == sequence->changes.size())
+    return sequence->on_done(std::move(sequence->outcomes));
+  const UserChange& change = sequence->changes[sequence->outcomes.size()];
+  sequence->call->context.backend.change_user(
+      change, [call = sequence->call] { return call->is_client_connected(); },
+      [sequence, &change](const Result<>& result) {
+        sequence->outcomes.push_back(make_outcome(change, result));
+        sequence->log.log_change(describe_change(change), sequence->outcomes.back().error);
+        sequence->call->start_timer(Duration::zero(), [sequence] { apply_next_change(sequence); });
+      });
+}
+
+}  // namespace
+
+Outcome check_user_changes(const Call& call, std::string_view operation,
+                           std::size_t element_count) {
+  // Whoever changes users can obtain every right, and so must have every right already.
+  if (!call.check_cluster_right(Right::kAdminister) ||
+      !call.has_right(Right::kRead, ResourceKind::kTopic, "") ||
+      !call.has_right(Right::kWrite, ResourceKind::kTopic, "") ||
+      !call.has_right(Right::kRead, ResourceKind::kGroup, "")) {
+    log_denied_change(call, operation, "", kClusterAuthorizationFailed);
+    return {kClusterAuthorizationFailed,
+            "changing users needs the rights administer, read and write on the cluster"};
+  }
+  if (element_count > kMaxChangeCount) {
+    return {kInvalidRequest,
+            fmt::format("element count={} exceeds the limit={}", element_count, kMaxChangeCount)};
+  }
+  return check_metadata_is_current(call);
+}
+
+void apply_user_changes(const CallPointer& call, std::string_view operation,
+                        std::vector<UserChange> changes,
+                        Function<void(std::vector<Outcome>)> on_done) {
+  apply_next_change(std::make_shared<ChangeSequence>(
+      ChangeSequence{call, ChangeLog(*call, operation), std::move(changes), std::move(on_done)}));
+}
+
+}  // namespace vrlog::kafka
