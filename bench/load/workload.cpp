@@ -25,7 +25,7 @@ RecordFactory::RecordFactory(const ProducerOptions& options, RandomEngine& rando
   random_bytes_.resize(kRandomPositionCount + max_value_size_);
   std::ranges::generate(random_bytes_, std::ref(random));
   while (options.payload != PayloadKind::kRandom && events_.size() < kEventCount) {
-    events_.push_back(generate_value(options.payload, std::ssize(events_), random));
+    events_.push_back(generate_value(options.payload, random() % kEventCount, random));
     max_value_size_ = std::max(max_value_size_, kMinRecordSize + events_.back().size());
   }
 }
@@ -39,10 +39,15 @@ RecordFactory::Content RecordFactory::build_record(const RecordIdentity& identit
   for (auto rank = (hash >> 20U) % total_weight_; rank >= size->weight; ++size)
     rank -= size->weight;
 
+  // The events are in random order. Reading them in sequence avoids a cache miss for each record.
+  const std::uint64_t first_event_index =
+      compute_checksum(Bytes(position).first(sizeof(identity.partition)),
+                       Checksum(identity.producer))
+          .value;
   const Bytes payload =
       events_.empty()
           ? Bytes(random_bytes_).subspan(hash % kRandomPositionCount, size->size - kMinRecordSize)
-          : to_bytes(events_[hash % kEventCount]);
+          : to_bytes(events_[(first_event_index + identity.sequence) % kEventCount]);
   const std::size_t total_size = key_size_ + kMinRecordSize + payload.size();
   const MutableBytes bytes(output.extend(total_size), total_size);
   if (key_size_ != 0)

@@ -1,6 +1,7 @@
 #include "partition/record_batch.h"
 
 #include "base/checksum.h"
+#include "base/varint.h"
 #include "partition/mirrored_batches.h"
 #include "partition/portable_compression.h"
 
@@ -35,6 +36,13 @@ class RecordReader {
   template <typename Integer>
   Integer read_varint() {
     using Unsigned = std::make_unsigned_t<Integer>;
+    // Most lengths and deltas have one or two bytes.
+    if (input_.size() >= 2 && (input_[0] & input_[1]) < 0x80) [[likely]] {
+      const bool is_short = input_[0] < 0x80;
+      const unsigned bits = is_short ? input_[0] : (input_[0] & 0x7fU) | (input_[1] << 7U);
+      input_ = input_.subspan(is_short ? 1 : 2);
+      return static_cast<Integer>(decode_zigzag(bits));
+    }
     Unsigned value = 0;
     for (unsigned shift = 0; shift < 8 * sizeof(Integer) && !input_.empty(); shift += 7) {
       const std::uint8_t byte = input_.front();
@@ -78,8 +86,8 @@ class RecordReader {
 };
 
 // Parses the record at index of batch. It sets record.headers only if should_keep_headers.
-bool parse_record(Bytes bytes, BatchView batch, std::int32_t index, bool should_keep_headers,
-                  Record& record) {
+[[gnu::flatten]] bool parse_record(Bytes bytes, BatchView batch, std::int32_t index,
+                                   bool should_keep_headers, Record& record) {
   RecordReader reader(bytes);
   reader.read_bytes(1);
   if (__builtin_add_overflow(batch.get_base_timestamp(), reader.read_varint<std::int64_t>(),
@@ -198,36 +206,41 @@ tl::expected<void, BatchError> validate_header(BatchView batch, const BatchLimit
   return {};
 }
 
-void append_varint(BufferBuilder& output, std::int64_t value) {
-  std::uint64_t bits = (static_cast<std::uint64_t>(value) << 1U) ^ (value < 0 ? UINT64_MAX : 0);
-  for (; bits >= 0x80; bits >>= 7U) *output.extend(1) = bits | 0x80U;
-  *output.extend(1) = bits;
-}
+// Has the interface of VarintWriter, and only counts the bytes.
+struct SizeCounter {
+  std::size_t size = 0;
 
-void append_nullable_bytes(BufferBuilder& output, std::optional<std::string_view> bytes) {
-  append_varint(output, bytes ? std::ssize(*bytes) : -1);
-  if (bytes) output.append(to_bytes(*bytes));
-}
+  void write_varint(std::uint64_t value) { size += get_varint_size(value); }
+  void write_bytes(Bytes bytes) { size += bytes.size(); }
+};
 
-Buffer encode_records(std::span<const Record> records) {
-  BufferBuilder output;
-  BufferBuilder body;
-  std::int64_t index = 0;
-  for (const Record& record : records) {
-    body.truncate(0);
-    *body.extend(1) = 0;
-    append_varint(body, record.timestamp - records.front().timestamp);
-    append_varint(body, index++);
-    append_nullable_bytes(body, record.key);
-    append_nullable_bytes(body, record.value);
-    append_varint(body, std::ssize(record.headers));
-    for (const RecordHeader& header : record.headers) {
-      append_nullable_bytes(body, header.key);
-      append_nullable_bytes(body, header.value);
-    }
-    append_nullable_bytes(output, to_string_view(body));
+void write_record_body(auto& writer, const Record& record, std::int64_t base_timestamp,
+                       std::size_t index) {
+  const auto write_nullable_bytes = [&](const std::optional<std::string_view>& bytes) {
+    writer.write_varint(encode_zigzag(bytes ? bytes->size() : UINT64_MAX));
+    if (bytes) writer.write_bytes(to_bytes(*bytes));
+  };
+  writer.write_varint(0);
+  writer.write_varint(encode_zigzag(record.timestamp - base_timestamp));
+  writer.write_varint(encode_zigzag(index));
+  write_nullable_bytes(record.key);
+  write_nullable_bytes(record.value);
+  writer.write_varint(encode_zigzag(record.headers.size()));
+  for (const RecordHeader& header : record.headers) {
+    write_nullable_bytes(header.key);
+    write_nullable_bytes(header.value);
   }
-  return output.finish();
+}
+
+[[gnu::flatten]] void append_records(BufferBuilder& output, std::span<const Record> records) {
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    SizeCounter counter;
+    write_record_body(counter, records[index], records.front().timestamp, index);
+    const std::uint64_t length = encode_zigzag(counter.size);
+    VarintWriter writer{output.extend(get_varint_size(length) + counter.size)};
+    writer.write_varint(length);
+    write_record_body(writer, records[index], records.front().timestamp, index);
+  }
 }
 
 tl::expected<void, BatchError> validate_single_batch(Buffer& batch, const BatchLimits& limits) {
@@ -317,10 +330,20 @@ std::int64_t get_append_time(BatchView batch) {
 
 Buffer build_batch(std::span<const Record> records, const BatchOptions& options) {
   CHECK(!records.empty());
-  const Buffer payload = compress_bytes(options.compression, encode_records(records));
-  BufferBuilder batch(kBatchHeaderSize + payload.size());
+  constexpr std::size_t kTypicalFramingSize = 16;
+  std::size_t capacity = kBatchHeaderSize;
+  for (const Record& record : records)
+    capacity +=
+        kTypicalFramingSize + record.key.value_or("").size() + record.value.value_or("").size();
+  BufferBuilder batch(capacity);
   batch.extend(kBatchHeaderSize);
-  batch.append(payload);
+  append_records(batch, records);
+  if (options.compression != Compression::kNone) {
+    const Buffer payload =
+        compress_bytes(options.compression, Bytes(batch).subspan(kBatchHeaderSize));
+    batch.truncate(kBatchHeaderSize);
+    batch.append(payload);
+  }
   std::uint8_t* header = batch.data();
   batch_field::BaseOffset::store(header, 0);
   batch_field::Length::store(header, batch.size() - batch_field::Length::kEnd);
