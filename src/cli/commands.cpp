@@ -28,6 +28,7 @@ Command make_root_command() {
           .subcommands = {
               make_dev_command(),
               make_node_command(),
+              make_rack_command(),
               make_cluster_command(),
               make_top_command(),
               make_topic_command(),

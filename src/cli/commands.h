@@ -20,6 +20,7 @@ Command make_node_command();
 Command make_partition_command();
 Command make_produce_command();
 Command make_quota_command();
+Command make_rack_command();
 Command make_rebalance_command();
 Command make_salvage_command();
 Command make_storage_command();

@@ -4,50 +4,181 @@
 #include "control/policy/permits.h"
 #include "control/policy/redundancy.h"
 #include "control/policy/repair.h"
+#include "control/text.h"
 
 namespace vrlog::control {
 namespace {
 
-Result<> check_decommission(const ClusterView& view, NodeId node, bool is_forced) {
+Result<> check_decommission(const ClusterView& view, const std::vector<NodeId>& nodes,
+                            bool is_forced) {
   const ClusterMetadata& metadata = view.get_metadata();
+  const std::string prefix = fmt::format(
+      "cannot decommission {} {}", nodes.size() == 1 ? "node" : "nodes", join_values(nodes, ", "));
+  const std::string_view remedy = nodes.size() == 1 ? "add a node to its rack" : "add a rack";
   std::vector<NodeId> remaining_nodes = list_active_nodes(metadata);
-  std::erase(remaining_nodes, node);
+  for (const NodeId node : nodes) std::erase(remaining_nodes, node);
   const std::size_t rack_count = count_racks(metadata, remaining_nodes);
   std::set<std::size_t> replica_counts;
   for (const auto& [id, topic] : metadata.topics) {
     replica_counts.insert(topic->replica_count);
     if (topic->replica_count <= remaining_nodes.size()) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot decommission node {}: topic {:?} has replicas={} and {} nodes would "
-                      "remain; add a node{} first",
-                      node, topic->name, topic->replica_count, remaining_nodes.size(),
-                      topic->config.deletion ? " or purge that topic" : "");
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{}: topic {:?} has replicas={} and {} nodes would remain; add a node{} first", prefix,
+        topic->name, topic->replica_count, remaining_nodes.size(),
+        topic->config.deletion ? " or purge that topic" : "");
   }
-  for (const GroupId group : view.list_groups(node)) {
-    if (is_immovable(view, group) && !can_abandon_replica(view, group, node, is_forced)) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "cannot decommission node {}: it may hold the last records of {}, which is "
-          "sealed and has no primary to move them; salvage the partition, and then delete "
-          "its topic, or stop the node and use force",
-          node, view.format_group(group));
+  for (const NodeId node : nodes) {
+    for (const GroupId group : view.list_groups(node)) {
+      if (is_immovable(view, group) && !can_abandon_replica(view, group, node, is_forced)) {
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "cannot decommission node {}: it may hold the last records of {}, which is "
+            "sealed and has no primary to move them; salvage the partition, and then delete "
+            "its topic, or stop the node and use force",
+            node, view.format_group(group));
+      }
+      if (is_forced ||
+          count_racks(metadata, metadata.find_assignment(group)->target_nodes) <= rack_count)
+        continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{}: {} would be in only {} racks; {}, or use force", prefix,
+                        view.format_group(group), rack_count, remedy);
     }
-    if (is_forced ||
-        count_racks(metadata, metadata.find_assignment(group)->target_nodes) <= rack_count)
-      continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot decommission node {}: {} would be in only {} racks; add a node to "
-                      "its rack, or use force",
-                      node, view.format_group(group), rack_count);
   }
   for (const std::size_t replica_count : replica_counts) {
     if (is_forced || can_survive_rack_loss(list_racks(metadata, remaining_nodes), replica_count) ||
         !can_survive_rack_loss(list_racks(metadata, list_active_nodes(metadata)), replica_count))
       continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot decommission node {}: one rack would hold a majority of each group "
-                      "with replicas={}; add a node to its rack, or use force",
-                      node, replica_count);
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{}: one rack would hold a majority of each group with replicas={}; {}, or use force",
+        prefix, replica_count, remedy);
+  }
+  return {};
+}
+
+// Marks all of nodes or none, so that no replica moves from one of them to another.
+Result<> start_decommission(ClusterView& view, std::vector<NodeId> nodes, bool is_forced) {
+  std::erase_if(nodes, [&](NodeId node) {
+    return view.get_metadata().find_node(node)->state != NodeState::kActive;
+  });
+  if (nodes.empty()) return {};
+  TRY(check_decommission(view, nodes, is_forced));
+  for (const NodeId node : nodes)
+    view.change_node(node, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
+  repair_assignments(view);
+  return {};
+}
+
+// Returns what node waits for, or an empty string. Adds its replicas to total_count.
+std::string advance_decommission(ClusterView& view, NodeId node, bool is_forced,
+                                 std::size_t& total_count) {
+  finish_decommissions(view, is_forced ? node : NodeId{});
+  std::size_t remaining_count = 0;
+  std::string problem;
+  for (const GroupId group : view.list_groups(node)) {
+    if (can_abandon_replica(view, group, node, is_forced)) continue;
+    ++remaining_count;
+    if (view.find_serving_report(group) == nullptr) {
+      problem = fmt::format("; {} cannot move: {}", view.format_group(group),
+                            get_group_health(view, group).reason);
+    }
+  }
+  total_count += remaining_count;
+  if (remaining_count > 0)
+    return fmt::format("node {} still holds {} replicas{}", node, remaining_count, problem);
+  if (view.get_metadata().find_node(node)->state == NodeState::kDecommissioned) return {};
+  if (const std::optional<GroupId> group = find_abandoned_move(view))
+    problem = fmt::format(", which may include the only one of {}", view.format_group(*group));
+  return fmt::format("node {} has not deleted its former replicas{}", node, problem);
+}
+
+// Calls advance_node for each node. The response has the first reason to wait that it returns.
+Json advance_nodes(const std::vector<NodeId>& nodes, auto advance_node) {
+  std::string first_reason;
+  for (const NodeId node : nodes) {
+    const std::string reason = advance_node(node);
+    if (first_reason.empty()) first_reason = reason;
+  }
+  Json json = make_progress_json(first_reason);
+  json["node_ids"] = nodes;
+  return json;
+}
+
+Result<Json> decommission_nodes(ClusterView& view, const std::vector<NodeId>& nodes,
+                                const Arguments& arguments) {
+  const bool is_forced = TRY(arguments.get_value("force", false));
+  TRY(start_decommission(view, nodes, is_forced));
+  std::size_t remaining_count = 0;
+  Json json = advance_nodes(nodes, [&](NodeId node) {
+    return advance_decommission(view, node, is_forced, remaining_count);
+  });
+  json["remaining_replica_count"] = remaining_count;
+  return json;
+}
+
+// Returns what node waits for, or an empty string.
+std::string advance_drain(ClusterView& view, NodeId node) {
+  if (!view.get_metadata().find_node(node)->is_draining) {
+    if (std::string blocker = acquire_permit(view, node, ""); !blocker.empty()) return blocker;
+    view.change_node(node, [](NodeInfo& info) { info.is_draining = true; });
+  }
+  const NodeObservation& observation = view.get_observation(node);
+  if (observation.liveness == Liveness::kUnknown)
+    return fmt::format("node {} has not reported", node);
+  const auto primary_count = std::ranges::count_if(observation.led_groups, [&](GroupId group) {
+    const Assignment& assignment = *view.get_metadata().find_assignment(group);
+    return !assignment.is_sealed && assignment.membership.members.size() > 1;
+  });
+  return primary_count == 0 ? ""
+                            : fmt::format("node {} still leads {} groups", node, primary_count);
+}
+
+Json activate_nodes(ClusterView& view, const std::vector<NodeId>& nodes) {
+  return advance_nodes(nodes, [&](NodeId node) {
+    release_permit(view, node);
+    if (view.get_metadata().find_node(node)->state != NodeState::kActive)
+      view.change_node(node, [](NodeInfo& info) { info.state = NodeState::kActive; });
+    return "";
+  });
+}
+
+// Returns the rack's nodes among node_ids or, without that argument, all that are not
+// decommissioned.
+Result<std::vector<NodeId>> select_rack_nodes(const ClusterView& view, const Arguments& arguments) {
+  const std::string rack = TRY(arguments.get_value<std::string>("rack"));
+  const auto node_ids = TRY(arguments.find_value<std::vector<NodeId>>("node_ids"));
+  std::vector<NodeId> nodes;
+  std::set<std::string> racks;
+  for (const auto& [id, node] : view.get_metadata().nodes) {
+    const bool is_present = node->state != NodeState::kDecommissioned;
+    if (is_present) racks.insert(fmt::format("{:?}", node->rack));
+    if (node->rack == rack && (node_ids ? std::ranges::count(*node_ids, id) > 0 : is_present))
+      nodes.push_back(id);
+  }
+  if (node_ids && node_ids->size() != nodes.size())
+    return make_error(ErrorCode::kInvalidArgument, "node_ids has a node outside rack {:?}", rack);
+  if (!nodes.empty()) return nodes;
+  return make_error(ErrorCode::kNotFound, "rack {:?} has no node; the racks are {}", rack,
+                    join_values(racks, ", "));
+}
+
+// The permits of such a rack would wait for each other without end.
+Result<> check_rack_minority(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const auto is_in_rack = [&](NodeId node) { return std::ranges::binary_search(nodes, node); };
+  for (const NodeId node : nodes) {
+    for (const GroupId group : view.list_groups(node)) {
+      const std::vector<NodeId>& targets = metadata.find_assignment(group)->target_nodes;
+      const std::size_t count = std::ranges::count_if(targets, is_in_rack);
+      if (count <= std::max<std::size_t>(1, targets.size() / 2) || !is_in_service(metadata, group))
+        continue;
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "cannot drain rack {:?}: it holds {} of the {} replicas of {}; drain one node at a time",
+          metadata.find_node(node)->rack, count, targets.size(), view.format_group(group));
+    }
   }
   return {};
 }
@@ -56,80 +187,43 @@ Result<> check_decommission(const ClusterView& view, NodeId node, bool is_forced
 
 Result<Json> drain_node(ClusterView& view, const Arguments& arguments) {
   const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
-  if (!node->is_draining) {
-    if (const std::string blocker = acquire_permit(view, node->id, ""); !blocker.empty())
-      return make_progress_json(blocker);
-    view.change_node(node->id, [](NodeInfo& info) { info.is_draining = true; });
-  }
-  const NodeObservation& observation = view.get_observation(node->id);
-  if (observation.liveness == Liveness::kUnknown)
-    return make_progress_json(fmt::format("node {} has not reported", node->id));
-  const auto primary_count = std::ranges::count_if(observation.led_groups, [&](GroupId group) {
-    const Assignment& assignment = *view.get_metadata().find_assignment(group);
-    return !assignment.is_sealed && assignment.membership.members.size() > 1;
-  });
-  return make_progress_json(
-      primary_count == 0 ? ""
-                         : fmt::format("node {} still leads {} groups", node->id, primary_count));
+  return make_progress_json(advance_drain(view, node->id));
 }
 
 Result<Json> undrain_node(ClusterView& view, const Arguments& arguments) {
   const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
   if (node->state == NodeState::kDecommissioned)
     return make_error(ErrorCode::kFailedPrecondition, "node {} is decommissioned", node->id);
-  release_permit(view, node->id);
-  if (node->state != NodeState::kActive)
-    view.change_node(node->id, [](NodeInfo& info) { info.state = NodeState::kActive; });
-  return make_progress_json("");
+  return activate_nodes(view, {node->id});
 }
 
 Result<Json> decommission_node(ClusterView& view, const Arguments& arguments) {
   const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
-  const bool is_forced = TRY(arguments.get_value("force", false));
-  if (node->state == NodeState::kActive) {
-    TRY(check_decommission(view, node->id, is_forced));
-    view.change_node(node->id, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
-    repair_assignments(view);
-  }
-  finish_decommissions(view, is_forced ? node->id : NodeId{});
-  std::size_t remaining_count = 0;
-  std::string problem;
-  for (const GroupId group : view.list_groups(node->id)) {
-    if (can_abandon_replica(view, group, node->id, is_forced)) continue;
-    ++remaining_count;
-    if (view.find_serving_report(group) == nullptr) {
-      problem = fmt::format("; {} cannot move: {}", view.format_group(group),
-                            get_group_health(view, group).reason);
-    }
-  }
-  std::string waiting_for;
-  if (remaining_count > 0) {
-    waiting_for =
-        fmt::format("node {} still holds {} replicas{}", node->id, remaining_count, problem);
-  } else if (view.get_metadata().find_node(node->id)->state != NodeState::kDecommissioned) {
-    waiting_for = fmt::format("node {} has not deleted its former replicas", node->id);
-    if (const std::optional<GroupId> group = find_abandoned_move(view))
-      waiting_for +=
-          fmt::format(", which may include the only one of {}", view.format_group(*group));
-  }
-  Json json = make_progress_json(waiting_for);
-  json["remaining_replica_count"] = remaining_count;
-  return json;
+  return decommission_nodes(view, {node->id}, arguments);
+}
+
+Result<Json> drain_rack(ClusterView& view, const Arguments& arguments) {
+  const std::vector<NodeId> nodes = TRY(select_rack_nodes(view, arguments));
+  TRY(check_rack_minority(view, nodes));
+  return advance_nodes(nodes, [&](NodeId node) { return advance_drain(view, node); });
+}
+
+Result<Json> undrain_rack(ClusterView& view, const Arguments& arguments) {
+  return activate_nodes(view, TRY(select_rack_nodes(view, arguments)));
+}
+
+Result<Json> decommission_rack(ClusterView& view, const Arguments& arguments) {
+  return decommission_nodes(view, TRY(select_rack_nodes(view, arguments)), arguments);
 }
 
 Result<Json> confirm_rack_loss(ClusterView& view, const Arguments& arguments) {
-  const std::string rack = TRY(arguments.get_value<std::string>("rack"));
-  std::set<NodeId> nodes;
-  for (const auto& node : view.list_nodes()) {
-    if (node->rack != rack) continue;
-    if (!view.is_down(node->id)) {
-      return make_error(ErrorCode::kFailedPrecondition, "node {} of rack {:?} is not down",
-                        node->id, rack);
-    }
-    nodes.insert(node->id);
+  const std::vector<NodeId> nodes = TRY(select_rack_nodes(view, arguments));
+  for (const NodeId node : nodes) {
+    if (view.is_down(node)) continue;
+    return make_error(ErrorCode::kFailedPrecondition, "node {} of rack {:?} is not down", node,
+                      view.get_metadata().find_node(node)->rack);
   }
-  if (nodes.empty()) return make_error(ErrorCode::kNotFound, "rack {:?} has no node", rack);
-  view.lost_nodes.merge(nodes);
+  view.lost_nodes.insert(nodes.begin(), nodes.end());
   return Json{{"move_count", repair_assignments(view)}};
 }
 

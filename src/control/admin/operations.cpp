@@ -45,6 +45,9 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"node.drain", drain_node, kIdempotent, "node_id"},
     {"node.undrain", undrain_node, kIdempotent, "node_id"},
     {"node.decommission", decommission_node, kIdempotent, "node_id force"},
+    {"rack.drain", drain_rack, kIdempotent, "rack node_ids"},
+    {"rack.undrain", undrain_rack, kIdempotent, "rack"},
+    {"rack.decommission", decommission_rack, kIdempotent, "rack node_ids force"},
     {"rack.confirm_loss", confirm_rack_loss, kIdempotent, "rack"},
     {"permit.request", request_permit, kIdempotent,
      "node_id build_id build_version min_format_version max_format_version abort_count"},
@@ -87,6 +90,7 @@ std::optional<ChangeSubject> find_change_subject(std::string_view name,
   if (is_read_operation(name) || !json) return std::nullopt;
   if (name == "cluster.alter") return serialize_json(kControlTopicName);
   if (json->contains("name")) return serialize_json(json->at("name"));
+  if (json->contains("rack") && json->at("rack").is_string()) return RackName{json->at("rack")};
   if (!json->contains("node_id") || !json->at("node_id").is_number_unsigned()) return std::nullopt;
   return NodeId{json->at("node_id").get<std::uint32_t>()};
 }

@@ -19,8 +19,14 @@ enum class OperationKind : std::uint8_t {
 
 bool is_read_operation(std::string_view name);
 
-// The name of a topic or user, or a node.
-using ChangeSubject = std::variant<std::string, NodeId>;
+struct RackName {
+  std::string value;
+
+  auto operator<=>(const RackName&) const = default;
+};
+
+// The name of a topic or user, a node or a rack.
+using ChangeSubject = std::variant<std::string, NodeId, RackName>;
 
 std::optional<ChangeSubject> find_change_subject(std::string_view name,
                                                  const std::string& arguments_json);

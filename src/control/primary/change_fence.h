@@ -6,8 +6,8 @@
 
 namespace vrlog::control {
 
-// Remembers when each topic, user or node was last changed, so that the control primary can refuse
-// a request that was sent before that change.
+// Remembers when each topic, user, node or rack was last changed, so that the control primary can
+// refuse a request that was sent before that change.
 class ChangeFence {
  public:
   // Anything may have changed up to min_version.
@@ -19,6 +19,11 @@ class ChangeFence {
     const auto* node_id = std::get_if<NodeId>(&subject);
     const NodeInfo* node = node_id != nullptr ? metadata.find_node(*node_id) : nullptr;
     if (node != nullptr && base_version < node->registration_version) return true;
+    if (const auto* rack = std::get_if<RackName>(&subject)) {
+      for (const auto& [id, member] : metadata.nodes) {
+        if (member->rack == rack->value && base_version < member->registration_version) return true;
+      }
+    }
     const auto found = versions_.find(subject);
     return base_version < (found == versions_.end() ? min_version_ : found->second);
   }
