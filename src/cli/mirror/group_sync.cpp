@@ -7,6 +7,7 @@ Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics) {
   ranges_ = TRY(context_.target.list_ranges(topics));
   if (context_.options.should_renumber) TRY(commit_positions());
   if (!context_.options.should_copy_groups) return {};
+  has_omission_ = false;
   const std::vector<std::string> groups = TRY(list_groups());
   for (std::span rest(groups); !rest.empty();) {
     const std::size_t count = std::min(rest.size(), kMaxConcurrentRequestCount);
@@ -15,7 +16,15 @@ Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics) {
       TRY(sync_group(group, commits));
     rest = rest.subspan(count);
   }
-  return {};
+  if (!has_omission_ || context_.options.should_follow) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the records are copied, but not the offsets of every group; select groups "
+                    "with --group or --skip-groups");
+}
+
+void GroupSynchronizer::report_omission(const std::string& reason) {
+  has_omission_ = true;
+  context_.status.print_notice(reason);
 }
 
 Result<std::vector<std::string>> GroupSynchronizer::list_groups() {
@@ -30,6 +39,8 @@ Result<std::vector<std::string>> GroupSynchronizer::list_groups() {
 
 Result<> GroupSynchronizer::sync_group(const std::string& group,
                                        const GroupCommits& source_commits) {
+  if (source_commits.empty() && !context_.options.groups.empty())
+    report_omission(fmt::format("group {:?} has no offset for these topics in the source", group));
   std::map<PartitionId, CopiedCommit>& copied = copied_commits_[group];
   std::map<PartitionId, CopiedCommit> changes;
   for (const auto& [id, commit] : source_commits) {
@@ -54,7 +65,7 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
     }
   }
   if (!TRY(context_.target.commit_offsets(group, commits))) {
-    context_.status.print_notice(
+    report_omission(
         fmt::format("group {:?} has members on the target, so its offsets are not copied", group));
     return {};
   }

@@ -13,6 +13,7 @@ class GroupSynchronizer {
  public:
   explicit GroupSynchronizer(MirrorContext& context) : context_(context) {}
 
+  // Without --follow, it fails after copying the other groups if it had to omit one.
   Result<> sync_groups(const TopicSizes& topics);
 
  private:
@@ -28,9 +29,11 @@ class GroupSynchronizer {
   // Returns the target's offset of the first record at or after source_offset, or else its end.
   Result<std::int64_t> translate_offset(const PartitionId& id, std::int64_t source_offset);
   Result<> commit_positions();
+  void report_omission(const std::string& reason);
 
   MirrorContext& context_;
   std::map<PartitionId, PartitionRange> ranges_;
+  bool has_omission_ = false;
   // The last commits that this process has copied, by group.
   std::map<std::string, std::map<PartitionId, CopiedCommit>> copied_commits_;
 };

@@ -127,6 +127,8 @@ Result<MirrorOptions> parse_mirror_options(const Arguments& arguments) {
                         .should_copy_groups = !arguments.is_enabled("--skip-groups"),
                         .sync_interval = arguments.get_duration("--sync-interval"),
                         .timeout = arguments.get_duration("--timeout")};
+  if (!options.groups.empty() && !options.should_copy_groups)
+    return make_error(ErrorCode::kInvalidArgument, "--group contradicts --skip-groups");
   options.thread_count = arguments.get_integer("--threads");
   options.source_properties = TRY(parse_source_properties(arguments));
   options.compression = TRY(parse_compression(arguments.get_text("--compression")));

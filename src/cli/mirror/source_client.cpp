@@ -253,6 +253,7 @@ Result<std::map<std::string, GroupCommits>> SourceClient::fetch_commits(
     TRY(check_error(rdkafka::rd_kafka_error_code(rdkafka::rd_kafka_group_result_error(result)),
                     subject));
     const auto* list = rdkafka::rd_kafka_group_result_partitions(result);
+    commits.try_emplace(group);
     if (list == nullptr) continue;
     for (const rd_kafka_topic_partition_t& element : std::span(list->elems, list->cnt)) {
       TRY(check_error(element.err, subject));

@@ -18,7 +18,7 @@ Result<TopicSizes> TopicSynchronizer::sync_topics(bool is_verified) {
     sizes[name] = TRY(context_.source->fetch_partition_count(name));
     settings[name] = TRY(fetch_settings(name));
   }
-  if (known_targets_.empty()) TRY(check_distinct_clusters());
+  if (known_targets_.empty()) TRY(check_cluster_ids());
   for (const auto& [name, partition_count] : sizes) {
     if (!targets.contains(name))
       targets[name] = TRY(create_target(name, partition_count, settings.at(name)));
@@ -80,11 +80,19 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
   return settings;
 }
 
-Result<> TopicSynchronizer::check_distinct_clusters() {
+Result<> TopicSynchronizer::check_cluster_ids() {
   const std::string cluster_id = TRY(context_.target.fetch_cluster_id());
-  if (cluster_id != context_.source->get_cluster_id()) return {};
-  return make_error(ErrorCode::kInvalidArgument, "--from and --bootstrap both name cluster_id={:?}",
-                    cluster_id);
+  if (cluster_id == context_.source->get_cluster_id()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--from and --bootstrap both name cluster_id={:?}", cluster_id);
+  }
+  const std::string admin_cluster_id =
+      TRY(context_.admin.call_operation("cluster.status", {{"max_groups", 0}})).at("cluster_id");
+  if (admin_cluster_id == cluster_id) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--bootstrap names cluster_id={:?} and --admin names cluster_id={:?}; both "
+                    "must name the target",
+                    cluster_id, admin_cluster_id);
 }
 
 Result<Json> TopicSynchronizer::create_target(const std::string& name, std::int32_t partition_count,

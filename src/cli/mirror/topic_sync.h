@@ -18,7 +18,7 @@ class TopicSynchronizer {
   // Stops copying the promoted topics, and returns the other topics of the target by name.
   Result<std::map<std::string, Json>> list_targets();
   Result<Properties> fetch_settings(const std::string& name);
-  Result<> check_distinct_clusters();
+  Result<> check_cluster_ids();
   Result<Json> create_target(const std::string& name, std::int32_t partition_count,
                              Properties settings);
   // Makes a topic that has never held a record a mirror target.

@@ -1,6 +1,7 @@
 """What a mirror copies, and what it refuses."""
 
 import itertools
+import types
 
 import confluent_kafka
 import pytest
@@ -78,7 +79,7 @@ def test_keeps_commits_of_target_consumers(kafka, target):
     with open_consumer(target, group_id="running", session_timeout_ms=120_000) as consumer:
         consumer.subscribe([TOPIC])
         wait_until(lambda: consumer.poll(10) or consumer.assignment(), "an assignment")
-        assert 'group "running" has members' in run_mirror(kafka, target).stderr
+        assert 'group "running" has members' in get_refusal(kafka, target)
     assert [read_commits(target, group) for group in kafka.commits] == [{0: 9}, {}, {0: 10}]
 
 
@@ -166,6 +167,10 @@ def test_names_mistakes(source, target, tmp_path):
     assert "does not exist in the source" in get_refusal(source, target)
     source.create_topic(TOPIC, 1, 1)
     assert "both name cluster_id" in get_refusal(source, source)
+    mixed = types.SimpleNamespace(bootstrap=target.bootstrap, admin=source.admin)
+    assert "both must name the target" in get_refusal(source, mixed)
+    assert 'group "typo" has no offset' in get_refusal(source, target, "--group=typo")
+    assert "contradicts" in get_refusal(source, target, "--group=a", "--skip-groups")
     assert "not a mirror target" in source.run_admin("topic", "promote", TOPIC,
                                                      expected_status=1).stderr
 
