@@ -11,7 +11,10 @@ namespace vrlog::node {
 // Derives a node's recent append rate and latency from its cumulative statistics.
 class LoadMeter {
  public:
-  bool is_sample_due(MonotonicTime now) const { return now - sample_time_ >= kSampleInterval; }
+  bool is_sample_due(MonotonicTime now) const {
+    return now - sample_time_ >=
+           (sample_count_ < kEarlySampleCount ? kEarlySampleInterval : kSampleInterval);
+  }
 
   void add_sample(MonotonicTime now, std::span<const kafka::ServerStatistics> shards) {
     if (!is_sample_due(now)) return;
@@ -24,6 +27,7 @@ class LoadMeter {
     records_per_second_ = (record_count - record_count_) * 1000 / ((now - sample_time_) / 1ms);
     append_p99_ = estimate_recent_p99(latency);
     sample_time_ = now;
+    ++sample_count_;
     record_count_ = record_count;
     latency_ = latency;
   }
@@ -36,6 +40,9 @@ class LoadMeter {
 
  private:
   static constexpr Duration kSampleInterval = 2s;
+  // A new process reports 0 until its second sample, which lowers the cluster's total in a roll.
+  static constexpr Duration kEarlySampleInterval = 200ms;
+  static constexpr std::uint64_t kEarlySampleCount = 8;
 
   // Interpolates within a bucket, as Prometheus does. Returns zero if there was no append.
   Duration estimate_recent_p99(LatencyHistogram latency) const {
@@ -56,6 +63,7 @@ class LoadMeter {
   }
 
   MonotonicTime sample_time_;
+  std::uint64_t sample_count_ = 0;
   std::uint64_t record_count_ = 0;
   LatencyHistogram latency_;
   std::uint64_t records_per_second_ = 0;

@@ -72,7 +72,7 @@ class MockAdmin:
                   for index in range(41)]
         self.cluster.update(
             is_healthy=False, is_restart_safe=False, live_node_count=10, unhealthy_groups=groups,
-            unhealthy_group_count=41, unavailable_group_count=41,
+            unhealthy_group_count=41, unavailable_group_count=41, has_control_quorum=False,
             warnings=[f"warning {index}" for index in range(4)],
             restart_blockers=["20 nodes are down"])
         self.publish_status()
@@ -104,7 +104,7 @@ def test_roll_names_waiting_nodes_and_keeps_throughput_and_colors(admin, browser
     browser.wait_for_text("#throughput", "estimated for 20 of 30 nodes")
     assert browser.get_text("#throughput .value") == "30,000"
     browser.wait_for_text("#roll", "Restarting: nodes 19, 20")
-    assert "Waiting: nodes 21, 22, 23 (another rack restarts)" in browser.get_text("#roll")
+    assert "nodes 21-23: another rack restarts" in browser.get_text("#waiting")
     # The estimate expires, so that it cannot hide a real drop.
     browser.wait_for_text("#throughput .value", "13,000")
 

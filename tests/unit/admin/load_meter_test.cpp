@@ -24,5 +24,18 @@ TEST(LoadMeter, ReportsOnlyTheLastInterval) {
   EXPECT_EQ(meter.add_load({}), control::NodeReport{});
 }
 
+TEST(LoadMeter, SamplesMoreOftenAfterBoot) {
+  LoadMeter meter;
+  std::array<kafka::ServerStatistics, 1> shards;
+  MonotonicTime now(10s);
+  meter.add_sample(now, shards);
+  shards[0].appended_record_count = 100;
+  meter.add_sample(now += 500ms, shards);
+  EXPECT_EQ(meter.add_load({}).records_per_second, 200);
+
+  for (int count = 0; count < 10; ++count) meter.add_sample(now += 2s, shards);
+  EXPECT_FALSE(meter.is_sample_due(now + 500ms));
+}
+
 }  // namespace
 }  // namespace vrlog::node

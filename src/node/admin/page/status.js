@@ -80,7 +80,13 @@ const formatBytes = (size) => {
   return `${(size / 1024 ** index).toFixed(index && 1)} ${["B", "KiB", "MiB", "GiB", "TiB"][index]}`;
 };
 const formatBuild = (build) => `${build.build_version}+${build.build_id.slice(0, 8)}`;
-const formatNodes = (ids) => `${ids.length === 1 ? "node" : "nodes"} ${ids.join(", ")}`;
+
+// ids are sorted. Three or more consecutive IDs become a range.
+function formatNodes(ids) {
+  const runs = [...Map.groupBy(ids, (id, index) => id - index).values()];
+  const parts = runs.flatMap((run) => (run.length > 2 ? `${run[0]}-${run.at(-1)}` : run));
+  return `${ids.length === 1 ? "node" : "nodes"} ${parts.join(", ")}`;
+}
 
 // Depends only on the cluster's builds, so that all tabs agree. A collision takes the next color.
 function getBuildColor({ build_id: buildId }) {
@@ -103,7 +109,7 @@ function createBar(parts) {
     const swatch = setColor(createElement("i", "swatch"), color);
     legend.append(createElement("span", "", swatch, `${formatCount(count)} ${label}`));
   }
-  return [bar, legend];
+  return bar.hasChildNodes() ? [bar, legend] : [];
 }
 
 function createList(lines) {
@@ -121,8 +127,8 @@ function showVerdict(color, title, lines) {
 // Returns [color, text].
 function describeHealth(cluster) {
   const { unavailable_group_count: count, group_count: total } = cluster;
-  if (!cluster.has_control_quorum) return [BAD, "The control group has no quorum"];
   if (count > 0) return [BAD, `Outage: ${formatCount(count)} of ${formatCount(total)} groups unavailable`];
+  if (!cluster.has_control_quorum) return [BAD, "The control group has no quorum"];
   return cluster.is_healthy ? [GOOD, "Healthy"] : [WARNING, "Not healthy"];
 }
 
@@ -165,13 +171,19 @@ function showGroups(cluster, upgrade) {
     createElement("p", "legend", `${formatCount(cluster.moving_group_count)} moving`));
 }
 
+// Returns one line for each distinct reason.
+function listReasons(nodes) {
+  return [...Map.groupBy(nodes, (node) => node.reason)].map(([reason, members]) =>
+    `${formatNodes(members.map((node) => node.node_id))}: ${reason}`);
+}
+
 function showRoll(cluster, upgrade) {
   const lines = upgrade.blocked_builds.map((build) => `Blocked build: ${build.reason}`);
   if (upgrade.is_paused) lines.push(`Paused: ${upgrade.pause_reason}`);
   if (upgrade.permit_holders.length > 0) lines.push(`Restarting: ${formatNodes(upgrade.permit_holders)}`);
-  for (const [reason, nodes] of Map.groupBy(upgrade.waiting_nodes, (node) => node.reason)) {
-    lines.push(`Waiting: ${formatNodes(nodes.map((node) => node.node_id))} (${reason})`);
-  }
+  if (upgrade.waiting_nodes.length > 0) lines.push(`${upgrade.waiting_nodes.length} waiting, listed below`);
+  replaceContent("waiting", createElement("h2", "", "Waiting for a restart permit"),
+    createList(listReasons(upgrade.waiting_nodes))).hidden = upgrade.waiting_nodes.length === 0;
   if (upgrade.can_finalize) lines.push(`Format ${upgrade.max_common_format_version} can be finalized`);
   const parts = cluster.builds.map((build) =>
     [build.node_count, `on ${formatBuild(build)}`, getBuildColor(build)]);
@@ -289,8 +301,7 @@ function showRanking(id, headers, rows, notes) {
 }
 
 function showTop({ topics, groups, missing_nodes: missingNodes, is_lag_complete: isLagComplete }) {
-  const omissions = [...Map.groupBy(missingNodes, (node) => node.reason)].map(([reason, nodes]) =>
-    `Without ${formatNodes(nodes.map((node) => node.node_id))}: ${reason}`);
+  const omissions = listReasons(missingNodes).map((line) => `Without ${line}`);
   showRanking("busiest-topics", ["Topic", "Records/s", "In/s", "Out/s"],
     topics.map((row) => [row.topic, formatCount(row.appended_records_per_second),
       formatBytes(row.appended_bytes_per_second), formatBytes(row.fetched_bytes_per_second)]),
