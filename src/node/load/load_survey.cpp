@@ -37,7 +37,7 @@ void LoadSurvey::survey_cluster(const control::Json& arguments,
 }
 
 void LoadSurvey::start_survey() {
-  const auto report = std::make_shared<LoadReport>();
+  const auto report = std::make_shared<PartialReport>();
   std::vector<NodeId> nodes;
   for (const auto& [id, node] : view_.metadata->nodes) {
     if (node->state == control::NodeState::kDecommissioned || id == options_.node_id) continue;
@@ -50,7 +50,8 @@ void LoadSurvey::start_survey() {
       nodes.push_back(id);
     }
   }
-  const Completion completion([this, report] { finish_survey(report); });
+  const Completion completion(
+      [this, report] { merge_replies(report, [this, report] { finish_survey(report); }); });
   add_local_report(report, completion);
   const std::ptrdiff_t batch_size =
       nodes.size() < kMaxFullyCheckedNodeCount ? 1 : std::lround(std::sqrt(nodes.size()));
@@ -61,8 +62,21 @@ void LoadSurvey::start_survey() {
   completion.seal_parts();
 }
 
+void LoadSurvey::merge_replies(const ReportPointer& report, Task on_done) {
+  queue_->enqueue_job([report, on_done = std::move(on_done)](io::Disk& /*disk*/) mutable {
+    for (const auto& [nodes, text] : std::exchange(report->replies, {})) {
+      if (const Result<LoadReport> decoded = LoadReport::decode_report(text)) {
+        report->merge_report(*decoded);
+      } else {
+        for (const NodeId node : nodes) report->missing_nodes[node.value] = decoded.error().message;
+      }
+    }
+    report->truncate_tables(LoadReport::kMaxRowCount);
+    return std::move(on_done);
+  });
+}
+
 void LoadSurvey::finish_survey(const ReportPointer& report) {
-  report->truncate_tables(LoadReport::kMaxRowCount);
   const control::Topic* topic = view_.metadata->find_topic(kConsumerGroupTopic);
   for (std::uint32_t index = 0; topic != nullptr && index < topic->partitions.size(); ++index) {
     const control::LeaderInfo* coordinator = view_.find_leader({kConsumerGroupTopic, index});
@@ -76,10 +90,11 @@ void LoadSurvey::finish_survey(const ReportPointer& report) {
 
 void LoadSurvey::report_load(const std::vector<NodeId>& nodes,
                              Function<void(std::string)> on_done) {
-  const auto report = std::make_shared<LoadReport>();
-  const Completion completion([report, on_done = std::move(on_done)]() mutable {
-    report->truncate_tables(LoadReport::kMaxRowCount);
-    on_done(report->encode_report());
+  const auto report = std::make_shared<PartialReport>();
+  const Completion completion([this, report, on_done = std::move(on_done)]() mutable {
+    merge_replies(report, [report, on_done = std::move(on_done)]() mutable {
+      on_done(report->encode_report());
+    });
   });
   add_local_report(report, completion);
   for (const NodeId node : nodes) {
@@ -111,10 +126,10 @@ void LoadSurvey::request_reports(const std::vector<NodeId>& nodes, const ReportP
                                  const Completion& completion) {
   auto on_reply = [=, this,
                    finish_part = completion.add_part()](const Result<std::string>& text) mutable {
-    if (const Result<LoadReport> decoded = text.and_then(LoadReport::decode_report)) {
-      report->merge_report(*decoded);
+    if (text) {
+      report->replies.emplace_back(nodes, *text);
     } else if (nodes.size() == 1) {
-      report->missing_nodes[nodes.front().value] = text ? decoded.error().message : "no response";
+      report->missing_nodes[nodes.front().value] = "no response";
     } else {
       for (const NodeId node : nodes) request_reports({node}, report, completion);
     }

@@ -21,9 +21,16 @@ class LoadSurvey {
   void collect_usage(Function<void(NodeUsage)> on_done);
 
  private:
-  using ReportPointer = std::shared_ptr<LoadReport>;
+  struct PartialReport : LoadReport {
+    // The encoded reports that are not merged yet, each with the nodes that it covers.
+    std::vector<std::pair<std::vector<NodeId>, std::string>> replies;
+  };
+  using ReportPointer = std::shared_ptr<PartialReport>;
 
   void start_survey();
+  // Merges the replies and truncates the tables. That can take 40 ms, so it runs off the event
+  // loop.
+  void merge_replies(const ReportPointer& report, Task on_done);
   void finish_survey(const ReportPointer& report);
   // Each of these adds to report, and holds a part of completion until then.
   void add_local_report(const ReportPointer& report, const Completion& completion);
@@ -36,6 +43,8 @@ class LoadSurvey {
   control::Agent& agent_;
   const LoadMeter& load_;
   const ClusterView& view_ = shards_.shards.front()->get_view();
+  std::unique_ptr<io::DiskQueue> queue_ =
+      shards_.loop.create_disk_queue(io::DiskPriority::kSnapshot);
   TrafficSampler traffic_{shards_};
   LagMeter lags_{shards_};
   // Concurrent callers share one survey, and later ones reuse its result for a second.
