@@ -80,6 +80,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [reversible-deletion](reversible-deletion.md): undoing deletions and a shorter retention.
 - [resource-shortages](resource-shortages.md): surviving a lack of inodes, descriptors, threads or DNS.
 - [mirror](mirror.md): copying topics with equal offsets.
+- [cluster-top](cluster-top.md): counting and gathering the load of topics and clients, lag, and rack operations.
 - [status-page-in-a-roll](status-page-in-a-roll.md): the status page in a roll and an outage.
 
 ## Upgrades

@@ -18,6 +18,14 @@ The estimate is labelled and expires after 7 s, so it cannot hide a lasting drop
 to another node counts twice. It is in the page because that also works for nodes on older releases. A tab that is opened during a
 roll has no previous rates and still shows the drop. The opposite error was also there: a down node's last rate counted forever.
 
+With 30 real nodes over TLS, 60 partitions and one `dev roll` of 6 to 9 s, the page showed no false drop. A new process now also samples
+its rate at each of its first 8 heartbeats, which reduces the drop that a new tab can see. Each row is one run of an unoptimized build.
+
+| Sampling after boot | Load | The page | Sum of the reports |
+|---|---|---|---|
+| Every 2 s | 300 records/s | -5% to +10% | Down to -55% |
+| Every heartbeat (chosen) | 600 records/s | -6% to +11% | Down to -32% |
+
 ## Other decisions
 
 - The age of the data has its own timer. A shorter request timeout would have left a slow cluster with no page at all.
@@ -30,6 +38,5 @@ roll has no previous rates and still shows the drop. The opposite error was also
 ## Remaining
 
 - Exact throughput needs cumulative counts in `NodeReport` that survive a handover.
-- The busiest topics and lagging groups need statistics that no node reports yet.
 - A GET cannot pass `max_groups`, so the table ends at the 100 worst groups.
 - `group list` queries the groups one after another. It has not been measured with thousands of groups.
