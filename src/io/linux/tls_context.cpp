@@ -56,41 +56,38 @@ Result<CertificateExpiry> verify_for_purpose(SSL_CTX* context, int purpose) {
 
 }  // namespace
 
-Result<std::shared_ptr<TlsContext>> TlsContext::load_context(TlsFiles files,
+Result<std::shared_ptr<TlsContext>> TlsContext::load_context(const TlsFiles& files,
                                                              TlsVerification verification) {
   if (verification == TlsVerification::kMutual && files.ca_file.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "mutual TLS needs a CA file");
   }
-  auto context = std::make_shared<TlsContext>();
-  context->files_ = std::move(files);
-  context->verification_ = verification;
-  TRY(context->reload_files());
-  return context;
-}
-
-Result<> TlsContext::reload_files() {
   OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
   CHECK(context != nullptr, "{}", take_openssl_error());
   TlsHandshake::configure_context(*context);
-  if (files_.ca_file.empty()) {
+  if (files.ca_file.empty()) {
     SSL_CTX_set_default_verify_paths(context);
   } else {
-    TRY(check_loaded(SSL_CTX_load_verify_file(context, files_.ca_file.c_str()), "CA file",
-                     files_.ca_file));
+    TRY(check_loaded(SSL_CTX_load_verify_file(context, files.ca_file.c_str()), "CA file",
+                     files.ca_file));
   }
-  if (!files_.certificate_file.empty()) {
-    TRY(check_loaded(SSL_CTX_use_certificate_chain_file(context, files_.certificate_file.c_str()),
-                     "certificate", files_.certificate_file));
-    TRY(check_loaded(
-        SSL_CTX_use_PrivateKey_file(context, files_.key_file.c_str(), SSL_FILETYPE_PEM), "key",
-        files_.key_file));
-    TRY(check_loaded(SSL_CTX_check_private_key(context), "key", files_.key_file));
+  if (!files.certificate_file.empty()) {
+    TRY(check_loaded(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()),
+                     "certificate", files.certificate_file));
+    TRY(check_loaded(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
+                     "key", files.key_file));
+    TRY(check_loaded(SSL_CTX_check_private_key(context), "key", files.key_file));
   }
   parse_extensions(*context);
+  auto result = std::make_shared<TlsContext>();
+  result->verification_ = verification;
+  result->context_ = std::move(owner);
+  return result;
+}
+
+void TlsContext::adopt_certificates(TlsContext& source) {
   const std::lock_guard lock(mutex_);
-  context_ = std::move(owner);
-  return {};
+  context_ = std::move(source.context_);
 }
 
 std::string TlsContext::get_certificate_name() const {

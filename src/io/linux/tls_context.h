@@ -32,11 +32,11 @@ struct CertificateExpiry {
 // The certificates and settings for TLS 1.3 connections. Thread-safe.
 class TlsContext {
  public:
-  static Result<std::shared_ptr<TlsContext>> load_context(TlsFiles files,
+  static Result<std::shared_ptr<TlsContext>> load_context(const TlsFiles& files,
                                                           TlsVerification verification);
 
-  // Reads the files again, for later connections. A failure keeps the previous certificates.
-  Result<> reload_files();
+  // Later connections use the certificates of source, which no other thread may use.
+  void adopt_certificates(TlsContext& source);
 
   // These require a local certificate.
   // Its common name.
@@ -52,7 +52,6 @@ class TlsContext {
  private:
   OpenSslPointer<SSL> create_connection() const;
 
-  TlsFiles files_;
   TlsVerification verification_ = TlsVerification::kMutual;
   mutable std::mutex mutex_;
   OpenSslPointer<SSL_CTX> context_;

@@ -64,12 +64,10 @@ bool CertificateMonitor::reload_certificates(const io::LoopOptions& served, bool
   const auto previous_times = std::exchange(modification_times_, read_modification_times());
   // A change of permissions, or the start of a validity period, changes no modification time.
   if (modification_times_ == previous_times && !is_forced && refusal_reason_.empty()) return false;
-  const Result<> result = [&]() -> Result<> {
-    TRY(make_loop_options(config_));
-    if (served.client_tls) TRY(served.client_tls->reload_files());
-    return served.peer_tls->reload_files();
-  }();
+  const Result<io::LoopOptions> result = make_loop_options(config_);
   if (result) {
+    if (served.client_tls) served.client_tls->adopt_certificates(*result->client_tls);
+    served.peer_tls->adopt_certificates(*result->peer_tls);
     refusal_reason_.clear();
     log_info("event=certificates_reloaded");
   } else if (refusal_reason_ != result.error().message) {

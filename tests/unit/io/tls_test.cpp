@@ -151,13 +151,16 @@ TEST_F(TlsStreamTest, KeyUpdateRequestsDoNotGrowBacklog) {
   }
 }
 
-TEST_F(TlsStreamTest, FailedReloadKeepsCertificate) {
+TEST_F(TlsStreamTest, AdoptsTheLoadedCertificateAlthoughItsFileChanges) {
   const auto context = make_options(server_file, client_file).client_tls;
-  std::filesystem::resize_file(server_file, 10);
-  EXPECT_THAT(context->reload_files().error().message, HasSubstr(server_file));
-  EXPECT_EQ(context->get_certificate_name(), "localhost");
   write_certificate(server_file, "renewed");
-  EXPECT_TRUE(context->reload_files());
+  const auto renewed = make_options(server_file, client_file).client_tls;
+  std::filesystem::resize_file(server_file, 10);
+  const auto truncated =
+      TlsContext::load_context({client_file, server_file, server_file}, TlsVerification::kMutual);
+  EXPECT_THAT(truncated.error().message, HasSubstr(server_file));
+  EXPECT_EQ(context->get_certificate_name(), "localhost");
+  context->adopt_certificates(*renewed);
   EXPECT_EQ(context->get_certificate_name(), "renewed");
 }
 
