@@ -1,10 +1,40 @@
-"""`group list`, `group delete`, `group reset` to a timestamp, and `--version`."""
+"""The `group` commands, OffsetDelete, and `--version`."""
 
 import json
+import socket
 
 from confluent_kafka import Consumer, Producer
+from kafka.protocol.api import Request, Response
+from kafka.protocol.types import Array, Int16, Int32, Schema, String
 
 from harness.commands import VRLOG, run_command, wait_until
+from harness.kafka_requests import read_response, write_request
+
+UNKNOWN_TOPIC_OR_PARTITION, GROUP_ID_NOT_FOUND, GROUP_SUBSCRIBED_TO_TOPIC = 3, 69, 86
+
+
+class OffsetDeleteResponse(Response):
+    API_KEY, API_VERSION = 47, 0
+    SCHEMA = Schema(("error", Int16), ("throttle_time_ms", Int32), ("topics", Array(
+        ("name", String()), ("partitions", Array(("index", Int32), ("error", Int16))))))
+
+
+class OffsetDeleteRequest(Request):
+    API_KEY, API_VERSION, RESPONSE_TYPE = 47, 0, OffsetDeleteResponse
+    SCHEMA = Schema(("group_id", String()),
+                    ("topics", Array(("name", String()), ("partitions", Array(Int32)))))
+
+
+def delete_offsets(cluster, group, topics):
+    host, port = cluster.bootstrap.split(",")[0].split(":")
+    request = OffsetDeleteRequest(group, topics)
+    with socket.create_connection((host, port)) as connection:
+        write_request(connection, request)
+        return read_response(connection, request)
+
+
+def list_offsets(description):
+    return [partition["offset"] for partition in description["offsets"]]
 
 
 def query_group(cluster, *arguments):
@@ -44,6 +74,41 @@ def test_delete_refuses_a_group_with_members_and_prints_the_offsets(shared_clust
         {"topic": "jobs", "partition": 0, "offset": 2}]
     assert "does not exist" in cluster.run_client(*command, expected_status=1).stderr
     wait_until(lambda: "workers" not in list_lags(cluster), "the deletion")
+
+
+def test_undelete_restores_offsets_and_keeps_later_commits_unless_forced(shared_cluster):
+    cluster = shared_cluster
+    cluster.create_topic("restored", 2)
+    for partition in (0, 1):
+        cluster.produce_lines("restored", list("abc"), f"--partition={partition}")
+    reset = ("reset", "slipped", "--topic=restored", "--create")
+    query_group(cluster, *reset, "--to=2")
+    undelete = ("group", "undelete", "slipped")
+    assert "no deleted offsets" in cluster.run_client(*undelete, expected_status=1).stderr
+    query_group(cluster, "delete", "slipped")
+    query_group(cluster, *reset, "--partition=1", "--to=3")
+    assert list_offsets(query_group(cluster, "undelete", "slipped")) == [2, 3]
+    assert "--force" in cluster.run_client(*undelete, expected_status=1).stderr
+    assert list_offsets(query_group(cluster, "undelete", "slipped", "--force")) == [2, 2]
+    assert [name for name in list_lags(cluster) if "slipped" in name] == ["slipped"]
+
+
+def test_offset_delete_spares_subscribed_topics_and_can_be_undone(shared_cluster):
+    cluster = shared_cluster
+    for topic in ("pruned-a", "pruned-b"):
+        cluster.create_topic(topic, 2)
+        query_group(cluster, "reset", "pruned", "--topic", topic, "--create", "--to=0")
+    assert delete_offsets(cluster, "absent", [("pruned-a", [0])]).error == GROUP_ID_NOT_FOUND
+    consumer = Consumer({"bootstrap.servers": cluster.bootstrap, "group.id": "pruned"})
+    consumer.subscribe(["pruned-a"])
+    wait_until(lambda: consumer.poll(0.1) or consumer.assignment(), "the assignment")
+    response = delete_offsets(cluster, "pruned", [("pruned-a", [0]), ("pruned-b", [1, 2])])
+    consumer.close()
+    assert response.topics == [("pruned-a", [(0, GROUP_SUBSCRIBED_TO_TOPIC)]),
+                               ("pruned-b", [(1, 0), (2, UNKNOWN_TOPIC_OR_PARTITION)])]
+    wait_until(lambda: not query_group(cluster, "describe", "pruned")["members"], "no members")
+    assert list_offsets(query_group(cluster, "describe", "pruned")) == [0, 0, 0, None]
+    assert list_offsets(query_group(cluster, "undelete", "pruned")) == [0, 0, 0, 0]
 
 
 def test_reset_accepts_a_timestamp_with_a_time_zone(shared_cluster):

@@ -1,22 +1,14 @@
 #include "cli/commands.h"
 #include "cli/kafka/coordinator.h"
 #include "cli/output.h"
+#include "kafka/coordinator/deleted_offsets.h"
+#include "kafka/protocol/consumer_assignment.h"
 #include "kafka/protocol/group_admin.h"
 #include "kafka/protocol/group_offsets.h"
 #include "kafka/protocol/offsets.h"
 
 namespace vrlog::cli {
 namespace {
-
-struct AssignedTopic {
-  std::string name;
-  std::vector<std::int32_t> partitions;
-
-  static void visit_fields(auto& self, auto& field) {
-    field("name", self.name);
-    field("partitions", self.partitions);
-  }
-};
 
 Result<protocol::DescribedGroup> fetch_description(KafkaClient& client, const std::string& group) {
   return TRY(call_coordinator(client, group, protocol::DescribeGroupsRequest{{group}},
@@ -27,13 +19,9 @@ Result<protocol::DescribedGroup> fetch_description(KafkaClient& client, const st
 // Returns the topics in the assignments of the group's members.
 std::set<std::string> list_assigned_topics(const protocol::DescribedGroup& group) {
   std::set<std::string> topics;
-  if (group.protocol_type != "consumer") return topics;
   for (const protocol::DescribedMember& member : group.members) {
-    // Every version of ConsumerProtocolAssignment starts with its version and this array.
-    protocol::Decoder decoder(member.assignment, sizeof(std::int16_t), 0, /*is_flexible=*/false);
-    const auto assigned = decoder.read_as<std::vector<AssignedTopic>>();
-    if (!decoder.get_result()) continue;
-    for (const AssignedTopic& topic : assigned) topics.insert(topic.name);
+    for (const auto& topic : protocol::decode_assignment(group.protocol_type, member.assignment))
+      topics.insert(topic.name);
   }
   return topics;
 }
@@ -142,7 +130,7 @@ Result<> print_group(KafkaClient& client, const Arguments& arguments,
     fmt::print("\n");
     print_objects(offsets, {"topic", "partition", "offset", "end_offset", "lag"});
     if (previous_offsets.empty()) return;
-    fmt::print("\nBefore the reset:\n");
+    fmt::print("\nBefore the change:\n");
     print_objects(previous_offsets, {"topic", "partition", "offset"});
   });
   return {};
@@ -178,12 +166,48 @@ Result<> run_delete(const Arguments& arguments) {
     const protocol::KafkaError error = result.groups.at(0).error;
     return error == protocol::kGroupIdNotFound ? protocol::kNoError : error;
   }));
-  print_result(arguments, {{"name", name}, {"previous_offsets", previous_offsets}},
-               [&](const Json&) {
-                 fmt::print("Deleted group {}. Its offsets were:\n", format_value(name));
-                 print_objects(previous_offsets, {"topic", "partition", "offset"});
-               });
+  print_result(
+      arguments, {{"name", name}, {"previous_offsets", previous_offsets}}, [&](const Json&) {
+        fmt::print("Deleted group {}. For a day, `vrlog group undelete` restores its offsets:\n",
+                   format_value(name));
+        print_objects(previous_offsets, {"topic", "partition", "offset"});
+      });
   return {};
+}
+
+Result<> run_undelete(const Arguments& arguments) {
+  KafkaClient client = TRY(KafkaClient::create_client(arguments));
+  const std::string name = arguments.get_text("GROUP");
+  const protocol::DescribedGroup group = TRY(fetch_description(client, name));
+  TRY(check_no_members(group));
+  const auto deleted_topics = TRY(fetch_group_offsets(client, kafka::make_deleted_copy_id(name)));
+  if (deleted_topics.empty()) {
+    return make_error(ErrorCode::kNotFound,
+                      "no deleted offsets of group {:?} are kept; the nodes' logs have older ones "
+                      "as event=group_offsets_deleted",
+                      name);
+  }
+  auto commits = TRY(fetch_commits(client, name));
+  const Json previous_offsets = TRY(fetch_lags(client, group));
+  bool is_changed = false;
+  for (const auto& topic : deleted_topics) {
+    protocol::OffsetCommitRequest request{.group_id = name, .topics = {{.name = topic.name}}};
+    for (const protocol::OffsetFetchPartition& deleted : topic.partitions) {
+      if (commits[topic.name].contains(deleted.index) && !arguments.is_enabled("--force")) continue;
+      request.topics[0].partitions.push_back({.index = deleted.index,
+                                              .offset = deleted.offset,
+                                              .leader_epoch = deleted.leader_epoch,
+                                              .metadata = deleted.metadata});
+    }
+    if (request.topics[0].partitions.empty()) continue;
+    TRY(call_coordinator(client, name, request,
+                         find_partition_error<protocol::OffsetCommitResponse>));
+    is_changed = true;
+  }
+  if (is_changed) return print_group(client, arguments, previous_offsets);
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "group {:?} has committed every deleted offset again; --force replaces those commits", name);
 }
 
 Result<> run_reset(const Arguments& arguments) {
@@ -231,13 +255,20 @@ Command make_group_command() {
        .is_required = true}};
   return {.name = "group",
           .description = "Inspect, reset and delete consumer groups.",
-          .subcommands = {{"list", "List consumer groups with their lag.", options, run_list},
-                          {"describe", "Show a group's members, offsets and lag.",
-                           join_options({group}, options), run_describe},
-                          {"reset", "Move the offsets of a group that has no members.",
-                           join_options(reset_options, options), run_reset},
-                          {"delete", "Delete a group that has no members, and its offsets.",
-                           join_options({group}, options), run_delete}}};
+          .subcommands = {
+              {"list", "List consumer groups with their lag.", options, run_list},
+              {"describe", "Show a group's members, offsets and lag.",
+               join_options({group}, options), run_describe},
+              {"reset", "Move the offsets of a group that has no members.",
+               join_options(reset_options, options), run_reset},
+              {"delete", "Delete a group that has no members, and its offsets.",
+               join_options({group}, options), run_delete},
+              {"undelete", "Restore the offsets that were deleted from a group in the last day.",
+               join_options({group,
+                             {"--force", "Also replace the offsets that were committed since.",
+                              ValueType::kFlag}},
+                            options),
+               run_undelete}}};
 }
 
 }  // namespace vrlog::cli

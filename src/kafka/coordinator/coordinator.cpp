@@ -3,11 +3,13 @@
 #include <absl/strings/ascii.h>
 
 #include <list>
+#include <ranges>
 #include <set>
 
 #include "base/log.h"
 #include "base/probe.h"
 #include "io/running_clock.h"
+#include "kafka/coordinator/offset_deletion.h"
 #include "kafka/coordinator/query_fence.h"
 
 namespace vrlog::kafka {
@@ -22,17 +24,6 @@ constexpr std::size_t kMaxGroupCount = 20'000;
 constexpr std::size_t kMaxVisitedGroupCount = 64;
 constexpr std::size_t kMaxTimeoutCheckCount = 512;
 constexpr std::size_t kMaxTimeoutChangeCount = 64;
-
-// From these lines an operator can restore the offsets with `vrlog group reset`.
-void log_deleted_offsets(const std::string& group_id, const OffsetMap& offsets) {
-  std::map<TopicId, std::string> lists;
-  for (const auto& [group, committed] : offsets)
-    lists[group.topic] += fmt::format(",{}:{}", group.partition, committed.offset);
-  for (const auto& [topic, list] : lists) {
-    log_info("event=group_offsets_deleted group_id={:?} topic_id={} offsets={}", group_id, topic,
-             list.substr(1));
-  }
-}
 
 // Requests change the primary's ConsumerGroup objects at once, and their responses wait until the
 // resulting changes are applied. Reads are answered from the applied state at that same point.
@@ -136,7 +127,7 @@ class Coordinator final : public vsr::StateMachine {
       hour_end_time_ = now + 1h;
       record_elapsed_hour();
     }
-    delete_topic_offsets();
+    delete_expired_offsets();
     flush_requests();
   }
 
@@ -178,22 +169,33 @@ class Coordinator final : public vsr::StateMachine {
     deleted_topics_ = state_.list_topics();
     std::erase_if(deleted_topics_, [this](TopicId topic) { return !is_topic_deleted_(topic); });
     HourElapsed change{kOffsetRetentionHours};
-    if (host_.get_format_version() < TopicOffsetsDeleted::kFirstVersion) {
-      change.deleted_topics = deleted_topics_;
-    } else if (!deleted_topics_.empty()) {
-      next_cleanup_id_.emplace();
+    if (host_.get_format_version() < OffsetsDeleted::kFirstVersion) {
+      change.deleted_topics = std::exchange(deleted_topics_, {});
     }
+    next_cleanup_id_.emplace();
     changes_.emplace_back(std::move(change));
   }
 
-  void delete_topic_offsets() {
+  void delete_expired_offsets() {
     if (!next_cleanup_id_) return;
     next_cleanup_id_ = state_.visit_groups(
         *next_cleanup_id_, kMaxVisitedGroupCount,
         [this](const std::string& group_id, const GroupContent& group) {
-          TopicOffsetsDeleted change{group_id, find_committed_topics(group, deleted_topics_)};
+          if (is_expired_copy(group_id)) changes_.emplace_back(GroupDeleted{group_id});
+          OffsetsDeleted change{group_id, find_committed_topics(group, deleted_topics_)};
           if (!change.topics.empty()) changes_.emplace_back(std::move(change));
         });
+  }
+
+  // An unapplied change of the original may be a deletion, which renews the copy.
+  bool is_expired_copy(const std::string& group_id) const {
+    return is_deleted_copy(group_id) && state_.get_idle_hours(group_id) > kDeletedCopyHours &&
+           !has_unapplied_change(group_id.substr(kDeletedCopyPrefix.size()));
+  }
+
+  bool has_unapplied_change(const std::string& group_id) const {
+    const auto group = groups_.find(group_id);
+    return group != groups_.end() && group->second.last_proposal > *finished_proposal_count_;
   }
 
   void schedule_check(const std::string& group_id, MonotonicTime time) {
@@ -209,7 +211,7 @@ class Coordinator final : public vsr::StateMachine {
     if (!group.has_requesters()) groups_with_requesters_.erase(group_id);
     if (!group.is_idle()) {
       schedule_check(group_id, std::max(group.get_next_deadline(), now + 1ns));
-    } else if (group.last_proposal > *finished_proposal_count_) {
+    } else if (has_unapplied_change(group_id)) {
       schedule_check(group_id, now + 1ns);
     } else {
       groups_.erase(group_id);
@@ -219,7 +221,8 @@ class Coordinator final : public vsr::StateMachine {
   KafkaError check_creation(const std::string& group_id) const {
     if (state_.find_group(group_id) != nullptr) return kNoError;
     if (host_.is_disk_full()) return kCoordinatorNotAvailable;
-    return state_.get_group_count() < kMaxGroupCount ? kNoError : kPolicyViolation;
+    const std::size_t group_count = state_.get_group_count() - state_.get_deleted_copy_count();
+    return group_count < kMaxGroupCount ? kNoError : kPolicyViolation;
   }
 
   void handle_query(const JoinQuery& query, Requester& requester) {
@@ -317,12 +320,40 @@ class Coordinator final : public vsr::StateMachine {
     } else {
       // An unrecorded change must not recreate the group after its deletion.
       record_group_change(query.group_id, groups_.at(query.group_id));
+      prepare_deletion(query.group_id, state_.find_group(query.group_id)->offsets);
       changes_.emplace_back(GroupDeleted{query.group_id});
-      log_deleted_offsets(query.group_id, state_.find_group(query.group_id)->offsets);
-      set_origins(query.group_id, state_.find_group(query.group_id)->offsets,
-                  {fence_.record_deletion()});
     }
     replies_.add_response(requester, response);
+  }
+
+  void handle_query(const DeleteOffsetsQuery& query, Requester& requester) {
+    OffsetDeletion deletion = plan_offset_deletion(query, get_group(query.group_id).get_record(),
+                                                   state_.find_group(query.group_id));
+    if (!deletion.offsets.empty()) {
+      for (const OffsetMap& part : prepare_deletion(query.group_id, deletion.offsets)) {
+        const auto partitions = std::views::keys(part);
+        changes_.emplace_back(
+            OffsetsDeleted{query.group_id, {}, {partitions.begin(), partitions.end()}});
+      }
+    }
+    replies_.add_read(std::move(requester), [this, response = std::move(deletion.response)] {
+      const bool is_reverted = host_.get_format_version() < OffsetsDeleted::kFirstVersion;
+      return is_reverted ? DeleteOffsetsResponse{.error = kUnsupportedVersion} : response;
+    });
+  }
+
+  // Fences earlier commits of offsets, and copies them unless the state is nearly full. Returns
+  // them in parts that fit in a change.
+  std::vector<OffsetMap> prepare_deletion(const std::string& group_id, const OffsetMap& offsets) {
+    log_deleted_offsets(group_id, offsets);
+    set_origins(group_id, offsets, {fence_.record_deletion()});
+    std::vector<OffsetMap> parts = split_offsets(offsets, get_max_part_size());
+    if (state_.get_content_size() < max_size_ / 2 &&
+        state_.get_deleted_copy_count() < kMaxGroupCount) {
+      for (const OffsetMap& part : parts)
+        changes_.emplace_back(OffsetsCommitted{make_deleted_copy_id(group_id), part});
+    }
+    return parts;
   }
 
   void handle_query(const ListGroupsRequest& request, Requester& requester) {
@@ -359,9 +390,9 @@ class Coordinator final : public vsr::StateMachine {
     const FormatVersion version = host_.get_format_version();
     CoordinatorCommand command;
     for (std::size_t size = 0; !changes_.empty(); changes_.pop_front()) {
-      // A revert has intervened. The next HourElapsed deletes these offsets.
-      if (version < TopicOffsetsDeleted::kFirstVersion &&
-          std::holds_alternative<TopicOffsetsDeleted>(changes_.front()))
+      // A revert has intervened. The requester gets an error, or HourElapsed does the deletion.
+      if (version < OffsetsDeleted::kFirstVersion &&
+          std::holds_alternative<OffsetsDeleted>(changes_.front()))
         continue;
       size += format::get_encoded_size(changes_.front(), version);
       if (!command.empty() && size > get_max_part_size()) break;

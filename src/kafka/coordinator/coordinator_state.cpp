@@ -6,6 +6,7 @@
 
 #include "format/decoder.h"
 #include "format/encoder.h"
+#include "kafka/coordinator/deleted_offsets.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -112,6 +113,7 @@ void CoordinatorState::change_group(const std::string& group_id,
   Row& row = table_.change_row(group_id).row;
   const Summary old_summary = row.content ? summarize_row(row) : Summary{};
   if (!row.content) {
+    if (is_deleted_copy(group_id)) ++deleted_copy_count_;
     row.key_checksum = compute_checksum(to_bytes(group_id));
     row.content = std::make_shared<GroupContent>();
     row.content_summary = summarize_values(row.content->record);
@@ -152,15 +154,19 @@ void CoordinatorState::decrement_offset_count(TopicId topic) {
   if (--offset_counts_.at(topic) == 0) offset_counts_.erase(topic);
 }
 
+OffsetMap::iterator CoordinatorState::erase_offset(Row& row, OffsetMap::iterator offset) {
+  row.content_summary.replace_part(summarize_offset(*row.content, offset->first), {});
+  row.content->origins.erase(offset->first);
+  decrement_offset_count(offset->first.topic);
+  return row.content->offsets.erase(offset);
+}
+
 void CoordinatorState::erase_offsets(Row& row, const std::vector<TopicId>& topics) {
   GroupContent& content = *row.content;
   for (const TopicId topic : topics) {
     auto offset = content.offsets.lower_bound(GroupId{.topic = topic});
     while (offset != content.offsets.end() && offset->first.topic == topic) {
-      row.content_summary.replace_part(summarize_offset(content, offset->first), {});
-      content.origins.erase(offset->first);
-      decrement_offset_count(topic);
-      offset = content.offsets.erase(offset);
+      offset = erase_offset(row, offset);
     }
   }
 }
@@ -179,6 +185,7 @@ void CoordinatorState::erase_groups(auto may_match, auto should_erase) {
   table_.erase_rows(may_match, [&](Chunk& chunk) {
     std::erase_if(chunk.rows, [&](const Row& row) {
       if (!should_erase(row)) return false;
+      if (is_deleted_copy(row.key)) --deleted_copy_count_;
       total_.replace_part(summarize_row(row), {});
       for (const auto& [partition, offset] : row.content->offsets)
         decrement_offset_count(partition.topic);
@@ -187,9 +194,15 @@ void CoordinatorState::erase_groups(auto may_match, auto should_erase) {
   });
 }
 
-void CoordinatorState::apply_change(const TopicOffsetsDeleted& change) {
+void CoordinatorState::apply_change(const OffsetsDeleted& change) {
   if (find_group(change.group_id) == nullptr) return;
-  change_group(change.group_id, [&](Row& row) { erase_offsets(row, change.topics); });
+  change_group(change.group_id, [&](Row& row) {
+    erase_offsets(row, change.topics);
+    for (const GroupId partition : change.partitions) {
+      const auto offset = row.content->offsets.find(partition);
+      if (offset != row.content->offsets.end()) erase_offset(row, offset);
+    }
+  });
 }
 
 void CoordinatorState::apply_change(GroupChanged change) {
@@ -285,6 +298,7 @@ std::vector<ListedGroup> CoordinatorState::list_groups() const {
   std::vector<ListedGroup> result;
   result.reserve(get_group_count());
   table_.visit_rows({}, [&](const Chunk& /*chunk*/, const Row& row) {
+    if (is_deleted_copy(row.key)) return;
     const GroupRecord& record = row.content->record;
     result.push_back({row.key, record.protocol_type, get_phase_name(record.phase)});
   });

@@ -29,15 +29,21 @@ class CoordinatorState final : public vsr::FrozenState {
   void apply_change(OffsetsCommitted change);
   void apply_change(const GroupDeleted& change);
   void apply_change(const HourElapsed& change);
-  void apply_change(const TopicOffsetsDeleted& change);
+  void apply_change(const OffsetsDeleted& change);
 
   std::size_t get_group_count() const { return table_.get_row_count(); }
+  // How many of those groups hold the deleted offsets of another.
+  std::size_t get_deleted_copy_count() const { return deleted_copy_count_; }
   // The encoded size of the groups' records, offsets and origins.
   std::size_t get_content_size() const { return total_.size; }
   // The sum of the groups' checksums.
   Checksum get_checksum() const { return Checksum{total_.checksum}; }
   // The result is valid until the next change, or null.
   const GroupContent* find_group(const std::string& group_id) const;
+  // The group must exist.
+  std::uint32_t get_idle_hours(const std::string& group_id) const {
+    return table_.find_row(group_id).row->idle_hours;
+  }
   // Visits up to max_count groups in order, from first_id on. Returns the ID of the next, if any.
   std::optional<std::string> visit_groups(
       const std::string& first_id, std::size_t max_count,
@@ -91,13 +97,15 @@ class CoordinatorState final : public vsr::FrozenState {
   void set_offset(Row& row, GroupId partition, CommittedOffset offset, const CommitOrigin& origin);
   // The row has no offset yet.
   void load_offsets(Row& row, OffsetMap offsets, OriginMap origins);
+  OffsetMap::iterator erase_offset(Row& row, OffsetMap::iterator offset);
   void erase_offsets(Row& row, const std::vector<TopicId>& topics);
   void erase_topics(const std::vector<TopicId>& topics);
   void erase_groups(auto may_match, auto should_erase);
   void decrement_offset_count(TopicId topic);
 
   vsr::ChunkedTable<Chunk> table_;
-  // A frozen copy has neither of these.
+  // A frozen copy has none of these.
+  std::size_t deleted_copy_count_ = 0;
   Summary total_;
   std::map<TopicId, std::size_t> offset_counts_;
 };

@@ -72,6 +72,33 @@ struct OffsetsResponse {
   }
 };
 
+struct DeleteOffsetsResponse {
+  static constexpr FormatVersion kFirstVersion = OffsetsDeleted::kFirstVersion;
+
+  protocol::KafkaError error;
+  // Sorted. Their offsets were kept.
+  std::vector<std::string> subscribed_topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("error", self.error);
+    field("subscribed_topics", self.subscribed_topics);
+  }
+};
+
+struct DeleteOffsetsQuery {
+  static constexpr FormatVersion kFirstVersion = OffsetsDeleted::kFirstVersion;
+  using Response = DeleteOffsetsResponse;
+
+  std::string group_id;
+  // By topic name.
+  std::map<std::string, std::vector<GroupId>> partitions;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group_id", self.group_id);
+    field("partitions", self.partitions);
+  }
+};
+
 template <typename ResponseType>
 struct NamedGroupQuery {
   using Response = ResponseType;
@@ -88,7 +115,7 @@ using DeleteQuery = NamedGroupQuery<protocol::DeletedGroup>;
 using CoordinatorQuery =
     std::variant<JoinQuery, protocol::SyncGroupRequest, protocol::HeartbeatRequest,
                  protocol::LeaveGroupRequest, CommitQuery, OffsetsQuery, DescribeQuery, DeleteQuery,
-                 protocol::ListGroupsRequest, VersionQuery>;
+                 protocol::ListGroupsRequest, VersionQuery, DeleteOffsetsQuery>;
 
 struct CoordinatorRequest {
   // Empty for a query that only reads.

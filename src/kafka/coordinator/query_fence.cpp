@@ -11,9 +11,10 @@ std::vector<const OriginMap*> QueryFence::list_origin_maps(const std::string& gr
   return maps;
 }
 
-bool QueryFence::replaces_origin(const CommitQuery& query, auto predicate) const {
-  const std::vector<const OriginMap*> maps = list_origin_maps(query.group_id);
-  return std::ranges::any_of(std::views::keys(query.offsets), [&](GroupId partition) {
+bool QueryFence::has_origin(const std::string& group_id, const auto& partitions,
+                            auto predicate) const {
+  const std::vector<const OriginMap*> maps = list_origin_maps(group_id);
+  return std::ranges::any_of(partitions, [&](GroupId partition) {
     const auto map =
         std::ranges::find_if(maps, [&](const auto* entry) { return entry->contains(partition); });
     return predicate(map == maps.end() ? CommitOrigin{deletion_version_} : (*map)->at(partition));
@@ -36,8 +37,8 @@ CoordinatorVersion QueryFence::get_static_member_version(const std::string& grou
 
 bool QueryFence::would_undo_change(const CommitQuery& query,
                                    CoordinatorVersion known_version) const {
-  return replaces_origin(
-      query, [&](const CommitOrigin& origin) { return origin.version > known_version; });
+  return has_origin(query.group_id, std::views::keys(query.offsets),
+                    [&](const CommitOrigin& origin) { return origin.version > known_version; });
 }
 
 bool QueryFence::would_undo_change(const DeleteQuery& query,
@@ -48,6 +49,14 @@ bool QueryFence::would_undo_change(const DeleteQuery& query,
     }
   }
   return false;
+}
+
+bool QueryFence::would_undo_change(const DeleteOffsetsQuery& query,
+                                   CoordinatorVersion known_version) const {
+  return std::ranges::any_of(std::views::values(query.partitions), [&](const auto& partitions) {
+    return has_origin(query.group_id, partitions,
+                      [&](const CommitOrigin& origin) { return origin.version > known_version; });
+  });
 }
 
 bool QueryFence::would_undo_change(const JoinQuery& query, CoordinatorVersion known_version) const {
@@ -63,10 +72,11 @@ bool QueryFence::would_undo_change(const protocol::LeaveGroupRequest& request,
 
 bool QueryFence::is_superseded(const CommitQuery& query) const {
   if (query.member_id.empty()) return false;
-  return replaces_origin(query, [&](const CommitOrigin& origin) {
-    return origin.member_checksum == query.origin.member_checksum &&
-           origin.connection_version > query.origin.connection_version;
-  });
+  return has_origin(query.group_id, std::views::keys(query.offsets),
+                    [&](const CommitOrigin& origin) {
+                      return origin.member_checksum == query.origin.member_checksum &&
+                             origin.connection_version > query.origin.connection_version;
+                    });
 }
 
 }  // namespace vrlog::kafka

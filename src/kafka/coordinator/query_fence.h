@@ -38,6 +38,7 @@ class QueryFence {
   }
   bool would_undo_change(const CommitQuery& query, CoordinatorVersion known_version) const;
   bool would_undo_change(const DeleteQuery& query, CoordinatorVersion known_version) const;
+  bool would_undo_change(const DeleteOffsetsQuery& query, CoordinatorVersion known_version) const;
   bool would_undo_change(const JoinQuery& query, CoordinatorVersion known_version) const;
   bool would_undo_change(const protocol::LeaveGroupRequest& request,
                          CoordinatorVersion known_version) const;
@@ -49,8 +50,8 @@ class QueryFence {
  private:
   // Returns the origins of a group's offsets, the newer map first.
   std::vector<const OriginMap*> list_origin_maps(const std::string& group_id) const;
-  // Returns whether query would replace an offset whose origin satisfies predicate.
-  bool replaces_origin(const CommitQuery& query, auto predicate) const;
+  // Returns whether the offset of one of partitions has an origin that satisfies predicate.
+  bool has_origin(const std::string& group_id, const auto& partitions, auto predicate) const;
   CoordinatorVersion get_static_member_version(const std::string& group_id,
                                                const auto& member) const;
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <set>
 #include <variant>
 
 #include "format/schema.h"
@@ -53,6 +54,9 @@ struct GroupRecord {
   std::string leader_id;
   // By member ID.
   std::map<std::string, MemberRecord> members;
+
+  // Returns the topics that the members subscribe to, or nothing if a subscription is malformed.
+  std::optional<std::set<std::string>> list_subscribed_topics() const;
 
   static void visit_fields(auto& self, auto& field) {
     field("phase", self.phase);
@@ -145,22 +149,24 @@ struct HourElapsed {
   }
 };
 
-// Does for one group what HourElapsed::deleted_topics does for all at once.
-struct TopicOffsetsDeleted {
+// Deletes one group's offsets of whole topics and of single partitions.
+struct OffsetsDeleted {
   static constexpr FormatVersion kFirstVersion{5};
 
   std::string group_id;
   // Sorted.
   std::vector<TopicId> topics;
+  std::vector<GroupId> partitions;
 
   static void visit_fields(auto& self, auto& field) {
     field("group_id", self.group_id);
     field("topics", self.topics);
+    field("partitions", self.partitions);
   }
 };
 
 using CoordinatorChange =
-    std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed, TopicOffsetsDeleted>;
+    std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed, OffsetsDeleted>;
 // The body of an entry.
 using CoordinatorCommand = std::vector<CoordinatorChange>;
 

@@ -22,8 +22,8 @@ using AdminRequests =
                          ElectLeadersRequest, DescribeAclsRequest, CreateAclsRequest,
                          DeleteAclsRequest, DescribeUserScramCredentialsRequest,
                          AlterUserScramCredentialsRequest>;
-using PartitionRequests =
-    boost::mp11::mp_list<ListOffsetsRequest, OffsetForLeaderEpochRequest, OffsetCommitRequest>;
+using PartitionRequests = boost::mp11::mp_list<ListOffsetsRequest, OffsetForLeaderEpochRequest,
+                                               OffsetCommitRequest, OffsetDeleteRequest>;
 
 // Metadata and OffsetFetch decide in their handlers. Clients retry Produce and Fetch.
 template <typename Request>

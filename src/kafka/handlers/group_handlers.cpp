@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "kafka/coordinator/deleted_offsets.h"
 #include "kafka/handlers/authorized_operations.h"
 #include "kafka/handlers/change_log.h"
 #include "kafka/handlers/coordinator_client.h"
@@ -26,6 +27,10 @@ constexpr std::int8_t kTransactionKeyType = 1;
 
 tl::expected<GroupId, KafkaError> locate_group(const Call& call, Right right,
                                                std::string_view group_id) {
+  if (is_deleted_copy(group_id)) {
+    if (right != Right::kDescribe) return tl::unexpected(kInvalidGroupId);
+    group_id.remove_prefix(kDeletedCopyPrefix.size());
+  }
   if (!call.has_right(right, ResourceKind::kGroup, group_id)) {
     ++call.context.statistics.denied_access_count;
     return tl::unexpected(kGroupAuthorizationFailed);
@@ -72,6 +77,14 @@ void relay_member_request(const CallPointer& call, const auto& query) {
   });
 }
 
+void log_deletion(const Call& call, const ChangeLog& log, std::string_view operation,
+                  std::string_view group_id, KafkaError error) {
+  if (error == kGroupAuthorizationFailed)
+    return log_denied_change(call, operation, group_id, error);
+  if (error == kInvalidGroupId || error == kGroupIdNotFound) return;
+  log.log_change(fmt::format("group={:?}", group_id), error);
+}
+
 template <typename Query, typename Request>
 void query_named_groups(const CallPointer& call, Right right, const Request& request,
                         bool includes_operations = false) {
@@ -89,10 +102,8 @@ void query_named_groups(const CallPointer& call, Right right, const Request& req
           result.authorized_operations =
               get_authorized_operations(*call, ResourceKind::kGroup, group_id);
         }
-      } else if (result.error == kGroupAuthorizationFailed) {
-        log_denied_change(*call, Request::kApi.name, group_id, result.error);
-      } else if (result.error != kInvalidGroupId && result.error != kGroupIdNotFound) {
-        log.log_change(fmt::format("group={:?}", group_id), result.error);
+      } else {
+        log_deletion(*call, log, Request::kApi.name, group_id, result.error);
       }
       result.group_id = group_id;
       replace_invalid_utf8(result);
@@ -179,6 +190,20 @@ void send_offsets(const CallPointer& call, const std::optional<TopicList<std::in
   wait_for_current_metadata(call, kMetadataSyncTimeout, std::move(send));
 }
 
+void send_deleted_offsets(const CallPointer& call, const ChangeLog& log,
+                          const std::string& group_id, OffsetDeleteResponse response,
+                          const DeleteOffsetsResponse& result) {
+  log_deletion(*call, log, OffsetDeleteRequest::kApi.name, group_id, result.error);
+  if (result.error != kNoError) response = {.error = result.error};
+  for (auto& topic : response.topics) {
+    if (!std::ranges::binary_search(result.subscribed_topics, topic.name)) continue;
+    for (PartitionError& partition : topic.partitions) {
+      if (partition.error == kNoError) partition.error = kGroupSubscribedToTopic;
+    }
+  }
+  call->send_response<OffsetDeleteRequest>(response);
+}
+
 }  // namespace
 
 void handle_request(const CallPointer& call, const FindCoordinatorRequest& request) {
@@ -263,6 +288,26 @@ void handle_request(const CallPointer& call, const OffsetFetchRequest& request) 
   call->is_repeatable = true;
   query_group(call, Right::kDescribe, OffsetsQuery{request.group_id},
               std::bind_front(send_offsets, call, request.topics));
+}
+
+void handle_request(const CallPointer& call, const OffsetDeleteRequest& request) {
+  if (call->context.backend.get_format_version() < DeleteOffsetsQuery::kFirstVersion)
+    return call->send_response<OffsetDeleteRequest>({.error = kUnsupportedVersion});
+  DeleteOffsetsQuery query{request.group_id};
+  OffsetDeleteResponse response;
+  for (const auto& topic : request.topics) {
+    const TopicAccess access = call->access_topic(Right::kRead, topic.name);
+    response.topics.push_back({topic.name});
+    for (const auto& [index] : topic.partitions) {
+      const KafkaError error = access.check_partition(index);
+      response.topics.back().partitions.push_back({index, error});
+      if (error == kNoError) query.partitions[topic.name].push_back(access.get_group(index));
+    }
+  }
+  query_group(
+      call, Right::kAdminister, std::move(query),
+      std::bind_front(send_deleted_offsets, call, ChangeLog(*call, OffsetDeleteRequest::kApi.name),
+                      request.group_id, std::move(response)));
 }
 
 void handle_request(const CallPointer& call, const DescribeGroupsRequest& request) {

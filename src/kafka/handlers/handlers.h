@@ -28,6 +28,7 @@ void handle_request(const CallPointer& call, const protocol::HeartbeatRequest& r
 void handle_request(const CallPointer& call, const protocol::LeaveGroupRequest& request);
 void handle_request(const CallPointer& call, const protocol::OffsetCommitRequest& request);
 void handle_request(const CallPointer& call, const protocol::OffsetFetchRequest& request);
+void handle_request(const CallPointer& call, const protocol::OffsetDeleteRequest& request);
 void handle_request(const CallPointer& call, const protocol::DescribeGroupsRequest& request);
 void handle_request(const CallPointer& call, const protocol::ListGroupsRequest& request);
 void handle_request(const CallPointer& call, const protocol::DeleteGroupsRequest& request);

@@ -71,6 +71,7 @@ using KafkaError = StrongInteger<struct KafkaErrorTag, std::int16_t>;
   ERROR(FencedInstanceId, 82, false)                   \
   ERROR(EligibleLeadersNotAvailable, 83, true)         \
   ERROR(ElectionNotNeeded, 84, true)                   \
+  ERROR(GroupSubscribedToTopic, 86, false)             \
   ERROR(InvalidRecord, 87, false)                      \
   ERROR(ResourceNotFound, 91, false)                   \
   ERROR(DuplicateResource, 92, false)                  \

@@ -113,4 +113,39 @@ struct OffsetFetchRequest {
   }
 };
 
+struct OffsetDeleteResponse {
+  KafkaError error;
+  std::int32_t throttle_time_ms = 0;
+  TopicList<PartitionError> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("error", self.error);
+    field("throttle_time_ms", self.throttle_time_ms);
+    field("topics", self.topics);
+  }
+};
+
+struct OffsetDeletePartition {
+  std::int32_t index = 0;
+
+  static void visit_fields(auto& self, auto& field) { field("index", self.index); }
+};
+
+struct OffsetDeleteRequest {
+  static constexpr Api kApi{.name = "OffsetDelete",
+                            .key = 47,
+                            .min_version = 0,
+                            .max_version = 0,
+                            .first_flexible_version = 1};
+  using Response = OffsetDeleteResponse;
+
+  std::string group_id;
+  TopicList<OffsetDeletePartition> topics;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group_id", self.group_id);
+    field("topics", self.topics);
+  }
+};
+
 }  // namespace vrlog::kafka::protocol

@@ -27,10 +27,10 @@ using Requests = boost::mp11::mp_list<
     SaslHandshakeRequest, ApiVersionsRequest, CreateTopicsRequest, DeleteTopicsRequest,
     DeleteRecordsRequest, InitProducerIdRequest, OffsetForLeaderEpochRequest,
     DescribeConfigsRequest, AlterConfigsRequest, SaslAuthenticateRequest, CreatePartitionsRequest,
-    DeleteGroupsRequest, IncrementalAlterConfigsRequest, DescribeClientQuotasRequest,
-    AlterClientQuotasRequest, DescribeClusterRequest, DescribeAclsRequest, CreateAclsRequest,
-    DeleteAclsRequest, DescribeLogDirsRequest, ElectLeadersRequest,
-    DescribeUserScramCredentialsRequest, AlterUserScramCredentialsRequest>;
+    DeleteGroupsRequest, OffsetDeleteRequest, IncrementalAlterConfigsRequest,
+    DescribeClientQuotasRequest, AlterClientQuotasRequest, DescribeClusterRequest,
+    DescribeAclsRequest, CreateAclsRequest, DeleteAclsRequest, DescribeLogDirsRequest,
+    ElectLeadersRequest, DescribeUserScramCredentialsRequest, AlterUserScramCredentialsRequest>;
 
 // Calls callback(std::type_identity<Request>) for each of Requests.
 void for_each_request_type(auto callback) {

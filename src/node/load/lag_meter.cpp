@@ -1,6 +1,7 @@
 #include "node/load/lag_meter.h"
 
 #include "kafka/coordinator/coordinator_state.h"
+#include "kafka/coordinator/deleted_offsets.h"
 #include "kafka/protocol/consumer_assignment.h"
 #include "kafka/protocol/utf8.h"
 #include "partition/requests.h"
@@ -40,6 +41,7 @@ struct LagMeter::Measurement {
   // committed in.
   void visit_groups(auto visit) const {
     const auto visit_group = [&](const std::string& group_id, const kafka::GroupContent& content) {
+      if (kafka::is_deleted_copy(group_id)) return;
       std::set<const control::Topic*> topics;
       for (const auto& [partition, commit] : content.offsets)
         topics.insert(metadata->find_topic(partition.topic));

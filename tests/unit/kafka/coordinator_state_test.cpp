@@ -49,7 +49,7 @@ class CoordinatorModel : public testing::Test {
       state.apply_change(HourElapsed{2, {deleted_topic}});
     } else {
       for (int index = 0; index < 400; ++index)
-        state.apply_change(TopicOffsetsDeleted{fmt::format("group-{}", index), {deleted_topic}});
+        state.apply_change(OffsetsDeleted{fmt::format("group-{}", index), {deleted_topic}});
       state.apply_change(HourElapsed{2});
     }
     EXPECT_EQ(std::ranges::count(state.list_topics(), deleted_topic), 0);

@@ -14,7 +14,7 @@ inline constexpr std::uint32_t kPartitionCount = 4;
 class FakeBackend : public Backend {
  public:
   ClusterId get_cluster_id() const override { return ClusterId(7); }
-  FormatVersion get_format_version() const override { return format::kFormat1; }
+  FormatVersion get_format_version() const override { return format_version; }
   FormatVersion get_format_floor() const override { return format_floor; }
   std::uint64_t get_metadata_generation() const override { return generation; }
 
@@ -148,6 +148,7 @@ class FakeBackend : public Backend {
   std::map<GroupId, PartitionInfo> partitions;
   bool creates_topics = false;
   std::string decoy_key = "secret";
+  FormatVersion format_version = format::kFormat1;
   FormatVersion format_floor = format::kSupportedVersions.max;
 
  private:

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "kafka/coordinator/coordinator_state.h"
+#include "kafka/coordinator/deleted_offsets.h"
 #include "kafka/coordinator/state.h"
 #include "test_broker.h"
 
@@ -217,6 +218,29 @@ TEST_F(Group, FullCoordinatorAcceptsOnlyCommitsThatAddNothing) {
   EXPECT_EQ(outsider.commit_offset(7), kNoError);
 }
 
+TEST_F(Group, KeepsReadOnlyCopyOfDeletedOffsetsForOneDay) {
+  outsider.commit_offset(7);
+  EXPECT_EQ(delete_group(), kNoError);
+  router.fail_over_coordinator();
+  EXPECT_TRUE(outsider.call_broker(ListGroupsRequest{}).groups.empty());
+  OffsetCommitRequest commit = outsider.make_commit(9);
+  commit.group_id = first.request.group_id = make_deleted_copy_id(kGroupId);
+  EXPECT_EQ(get_first_partition(outsider.call_broker(commit)).error, kInvalidGroupId);
+  EXPECT_EQ(first.call_broker(first.request).error, kInvalidGroupId);
+  const OffsetFetchRequest fetch{commit.group_id};
+  world.run_for(24h + 30min);
+  EXPECT_EQ(get_first_partition(outsider.call_broker(fetch)).offset, 7);
+  world.run_for(2h);
+  EXPECT_TRUE(outsider.call_broker(fetch).topics.empty());
+}
+
+TEST_F(Group, RefusesOffsetDeleteBelowItsFormat) {
+  outsider.commit_offset(7);
+  EXPECT_EQ(outsider.call_broker(OffsetDeleteRequest{kGroupId, {{kTopic, {{0}}}}}).error,
+            kUnsupportedVersion);
+  EXPECT_EQ(outsider.fetch_offset().offset, 7);
+}
+
 TEST_F(Group, GivesRecreatedTopicNoOffsets) {
   outsider.commit_offset(7);
   ++backend.topics[0].id;
@@ -235,7 +259,7 @@ TEST_F(Group, DropsOffsetsOfDeletedTopicWithinAnHour) {
 }
 
 TEST_F(Group, DropsOffsetsOfDeletedTopicOverSeveralTicks) {
-  router.set_coordinator_format(TopicOffsetsDeleted::kFirstVersion);
+  router.set_coordinator_format(OffsetsDeleted::kFirstVersion);
   OffsetCommitRequest commit = outsider.make_commit(7);
   // These sort before kGroupId.
   for (int index = 0; index < 150; ++index) {
@@ -455,6 +479,15 @@ TEST_P(DelayedQuery, CommitDoesNotRecreateDeletedGroup) {
 
 TEST_P(DelayedQuery, DeletionKeepsLaterCommit) {
   abandon_request(first, DeleteGroupsRequest{{kGroupId}});
+  EXPECT_EQ(second.commit_offset(29), kNoError);
+  deliver_query();
+  EXPECT_EQ(second.fetch_offset().offset, 29);
+}
+
+TEST_P(DelayedQuery, OffsetDeleteKeepsLaterCommit) {
+  backend.format_version = OffsetsDeleted::kFirstVersion;
+  router.set_coordinator_format(backend.format_version);
+  abandon_request(first, OffsetDeleteRequest{kGroupId, {{kTopic, {{0}}}}});
   EXPECT_EQ(second.commit_offset(29), kNoError);
   deliver_query();
   EXPECT_EQ(second.fetch_offset().offset, 29);
