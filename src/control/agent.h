@@ -108,6 +108,8 @@ class Agent {
   virtual NodeId get_control_primary() const = 0;
   // Returns the other control nodes, if a peer has named them from newer metadata than this node's.
   virtual std::vector<NodeId> list_later_control_nodes() const = 0;
+  // Returns the nodes that have declared themselves slow, as a control primary last listed them.
+  virtual const std::set<NodeId>& get_slow_nodes() const = 0;
   virtual AgentStatistics get_statistics() const = 0;
 
   // Call it when a local replica starts to serve as primary and whenever the report changes; for

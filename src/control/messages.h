@@ -66,15 +66,19 @@ struct Heartbeat {
 // Equal for all sessions, so it is encoded once. The receiver skips the deltas that it has.
 struct Update {
   static constexpr format::FrameType kFrameType{0x0503};
+  static constexpr format::VersionRange kSlowNodeVersions{.min = FormatVersion{5}};
 
   std::vector<MetadataDelta> deltas;
   std::vector<LeaderInfo> leaders;
   std::optional<std::set<NodeId>> down_nodes;
+  // The nodes that report NodeProblem::kSlow. It accompanies down_nodes.
+  std::set<NodeId> slow_nodes;
 
   static void visit_fields(auto& self, auto& field) {
     field("deltas", self.deltas);
     field("leaders", self.leaders);
     field("down_nodes", self.down_nodes);
+    field("slow_nodes", self.slow_nodes, kSlowNodeVersions);
   }
 };
 

@@ -1,6 +1,7 @@
 #include "node/client_migration.h"
 
 #include "base/log.h"
+#include "node/health/health_monitor.h"
 #include "node/silence_notice.h"
 
 namespace vrlog::node {
@@ -80,11 +81,11 @@ void ClientMigration::pass_on_notice(NodeId silent_node) {
 
 void ClientMigration::publish_state() {
   std::set<NodeId> nodes = first_shard_.get_silence_detector().get_silent_nodes();
-  nodes.insert(requested_nodes_.begin(), requested_nodes_.end());
+  const HealthMonitor& health = *first_shard_.get_health_monitor();
+  nodes.merge(health.list_avoided_nodes());
   const control::NodeInfo* info = first_shard_.get_view().metadata->find_node(options_.node_id);
   const bool should_shed =
-      is_shedding_requested_ ||
-      (info != nullptr && info->process_id == process_id_ && !info->can_lead());
+      health.is_slow() || (info != nullptr && info->process_id == process_id_ && !info->can_lead());
   if (nodes == avoided_nodes_ && should_shed == is_shedding_) return;
   log_info("event=client_migration avoided_nodes=[{}] is_shedding={}",
            fmt::format("{}", fmt::join(nodes, ",")), should_shed);

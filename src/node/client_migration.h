@@ -4,15 +4,11 @@
 
 namespace vrlog::node {
 
-// Tells every kafka::Server of a node which nodes its clients should leave: silent peers, and this
-// node once it is drained. It runs on shard 0.
+// Tells every kafka::Server of a node which nodes its clients should leave: silent and slow peers,
+// and this node once it is drained or slow. It runs on shard 0.
 class ClientMigration {
  public:
   ClientMigration(const NodeOptions& options, net::ProcessId process_id, const ShardSet& shards);
-
-  // See NodeServices.
-  void set_shedding_clients(bool should_shed) { is_shedding_requested_ = should_shed; }
-  void set_avoided_nodes(std::set<NodeId> nodes) { requested_nodes_ = std::move(nodes); }
 
  private:
   void handle_tick();
@@ -27,8 +23,6 @@ class ClientMigration {
   std::unique_ptr<io::Timer> timer_ = shards_.loop.create_timer([this] { handle_tick(); });
   MonotonicTime boot_time_ = shards_.loop.get_monotonic_time();
   std::uint64_t tick_count_ = 0;
-  std::set<NodeId> requested_nodes_;
-  bool is_shedding_requested_ = false;
   // As the servers have them.
   std::set<NodeId> avoided_nodes_;
   bool is_shedding_ = false;

@@ -117,8 +117,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     problem_monitor_.emplace(all_shards_, volumes_, environment_, *agent_);
     readiness_.emplace(shards_, *problem_monitor_);
     client_migration_.emplace(options_, identity_.process_id, all_shards_);
-    health_monitor_.emplace(options_, identity_.process_id, all_shards_,
-                            static_cast<NodeServices&>(*this), [this] { publish_draining(); });
+    health_monitor_.emplace(options_, identity_.process_id, all_shards_, *agent_,
+                            [this] { publish_draining(); });
     first_shard.set_health_monitor(*health_monitor_);
     load_survey_.emplace(options_, all_shards_, *agent_, load_);
     balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
@@ -353,15 +353,6 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     loop_.post_task([this, connect_shard, on_done = std::move(on_done)]() mutable {
       all_shards_.run_on_all(connect_shard, std::move(on_done));
     });
-  }
-
-  void set_shedding_clients(bool should_shed) override {
-    loop_.post_task([=, this] { client_migration_->set_shedding_clients(should_shed); });
-  }
-
-  void set_avoided_nodes(std::set<NodeId> nodes) override {
-    loop_.post_task(
-        [this, nodes = std::move(nodes)] { client_migration_->set_avoided_nodes(nodes); });
   }
 
   void announce_bootstrap_client(const kafka::BootstrapClient& client) override {

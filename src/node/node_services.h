@@ -25,10 +25,6 @@ class NodeServices {
   virtual void record_peer_generation(net::PeerIdentity peer) = 0;
   // Opens the request lane from every shard to each of nodes. on_done runs on shard 0.
   virtual void open_request_lanes(std::vector<NodeId> nodes, Task on_done) = 0;
-  // Makes this node's clients move to the primaries that are on other nodes, as `node drain` does.
-  virtual void set_shedding_clients(bool should_shed) = 0;
-  // Makes this node's clients leave those peers as if they were silent. It replaces the last set.
-  virtual void set_avoided_nodes(std::set<NodeId> nodes) = 0;
   // See kafka::Backend.
   virtual void announce_bootstrap_client(const kafka::BootstrapClient& client) = 0;
   // on_done runs on shard 0.

@@ -81,6 +81,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     return cache_.get_published();
   }
   NodeId get_control_primary() const override { return session_.get_primary(); }
+  const std::set<NodeId>& get_slow_nodes() const override { return session_.get_slow_nodes(); }
   std::vector<NodeId> list_later_control_nodes() const override {
     const Contacts contacts = discovery_.make_contacts({});
     const Assignment* known = cache_.get_latest().find_assignment(kControlGroup);

@@ -107,7 +107,10 @@ void Session::handle_update(NodeId sender, const Update& update) {
   if (std::ranges::any_of(update.deltas, &MetadataDelta::can_delete_topics))
     leaders_.remove_deleted_topics();
   for (const LeaderInfo& leader : update.leaders) leaders_.merge_leader(leader);
-  if (update.down_nodes) publish_down_nodes(*update.down_nodes);
+  if (update.down_nodes) {
+    publish_down_nodes(*update.down_nodes);
+    slow_nodes_ = update.slow_nodes;
+  }
   if (now >= backlog_end_time_) confirmation_end_time_ = now + options.session_timeout;
   if (now >= backlog_end_time_ && cache_.has_published_topic_settings())
     context_.host.confirm_topic_settings();

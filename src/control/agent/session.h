@@ -20,6 +20,7 @@ class Session {
   bool is_recently_confirmed() const { return context_.get_time() < confirmation_end_time_; }
   // Returns why a control primary last deferred the registration, or an empty string.
   const std::string& get_retry_reason() const { return retry_reason_; }
+  const std::set<NodeId>& get_slow_nodes() const { return slow_nodes_; }
   ReportSet make_full_report() const;
 
   void report_group(GroupReport report);
@@ -59,6 +60,7 @@ class Session {
   MonotonicTime last_update_time_;
   MonotonicTime last_heartbeat_time_;
   std::set<NodeId> down_nodes_;
+  std::set<NodeId> slow_nodes_;
   std::unique_ptr<io::Timer> timer_;
   std::unique_ptr<io::Timer> standby_timer_;
 

@@ -71,6 +71,7 @@ class Primary {
   std::size_t start_session(NodeId node, MetadataVersion version,
                             const std::vector<std::uint64_t>& leader_digests);
   void merge_reports(NodeId node, const ReportSet& reports);
+  void add_liveness(Update& update) const;
   void send_keepalive(Session& session);
   void mark_down(NodeId node);
   void expire_sessions();
@@ -127,6 +128,8 @@ class Primary {
   LeaderTable leaders_;
   std::set<GroupId> changed_leaders_;
   MetadataVersion broadcast_version_;
+  std::set<NodeId> slow_nodes_;
+  // The down nodes or slow_nodes_ have changed since the last broadcast.
   bool has_liveness_changed_ = false;
   BroadcastSchedule broadcasts_{view_};
   // The deadline of broadcast_timer_, or the minimum while a broadcast is being sent.

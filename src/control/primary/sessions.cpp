@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "base/probe.h"
+#include "control/policy/health.h"
 #include "control/primary/admission.h"
 #include "control/primary/primary.h"
 
@@ -94,8 +95,8 @@ std::size_t Primary::start_session(NodeId node, MetadataVersion version,
   session.is_started = true;
   session.last_heard_time = loop_.get_monotonic_time();
   Update update{.deltas = state_.list_deltas(version),
-                .leaders = leaders_.list_differences(leader_digests),
-                .down_nodes = view_.get_down_nodes()};
+                .leaders = leaders_.list_differences(leader_digests)};
+  add_liveness(update);
   const Buffer frame = transport_.encode_frame(SessionStart{session.id, std::move(update)},
                                                state_.get_metadata().get_format_version());
   transport_.send_encoded_reply(session.connection, frame);
@@ -131,6 +132,12 @@ void Primary::merge_reports(NodeId node, const ReportSet& reports) {
   const NodeInfo& info = *view_.get_metadata().find_node(node);
   witnesses_[node] = {info.disk_id, info.process_id, reports.node.wal_positions};
   view_.merge_reports(node, reports);
+  const bool is_slow =
+      view_.get_observation(node).replica_problems.contains(get_problem_key(NodeProblem::kSlow));
+  if (is_slow ? slow_nodes_.insert(node).second : slow_nodes_.erase(node) > 0) {
+    has_liveness_changed_ = true;
+    schedule_broadcast();
+  }
   if (reports.groups.empty()) return;
   record_memberships(view_, reports.groups);
   for (const GroupReport& report : reports.groups) {
@@ -144,6 +151,12 @@ void Primary::merge_reports(NodeId node, const ReportSet& reports) {
   }
   schedule_proposal();
   schedule_broadcast();
+}
+
+void Primary::add_liveness(Update& update) const {
+  update.down_nodes = view_.get_down_nodes();
+  if (state_.get_metadata().get_format_version() >= Update::kSlowNodeVersions.min)
+    update.slow_nodes = slow_nodes_;
 }
 
 void Primary::handle_connection_closed(net::ConnectionId connection) {
@@ -162,6 +175,7 @@ void Primary::mark_down(NodeId node) {
   if (view_.get_metadata().find_node(node)->state != NodeState::kDecommissioned)
     log_info("event=node_down node={}", node);
   view_.set_liveness(node, Liveness::kDown);
+  slow_nodes_.erase(node);
   broadcasts_.record_liveness_change(node);
   has_liveness_changed_ = true;
   schedule_broadcast();
@@ -256,7 +270,7 @@ void Primary::broadcast_update() {
   for (const GroupId group : std::exchange(changed_leaders_, {})) {
     if (const LeaderInfo* leader = leaders_.find_leader(group)) update.leaders.push_back(*leader);
   }
-  if (std::exchange(has_liveness_changed_, false)) update.down_nodes = view_.get_down_nodes();
+  if (std::exchange(has_liveness_changed_, false)) add_liveness(update);
   const Buffer frame =
       transport_.encode_frame(std::move(update), state_.get_metadata().get_format_version());
   for (auto& [node, session] : sessions_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kafka/connection/java_rebootstrap.h"
+#include "kafka/connection/session.h"
 #include "kafka/protocol/frame.h"
 
 namespace vrlog::kafka {
@@ -35,8 +36,8 @@ enum class MetadataHint : std::uint8_t {
 // requests Metadata only after an error, so one request is refused if that is harmless to it.
 class ClientHints {
  public:
-  ClientHints(ServerContext& context, MonotonicTime accept_time)
-      : context_(context), accept_time_(accept_time) {}
+  ClientHints(ServerContext& context, Session& session, MonotonicTime accept_time)
+      : context_(context), software_(session.software), accept_time_(accept_time) {}
 
   void record_request(std::int32_t correlation_id) {
     has_correlation_gap_ |= last_correlation_id_ && correlation_id > *last_correlation_id_ + 1;
@@ -78,9 +79,7 @@ class ClientHints {
   enum class Role : std::uint8_t { kUnknown, kConsumer, kIdempotentProducer, kOtherProducer };
   // The requests other than Produce, by the same rule.
   enum class Use : std::uint8_t { kNegotiation, kMetadata, kProducerId, kRebootstrap, kOther };
-  // kUnknown: the connection was imported, or has sent no ApiVersions request.
-  // kLegacyJava: it has not negotiated kRebootstrapMetadataVersion.
-  enum class Software : std::uint8_t { kUnknown, kUnnamed, kJava, kLegacyJava, kOther };
+  using Software = ClientSoftware;
 
   bool is_java() const;
   bool can_leave_avoided_nodes() const;
@@ -92,6 +91,7 @@ class ClientHints {
   MetadataHint choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client);
 
   ServerContext& context_;
+  Software& software_;
   MonotonicTime accept_time_;
   // Of the latest refusal for an avoided node, and the latest response that asked Java to repeat.
   MonotonicTime refusal_time_ = MonotonicTime::min();
@@ -105,8 +105,9 @@ class ClientHints {
   std::unique_ptr<JavaRebootstrap> rebootstrap_;
   std::optional<std::int64_t> last_correlation_id_;
   Role role_ = Role::kUnknown;
-  Software software_ = Software::kUnknown;
   Use use_ = Use::kNegotiation;
+  // Since the hint for an avoided node became due.
+  std::uint8_t deferred_hint_count_ = 0;
   bool has_correlation_gap_ = false;
 };
 

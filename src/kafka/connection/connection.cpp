@@ -367,8 +367,9 @@ void Connection::export_connection(Server::ExportCallback& on_connection) {
   if (!stream_) return;
   std::unique_ptr<io::Socket> socket = stream_->detach_socket();
   close_stream();
-  on_connection(std::move(socket),
-                format::encode_frame(session_, context_.backend.get_format_version()));
+  const FormatVersion version = context_.backend.get_format_version();
+  if (version < kClientSoftwareVersions.min) session_.software = ClientSoftware::kUnknown;
+  on_connection(std::move(socket), format::encode_frame(session_, version));
 }
 
 }  // namespace vrlog::kafka

@@ -123,7 +123,7 @@ class Connection final : public io::StreamHandler {
   MonotonicTime incomplete_since_;
   MonotonicTime output_queued_since_;
   std::optional<MonotonicTime> metadata_time_;
-  ClientHints hints_{context_, accept_time_};
+  ClientHints hints_{context_, session_, accept_time_};
 
   bool has_new_output_ = false;
   // A Call ended while the output budget was low, and the socket has had no room since then.

@@ -33,6 +33,13 @@ struct SaslState {
   }
 };
 
+// kUnknown: the connection has sent no ApiVersions request, or was imported below format 5.
+// kLegacyJava: it has not negotiated kRebootstrapMetadataVersion.
+BOOST_DEFINE_FIXED_ENUM_CLASS(ClientSoftware, std::uint8_t, kUnknown, kUnnamed, kJava, kLegacyJava,
+                              kOther)
+
+inline constexpr format::VersionRange kClientSoftwareVersions{.min = FormatVersion{5}};
+
 // All that a connection remembers between requests. It moves with the socket in a takeover.
 struct Session {
   static constexpr format::FrameType kFrameType{0x0601};
@@ -45,6 +52,7 @@ struct Session {
   std::map<std::uint32_t, FencingToken> fencing_tokens;
   // Only in an export: a request frame that the importer must answer first.
   Buffer unanswered_request;
+  ClientSoftware software = ClientSoftware::kUnknown;
 
   static void visit_fields(auto& self, auto& field) {
     field("nonce", self.nonce);
@@ -52,6 +60,7 @@ struct Session {
     field("refusals", self.refusals);
     field("fencing_tokens", self.fencing_tokens);
     field("unanswered_request", self.unanswered_request);
+    field("software", self.software, kClientSoftwareVersions);
   }
 };
 

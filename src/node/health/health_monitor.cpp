@@ -11,11 +11,12 @@ constexpr std::size_t kPaddingSize = 96 << 10;
 }  // namespace
 
 HealthMonitor::HealthMonitor(const NodeOptions& options, net::ProcessId process_id,
-                             const ShardSet& all_shards, NodeServices& node, Task on_change)
+                             const ShardSet& all_shards, const control::Agent& agent,
+                             Task on_change)
     : options_(options),
       process_id_(process_id),
       shards_(all_shards),
-      node_(node),
+      agent_(agent),
       on_change_(std::move(on_change)) {}
 
 void HealthMonitor::handle_tick(const PeerSender& sender) {
@@ -29,7 +30,7 @@ void HealthMonitor::handle_tick(const PeerSender& sender) {
   report.slow_resource = state_.get_slow_resource();
   update_state(report, now);
   report.slow_resource = state_.get_slow_resource();
-  publish_slow_peers(now);
+  publish_congested_peers();
   if (sender.format_level < HealthReport::kFirstVersion) return;
   send_reports(sender, report, now);
   meter_.start_sample(should_probe_disk(now));
@@ -60,20 +61,33 @@ void HealthMonitor::update_peers(MonotonicTime now) {
     peers_.try_emplace(node, options_.heartbeat_interval).first->second.sample_round_trip(now);
 }
 
+bool HealthMonitor::may_be_slow(MonotonicTime now) const {
+  std::set<NodeId> slow_peers;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.get_slow_resource(now) != SlowResource::kNone) slow_peers.insert(node);
+  }
+  if (!is_within_minority(options_.node_id, is_slow(), slow_peers, std::ssize(peers_) + 1))
+    return false;
+  if (agent_.get_slow_nodes().empty()) return true;
+  const auto node_count = std::ranges::count_if(agent_.get_metadata()->nodes, [](const auto& node) {
+    return node.second->state != control::NodeState::kDecommissioned;
+  });
+  return is_within_minority(options_.node_id, is_slow(), agent_.get_slow_nodes(), node_count);
+}
+
 void HealthMonitor::update_state(const HealthReport& local_report, MonotonicTime now) {
   const Duration elapsed = std::min(now - std::exchange(comparison_time_, now),
                                     LatencyWindow::kOutlierCount * options_.heartbeat_interval);
   if (now < boot_time_ + options_.slow_node_grace_period) return;
   const bool was_slow = is_slow();
   suspected_resource_ = find_slow_resource(local_report, peers_, options_.slow_node_threshold, now);
-  if (is_within_minority(options_.node_id, was_slow, peers_, now)) {
+  if (may_be_slow(now)) {
     state_.record_comparison(suspected_resource_, elapsed);
   } else {
     state_.clear_slow_resource();
   }
   if (is_slow() == was_slow) return;
   if (is_slow()) hit_probe<"node.slow_node_detected">();
-  node_.set_shedding_clients(is_slow());
   on_change_();
 }
 
@@ -95,20 +109,24 @@ void HealthMonitor::send_reports(const PeerSender& sender, const HealthReport& l
   }
 }
 
-void HealthMonitor::publish_slow_peers(MonotonicTime now) {
-  std::set<NodeId> avoided_nodes;
-  std::set<NodeId> congested_nodes;
+std::set<NodeId> HealthMonitor::list_avoided_nodes() const {
+  const MonotonicTime now = shards_.loop.get_monotonic_time();
+  std::set<NodeId> nodes;
   for (const auto& [node, peer] : peers_) {
     // A node with a slow disk reaches its clients and its backups without delay.
     const SlowResource resource = peer.get_slow_resource(now);
-    if (resource == SlowResource::kNone || resource == SlowResource::kDisk) continue;
-    avoided_nodes.insert(node);
-    // At this delay none of its backups counts as caught up, so it starts no handover.
-    if (congested_nodes_.contains(node) || peer.get_delay() >= options_.replica.failure_timeout / 2)
-      congested_nodes.insert(node);
+    if (resource != SlowResource::kNone && resource != SlowResource::kDisk) nodes.insert(node);
   }
-  if (std::exchange(avoided_nodes_, avoided_nodes) != avoided_nodes)
-    node_.set_avoided_nodes(avoided_nodes);
+  return nodes;
+}
+
+void HealthMonitor::publish_congested_peers() {
+  std::set<NodeId> congested_nodes = list_avoided_nodes();
+  // At this delay none of its backups counts as caught up, so it starts no handover.
+  std::erase_if(congested_nodes, [this](NodeId node) {
+    return !congested_nodes_.contains(node) &&
+           peers_.at(node).get_delay() < options_.replica.failure_timeout / 2;
+  });
   if (std::exchange(congested_nodes_, congested_nodes) == congested_nodes) return;
   shards_.post_to_all([congested_nodes](Shard& shard) {
     if (shard.get_replicas() == nullptr) return;

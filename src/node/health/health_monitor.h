@@ -12,7 +12,7 @@ class HealthMonitor {
  public:
   // on_change follows each change of is_slow().
   HealthMonitor(const NodeOptions& options, net::ProcessId process_id, const ShardSet& all_shards,
-                NodeServices& node, Task on_change);
+                const control::Agent& agent, Task on_change);
 
   // Runs in the shard's tick, so that a report shares a packet with the heartbeats.
   void handle_tick(const PeerSender& sender);
@@ -21,18 +21,22 @@ class HealthMonitor {
   bool is_slow() const { return state_.is_slow(); }
   // Requires is_slow().
   std::string describe_problem() const;
+  // Returns the slow peers that clients should leave as if they were silent.
+  std::set<NodeId> list_avoided_nodes() const;
 
  private:
   void update_peers(MonotonicTime now);
+  // Whether the slow nodes would be a minority both of the peers and of the cluster.
+  bool may_be_slow(MonotonicTime now) const;
   void update_state(const HealthReport& local_report, MonotonicTime now);
   void send_reports(const PeerSender& sender, const HealthReport& local_report, MonotonicTime now);
-  void publish_slow_peers(MonotonicTime now);
+  void publish_congested_peers();
   bool should_probe_disk(MonotonicTime now) const;
 
   const NodeOptions& options_;
   net::ProcessId process_id_;
   const ShardSet& shards_;
-  NodeServices& node_;
+  const control::Agent& agent_;
   Task on_change_;
   MonotonicTime boot_time_ = shards_.loop.get_monotonic_time();
   MonotonicTime comparison_time_ = boot_time_;
@@ -43,7 +47,6 @@ class HealthMonitor {
   SlowResource suspected_resource_ = SlowResource::kNone;
   SlowState state_;
   // As they were last published.
-  std::set<NodeId> avoided_nodes_;
   std::set<NodeId> congested_nodes_;
 };
 

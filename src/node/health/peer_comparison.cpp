@@ -74,13 +74,11 @@ SlowResource find_slow_resource(const HealthReport& local_report, const PeerHeal
   return kNone;
 }
 
-bool is_within_minority(NodeId local_node, bool is_slow, const PeerHealthMap& peers,
-                        MonotonicTime now) {
-  const auto slow_peer_count = std::ranges::count_if(peers, [&](const auto& peer) {
-    return peer.second.get_slow_resource(now) != SlowResource::kNone &&
-           (!is_slow || peer.first < local_node);
-  });
-  return std::ssize(peers) - slow_peer_count >= get_majority_size(peers);
+bool is_within_minority(NodeId local_node, bool is_slow, const std::set<NodeId>& slow_nodes,
+                        std::ptrdiff_t node_count) {
+  const auto other_count = std::ranges::count_if(
+      slow_nodes, [&](NodeId node) { return is_slow ? node < local_node : node != local_node; });
+  return 2 * (other_count + 1) < node_count;
 }
 
 }  // namespace vrlog::node

@@ -19,9 +19,9 @@ std::set<NodeId> list_delayed_peers(const PeerHealthMap& peers, Duration thresho
 SlowResource find_slow_resource(const HealthReport& local_report, const PeerHealthMap& peers,
                                 Duration threshold, MonotonicTime now);
 
-// Whether the slow nodes are a minority if local_node is one of them. If too many have become slow
-// at once, it is true for those with the lowest IDs.
-bool is_within_minority(NodeId local_node, bool is_slow, const PeerHealthMap& peers,
-                        MonotonicTime now);
+// Whether the slow nodes are a minority of node_count if local_node is one of them. If too many
+// have become slow at once, it is true for those with the lowest IDs.
+bool is_within_minority(NodeId local_node, bool is_slow, const std::set<NodeId>& slow_nodes,
+                        std::ptrdiff_t node_count);
 
 }  // namespace vrlog::node

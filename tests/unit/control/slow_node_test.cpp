@@ -19,12 +19,14 @@ using Nodes = std::set<int>;
 // Each node leads one partition, and node 1 also the control group. Appends enter at the last node.
 class SlowNodeCluster : public NodeCluster {
  public:
-  explicit SlowNodeCluster(int node_count = 3, const Nodes& distant_nodes = {})
+  explicit SlowNodeCluster(int node_count = 3, const Nodes& distant_nodes = {},
+                           const Nodes& third_rack_nodes = {})
       : NodeCluster(node_count), node_count_(node_count) {
     for (int node = 1; node <= node_count; ++node) {
       get_node(node).kill_process();
       get_node(node).wipe_disk();
       get_node(node).options.storage.wal_size = 8 << 20;
+      if (third_rack_nodes.contains(node)) get_node(node).options.rack = get_node(3).options.rack;
       get_node(node).start_process();
     }
     inject_failure(kDelayedLink, distant_nodes);
@@ -196,6 +198,20 @@ TEST(SlowNode, OnlyMinorityHandsOver) {
     EXPECT_EQ(cluster.list_slow_nodes().size(), 1);
     cluster.expect_no_view_change(15s);
   }
+}
+
+// Each node of the third rack has only the peers 1 and 2.
+TEST(SlowNode, OnlyMinorityOfClusterHandsOver) {
+  SlowNodeCluster cluster(5, {}, {4, 5});
+  cluster.inject_failure(kSlowDisk, {3, 4, 5});
+  cluster.run_load(8s);
+  EXPECT_EQ(cluster.list_slow_nodes(), (Nodes{3, 4}));
+  EXPECT_EQ(cluster.count_primaries(5), 1);
+  cluster.expect_no_view_change({}, 15s);
+
+  cluster.end_failure(3);
+  cluster.run_load(15s);
+  EXPECT_EQ(cluster.list_slow_nodes(), (Nodes{4, 5}));
 }
 
 TEST(SlowNode, SingleStallIsNotSlow) {

@@ -189,6 +189,20 @@ TEST_F(JavaHint, ClosesBootstrapConnectionAfterFurtherFailure) {
   EXPECT_TRUE(bootstrap_client->is_closed);
 }
 
+TEST_F(ClientHint, DefersHintToJavaProducerByEightBatchesOrUntilTheDeadline) {
+  name_software("apache-kafka-java");
+  avoid_second_node();
+  for (std::int32_t sequence = 0; sequence < 8; ++sequence)
+    EXPECT_EQ(append_batch(sequence), kNoError);
+  EXPECT_EQ(append_batch(8), kNotLeaderOrFollower);
+
+  server->move_clients({}, false);
+  avoid_second_node();
+  EXPECT_EQ(append_batch(8), kNoError);
+  world.run_for(500ms);
+  EXPECT_EQ(append_batch(9), kNotLeaderOrFollower);
+}
+
 TEST_F(ClientHint, RequestsNoRebootstrapWithoutBootstrapConnection) {
   name_software("apache-kafka-java");
   EXPECT_EQ(append_batch(0), kNoError);
@@ -201,6 +215,7 @@ TEST_F(ClientHint, RequestsNoRebootstrapWithoutBootstrapConnection) {
 TEST_F(ClientHint, RefusesNoBatchOfJavaProducerThatCannotRebootstrap) {
   client.call_broker(ApiVersionsRequest{"apache-kafka-java", "3.9.0"});
   avoid_second_node();
+  world.run_for(1s);
   EXPECT_EQ(append_batch(0), kNoError);
 }
 

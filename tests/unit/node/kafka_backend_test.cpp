@@ -15,8 +15,6 @@ struct UnusedServices : NodeServices {
   void report_disk_rollback(std::string /*reason*/) override {}
   void record_peer_generation(net::PeerIdentity /*peer*/) override {}
   void open_request_lanes(std::vector<NodeId> /*nodes*/, Task /*on_done*/) override {}
-  void set_shedding_clients(bool /*should_shed*/) override {}
-  void set_avoided_nodes(std::set<NodeId> /*nodes*/) override {}
   void announce_bootstrap_client(const kafka::BootstrapClient& /*client*/) override {}
 };
 
