@@ -79,12 +79,17 @@ void handle_request(const CallPointer& call, const DescribeUserScramCredentialsR
   }
   for (const auto& [name, count] : name_counts) {
     std::vector<CredentialInfo> credentials = list_credentials(backend, name);
+    if (count == 0 && credentials.empty()) continue;
+    DescribedUser& result = response.results.emplace_back();
+    result.name = name;
     if (count > 1) {
-      response.results.push_back({{{kDuplicateResource, "the request repeats this user"}, name}});
-    } else if (!credentials.empty()) {
-      response.results.push_back({{{}, name}, std::move(credentials)});
-    } else if (count == 1) {
-      response.results.push_back({{{kResourceNotFound, "the user has no credential"}, name}});
+      result.error = kDuplicateResource;
+      result.error_message = "the request repeats this user";
+    } else if (credentials.empty()) {
+      result.error = kResourceNotFound;
+      result.error_message = "the user has no credential";
+    } else {
+      result.credentials = std::move(credentials);
     }
   }
   call->send_response<Request>(response);
