@@ -6,7 +6,7 @@ namespace {
 
 // Names the nodes of the first response in later calls, so that one that joins the rack stays.
 Result<Json> call_for_present_nodes(AdminCall& call) {
-  const Json response = TRY(call_once(call));
+  Json response = TRY(call_once(call));
   if (response.at("is_complete")) return response;
   call.request["node_ids"] = response.at("node_ids");
   return call_until_complete(call).map_error([&](Error error) {

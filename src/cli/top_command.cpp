@@ -61,7 +61,8 @@ void print_load(const Json& load) {
   print_rows(load.at("topics"), {{"TOPIC", "topic"}});
   print_rows(load.at("partitions"), {{"TOPIC", "topic"}, {"PARTITION", "partition"}});
   // Without authentication, the only user has no name.
-  if (const Json& users = load.at("users"); users.size() != 1 || users[0].at("user") != "")
+  if (const Json& users = load.at("users");
+      users.size() != 1 || !users[0].value("user", "").empty())
     print_rows(users, {{"USER", "user"}});
   print_rows(load.at("clients"), {{"CLIENT", "client_id"}, {"USER", "user"}});
   print_rows(load.at("groups"), {{"GROUP", "group"}, {"LAG", "lag"}});
