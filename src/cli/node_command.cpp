@@ -77,6 +77,24 @@ Result<> run_upgrade(const Arguments& arguments) {
   return {};
 }
 
+Result<node::UpgradeOutcome> add_disk_with_progress(const Arguments& arguments) {
+  ProgressLine progress;
+  return node::add_disk(make_config_source(arguments), arguments.get_text("DIRECTORY"),
+                        {.permit_timeout = arguments.get_duration("--timeout")},
+                        [&](const std::string& text) { progress.show_progress(text); });
+}
+
+Result<> run_add_disk(const Arguments& arguments) {
+  const node::UpgradeOutcome outcome = TRY(add_disk_with_progress(arguments));
+  print_result(
+      arguments,
+      {{"data_directory", arguments.get_text("DIRECTORY")}, {"was_running", outcome.was_running}},
+      make_line_printer(outcome.was_running
+                            ? "The node uses {data_directory}."
+                            : "The node is down. Its next start uses {data_directory}."));
+  return {};
+}
+
 std::vector<Command> make_local_commands() {
   const std::vector<Option> upgrade_options{
       make_config_option(),
@@ -93,7 +111,13 @@ std::vector<Command> make_local_commands() {
            .run_command = run_config,
            .can_refuse_boot = true},
           {"upgrade", "Switch the node on this machine to a newer or older binary.",
-           join_options(upgrade_options, make_upgrade_options("1d")), run_upgrade}};
+           join_options(upgrade_options, make_upgrade_options("1d")), run_upgrade},
+          {"add-disk",
+           "Make the node on this machine use a new, replaced or repaired disk, while it serves.",
+           join_options(upgrade_options,
+                        {make_positional("DIRECTORY", "One of the node's data_directories."),
+                         make_permit_timeout_option("1d")}),
+           run_add_disk}};
 }
 
 // Any address of --admin may answer, so a call that finds no replica has probably reached the wrong
@@ -124,8 +148,13 @@ void print_confirmed_replicas(const Json& result) {
 
 void print_node_status(Json status) {
   const Json replicas = status["replicas"];
+  const Json disks = status.value("disks", Json::array());
   status.erase("replicas");
+  status.erase("disks");
   print_fields(status);
+  print_first_objects(disks,
+                      {"data_directory", "state", "replica_count", "available_bytes", "failure"},
+                      disks.size());
   print_first_objects(replicas,
                       {"topic", "partition", "role", "view", "commit_op", "end_offset",
                        "is_damaged", "wait_reason"},

@@ -5,16 +5,34 @@
 #include "node/directory_check.h"
 #include "node/process/preflight.h"
 #include "storage/report.h"
+#include "storage/volume_set.h"
 
 namespace vrlog::cli {
 namespace {
 
-Result<storage::DataDirectory> read_directory(const Arguments& arguments) {
-  const std::string path = arguments.get_text("DIRECTORY");
-  storage::DataDirectory directory = TRY(storage::inspect_directory(
-      io::get_linux_disk(), node::make_inspection_options({.data_directory = path})));
-  if (directory.is_empty) return make_error(ErrorCode::kNotFound, "{} holds no node's data", path);
-  return directory;
+// Returns the report of a single directory, or {"directories": [report], "failures": [text]}.
+Result<Json> report_directories(
+    const Arguments& arguments,
+    absl::FunctionRef<Result<Json>(const storage::DataDirectory&)> make_report) {
+  const std::vector<std::string> paths = arguments.get_texts("DIRECTORY");
+  const storage::VolumeSet volumes =
+      TRY(storage::inspect_volumes(io::get_linux_disk(), node::make_inspection_options({}), paths));
+  if (volumes.directories.front().is_empty)
+    return make_error(ErrorCode::kNotFound, "{} holds no node's data", paths.front());
+  if (paths.size() == 1) return make_report(volumes.directories.front());
+  Json result{{"directories", Json::array()}, {"failures", Json::array()}};
+  for (const storage::DataDirectory& directory : volumes.directories)
+    result["directories"].push_back(TRY(make_report(directory)));
+  for (const auto& [path, error] : volumes.failures) result["failures"].push_back(error.message);
+  return result;
+}
+
+Result<> check_no_failures(const Json& result) {
+  const std::vector<std::string> failures = result.value("failures", std::vector<std::string>());
+  if (failures.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a node would boot without {} of the directories: {}", failures.size(),
+                    fmt::to_string(fmt::join(failures, "; ")));
 }
 
 void print_check_report(Json report) {
@@ -26,15 +44,22 @@ void print_check_report(Json report) {
 }
 
 Result<> run_check(const Arguments& arguments) {
-  const storage::DataDirectory directory = TRY(read_directory(arguments));
-  TRY(node::check_replicas(io::get_linux_disk(), directory));
-  print_result(arguments, storage::summarize_directory(directory), print_check_report);
-  return {};
+  const auto check_directory = [](const storage::DataDirectory& directory) -> Result<Json> {
+    TRY(node::check_replicas(io::get_linux_disk(), directory));
+    return storage::summarize_directory(directory);
+  };
+  const Json result = TRY(report_directories(arguments, check_directory));
+  print_result(arguments, result, [](const Json& reports) {
+    for (const Json& report : reports.value("directories", Json::array({reports})))
+      print_check_report(report);
+  });
+  return check_no_failures(result);
 }
 
 Result<> run_dump(const Arguments& arguments) {
-  print_json(storage::dump_directory(TRY(read_directory(arguments))));
-  return {};
+  const Json result = TRY(report_directories(arguments, storage::dump_directory));
+  print_json(result);
+  return check_no_failures(result);
 }
 
 Result<> run_dump_archive(const Arguments& arguments) {
@@ -44,8 +69,9 @@ Result<> run_dump_archive(const Arguments& arguments) {
 }  // namespace
 
 Command make_storage_command() {
-  const std::vector<Option> options{make_positional("DIRECTORY", "A node's data_directory."),
-                                    make_json_option()};
+  Option directories = make_positional("DIRECTORY", "One or more data directories of one node.");
+  directories.is_list = true;
+  const std::vector<Option> options{directories, make_json_option()};
   return {
       .name = "storage",
       .description = "Inspect a data directory without changing it.",

@@ -7,15 +7,19 @@
 // The options that `node upgrade` and `dev roll` share.
 namespace vrlog::cli {
 
+inline Option make_permit_timeout_option(const std::string& default_value) {
+  return {.name = "--timeout",
+          .description = "Fail after waiting this long for a restart permit.",
+          .type = ValueType::kDuration,
+          .default_value = default_value};
+}
+
 inline std::vector<Option> make_upgrade_options(const std::string& default_permit_timeout) {
   return {{.name = "--binary",
            .description = "The vrlog binary to switch to. It must stay at this path.",
            .placeholder = "PATH",
            .is_required = true},
-          {.name = "--timeout",
-           .description = "Fail after waiting this long for a restart permit.",
-           .type = ValueType::kDuration,
-           .default_value = default_permit_timeout},
+          make_permit_timeout_option(default_permit_timeout),
           {.name = "--catch-up-timeout",
            .description = "Return to the previous binary if the new one has not caught up by then.",
            .type = ValueType::kDuration,

@@ -1,5 +1,6 @@
 #include "node/directory_check.h"
 
+#include "node/freshness/peer_generations.h"
 #include "node/replica/messages.h"
 #include "partition/partition.h"
 #include "storage/files.h"
@@ -35,6 +36,7 @@ Result<> check_replica(io::Disk& disk, const std::string& path,
 }  // namespace
 
 Result<> check_replicas(io::Disk& disk, const storage::DataDirectory& directory) {
+  TRY(read_peer_generations(directory));
   for (std::uint32_t index = 0; index < directory.shards.size(); ++index) {
     const std::string shard_path = storage::get_shard_path(directory.options.path, index);
     for (const storage::RecoveredReplica& replica : directory.shards[index].replicas) {

@@ -39,6 +39,14 @@ Buffer find_node_file(const storage::DataDirectory& directory, std::string_view 
   return found == directory.files.end() ? Buffer() : found->second.content;
 }
 
+// The control group then refuses a revert below the version that several directories need.
+format::VersionRange get_registered_versions(const NodeOptions& options) {
+  format::VersionRange versions = options.format_versions;
+  if (options.data_directories.size() > 1)
+    versions.min = std::max(versions.min, storage::kFirstVolumeVersion);
+  return versions;
+}
+
 void start_final_checkpoints(Shard& shard) {
   // The clients of a group that no other member has taken over wait until the successor has booted.
   bool is_urgent = false;
@@ -283,7 +291,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                      .admin_address = options_.admin_advertised_address,
                      .build_version = options_.build_version,
                      .build_id = options_.build_id,
-                     .format_versions = options_.format_versions},
+                     .format_versions = get_registered_versions(options_)},
             .seeds = options_.seeds,
             .cluster_id = identity_.cluster_id,
             .boot_wal_positions = std::move(wal_positions),
@@ -448,7 +456,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
           log_warning("event=directory_not_erased reason={:?}", erased.error().message);
       }
     }
-    stop_node(error);
+    const bool is_limited = error.code == ErrorCode::kUnsupportedVersion &&
+                            get_registered_versions(options_) != options_.format_versions;
+    stop_node({error.code, (is_limited ? "with several data_directories, " : "") + error.message});
   }
 
   void attest_disk(Function<void(Result<>)> on_done) override {

@@ -110,8 +110,7 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
   }
   if (!storage_) return;
   const std::size_t regular_size = std::min(max_command_size, format::kMaxRegularCommandSize);
-  storage_->replicas.for_each_set(
-      [=](ReplicaSet& set) { set.set_max_command_size(regular_size); });
+  storage_->replicas.for_each_set([=](ReplicaSet& set) { set.set_max_command_size(regular_size); });
   storage_->replicas.apply_metadata(view_.metadata);
 }
 
@@ -270,6 +269,17 @@ void Shard::pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Sock
 }
 
 void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
+  // Such a peer cannot decode this node's request to join, and so cannot refuse it.
+  if (options_.data_directories.size() > 1 && view_.metadata->nodes.empty() &&
+      peer.cluster_id != ClusterId{} &&
+      peer.format_support.versions.max < storage::kFirstVolumeVersion) {
+    return node_.stop_node(
+        make_error(ErrorCode::kUnsupportedVersion,
+                   "several data_directories need format version {}, and node {} supports only {}; "
+                   "start this node with one directory",
+                   storage::kFirstVolumeVersion, peer.node_id, peer.format_support.versions)
+            .value());
+  }
   if (position_.index == 0) node_.get_agent().handle_connected(peer);
   if (lane == net::Lane::kBulk) caller_.handle_connection(peer);
   if (lane != net::Lane::kReplication || !storage_) return;

@@ -252,6 +252,7 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
     if (name.ends_with(kNodeFileSuffix)) TRY(read_node_file(disk, directory, name));
   }
   if (directory.node.next_shard_count != 0) {
+    TRY(check_staged_shards(disk, directory));
     directory.findings.push_back(
         fmt::format("{}: the next boot completes a change to shard_count={}", options.path,
                     directory.node.next_shard_count));

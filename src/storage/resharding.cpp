@@ -111,8 +111,29 @@ std::string get_staging_path(const DataDirectory& directory) {
   return fmt::format("{}/{}", directory.options.path, kStagingName);
 }
 
+std::string get_superseded_marker_path(const DataDirectory& directory, std::uint32_t shard_index) {
+  return get_shard_path(directory.options.path, shard_index) + "/superseded";
+}
+
+Result<> check_staged_shards(io::Disk& disk, const DataDirectory& directory) {
+  for (std::uint32_t index = 0; index < directory.node.next_shard_count; ++index) {
+    const std::string staged_path = get_shard_path(get_staging_path(directory), index);
+    if (!TRY(list_names(disk, staged_path)).empty()) continue;
+    if (!TRY(list_names(disk, get_shard_path(directory.options.path, index))).empty() &&
+        !disk.open_file(get_superseded_marker_path(directory, index), {}))
+      continue;
+    return make_error(ErrorCode::kRefused,
+                      "path={} of an unfinished change of shard_count is missing; put it back, or "
+                      "empty the data directory to refill the node from its peers",
+                      staged_path);
+  }
+  return {};
+}
+
 Result<> discard_staged_shards(io::Disk& disk, const DataDirectory& directory) {
   if (!disk.list_directory(get_staging_path(directory))) return {};
+  for (std::uint32_t index = 0; index < directory.node.shard_count; ++index)
+    TRY(remove_tree(disk, get_superseded_marker_path(directory, index)));
   TRY(remove_tree(disk, get_staging_path(directory)));
   return disk.sync_directory(directory.options.path);
 }

@@ -27,9 +27,8 @@ class WalFiller {
                                      format::get_encoded_size(summary_, image_.format_level) +
                                      format::get_encoded_size(WalHead{}, image_.format_level);
     std::vector<WalHead>& heads = summary_.current.heads;
-    if (heads.size() == kMaxHeadCount ||
-        get_write_size(summary_size + frames_.size() + entry.frame.size()) >
-            geometry_.get_window_size())
+    const std::size_t size = get_write_size(summary_size + frames_.size() + entry.frame.size());
+    if (heads.size() == kMaxHeadCount || (!heads.empty() && size > geometry_.get_window_size()))
       TRY(write_entries());
     auto head = std::ranges::find_if(heads, [&](const WalHead& other) {
       return other.group == entry.group && other.entry.prepared_in == entry.prepared_in;
@@ -199,6 +198,11 @@ Result<> stage_shards(io::EventLoop& loop, const DataDirectory& directory,
   TRY(disk.create_directory(staging.options.path));
   for (std::uint32_t index = 0; index < shard_count; ++index)
     TRY(ShardStager(loop, directory, staging, index).write_files());
+  for (std::uint32_t index = 0; index < directory.node.shard_count; ++index) {
+    TRY(disk.open_file(get_superseded_marker_path(directory, index),
+                       {.is_writable = true, .should_create = true}));
+    TRY(disk.sync_directory(get_shard_path(directory.options.path, index)));
+  }
   TRY(disk.sync_directory(staging.options.path));
   return disk.sync_directory(directory.options.path);
 }

@@ -165,6 +165,16 @@ void FileSystem::wipe_directory(const std::string& path) {
   while (!entries.empty()) remove_tree(path + "/" + entries.begin()->first);
 }
 
+void FileSystem::restore_directory(const DiskImage& image, const std::string& path,
+                                   RestoreLevel level) {
+  FileSystem source(random_);
+  source.restore_image(image, level);
+  const Location location = source.find_location(path);
+  root_->change_entries({{location.name, location.inode}});
+  root_->sync_changes();
+  recount_used_bytes();
+}
+
 void FileSystem::restore_image(const DiskImage& image, RestoreLevel level) {
   root_ = image->clone_tree();
   if (level == RestoreLevel::kFile) {

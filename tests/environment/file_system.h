@@ -50,6 +50,8 @@ class FileSystem {
   DiskImage capture_image() const { return root_->clone_tree(); }
   // image may come from another machine. No process may have files open.
   void restore_image(const DiskImage& image, RestoreLevel level);
+  // The same for one directory in the root, as if it were a volume.
+  void restore_directory(const DiskImage& image, const std::string& path, RestoreLevel level);
 
   // Growing a file fails with kNoSpace if the sum of all file sizes would exceed the capacity.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }

@@ -38,14 +38,15 @@ void Inode::set_size(std::uint64_t size) {
   file_changes_.push_back({.position = size});
 }
 
-void Inode::change_entries(Entries changes) {
+void Inode::change_entries(Entries changes, Outcome is_kept) {
   apply_entry_changes(changes, entries_);
-  directory_changes_.push_back(std::move(changes));
+  directory_changes_.emplace_back(std::move(changes), std::move(is_kept));
 }
 
 void Inode::sync_changes() {
   for (const FileChange& change : std::exchange(file_changes_, {})) persist_change(change);
-  for (const Entries& changes : std::exchange(directory_changes_, {})) {
+  for (const auto& [changes, is_kept] : std::exchange(directory_changes_, {})) {
+    *is_kept = true;
     apply_entry_changes(changes, durable_entries_);
   }
 }
@@ -98,8 +99,9 @@ void Inode::lose_power(PowerLossMode mode, Random& random) {
   if (!file_changes_.empty()) content_ = durable_content_;
   file_changes_.clear();
 
-  for (const Entries& changes : std::exchange(directory_changes_, {})) {
-    if (should_keep_change(mode, random)) apply_entry_changes(changes, durable_entries_);
+  for (const auto& [changes, is_kept] : std::exchange(directory_changes_, {})) {
+    if (!is_kept->has_value()) *is_kept = should_keep_change(mode, random);
+    if (**is_kept) apply_entry_changes(changes, durable_entries_);
   }
   entries_ = durable_entries_;
   is_linked = true;

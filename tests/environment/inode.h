@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -41,7 +42,9 @@ class Inode {
   void write_at(std::uint64_t position, Bytes bytes, bool is_durable);
   void set_size(std::uint64_t size);
   // Sets the entries in changes atomically. A null inode removes the name.
-  void change_entries(Entries changes);
+  // Changes of two directories that share an outcome survive a power loss together or not at all.
+  using Outcome = std::shared_ptr<std::optional<bool>>;
+  void change_entries(Entries changes, Outcome is_kept = std::make_shared<std::optional<bool>>());
   void sync_changes();
 
   // Decides the outcome of every unsynced change at or below this inode.
@@ -71,7 +74,7 @@ class Inode {
   std::vector<FileChange> file_changes_;
   Entries entries_;
   Entries durable_entries_;
-  std::vector<Entries> directory_changes_;
+  std::vector<std::pair<Entries, Outcome>> directory_changes_;
 };
 
 }  // namespace vrlog::environment

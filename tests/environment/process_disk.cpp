@@ -182,8 +182,9 @@ Result<> ProcessDisk::rename_path(const std::string& from, const std::string& to
   if (source.directory == target.directory) {
     target.directory->change_entries({{source.name, nullptr}, {target.name, source.inode}});
   } else {
-    source.directory->change_entries({{source.name, nullptr}});
-    target.directory->change_entries({{target.name, source.inode}});
+    const auto is_kept = std::make_shared<std::optional<bool>>();
+    source.directory->change_entries({{source.name, nullptr}}, is_kept);
+    target.directory->change_entries({{target.name, source.inode}}, is_kept);
   }
   return {};
 }

@@ -3,7 +3,6 @@
 import json
 import re
 
-import pytest
 from kafka import KafkaAdminClient
 
 from harness.commands import VRLOG, run_command
@@ -23,10 +22,17 @@ def expect_refusal(path, name):
         assert result.returncode != 0 and f"node.toml:1: {name}=" in result.stderr
 
 
-@pytest.mark.parametrize("name, stored_value, new_value", [("shard_count", "2", "3"),
-                                                           ("wal_size", "4MiB", "8MiB")])
-def test_formatted_value_is_kept_or_a_change_is_refused(start_cluster, name, stored_value,
-                                                        new_value):
+def test_shard_count_is_applied_and_then_kept(start_cluster):
+    cluster = start_cluster(1, shard_count=2, wal_size="4MiB")
+    for value in (3, None):
+        cluster.run_dev("stop", 1)
+        set_setting(cluster, "shard_count", value)
+        cluster.run_dev("start", 1)
+        assert cluster.query_admin("node", "status")["shard_count"] == 3
+
+
+def test_formatted_wal_size_is_kept_or_a_change_is_refused(start_cluster):
+    name, stored_value, new_value = "wal_size", "4MiB", "8MiB"
     cluster = start_cluster(1, **{name: stored_value})
     expect_refusal(set_setting(cluster, name, new_value), name)
     cluster.run_dev("stop", 1)

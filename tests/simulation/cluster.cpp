@@ -65,6 +65,8 @@ void Cluster::add_to_trace(Bytes bytes) {
 
 environment::DiskFault Cluster::observe_disk(SimulatedNode& node,
                                              const environment::DiskOperation& operation) {
+  if (!node.get_failing_path().empty() && operation.path.starts_with(node.get_failing_path()))
+    return environment::DiskFault::kError;
   if (operation.kind == environment::DiskOperationKind::kRead) return environment::DiskFault::kNone;
   add_to_trace(operation.bytes.first(std::min<std::size_t>(operation.bytes.size(), 128)));
   if (trigger_count_ > 0 && operation.path.ends_with("/records-3") && !operation.bytes.empty()) {

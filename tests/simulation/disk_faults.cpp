@@ -108,14 +108,38 @@ void UnreliableDisk::remove_file() {
     return;
   }
   const std::string parent = path.substr(0, path.rfind('/'));
-  if (parent != node_.get_options().data_directory && random_.generate_bool(0.3)) path = parent;
+  if (parent.rfind('/') != 0 && random_.generate_bool(0.3)) path = parent;
   begin_damage("removal", path).remove_tree(path);
 }
 
 void UnreliableDisk::wipe_directory() {
   stop_node();
-  const std::string& path = node_.get_options().data_directory;
-  begin_damage("wipe", path).wipe_directory(path);
+  begin_damage("wipe", "/");
+  node_.wipe_directories();
+}
+
+std::string UnreliableDisk::choose_volume() {
+  return random_.choose_element(node_.get_options().data_directories);
+}
+
+void UnreliableDisk::replace_volume() {
+  stop_node();
+  const std::string path = choose_volume();
+  begin_damage("volume_replacement", path);
+  node_.replace_volume(path);
+}
+
+Task UnreliableDisk::unmount_volume() {
+  stop_node();
+  const std::string path = choose_volume();
+  environment::FileSystem& files = begin_damage("unmount", path);
+  environment::DiskImage image = files.capture_image();
+  files.wipe_directory(path);
+  return [this, path, image = std::move(image)] {
+    stop_node();
+    node_.count_restore();
+    begin_damage("mount", path).restore_directory(image, path, environment::RestoreLevel::kBlock);
+  };
 }
 
 void UnreliableDisk::restore_image(environment::RestoreLevel level) {
@@ -125,8 +149,13 @@ void UnreliableDisk::restore_image(environment::RestoreLevel level) {
   }
   stop_node();
   node_.count_restore();
-  begin_damage(level == environment::RestoreLevel::kFile ? "file_restore" : "block_rollback", "/")
-      .restore_image(image_, level);
+  const char* kind = level == environment::RestoreLevel::kFile ? "file_restore" : "block_rollback";
+  if (!node_.get_options().data_directories.empty() && random_.generate_bool(0.7)) {
+    const std::string path = choose_volume();
+    begin_damage(kind, path).restore_directory(image_, path, level);
+  } else {
+    begin_damage(kind, "/").restore_image(image_, level);
+  }
   // An operator may restore the same backup again.
   if (random_.generate_bool(0.7)) image_ = nullptr;
 }

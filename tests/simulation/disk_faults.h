@@ -26,6 +26,12 @@ class UnreliableDisk {
   void restore_image(environment::RestoreLevel level);
   // The same for all copies of the durable records alone, so that the WAL is newer.
   void restore_records();
+  // Replaces one of several volumes with a new disk that the node may format.
+  void replace_volume();
+  // Leaves an empty directory in place of one of several volumes. Returns what undoes that.
+  Task unmount_volume();
+
+  std::string choose_volume();
 
  private:
   environment::FileSystem& begin_damage(std::string_view kind, std::string_view path);

@@ -22,6 +22,7 @@ FaultInjector::FaultInjector(environment::World& world, const Plan& plan, Cluste
     add_process_faults();
     add_network_faults();
     add_disk_faults();
+    add_volume_faults();
     add_damage_faults();
     add_admin_operations();
   }
@@ -213,7 +214,10 @@ void FaultInjector::add_network_faults() {
 void FaultInjector::add_disk_faults() {
   add_fault("disk_stall", 2,
             [this](SimulatedNode& node) { node.get_machine().stall_disk(choose_duration()); });
-  add_fault("io_error", 1, [this](SimulatedNode& node) {
+  add_fault("io_error", 1, [this](SimulatedNode& chosen_node) {
+    // The error costs a node with several volumes one of them, and only one node may lose data.
+    SimulatedNode& node = plan_.has_several_volumes() ? unreliable_disk_.get_node() : chosen_node;
+    if (plan_.has_several_volumes()) node.get_disk_observer().mark_damaged();
     node.allow_error(ErrorCode::kIo);
     node.get_machine().inject_fault_after(random_.generate_below(30), DiskFault::kError);
   });
@@ -221,6 +225,29 @@ void FaultInjector::add_disk_faults() {
     environment::FileSystem& files = node.get_machine().get_file_system();
     files.set_capacity(files.get_used_bytes() + choose_value(random_, {0, 512 << 10}));
     schedule_repair([&files] { files.set_capacity(std::uint64_t{1} << 40U); });
+  });
+}
+
+void FaultInjector::add_volume_faults() {
+  if (plan_.changes_shard_counts) {
+    add_fault("shard_count_change", 4, [this](SimulatedNode& node) {
+      node.set_shard_count(random_.generate_between(1, 3));
+      if (random_.generate_bool()) return node.replace_process();
+      crash_node(node, random_.generate_bool());
+      const std::uint64_t mutation_count = random_.generate_below(250);
+      node.get_machine().inject_fault_after(
+          mutation_count, choose_value(random_, {DiskFault::kKill, DiskFault::kPowerLoss}));
+    });
+  }
+  if (!plan_.has_several_volumes()) return;
+  add_fault("volume_outage", 8, [this](SimulatedNode&) {
+    SimulatedNode& node = unreliable_disk_.get_node();
+    node.get_disk_observer().mark_damaged();
+    node.allow_error(ErrorCode::kIo);
+    node.set_failing_path(unreliable_disk_.choose_volume());
+    log_info("event=simulator_fails_volume node={} path={}", node.get_id(),
+             node.get_failing_path());
+    schedule_repair([&node] { node.set_failing_path({}); });
   });
 }
 
@@ -239,6 +266,11 @@ void FaultInjector::add_damage_faults() {
     });
   };
   add_damage(8, [](UnreliableDisk& disk) { disk.damage_file(); });
+  if (plan_.has_several_volumes()) {
+    add_damage(5, [](UnreliableDisk& disk) { disk.replace_volume(); });
+    if (plan_.profile == Profile::kRollback)
+      add_damage(5, [this](UnreliableDisk& disk) { schedule_repair(disk.unmount_volume()); });
+  }
   if (plan_.profile == Profile::kDamage) {
     add_damage(3, [](UnreliableDisk& disk) { disk.remove_file(); });
     add_damage(3, [](UnreliableDisk& disk) { disk.wipe_directory(); });
@@ -357,8 +389,11 @@ void FaultInjector::end_faults() {
     node.get_machine().inject_fault_after(0, DiskFault::kNone);
   log_info("event=simulator_ends_faults");
   SimulatedNode& damaged_node = unreliable_disk_.get_node();
-  if (!damaged_node.get_disk_observer().is_intact())
-    schedule_attestations(world_, cluster_, damaged_node);
+  if (damaged_node.get_disk_observer().is_intact()) return;
+  // A repaired volume returns with the next boot. A sole replica can wait for nothing else.
+  if (plan_.has_several_volumes() && (plan_.profile == Profile::kCrash || random_.generate_bool()))
+    damaged_node.get_machine().kill_processes();
+  schedule_attestations(world_, cluster_, damaged_node);
 }
 
 void FaultInjector::finish_decommission() {

@@ -25,6 +25,7 @@ class FaultInjector {
   void add_process_faults();
   void add_network_faults();
   void add_disk_faults();
+  void add_volume_faults();
   void add_damage_faults();
   void add_admin_operations();
 

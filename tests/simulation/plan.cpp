@@ -52,7 +52,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
 
 }  // namespace
 
-Plan generate_plan(Random& random) {
+Plan generate_plan(std::uint64_t seed, Random& random) {
   Plan plan;
   plan.profile = choose_value(random, {Profile::kCrash, Profile::kCrash, Profile::kRollback,
                                        Profile::kDamage, Profile::kDamage, Profile::kRollback});
@@ -74,6 +74,12 @@ Plan generate_plan(Random& random) {
   plan.network.fragment_probability = choose_value(random, {0.0, 0.0, 0.1});
   plan.network.reset_probability = choose_value(random, {0.0, 0.0, 0.002});
   plan.node = generate_node_options(plan.profile, random);
+  plan.changes_shard_counts = seed % 3 != 1;
+  if (seed % 3 == 0) {
+    plan.node.data_directories = {"/disk-1", "/disk-2"};
+    if (random.generate_bool(0.3)) plan.node.data_directories.emplace_back("/disk-3");
+    plan.node.format_versions.max = format::kSupportedVersions.max;
+  }
   return plan;
 }
 
@@ -94,10 +100,10 @@ std::string describe_plan(const Plan& plan) {
   constexpr std::array kProfileNames{"crash", "damage", "rollback"};
   return fmt::format(
       "profile={} node_count={} partition_count={} replica_count={} retention_size={} "
-      "fault_count={} entry_cache_size={}",
+      "fault_count={} entry_cache_size={} volume_count={}",
       kProfileNames.at(static_cast<std::size_t>(plan.profile)), plan.node_count,
       plan.partition_count, plan.replica_count, plan.retention_size, plan.fault_count,
-      plan.node.entry_cache_size);
+      plan.node.entry_cache_size, plan.node.list_data_directories().size());
 }
 
 }  // namespace vrlog::simulation

@@ -35,11 +35,14 @@ struct Plan {
   std::uint32_t fault_count = 0;
   Duration max_fault_interval{};
   environment::NetworkOptions network;
+  bool changes_shard_counts = false;
   // What all nodes have in common.
   node::NodeOptions node;
+
+  bool has_several_volumes() const { return node.data_directories.size() > 1; }
 };
 
-Plan generate_plan(environment::Random& random);
+Plan generate_plan(std::uint64_t seed, environment::Random& random);
 environment::MachineOptions generate_machine_options(const Plan& plan, environment::Random& random);
 std::string describe_plan(const Plan& plan);
 

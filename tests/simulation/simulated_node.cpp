@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "node/schemas.h"
+#include "storage/superseded_replicas.h"
 
 namespace vrlog::simulation {
 namespace {
@@ -11,6 +12,13 @@ constexpr Duration kStopTimeout = 3s;
 
 }  // namespace
 
+FormatVersion get_old_version(const node::NodeOptions& new_build_options) {
+  const FormatVersion version = new_build_options.format_versions.max - 1;
+  return new_build_options.data_directories.empty()
+             ? version
+             : std::max(version, storage::kFirstVolumeVersion);
+}
+
 SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions options,
                              std::size_t shard_count, LogChecker& logs)
     : machine_(machine),
@@ -18,7 +26,8 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
       options_(std::move(options)),
       shard_count_(shard_count),
       disk_observer_(options_.node_id, logs) {
-  machine_.get_file_system().create_directories(options_.data_directory);
+  for (const std::string& path : options_.list_data_directories())
+    machine_.get_file_system().create_directories(path);
   options_.frontend_count = options_.node_id.value % 2;
   options_.max_shard_client_count = 1;
   install_build(Build::kNew);
@@ -28,7 +37,7 @@ void SimulatedNode::install_build(Build build) {
   options_.build_id = build == Build::kOld ? "old" : "new";
   options_.format_versions.min =
       build == Build::kNext ? new_build_versions_.max : new_build_versions_.min;
-  options_.format_versions.max = new_build_versions_.max - (build == Build::kOld ? 1 : 0);
+  options_.format_versions.max = build == Build::kOld ? old_version_ : new_build_versions_.max;
 }
 
 void SimulatedNode::post_call(Function<void(node::Node&)> call) {
@@ -49,11 +58,38 @@ void SimulatedNode::set_downtime(Duration downtime) {
 }
 
 Result<storage::DataDirectory> SimulatedNode::inspect_directory() {
-  return storage::inspect_directory(process_->get_loop().get_disk(),
-                                    {.path = options_.data_directory,
-                                     .support = node::make_format_support(options_.format_versions),
-                                     .should_lock = false,
-                                     .volatile_memory = &get_volatile_memory()});
+  storage::VolumeSet volumes =
+      TRY(storage::inspect_volumes(process_->get_loop().get_disk(),
+                                   {.support = node::make_format_support(options_.format_versions),
+                                    .should_lock = false,
+                                    .volatile_memory = &get_volatile_memory()},
+                                   options_.list_data_directories()));
+  volume_failures_ = volumes.failures;
+  storage::SupersededReplicas superseded = storage::find_superseded_replicas(volumes.directories);
+  std::vector<storage::RecoveredShard> shards;
+  for (storage::DataDirectory& directory : volumes.directories) {
+    for (storage::RecoveredShard& shard : directory.shards) {
+      std::erase_if(shard.replicas, [&](const storage::RecoveredReplica& replica) {
+        return std::ranges::count(superseded[directory.options.path], replica.group,
+                                  &storage::SupersededReplica::group) > 0;
+      });
+      shards.push_back(std::move(shard));
+    }
+  }
+  volumes.directories.front().shards = std::move(shards);
+  return std::move(volumes.directories.front());
+}
+
+void SimulatedNode::replace_volume(const std::string& path) {
+  environment::FileSystem& files = machine_.get_file_system();
+  files.wipe_directory(path);
+  files.create_inode(files.find_location(path + "/formatting"), false);
+}
+
+void SimulatedNode::wipe_directories() {
+  for (const std::string& path : options_.list_data_directories())
+    machine_.get_file_system().wipe_directory(path);
+  failing_path_.clear();
 }
 
 std::map<GroupId, storage::RecoveredReplica> SimulatedNode::read_usable_replicas() {
@@ -104,11 +140,13 @@ void SimulatedNode::boot_process() {
     disk_observer_.observe_boot(*directory);
     check_witnesses(*directory);
     record_lost_checkpoints(*directory);
+    // A change of the shard count keeps the proofs only if it is not interrupted.
+    has_booted_since_power_on_ &= directory->node.shard_count == shard_count_;
   } else if (directory.error().code != ErrorCode::kUnsupportedVersion) {
     // The operator follows the advice of the refusal.
     CHECK(!disk_observer_.is_intact() && directory.error().code == ErrorCode::kRefused,
           "node={} cannot boot: {}", get_id(), directory.error().message);
-    machine_.get_file_system().wipe_directory(options_.data_directory);
+    wipe_directories();
   }
   const std::uint64_t mutation_count = machine_.get_mutation_count();
   auto node = node::Node::boot_node(options_, process_->get_loops(), *this);
@@ -117,6 +155,10 @@ void SimulatedNode::boot_process() {
     if (directory) disk_observer_.observe_boot_end(*directory);
     has_booted_since_power_on_ = true;
     node_ = &process_->own_object(*std::move(node));
+  } else if (node.error().code == ErrorCode::kFailedPrecondition) {
+    // As node::NodeRuntime does.
+    shard_count_ = inspect_directory().value().node.shard_count;
+    process_->interrupt_process();
   } else {
     const ErrorCode code = node.error().code;
     CHECK(code == ErrorCode::kIo || code == ErrorCode::kNoSpace ||

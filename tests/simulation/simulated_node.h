@@ -3,11 +3,15 @@
 #include "disk_observer.h"
 #include "message_checker.h"
 #include "node/node.h"
+#include "storage/volume_set.h"
 
 namespace vrlog::simulation {
 
 // The old build lacks the plan's highest format version, and the next build has no other.
 enum class Build : std::uint8_t { kOld, kNew, kNext };
+
+// Returns the highest version of the old build, which must support the node's data directories.
+FormatVersion get_old_version(const node::NodeOptions& new_build_options);
 
 // A machine, and the supervisor that restarts its node whenever the process has ended.
 class SimulatedNode final : private node::NodeEnvironment {
@@ -44,7 +48,17 @@ class SimulatedNode final : private node::NodeEnvironment {
   // As `vrlog node upgrade` does: a new process takes over the disk and the client connections.
   void replace_process();
 
-  // It applies from the next boot.
+  // Every disk operation below this data directory fails, unless it is empty.
+  const std::string& get_failing_path() const { return failing_path_; }
+  void set_failing_path(std::string path) { failing_path_ = std::move(path); }
+  void wipe_directories();
+  // As `vrlog node add-disk` on a new disk. The node must not be using the old one.
+  void replace_volume(const std::string& path);
+  // Those that the last inspection could not read.
+  const storage::VolumeFailures& get_volume_failures() const { return volume_failures_; }
+
+  // These apply from the next boot.
+  void set_shard_count(std::size_t shard_count) { shard_count_ = shard_count; }
   void install_build(Build build);
   // While allowed, an old build that is refused is replaced by the new one.
   void allow_rollback_refusal(bool is_allowed) { is_rollback_refusal_allowed_ = is_allowed; }
@@ -54,6 +68,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   void mark_decommissioning() { is_decommissioning_ = true; }
 
  private:
+  // Returns the first volume, with the shards of all.
   Result<storage::DataDirectory> inspect_directory();
   void check_witnesses(const storage::DataDirectory& directory) const;
   void record_lost_checkpoints(const storage::DataDirectory& directory);
@@ -74,6 +89,9 @@ class SimulatedNode final : private node::NodeEnvironment {
   std::uint32_t restore_count_ = 0;
   format::VersionRange booted_versions_;
   format::VersionRange new_build_versions_ = options_.format_versions;
+  FormatVersion old_version_ = get_old_version(options_);
+  std::string failing_path_;
+  storage::VolumeFailures volume_failures_;
   Duration restart_time_{};
   std::set<ErrorCode> allowed_errors_;
   std::set<std::pair<GroupId, format::Member>> checkpoints_lost_at_boot_;

@@ -22,7 +22,7 @@ class Simulation {
   explicit Simulation(const SimulationInput& input)
       : should_check_revert_(input.seed % 4 == 0),
         world_(input.seed),
-        plan_(generate_plan(random_)),
+        plan_(generate_plan(input.seed, random_)),
         cluster_(world_, plan_, input.crash_index),
         client_loop_(world_.add_machine("clients").start_process().get_loop()) {
     world_.get_fabric().get_options() = plan_.network;
@@ -82,7 +82,7 @@ class Simulation {
 
   void create_cluster() {
     const FormatVersion version =
-        plan_.node.format_versions.max - (random_.generate_bool(0.7) ? 1 : 0);
+        random_.generate_bool(0.7) ? get_old_version(plan_.node) : plan_.node.format_versions.max;
     cluster_.repeat_admin_call("cluster.init",
                                {{"control_nodes", {1, 2, 3}}, {"format_version", version.value}},
                                is_created);
@@ -206,12 +206,18 @@ class Simulation {
 
   // After each change, a build without the outgoing format must boot and serve every record.
   void check_revert() {
+    // A failed volume keeps its format, for which the other builds refuse it.
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      node.get_machine().kill_processes();
+      for (const auto& [path, error] : node.get_volume_failures()) node.replace_volume(path);
+    }
     restart_nodes(Build::kNew);
     const FormatVersion version = plan_.node.format_versions.max;
     cluster_.poll_admin_call("upgrade.finalize", {{"format_version", version.value}});
     restart_nodes(Build::kNext);
     restart_nodes(Build::kNew);
-    cluster_.poll_admin_call("upgrade.revert", {{"format_version", version.value - 1}});
+    cluster_.poll_admin_call("upgrade.revert",
+                             {{"format_version", get_old_version(plan_.node).value}});
     restart_nodes(Build::kOld);
   }
 

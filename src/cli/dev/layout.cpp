@@ -84,6 +84,7 @@ Settings make_node_settings(const Layout& layout, NodeId id) {
                    {"pid_file", "pid"},
                    {"binary_link", "vrlog"},
                    {"profile", is_small ? "small" : "default"}});
+  if (settings.contains("data_directories")) settings.erase("data_directory");
   if (layout.is_secure) {
     settings.insert({{"tls_ca_file", "../tls/ca.crt"},
                      {"tls_certificate_file", fmt::format("../tls/node-{}.crt", id)},
@@ -109,7 +110,12 @@ Result<> create_node(const Path& cluster_directory, const Layout& layout, const 
   for (const auto& [name, value] : make_node_settings(layout, node.id)) {
     text += fmt::format("{} = {}\n", name, format_setting(name, value));
   }
-  return replace_file(node.config_path, text);
+  TRY(replace_file(node.config_path, text));
+  // The node's start reports an invalid setting.
+  if (const auto config = node::load_config({.path = node.config_path})) {
+    for (const std::string& path : config->options.data_directories) create_directories(Path(path));
+  }
+  return {};
 }
 
 }  // namespace

@@ -7,6 +7,9 @@
 namespace vrlog::control {
 namespace {
 
+// A node with several data directories registers this as its lowest version.
+constexpr FormatVersion kSeveralDirectoriesVersion{5};
+
 bool is_selected(const std::set<TopicId>& topics, TopicId topic) {
   return topics.empty() || topics.contains(topic);
 }
@@ -97,9 +100,14 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
                       const std::set<TopicId>& topics) {
   for (const auto& node : view.list_nodes()) {
     if (version < node->format_versions.min) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "cannot revert to format version {}: node {} supports only {}", version,
-                        node->id, node->format_versions);
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "cannot revert to format version {}: node {} supports only {}{}", version, node->id,
+          node->format_versions,
+          node->format_versions.min == kSeveralDirectoriesVersion
+              ? ", as it has several data_directories; move its replicas that have no "
+                "other copy, and upgrade it with one directory"
+              : "");
     }
   }
   if (const std::string blocker = find_metadata_revert_blocker(view.get_metadata(), version);

@@ -126,6 +126,13 @@ std::string format_node_metrics(const NodeStatistics& statistics) {
   }
   set.add_gauge("disk_full", "1 if appends are refused for lack of disk space.",
                 std::ranges::any_of(statistics.shards, &ShardStatistics::is_disk_full));
+  for (const VolumeStatus& volume : statistics.volumes) {
+    const std::string labels = fmt::format("data_directory={:?}", volume.path);
+    set.add_gauge("disk_failed", "1 if the node runs without this data directory.",
+                  !volume.failure.empty(), labels);
+    set.add_gauge("disk_replicas", "Replicas in this data directory.", volume.replica_count,
+                  labels);
+  }
   for (const auto& [problem, name] : kNodeProblemNames) {
     set.add_gauge(
         "node_problem", "1 while the node has this problem.", statistics.problems.contains(problem),

@@ -24,11 +24,18 @@ std::string format_process_metrics(const NodeConfig& config,
       std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages) {
     set.add_gauge("resident_memory_bytes", "Resident memory.", resident_pages * getpagesize());
   }
-  if (const auto space = io::get_linux_disk().get_space(options.data_directory)) {
-    set.add_gauge("disk_size_bytes", "The size of the data file system.", space->total_bytes);
-    set.add_gauge("disk_available_bytes", "Its available space.", space->available_bytes);
-    set.add_gauge("disk_inodes", "Its inodes, or 0 if it has no limit.", space->total_inodes);
-    set.add_gauge("disk_available_inodes", "Its available inodes.", space->available_inodes);
+  for (const std::string& path : options.list_data_directories()) {
+    const auto space = io::get_linux_disk().get_space(path);
+    if (!space) continue;
+    const std::string labels =
+        options.data_directories.empty() ? "" : fmt::format("data_directory={:?}", path);
+    set.add_gauge("disk_size_bytes", "The size of the data file system.", space->total_bytes,
+                  labels);
+    set.add_gauge("disk_available_bytes", "Its available space.", space->available_bytes, labels);
+    set.add_gauge("disk_inodes", "Its inodes, or 0 if it has no limit.", space->total_inodes,
+                  labels);
+    set.add_gauge("disk_available_inodes", "Its available inodes.", space->available_inodes,
+                  labels);
   }
   if (!expiry) return set.format_text();
   for (const auto& [kind, time] :

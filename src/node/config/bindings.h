@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -62,6 +63,17 @@ inline FieldBinding bind_text(std::string& field, std::string_view type_name = "
 }
 
 inline FieldBinding bind_path(std::string& field) { return bind_text(field, kPathType); }
+
+inline FieldBinding bind_paths(std::vector<std::string>& field) {
+  const auto parse = [](std::string_view text) -> Result<std::vector<std::string>> {
+    std::string checked_text;
+    TRY(bind_text(checked_text).parse_value(text));
+    std::vector<std::string> paths = absl::StrSplit(checked_text, ',', absl::SkipEmpty());
+    return paths;
+  };
+  return bind_field(kPathListType, field, parse,
+                    [](const auto& paths) { return fmt::format("{}", fmt::join(paths, ",")); });
+}
 
 inline FieldBinding bind_address(io::Address& field) {
   return bind_field("ADDRESS", field, parse_address, [](const io::Address& address) {

@@ -1,5 +1,8 @@
 #include "node/config/config.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <numeric>
@@ -8,6 +11,7 @@
 #include "node/config/config_file.h"
 #include "node/config/settings.h"
 #include "node/config/values.h"
+#include "storage/records.h"
 
 namespace vrlog::node {
 namespace {
@@ -26,6 +30,18 @@ std::size_t compute_edit_distance(std::string_view left, std::string_view right)
   return row.back();
 }
 
+std::string resolve_paths(const Assignment& assignment) {
+  std::vector<std::string> paths = absl::StrSplit(assignment.text, ',', absl::SkipWhitespace());
+  for (std::string& path : paths) {
+    absl::StripAsciiWhitespace(&path);
+    // The result has no trailing separator.
+    path = (std::filesystem::path(assignment.base_directory) / path / "")
+               .lexically_normal()
+               .parent_path();
+  }
+  return fmt::to_string(fmt::join(paths, ","));
+}
+
 Result<> apply_assignments(const Assignments& assignments, NodeConfig& config) {
   const std::vector<Setting> settings = bind_settings(config);
   for (const auto& [name, assignment] : assignments) {
@@ -37,11 +53,13 @@ Result<> apply_assignments(const Assignments& assignments, NodeConfig& config) {
                         "{}: this release has no setting {:?}; the closest name is {}",
                         assignment.origin, name, setting.name);
     }
-    if (assignment.is_array && setting.field.type_name != kAddressListType) {
+    if (assignment.is_array && setting.field.type_name != kAddressListType &&
+        setting.field.type_name != kPathListType) {
       return make_error(ErrorCode::kRefused, "{}: {}: expected one value, found an array",
                         assignment.origin, name);
     }
-    std::string text = assignment.text;
+    std::string text =
+        setting.field.type_name == kPathListType ? resolve_paths(assignment) : assignment.text;
     if (setting.field.type_name == kPathType && !text.empty()) {
       text = (std::filesystem::path(assignment.base_directory) / text).lexically_normal();
     }
@@ -63,7 +81,7 @@ class ConfigResolver {
   Result<> resolve_config() {
     NodeOptions& options = config_.options;
     if (options.node_id == NodeId{}) return refuse_setting("node_id", "is required");
-    if (options.data_directory.empty()) return refuse_setting("data_directory", "is required");
+    TRY(check_data_directories());
     if (options.rack.empty()) options.rack = fmt::format("node-{}", options.node_id);
     if (options.storage.wal_size % io::kBlockSize != 0) {
       return refuse_setting("wal_size", "must be a multiple of 4KiB");
@@ -92,6 +110,31 @@ class ConfigResolver {
         assignment != assignments_.end() ? assignment->second.origin : source_.path;
     if (origin.empty()) origin = make_flag_name(name);
     return make_error(ErrorCode::kRefused, "{}: {} {}", origin, name, cause);
+  }
+
+  Result<> check_data_directories() const {
+    const NodeOptions& options = config_.options;
+    const std::vector<std::string>& paths = options.data_directories;
+    if (paths.empty() && options.data_directory.empty())
+      return refuse_setting("data_directory", "is required");
+    if (!paths.empty() && !options.data_directory.empty())
+      return refuse_setting("data_directories",
+                            "replaces data_directory; move that path into the list");
+    if (paths.size() > storage::kMaxVolumeCount) {
+      return refuse_setting(
+          "data_directories",
+          fmt::format("has {} paths, and the limit is {}", paths.size(), storage::kMaxVolumeCount));
+    }
+    for (const std::string& path : paths) {
+      for (const std::string& other : paths) {
+        std::error_code error;
+        if (&path == &other || (path != other && !std::filesystem::equivalent(path, other, error)))
+          continue;
+        return refuse_setting("data_directories",
+                              fmt::format("names the directory {} twice", path));
+      }
+    }
+    return {};
   }
 
   Result<> resolve_tls() {

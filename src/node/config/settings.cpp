@@ -19,7 +19,9 @@ std::vector<Setting> bind_basic_settings(NodeConfig& config) {
        "The failure domain. A partition's replicas are placed in different racks. Default: "
        "node-ID."},
       {"data_directory", bind_path(options.data_directory),
-       "The directory of the node's data. It must exist. Required."},
+       "The directory of the node's data. It must exist. Required without data_directories."},
+      {"data_directories", bind_paths(options.data_directories),
+       "Instead of data_directory: one directory on each of up to 24 disks."},
       {"seeds", bind_addresses(options.seeds),
        "Peer addresses of some nodes of the cluster. Use the same list on every node."},
       {"kafka_listen_address", bind_address(options.kafka_listen_address),
@@ -62,8 +64,8 @@ std::vector<Setting> bind_process_settings(NodeConfig& config) {
        bind_choice(config.profile, {{"default", Profile::kDefault}, {"small", Profile::kSmall}}),
        "Selects the defaults of the tuning settings. small fits hundreds of nodes on a machine."},
       {"shard_count", bind_integer(config.shard_count, 1, 256),
-       "Event-loop threads, each with its own WAL. It is fixed when the data directory is "
-       "formatted."},
+       "Event-loop threads that host replicas, each with its own WAL in each data directory. If it "
+       "is not set, a node keeps the count that it has."},
       {"frontend_count", bind_integer(config.options.frontend_count, 0, 256),
        "Further event-loop threads, which serve the client connections beyond 64 a shard."},
       {"wal_write_method",
@@ -108,6 +110,8 @@ std::vector<Setting> bind_replication_settings(NodeConfig& config) {
        "How long a request waits for its partition to have a primary."},
       {"primary_return_delay", bind_duration(options.primary_return_delay, 0ms),
        "How long a preferred primary must be caught up before it leads again."},
+      {"disk_failure_timeout", bind_duration(options.disk_failure_timeout, 2s),
+       "One of several disks has failed if a write takes this long while another disk works."},
       {"slow_node_threshold", bind_duration(options.slow_node_threshold, 1ms),
        "The least disk, network or scheduling delay at which a node can count as slow."},
       {"entry_cache_size", bind_size(options.entry_cache_size, 64 * kKiB, kTiB),

@@ -10,6 +10,7 @@
 namespace vrlog::node {
 
 inline constexpr std::string_view kPathType = "PATH";
+inline constexpr std::string_view kPathListType = "PATH,...";
 inline constexpr std::string_view kBooleanType = "BOOLEAN";
 inline constexpr std::string_view kAddressListType = "ADDRESS,...";
 

@@ -18,27 +18,48 @@ Result<> apply_stored_value(const NodeConfig& config, const std::string& name, V
         ErrorCode::kRefused,
         "{0}: {1}={2} cannot be applied, because data_directory={3} was formatted with {1}={4}; "
         "remove the setting, or empty the directory to refill the node from its peers",
-        origin->second, name, value, config.options.data_directory, stored_value);
+        origin->second, name, value, choose_data_directory(config.options), stored_value);
   }
   value = stored_value;
   return {};
 }
 
+std::optional<storage::NodeRecord> read_node_record(const NodeOptions& options,
+                                                    const std::string& path) {
+  return storage::read_node_record(io::get_linux_disk(), make_inspection_options(options, path))
+      .value_or(std::nullopt);
+}
+
 }  // namespace
 
+std::string choose_data_directory(const NodeOptions& options) {
+  const std::vector<std::string> paths = options.list_data_directories();
+  for (const std::string& path : paths) {
+    if (paths.size() > 1 && read_node_record(options, path)) return path;
+  }
+  return paths.front();
+}
+
+std::optional<std::uint32_t> read_stored_shard_count(const NodeOptions& options) {
+  const auto record = read_node_record(options, choose_data_directory(options));
+  if (!record) return std::nullopt;
+  return record->next_shard_count != 0 ? record->next_shard_count : record->shard_count;
+}
+
 Result<> apply_directory_settings(NodeConfig& config) {
-  const storage::DirectoryOptions options = make_inspection_options(config.options);
-  const auto record =
-      storage::read_node_record(io::get_linux_disk(), options).value_or(std::nullopt);
+  const storage::DirectoryOptions options =
+      make_inspection_options(config.options, choose_data_directory(config.options));
+  const auto record = read_node_record(config.options, options.path);
   if (!record) return {};
-  TRY(apply_stored_value(config, "shard_count", record->shard_count, config.shard_count));
+  if (!config.origins.contains("shard_count"))
+    config.shard_count = read_stored_shard_count(config.options).value_or(config.shard_count);
   const auto wal_size = storage::find_wal_size(io::get_linux_disk(), options, *record);
   if (!wal_size) return {};
   return apply_stored_value(config, "wal_size", *wal_size, config.options.storage.wal_size);
 }
 
 control::ClusterMetadata read_stored_metadata(const NodeOptions& options) {
-  const std::string path = fmt::format("{}/{}{}", options.data_directory,
+  const std::string path = fmt::format("{}/{}{}", choose_data_directory(options),
                                        control::kMetadataFileName, storage::kNodeFileSuffix);
   const auto node_file =
       storage::read_frame_file(io::get_linux_disk(), path, options.format_versions)

@@ -6,8 +6,13 @@
 // The settings whose first value is stored and then stays in effect.
 namespace vrlog::node {
 
-// Gives shard_count and wal_size the values of the data directory, and returns kRefused if the
-// configuration sets others. A directory that cannot be read is left for the boot to report.
+// Returns the first data directory that has a readable node record, or else the first one.
+std::string choose_data_directory(const NodeOptions& options);
+
+std::optional<std::uint32_t> read_stored_shard_count(const NodeOptions& options);
+
+// Gives wal_size, and shard_count unless it is set, the values of the data directory. Returns
+// kRefused for another wal_size. A directory that cannot be read is left for the boot to report.
 Result<> apply_directory_settings(NodeConfig& config);
 
 // Returns the metadata that the node stored last, which is empty if it cannot be read.

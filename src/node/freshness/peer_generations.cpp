@@ -1,5 +1,7 @@
 #include "node/freshness/peer_generations.h"
 
+#include "storage/files.h"
+
 namespace vrlog::node {
 namespace {
 
@@ -16,15 +18,24 @@ std::optional<DiskGeneration> PeerGenerations::find_generation(NodeId node, Disk
   return found == disks->second.end() ? std::nullopt : std::optional(found->second);
 }
 
+Result<PeerGenerations> read_peer_generations(const storage::DataDirectory& directory) {
+  const auto file = directory.files.find(kFileName);
+  if (file == directory.files.end()) return PeerGenerations{};
+  auto generations =
+      format::decode_value<PeerGenerations>(file->second.content, PeerGenerations::kFirstVersion);
+  if (generations) return generations;
+  return storage::make_version_error(
+      fmt::format("{}/{}{}", directory.options.path, kFileName, storage::kNodeFileSuffix),
+      generations.error());
+}
+
 PeerGenerationStore::PeerGenerationStore(const storage::DataDirectory& directory,
                                          storage::MirroredNodeStore& store, Publisher publish)
     : store_(store), publish_(std::move(publish)) {
   const auto file = directory.files.find(kFileName);
   if (file == directory.files.end()) return;
   store.adopt_unversioned_file(kFileName, file->second);
-  generations_ =
-      format::decode_value<PeerGenerations>(file->second.content, PeerGenerations::kFirstVersion)
-          .value_or(PeerGenerations{});
+  generations_ = read_peer_generations(directory).value();
 }
 
 void PeerGenerationStore::record_peer(const net::PeerIdentity& peer) {

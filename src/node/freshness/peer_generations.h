@@ -22,6 +22,9 @@ struct PeerGenerations {
   static void visit_fields(auto& self, auto& field) { field("nodes", self.nodes); }
 };
 
+// A missing file is empty. One that is intact and does not decode is kUnsupportedVersion.
+Result<PeerGenerations> read_peer_generations(const storage::DataDirectory& directory);
+
 // Writes the file, on shard 0.
 class PeerGenerationStore {
  public:

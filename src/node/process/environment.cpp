@@ -28,7 +28,9 @@ bool is_log_on_other_file_system(const std::string& data_directory) {
 
 Result<> fit_descriptor_limit(NodeConfig& config) {
   const std::uint64_t limit = io::raise_descriptor_limit();
-  const std::uint64_t min_limit = 64 + (32 * (config.shard_count + config.options.frontend_count));
+  const std::size_t store_count =
+      config.shard_count * config.options.list_data_directories().size();
+  const std::uint64_t min_limit = 64 + (32 * (store_count + config.options.frontend_count));
   if (limit < min_limit) {
     return make_error(ErrorCode::kRefused,
                       "RLIMIT_NOFILE={} is below the minimum of {} for shard_count={} and "
@@ -37,8 +39,8 @@ Result<> fit_descriptor_limit(NodeConfig& config) {
   }
   // The other half is for the files that a job opens and closes.
   std::size_t& max_open_files = config.options.segments.max_open_files;
-  max_open_files = std::min<std::size_t>(
-      max_open_files, io::get_file_descriptor_reserve() / 2 / config.shard_count);
+  max_open_files =
+      std::min<std::size_t>(max_open_files, io::get_file_descriptor_reserve() / 2 / store_count);
   return {};
 }
 
@@ -79,11 +81,18 @@ Result<> prepare_environment(NodeConfig& config) {
   TRY(apply_directory_settings(config));
   TRY(fit_descriptor_limit(config));
   TRY(fit_file_size_limit(config));
-  const std::string& path = config.options.data_directory;
-  if (is_log_on_other_file_system(path)) start_log_thread();
-  if (std::error_code error; std::filesystem::is_directory(path, error))
-    TRY(io::check_path_access(path, true));
-  return check_tree_access(path, true);
+  const std::vector<std::string> paths = config.options.list_data_directories();
+  if (std::ranges::any_of(paths, is_log_on_other_file_system)) start_log_thread();
+  for (const std::string& path : paths) {
+    if (std::error_code error; !std::filesystem::is_directory(path, error)) continue;
+    if (Result<> access = io::check_path_access(path, true); access) {
+      TRY(check_tree_access(path, true));
+    } else if (paths.size() == 1) {
+      // Otherwise the boot continues without this directory, which may be a failed disk.
+      return access;
+    }
+  }
+  return {};
 }
 
 void prefetch_peer_addresses(const NodeOptions& options) {

@@ -7,6 +7,8 @@
 #include <future>
 
 #include "base/log_output.h"
+#include "io/linux/volume_loop.h"
+#include "node/config/stored_settings.h"
 #include "node/process/channel.h"
 #include "node/process/successor_process.h"
 
@@ -54,15 +56,30 @@ Result<> NodeRuntime::start_admin_server() {
   return {};
 }
 
-Result<> NodeRuntime::boot_node() {
-  loop_options_ = TRY(make_loop_options(config_));
-  loop_options_.listeners = listeners_;
+Result<std::unique_ptr<io::EventLoop>> NodeRuntime::create_volume_loop(io::EventLoop& loop) {
+  return io::create_volume_loop(loop);
+}
+
+Result<> NodeRuntime::create_node() {
+  loops_.clear();
   std::vector<io::EventLoop*> loops(config_.shard_count + config_.options.frontend_count);
   for (io::EventLoop*& loop : loops) {
     loop = loops_.emplace_back(TRY(io::create_event_loop(loop_options_))).get();
     TRY(loops_.back()->reserve_threads());
   }
   node_ = TRY(boot_using_reserves(config_.options, loops, *this));
+  return {};
+}
+
+Result<> NodeRuntime::boot_node() {
+  loop_options_ = TRY(make_loop_options(config_));
+  loop_options_.listeners = listeners_;
+  if (Result<> created = create_node(); !created) {
+    if (created.error().code != ErrorCode::kFailedPrecondition) return created;
+    record_process_problem(NodeProblem::kSetting, created.error().message, Duration::max());
+    config_.shard_count = read_stored_shard_count(config_.options).value_or(config_.shard_count);
+    TRY(create_node());
+  }
   for (const auto& loop : loops_) {
     threads_.emplace_back([&loop = *loop, name = fmt::format("vrlog-shard-{}", threads_.size())] {
       ::pthread_setname_np(::pthread_self(), name.c_str());

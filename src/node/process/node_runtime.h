@@ -57,6 +57,8 @@ class NodeRuntime final : private NodeEnvironment {
   io::VolatileMemory& get_volatile_memory() override { return volatile_memory_; }
   bool has_voting_predecessor() const override { return has_voting_predecessor_; }
   NodeProblems list_problems() override { return list_process_problems(); }
+  Result<std::unique_ptr<io::EventLoop>> create_volume_loop(io::EventLoop& loop) override;
+  Result<> create_node();
   void stop_threads();
 
   // Runs start(node, on_done) on the first shard, and returns what it passes to on_done.

@@ -8,6 +8,7 @@
 #include "node/process/upgrade_socket.h"
 #include "node/schemas.h"
 #include "storage/data_directory.h"
+#include "storage/volume_set.h"
 
 namespace vrlog::node {
 namespace {
@@ -41,10 +42,34 @@ Result<> check_peers(io::LinuxEventLoop& loop, const net::PeerIdentity& identity
   return result;
 }
 
+Result<> check_volumes(io::Disk& disk, const storage::VolumeSet& volumes) {
+  const storage::DataDirectory& first = volumes.directories.front();
+  const bool has_several_paths = volumes.directories.size() + volumes.failures.size() > 1;
+  if (has_several_paths && first.node.cluster_id != ClusterId{} &&
+      first.node.format_level < storage::kFirstVolumeVersion) {
+    return make_error(ErrorCode::kRefused,
+                      "several data_directories need format version {}, and the node is at {}; run "
+                      "`vrlog upgrade finalize` first",
+                      storage::kFirstVolumeVersion, first.node.format_level);
+  }
+  for (const storage::DataDirectory& directory : volumes.directories) {
+    // The boot continues without a volume that it cannot read.
+    if (Result<> checked = check_replicas(disk, directory);
+        !checked &&
+        (volumes.directories.size() == 1 || checked.error().code == ErrorCode::kUnsupportedVersion))
+      return checked;
+    if (const Result<> checked = storage::check_shard_count_change(disk, directory); !checked) {
+      return make_error(ErrorCode::kRefused, "shard_count={} cannot be applied: {}",
+                        directory.options.shard_count, checked.error().message);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-storage::DirectoryOptions make_inspection_options(const NodeOptions& options) {
-  return {.path = options.data_directory,
+storage::DirectoryOptions make_inspection_options(const NodeOptions& options, std::string path) {
+  return {.path = std::move(path),
           .node_id = options.node_id,
           .support = make_format_support(options.format_versions),
           .should_lock = false,
@@ -53,16 +78,19 @@ storage::DirectoryOptions make_inspection_options(const NodeOptions& options) {
 
 Result<> run_preflight(const NodeConfig& config, const PreflightRequest& request) {
   const NodeOptions& options = config.options;
-  if (TRY(make_upgrade_socket_name(options.data_directory)) != request.socket_name) {
+  if (std::ranges::count(list_upgrade_socket_names(options), request.socket_name) == 0) {
     return make_error(ErrorCode::kRefused,
                       "data_directory={} is not the directory of the running node; restore the "
                       "setting, or restart the node to change it",
-                      options.data_directory);
+                      options.list_data_directories().front());
   }
   const auto loop = TRY(io::create_event_loop(TRY(make_loop_options(config))));
-  const storage::DirectoryOptions directory_options = make_inspection_options(options);
-  const auto directory = TRY(storage::inspect_directory(loop->get_disk(), directory_options));
-  TRY(check_replicas(loop->get_disk(), directory));
+  storage::DirectoryOptions directory_options = make_inspection_options(options);
+  directory_options.shard_count = config.shard_count;
+  const storage::VolumeSet volumes = TRY(storage::inspect_volumes(
+      loop->get_disk(), directory_options, options.list_data_directories()));
+  TRY(check_volumes(loop->get_disk(), volumes));
+  const storage::DataDirectory& directory = volumes.directories.front();
   const std::set addresses(request.peer_addresses.begin(), request.peer_addresses.end());
   const net::PeerIdentity identity{.cluster_id = directory.node.cluster_id,
                                    .node_id = options.node_id,

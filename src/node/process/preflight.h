@@ -7,9 +7,10 @@
 namespace vrlog::node {
 
 // For reading a data directory that another process may hold.
-storage::DirectoryOptions make_inspection_options(const NodeOptions& options);
+storage::DirectoryOptions make_inspection_options(const NodeOptions& options,
+                                                  std::string path = {});
 
-// Checks that this binary can use the node's TLS files and data directory, and that no reachable
+// Checks that this binary can use the node's TLS files and data directories, and that no reachable
 // peer refuses it. It changes nothing, and the node may be running.
 Result<> run_preflight(const NodeConfig& config, const PreflightRequest& request);
 

@@ -20,14 +20,14 @@ constexpr Duration kMaintenanceInterval = 2s;
 Result<> boot_first_process(NodeProcess& process) {
   const NodeConfig& config = process.runtime.get_config();
   // Before the boot, so that `node upgrade` does not take a booting node for one that is down.
-  auto upgrade_listener = listen_for_upgrades(config.options.data_directory);
+  auto upgrade_listener = listen_for_upgrades(config.options);
   const Result<> admin_result = process.runtime.start_admin_server();
   // A second process for a running node fails to listen too, but must report the refusal.
   if (upgrade_listener) TRY(admin_result);
   TRY(process.runtime.boot_node());
   TRY(admin_result);
   TRY(process.runtime.start_accepting_clients());
-  if (!upgrade_listener) upgrade_listener = listen_for_upgrades(config.options.data_directory);
+  if (!upgrade_listener) upgrade_listener = listen_for_upgrades(config.options);
   if (upgrade_listener) {
     process.upgrade_listener = *std::move(upgrade_listener);
   } else {
@@ -49,7 +49,7 @@ Result<> serve_until_stopped(NodeProcess& process) {
     poll_environment();
     // Any local user can bind the abstract name first, which must not disable upgrades for good.
     if (!process.upgrade_listener) {
-      if (auto listener = listen_for_upgrades(options.data_directory)) {
+      if (auto listener = listen_for_upgrades(options)) {
         process.upgrade_listener = *std::move(listener);
       }
     }
@@ -88,7 +88,7 @@ Result<> run_process(const ConfigSource& source, std::optional<Channel>& predece
 
   NodeProcess process{signals, NodeRuntime(source, std::move(config))};
   const NodeOptions& options = process.runtime.get_config().options;
-  io::ClientEndpoints client_endpoints(options.data_directory + "/client-endpoints",
+  io::ClientEndpoints client_endpoints(choose_data_directory(options) + "/client-endpoints",
                                        process.runtime.get_listeners(),
                                        options.kafka_listen_address, !predecessor);
   TRY(predecessor ? take_over_node(process, *predecessor) : boot_first_process(process));

@@ -25,6 +25,7 @@ class Upgrade {
   Result<> prepare_takeover() {
     TRY(command_.negotiate_version());
     request_ = TRY(command_.receive_message<UpgradeRequest>());
+    if (request_.binary.empty()) request_.binary = find_own_binary().value_or(kOwnBinary);
     if (::getpid() == 1) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the node is process 1 of its container, which would end with it; use "
@@ -32,7 +33,7 @@ class Upgrade {
     }
     const NodeOptions& options = runtime_.get_config().options;
     preflight_ = {.peer_addresses = TRY(runtime_.list_preflight_peers()),
-                  .socket_name = TRY(make_upgrade_socket_name(options.data_directory))};
+                  .socket_name = TRY(make_upgrade_socket_name(options))};
     report_progress("running the preflight of " + request_.binary);
     TRY(start_successor(request_.binary));
     TRY(wait_for_permit());
@@ -57,7 +58,8 @@ class Upgrade {
         hand_over_node(was_caught_up_, std::chrono::milliseconds(request_.catch_up_timeout_ms));
     if (result) {
       if (successor_->get_hello().versions.max < kFirstWitnessVersion)
-        discard_unused_witnesses(runtime_.get_config().options.data_directory);
+        std::ranges::for_each(runtime_.get_config().options.list_data_directories(),
+                              discard_unused_witnesses);
       static_cast<void>(command_.send_message(UpgradeProgress{.serving_build = build}));
       return {};
     }

@@ -2,6 +2,7 @@
 #include "node/process/node_process.h"
 #include "node/process/preflight.h"
 #include "node/process/restart_permit.h"
+#include "node/process/upgrade_socket.h"
 
 namespace vrlog::node {
 namespace {
@@ -51,6 +52,9 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   // From here on, this process serves the node even if the predecessor dies.
   TRY(runtime.boot_node());
   TRY(runtime.start_admin_server());
+  // This fails unless a change of the data directories has changed the socket's name.
+  if (auto listener = listen_for_upgrades(runtime.get_config().options))
+    process.upgrade_listener = *std::move(listener);
   const Duration warm_up_timeout = request.must_catch_up ? kHealthyWarmUpTimeout : kWarmUpTimeout;
   bool is_caught_up = runtime.wait_until_caught_up(warm_up_timeout).has_value();
   TRY(runtime.prepare_forwarding());

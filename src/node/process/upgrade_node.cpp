@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "io/linux/linux_event_loop.h"
+#include "node/config/stored_settings.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
 #include "node/process/witness_directory.h"
@@ -22,9 +23,9 @@ std::uint32_t to_milliseconds(Duration duration) {
 }
 
 // A node serves one command at a time, and none while it boots.
-Result<Channel> open_command_channel(const std::string& data_directory, MonotonicTime deadline,
+Result<Channel> open_command_channel(const NodeOptions& options, MonotonicTime deadline,
                                      ProgressCallback& on_progress) {
-  Channel channel = TRY(connect_upgrade_channel(data_directory));
+  Channel channel = TRY(connect_upgrade_channel(options));
   if (wait_until_readable({channel.get_descriptor()}, 1s) < 0) {
     const std::string reason = "the node is booting, stopping or busy with another upgrade";
     on_progress("waiting: " + reason);
@@ -55,13 +56,12 @@ Result<UpgradeOutcome> upgrade_running_node(Channel& channel, const UpgradeReque
 
 Result<UpgradeOutcome> switch_stopped_node(const ConfigSource& source, const NodeConfig& config,
                                            const std::string& binary) {
-  const PreflightRequest request{
-      .peer_addresses = config.options.seeds,
-      .socket_name = TRY(make_upgrade_socket_name(config.options.data_directory))};
+  const PreflightRequest request{.peer_addresses = config.options.seeds,
+                                 .socket_name = TRY(make_upgrade_socket_name(config.options))};
   const ChannelHello hello =
       TRY(SuccessorProcess::start_process(binary, source, request, nullptr))->get_hello();
   if (hello.versions.max < kFirstWitnessVersion)
-    discard_unused_witnesses(config.options.data_directory);
+    discard_unused_witnesses(choose_data_directory(config.options));
   if (config.binary_link.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the node is down and has no binary_link to change; {} passed its preflight, "
@@ -77,14 +77,15 @@ Result<UpgradeOutcome> switch_stopped_node(const ConfigSource& source, const Nod
 Result<UpgradeOutcome> upgrade_node(const ConfigSource& source, const UpgradeOptions& options,
                                     ProgressCallback on_progress) {
   const NodeConfig config = TRY(load_config(source));
-  const std::string& directory = config.options.data_directory;
+  const std::string directory = choose_data_directory(config.options);
   std::error_code error;
-  const std::string binary = std::filesystem::canonical(options.binary, error);
+  const std::string binary =
+      options.binary.empty() ? "" : std::filesystem::canonical(options.binary, error);
   if (error) return io::make_system_error("find the binary", options.binary, error.value());
 
   const MonotonicTime deadline = get_current_time() + options.permit_timeout;
   for (Duration waited{}; waited < kUnreachableTimeout; waited += kRetryInterval) {
-    Result<Channel> channel = open_command_channel(directory, deadline, on_progress);
+    Result<Channel> channel = open_command_channel(config.options, deadline, on_progress);
     if (channel) {
       const UpgradeRequest request{binary, to_milliseconds(deadline - get_current_time()),
                                    to_milliseconds(options.catch_up_timeout)};
@@ -94,6 +95,7 @@ Result<UpgradeOutcome> upgrade_node(const ConfigSource& source, const UpgradeOpt
       return tl::make_unexpected(channel.error());
     // The lock is released at once: a supervisor may be restarting the node.
     if (io::get_linux_disk().lock_directory(directory)) {
+      if (binary.empty()) return UpgradeOutcome{};
       on_progress("the node is down; running the preflight");
       return switch_stopped_node(source, config, binary);
     }

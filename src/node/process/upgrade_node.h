@@ -7,6 +7,7 @@
 namespace vrlog::node {
 
 struct UpgradeOptions {
+  // If it is empty, the node keeps its binary.
   std::string binary;
   // How long to wait for the node to accept the request and obtain its restart permit.
   Duration permit_timeout = 24h;
@@ -25,5 +26,11 @@ struct UpgradeOutcome {
 // kRefused and kUnsupportedVersion mean that the preflight failed and the node was not disturbed.
 Result<UpgradeOutcome> upgrade_node(const ConfigSource& source, const UpgradeOptions& options,
                                     Function<void(const std::string&)> on_progress);
+
+// Makes the node of source use path, which its configuration lists: it formats an empty directory,
+// and takes back one that has its files. A running node is replaced as by upgrade_node.
+Result<UpgradeOutcome> add_disk(const ConfigSource& source, const std::string& path,
+                                const UpgradeOptions& options,
+                                Function<void(const std::string&)> on_progress);
 
 }  // namespace vrlog::node

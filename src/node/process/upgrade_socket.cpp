@@ -1,4 +1,6 @@
 #include "node/process/upgrade_socket.h"
+#include "base/checksum.h"
+#include "node/config/stored_settings.h"
 
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -14,9 +16,18 @@ Result<struct stat> get_directory_status(const std::string& path) {
   return status;
 }
 
+Result<std::string> make_name_from_directory(const std::string& path) {
+  const struct stat status = TRY(get_directory_status(path));
+  return fmt::format("vrlog-upgrade-{}-{}", status.st_dev, status.st_ino);
+}
+
+std::string make_name_from_address(const NodeOptions& options) {
+  return fmt::format("vrlog-upgrade-node-{}-{:x}", options.node_id,
+                     compute_checksum(to_bytes(fmt::format("{}", options.peer_listen_address))));
+}
+
 // attach is bind or connect.
-Result<io::Descriptor> open_socket(const std::string& data_directory, decltype(::connect)* attach) {
-  const std::string name = TRY(make_upgrade_socket_name(data_directory));
+Result<io::Descriptor> open_socket(const std::string& name, decltype(::connect)* attach) {
   sockaddr_un address{.sun_family = AF_UNIX};
   std::ranges::copy(name, &address.sun_path[1]);
   io::Descriptor socket =
@@ -43,13 +54,25 @@ Result<> check_other_user(const Channel& channel, uid_t node_user) {
 
 }  // namespace
 
-Result<std::string> make_upgrade_socket_name(const std::string& data_directory) {
-  const struct stat status = TRY(get_directory_status(data_directory));
-  return fmt::format("vrlog-upgrade-{}-{}", status.st_dev, status.st_ino);
+Result<std::string> make_upgrade_socket_name(const NodeOptions& options) {
+  const std::vector<std::string> paths = options.list_data_directories();
+  if (paths.size() > 1) return make_name_from_address(options);
+  return make_name_from_directory(paths.front());
 }
 
-Result<io::Descriptor> listen_for_upgrades(const std::string& data_directory) {
-  io::Descriptor socket = TRY(open_socket(data_directory, ::bind));
+std::vector<std::string> list_upgrade_socket_names(const NodeOptions& options) {
+  std::vector<std::string> names;
+  for (const std::string& path : options.list_data_directories()) {
+    if (const Result<std::string> name = make_name_from_directory(path)) names.push_back(*name);
+  }
+  names.insert(options.data_directories.size() > 1 ? names.begin() : names.end(),
+               make_name_from_address(options));
+  return names;
+}
+
+Result<io::Descriptor> listen_for_upgrades(const NodeOptions& options) {
+  const std::string name = TRY(make_upgrade_socket_name(options));
+  io::Descriptor socket = TRY(open_socket(name, ::bind));
   if (::listen(socket.get(), SOMAXCONN) != 0) {
     return io::make_system_error("listen on", "the upgrade socket");
   }
@@ -65,9 +88,14 @@ Result<Channel> accept_upgrade_channel(const io::Descriptor& listener) {
   return channel;
 }
 
-Result<Channel> connect_upgrade_channel(const std::string& data_directory) {
-  Channel channel(TRY(open_socket(data_directory, ::connect)));
-  const uid_t node_user = TRY(get_directory_status(data_directory)).st_uid;
+Result<Channel> connect_upgrade_channel(const NodeOptions& options) {
+  const uid_t node_user = TRY(get_directory_status(choose_data_directory(options))).st_uid;
+  Result<io::Descriptor> socket;
+  for (const std::string& name : list_upgrade_socket_names(options)) {
+    socket = open_socket(name, ::connect);
+    if (socket) break;
+  }
+  Channel channel(TRY(std::move(socket)));
   TRY(check_other_user(channel, node_user));
   return channel;
 }

@@ -53,7 +53,8 @@ NodeCluster::NodeCluster(std::uint32_t node_count, std::uint32_t rack_count,
 TestNode& NodeCluster::add_machine(std::uint32_t node_id) {
   const std::string host = fmt::format("host-{}", nodes_.size() + 1);
   TestNode& node = nodes_.emplace_back(world.add_machine(host));
-  node.machine.get_file_system().create_directories(options_.data_directory);
+  for (const std::string& path : options_.list_data_directories())
+    node.machine.get_file_system().create_directories(path);
   node.options = options_;
   node.shard_count = shard_count_;
   node.options.node_id = NodeId{node_id};

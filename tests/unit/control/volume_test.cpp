@@ -1,0 +1,311 @@
+// Nodes with several data directories, of which one fails, is absent or is old.
+#include "history_fixture.h"
+#include "storage/data_directory.h"
+#include "storage/files.h"
+
+namespace vrlog::control {
+namespace {
+
+using environment::DiskFault;
+using environment::RestoreLevel;
+using testing::HasSubstr;
+
+node::NodeOptions make_volume_options(vsr::ColdStartQuorum quorum) {
+  node::NodeOptions options;
+  options.data_directories = {"/disk-1", "/disk-2"};
+  options.replica.cold_start_quorum = quorum;
+  return options;
+}
+
+// The faults are on node 1.
+class Volumes : public HistoryFixture {
+ protected:
+  explicit Volumes(vsr::ColdStartQuorum quorum = vsr::ColdStartQuorum::kStrict)
+      : HistoryFixture(5, make_volume_options(quorum)) {
+    append_records("first", 1);
+    world.run_for(1s);
+  }
+
+  std::string find_directory(std::string_view topic = "events") {
+    return cluster.find_replica(1, topic).at("data_directory");
+  }
+
+  static std::string get_other_directory(const std::string& path) {
+    return path == "/disk-1" ? "/disk-2" : "/disk-1";
+  }
+
+  void inject_errors(const std::string& path, DiskFault fault = DiskFault::kError) {
+    node.machine.set_disk_hook([=](const environment::DiskOperation& operation) {
+      return operation.path.starts_with(path) ? fault : DiskFault::kNone;
+    });
+  }
+
+  // The creation of a topic writes to every volume.
+  void fail_volume(const std::string& path) {
+    inject_errors(path);
+    // The call fails if the volume has the control primary.
+    std::ignore = cluster.try_admin(2, "topic.create", {{"name", path.substr(1)}});
+    wait_until([&] { return get_disk_state(path) == "failed"; }, "the failure");
+  }
+
+  std::string get_disk_state(const std::string& path) {
+    return cluster.call_admin(1, "node.status").at("disks").at(path == "/disk-1" ? 0 : 1)["state"];
+  }
+
+  // Afterwards, only node 1 is a witness of "last0" among the nodes 1 and 3. All nodes are down.
+  void append_without_node_3() {
+    cluster.get_node(3).kill_process();
+    append_records("last", 1);
+    cluster.get_node(2).kill_process();
+    node.kill_process();
+    world.run_for(100ms);
+  }
+
+  void supervise_node_1(Duration duration) {
+    for (; duration > Duration{}; duration -= 100ms) {
+      world.run_for(100ms);
+      if (node.exit_error && node.exit_error->code == ErrorCode::kRestartRequired) start_nodes({1});
+    }
+  }
+
+  void expect_records(std::string_view values) {
+    supervise_node_1(5s);
+    cluster.wait_until_healthy(2);
+    wait_until([&] { return cluster.find_replica(1).at("role") != "learner"; }, "the refill");
+    for (const int index : {1, 2, 3}) EXPECT_EQ(read_replica(index), values);
+  }
+
+  void expect_wait_for_node_2() {
+    start_nodes({3});
+    supervise_node_1(8s);
+    for (const int index : {1, 3}) EXPECT_NE(cluster.find_replica(index).at("role"), "primary");
+    start_nodes({2});
+    expect_records("first0 last0");
+  }
+
+  TestNode& node = cluster.get_node(1);
+  environment::FileSystem& files = get_files(1);
+};
+
+// The weaker setting, so that the freshness rule hides no defect.
+class LostVolume : public Volumes {
+ protected:
+  LostVolume() : Volumes(vsr::ColdStartQuorum::kMajority) {}
+};
+
+TEST_F(Volumes, NodeOutlivesTheFailureOfEitherAndTakesItBack) {
+  for (const std::string path : {"/disk-1", "/disk-2"}) {
+    fail_volume(path);
+    append_records(path.substr(1), 1);
+    world.run_for(5s);
+    cluster.wait_until_healthy();
+    const Json status = cluster.call_admin(1, "node.status");
+    for (const Json& replica : status.at("replicas")) {
+      EXPECT_NE(replica.at("data_directory"), path);
+      EXPECT_NE(replica.at("role"), "learner");
+    }
+    EXPECT_THAT(cluster.call_admin(2, "cluster.status").at("warnings").dump(), HasSubstr(path));
+    node.machine.set_disk_hook(nullptr);
+    start_nodes({1});
+    EXPECT_EQ(get_disk_state(path), "ok");
+    world.run_for(3s);
+  }
+  expect_records("first0 disk-10 disk-20");
+  EXPECT_THAT(find_paths(1, ".fork-"), testing::IsEmpty());
+}
+
+TEST_F(Volumes, FailureOfTheLastOneStopsTheNode) {
+  fail_volume("/disk-1");
+  inject_errors("/disk-2");
+  std::ignore = cluster.try_admin(2, "topic.create", {{"name", "other"}});
+  wait_until([&] { return node.exit_error.has_value(); }, "the exit");
+  EXPECT_EQ(node.exit_error->code, ErrorCode::kIo);
+}
+
+TEST_F(Volumes, FullOneDelaysNoMetadataAndIsNoSourceOfIt) {
+  node.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    return operation.path.starts_with("/disk-2/metadata") ? DiskFault::kNoSpace : DiskFault::kNone;
+  });
+  cluster.call_admin(1, "topic.create", {{"name", "late"}});
+  const Json version = cluster.call_admin(1, "node.status").at("metadata_version");
+  for (const int index : {1, 2, 3}) cluster.get_node(index).kill_process();
+  node.machine.set_disk_hook(nullptr);
+  start_nodes({1});
+  EXPECT_GE(cluster.call_admin(1, "node.status").at("metadata_version"), version);
+  world.run_for(1s);
+  EXPECT_EQ(files.read_file("/disk-1/metadata.frame"), files.read_file("/disk-2/metadata.frame"));
+}
+
+TEST_F(LostVolume, FailureAtRunTimeFoundsNothingAgain) {
+  const std::string path = find_directory();
+  append_without_node_3();
+  start_nodes({1});
+  inject_errors(path);
+  expect_wait_for_node_2();
+  EXPECT_EQ(get_disk_state(path), "failed");
+}
+
+TEST_F(LostVolume, UnmountedOneIsNeitherFormattedNorFoundedAgain) {
+  const std::string path = find_directory();
+  append_without_node_3();
+  files.wipe_directory(path);
+  start_nodes({1});
+  expect_wait_for_node_2();
+  EXPECT_EQ(get_disk_state(path), "failed");
+  EXPECT_THAT(find_paths(1, path), testing::IsEmpty());
+}
+
+TEST_F(LostVolume, ReplacedOneFoundsNothingAgain) {
+  const std::string path = find_directory();
+  append_without_node_3();
+  files.wipe_directory(path);
+  ASSERT_TRUE(storage::allow_formatting(node.machine.start_process().get_loop().get_disk(), path));
+  start_nodes({1});
+  expect_wait_for_node_2();
+  EXPECT_EQ(get_disk_state(path), "ok");
+}
+
+TEST_F(LostVolume, RemovalFromTheConfigurationFoundsNothingAgain) {
+  const std::string path = find_directory();
+  append_without_node_3();
+  node.options.data_directories = {get_other_directory(path)};
+  start_nodes({1});
+  expect_wait_for_node_2();
+}
+
+TEST_F(LostVolume, WitnessDetectsTheRollbackOfOne) {
+  const std::string path = find_directory();
+  const environment::DiskImage image = files.capture_image();
+  append_without_node_3();
+  files.restore_directory(image, path, RestoreLevel::kBlock);
+  start_nodes({1});
+  expect_wait_for_node_2();
+}
+
+TEST_F(LostVolume, OtherVolumeDetectsARollbackAcrossAReboot) {
+  const std::string path = find_directory();
+  const environment::DiskImage image = files.capture_image();
+  node.machine.power_off();
+  start_nodes({1});
+  expect_records("first0");
+  append_without_node_3();
+  node.machine.power_off();
+  files.restore_directory(image, path, RestoreLevel::kBlock);
+  start_nodes({1});
+  expect_wait_for_node_2();
+}
+
+TEST_F(Volumes, UndetectedRollbackOfOneFormsNoMajority) {
+  const std::string path = find_directory();
+  const environment::DiskImage image = files.capture_image();
+  append_without_node_3();
+  node.machine.power_off();
+  files.restore_directory(image, path, RestoreLevel::kBlock);
+  start_nodes({1});
+  expect_wait_for_node_2();
+}
+
+// A copy of both volumes serves on another machine. The original of the replica's volume then
+// returns with its witness, and the other volume is absent or is the copy's.
+class ClonedVolume : public Volumes, public testing::WithParamInterface<bool> {};
+
+TEST_P(ClonedVolume, OriginalFormsNoMajority) {
+  const std::string path = find_directory();
+  cluster.stop_node(1);
+  const environment::DiskImage original = files.capture_image();
+  node.memory = &world.add_machine("clone").get_memory();
+  start_nodes({1});
+  expect_records("first0");
+  append_without_node_3();
+  node.memory = &node.machine.get_memory();
+  files.restore_directory(original, path, RestoreLevel::kBlock);
+  if (GetParam()) files.remove_tree(get_other_directory(path));
+  start_nodes({1});
+  expect_wait_for_node_2();
+}
+
+INSTANTIATE_TEST_SUITE_P(IsOtherAbsent, ClonedVolume, testing::Bool());
+
+TEST_F(Volumes, RestartKeepsTheProofOfEach) {
+  append_without_node_3();
+  start_nodes({1, 3});
+  append_records("next", 1);
+  EXPECT_EQ(read_replica(1).substr(0, 12), "first0 last0");
+}
+
+TEST_F(Volumes, OnlyCopiesReturnWithVolumesThatWereMountedLate) {
+  std::map<int, std::pair<std::string, environment::DiskImage>> volumes;
+  for (const int index : {1, 2, 3})
+    volumes[index].first = cluster.find_replica(index).at("data_directory");
+  for (auto& [index, volume] : volumes) {
+    cluster.get_node(index).machine.power_off();
+    volume.second = get_files(index).capture_image();
+    get_files(index).wipe_directory(volume.first);
+  }
+  start_nodes({1, 2, 3});
+  world.run_for(5s);
+  EXPECT_EQ(cluster.find_replica(1).at("role"), "learner");
+  for (const auto& [index, volume] : volumes) {
+    cluster.get_node(index).kill_process();
+    get_files(index).restore_directory(volume.second, volume.first, RestoreLevel::kBlock);
+    start_nodes({index});
+  }
+  expect_records("first0");
+}
+
+TEST_F(Volumes, RevertNamesTheDirectories) {
+  const Result<Json> result = cluster.try_admin(1, "upgrade.revert", {{"format_version", 4}});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("several data_directories"));
+}
+
+class RefusedVolumes : public Volumes {
+ protected:
+  RefusedVolumes() { cluster.stop_node(1); }
+
+  void expect_refusal(ErrorCode code, const std::string& text) {
+    const Checksum checksum = files.compute_content_checksum();
+    node.start_process();
+    ASSERT_TRUE(node.exit_error);
+    EXPECT_EQ(node.exit_error->code, code);
+    EXPECT_THAT(node.exit_error->message, HasSubstr(text));
+    EXPECT_EQ(files.compute_content_checksum(), checksum);
+  }
+};
+
+TEST_F(RefusedVolumes, OneOfAnotherNode) {
+  files.restore_directory(get_files(2).capture_image(), "/disk-2", RestoreLevel::kBlock);
+  expect_refusal(ErrorCode::kRefused, "belongs to node_id=2");
+}
+
+TEST_F(RefusedVolumes, OneEmptyAndOneMissing) {
+  files.wipe_directory("/disk-1");
+  files.remove_tree("/disk-2");
+  expect_refusal(ErrorCode::kRefused, "/disk-2 does not exist");
+}
+
+TEST_F(RefusedVolumes, IntactPeerGenerationsThatDoNotDecode) {
+  const storage::NodeFile file{"peer-generations", Buffer::copy_from(to_bytes("?"))};
+  ASSERT_TRUE(storage::replace_file(node.machine.start_process().get_loop().get_disk(), "/disk-1",
+                                    "peer-generations.frame",
+                                    format::encode_frame(file, FormatVersion{5})));
+  expect_refusal(ErrorCode::kUnsupportedVersion, "peer-generations.frame");
+}
+
+TEST(VolumeCount, MostFitInTheNodeRecordAndShareTheReplicas) {
+  node::NodeOptions options;
+  for (std::size_t index = 0; index < storage::kMaxVolumeCount; ++index)
+    options.data_directories.push_back(fmt::format("/disk-{}", index));
+  NodeCluster cluster(3, 3, options);
+  cluster.call_admin(1, "cluster.init", {{"control_nodes", {1, 2, 3}}});
+  cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 3}});
+  cluster.call_admin(1, "topic.create", {{"name", "events"}, {"partitions", 23}});
+  cluster.wait_until_healthy();
+  const std::vector<node::VolumeStatus> volumes = cluster.get_statistics(1).volumes;
+  EXPECT_EQ(volumes.size(), storage::kMaxVolumeCount);
+  for (const node::VolumeStatus& volume : volumes)
+    EXPECT_EQ(volume.replica_count, 1) << volume.path;
+}
+
+}  // namespace
+}  // namespace vrlog::control
