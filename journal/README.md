@@ -92,6 +92,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [revert](revert.md): bytes of the newer format that outlive a revert.
 - [rollback-after-divergence](rollback-after-divergence.md): recovering from a build that derived another state.
 - [format-5](format-5.md): the plan for formats 5 and 6.
+- [volumes](volumes.md): several disks in a node, and the old-disk rules for each.
+- [shard-count](shard-count.md): changing the shard count without a refill.
 
 ## Security
 

@@ -38,6 +38,10 @@ groups:
           or sum by (job) (increase(vrlog_checksum_mismatches_total[1h])) > 0
         labels: {severity: critical}
         annotations: {summary: Replicas of a group disagree.}
+      - alert: VrlogDiskFailed
+        expr: vrlog_disk_failed == 1
+        labels: {severity: warning}
+        annotations: {summary: "The node runs without its disk {{ $labels.data_directory }}."}
       - alert: VrlogDiskFull
         expr: vrlog_disk_full == 1
         labels: {severity: critical}
@@ -48,7 +52,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The node has a problem that can fail appends.}
       - alert: VrlogNodeWarning
-        expr: vrlog_node_problem{fails_appends="false"} == 1
+        expr: vrlog_node_problem{fails_appends="false",problem!="disk_failure"} == 1
         for: 10m
         labels: {severity: warning}
         annotations: {summary: The node serves despite a problem of its environment.}

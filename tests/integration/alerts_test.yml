@@ -44,6 +44,7 @@ tests:
       - {series: vrlog_cluster_permit_waiters, values: 0x60 2x1600}
       - {series: vrlog_control_connected, values: 1x60 0x1600}
       - {series: 'vrlog_consumer_group_lag_records{group="a"}', values: 1000x60 2000000x1600}
+      - {series: vrlog_disk_failed, values: 0x60 1x1600}
       - {series: vrlog_disk_full, values: 0x60 1x1600}
       - {series: 'vrlog_node_problem{fails_appends="true"}', values: 0x60 1x1600}
       - {series: 'vrlog_node_problem{fails_appends="false"}', values: 0x60 1x1600}
@@ -68,4 +69,4 @@ tests:
       - {series: vrlog_certificate_expiry_timestamp_seconds, values: 2600000x1661}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1d3h, exp_samples: [{value: 20}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 1d3h, exp_samples: [{value: 21}]}
