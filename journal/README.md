@@ -67,6 +67,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [fetch-order-and-read-size](fetch-order-and-read-size.md): which partitions a Fetch reads, and how much.
 - [metadata-after-leader-exit](metadata-after-leader-exit.md): naming a reachable leader after a crash.
 - [silent-nodes](silent-nodes.md): moving stock clients off silent and drained nodes.
+- [kafka-admin-requests](kafka-admin-requests.md): ACLs as grants, automatic topics, and librdkafka's test suite.
+- [large-batches](large-batches.md): batches above the WAL's window.
 - [kafka-metadata-barrier](kafka-metadata-barrier.md): answers from metadata that is behind.
 - [leader-epochs-of-recreated-topics](leader-epochs-of-recreated-topics.md): clients that follow a recreation.
 - [consumer-group-coordinator](consumer-group-coordinator.md): groups that survive a roll without a rebalance.

@@ -7,7 +7,7 @@ namespace vrlog::control {
 namespace {
 
 constexpr SettingRule kAutomaticCreation{
-    .name = "auto.create.topics.enable", .default_value = "false", .alternative_value = "true"};
+    .name = "auto.create.topics.enable", .default_value = "false", .alternatives = "true"};
 constexpr SettingRule kPartitionCount{"num.partitions", "1", kPlainUnits, 1,
                                       kMaxTopicPartitionCount};
 constexpr std::array kRules{kAutomaticCreation, kPartitionCount};

@@ -1,5 +1,7 @@
 #include "control/setting_rules.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -37,10 +39,12 @@ Result<std::string> SettingRule::normalize_value(const std::string& value) const
     return make_error(ErrorCode::kInvalidArgument, "{}={:?} is not a number in [0, 1]", name,
                       value);
   }
-  if (value == default_value || (!value.empty() && value == alternative_value)) return value;
-  return make_error(ErrorCode::kInvalidArgument, "{}={:?} is not supported; use {}{}{}", name,
-                    value, default_value.empty() ? "an empty value" : default_value,
-                    alternative_value.empty() ? "" : " or ", alternative_value);
+  std::vector<std::string> values =
+      absl::StrSplit(std::string(alternatives), ' ', absl::SkipEmpty());
+  values.emplace(values.begin(), default_value);
+  if (std::ranges::count(values, value) > 0) return value;
+  return make_error(ErrorCode::kInvalidArgument, "{}={:?} is not supported; use {}", name, value,
+                    default_value.empty() ? "an empty value" : join_values(values, " or "));
 }
 
 Result<> SettingRule::store_value(const std::string& key, const std::optional<std::string>& value,

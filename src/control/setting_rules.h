@@ -24,14 +24,14 @@ inline constexpr auto kSizeUnits = std::to_array<SettingUnit>({{"", 1},
                                                                {"TiB", 1LL << 40}});
 
 // A key with units takes an integer in [min, max], and a ratio takes a number in [0, 1]. Any other
-// takes one of its two values.
+// takes its default or one of the space-separated alternatives.
 struct SettingRule {
   std::string_view name;
   std::string_view default_value;
   std::span<const SettingUnit> units;
   std::int64_t min = 0;
   std::int64_t max = INT64_MAX;
-  std::string_view alternative_value;
+  std::string_view alternatives;
   bool is_ratio = false;
 
   Result<std::string> normalize_value(const std::string& value) const;

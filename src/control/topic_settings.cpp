@@ -15,11 +15,13 @@ constexpr std::string_view kMaxInteger = "9223372036854775807";
 
 constexpr auto kRules = std::to_array<SettingRule>({
     {.name = "cleanup.policy", .default_value = "delete"},
-    {.name = "compression.type", .default_value = "producer"},
+    {.name = "compression.type",
+     .default_value = "producer",
+     .alternatives = "uncompressed gzip snappy lz4 zstd"},
     {"max.message.bytes", "1048588", kSizeUnits, 128, 11 << 20},
     {.name = "message.timestamp.type",
      .default_value = "CreateTime",
-     .alternative_value = "LogAppendTime"},
+     .alternatives = "LogAppendTime"},
     // Accepted because many tools set it. Every append waits for a majority whatever its value.
     {"min.insync.replicas", "1", kPlainUnits, 1, 3},
     {"retention.bytes", "-1", kSizeUnits, -1},
@@ -42,10 +44,11 @@ constexpr auto kInertRules = std::to_array<SettingRule>({
     {"message.timestamp.difference.max.ms", kMaxInteger},
     {"remote.storage.enable", "false"},
     {"unclean.leader.election.enable", "false"},
-    // Kafka too ignores them without compaction, recompression and tiered storage.
-    {"compression.gzip.level", "-1", kPlainUnits, -1, 9},
-    {"compression.lz4.level", "9", kPlainUnits, 1, 17},
-    {"compression.zstd.level", "3", kPlainUnits, -131'072, 22},
+    // Only Kafka's default.
+    {"compression.gzip.level", "-1"},
+    {"compression.lz4.level", "9"},
+    {"compression.zstd.level", "3"},
+    // Kafka too ignores them without compaction and tiered storage.
     {"delete.retention.ms", "86400000", kTimeUnits},
     {"local.retention.bytes", "-2", kSizeUnits, -2},
     {"local.retention.ms", "-2", kTimeUnits, -2},
@@ -55,7 +58,7 @@ constexpr auto kInertRules = std::to_array<SettingRule>({
     // They tune Kafka's files, and change no response.
     {"file.delete.delay.ms", "60000", kTimeUnits},
     {"index.interval.bytes", "4096", kSizeUnits, 0, INT32_MAX},
-    {.name = "preallocate", .default_value = "false", .alternative_value = "true"},
+    {.name = "preallocate", .default_value = "false", .alternatives = "true"},
     {"segment.index.bytes", "10485760", kSizeUnits, 4, INT32_MAX},
     {"segment.jitter.ms", "0", kTimeUnits},
 });

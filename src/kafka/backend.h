@@ -15,6 +15,7 @@
 #include "io/network.h"
 #include "kafka/bootstrap_client.h"
 #include "kafka/security/account.h"
+#include "partition/compression.h"
 
 namespace vrlog::kafka {
 
@@ -33,6 +34,8 @@ struct TopicInfo {
   std::uint32_t max_batch_size = (1U << 20U) + 12;
   // Only `vrlog mirror` may append.
   bool is_mirror_target = false;
+  // compression.type, unless that keeps the codec of each producer.
+  std::optional<partition::Compression> compression;
 };
 
 struct PartitionInfo {
@@ -71,6 +74,8 @@ struct TopicChange {
   // Absent means the default for kCreate, and no change for kAlter.
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> replica_count;
+  // The nodes of each new partition. If it is empty, the control group chooses them.
+  std::vector<std::vector<std::int32_t>> assignments;
   SettingChanges settings;
   // Check the change, and do not make it.
   bool is_dry_run = false;
@@ -147,6 +152,8 @@ class Backend {
   virtual std::vector<const TopicInfo*> list_topics() const = 0;
   // Called for each append.
   virtual const TopicInfo* find_topic(std::string_view name) const = 0;
+  // Whether any topic has a compression. Called for each Produce request.
+  virtual bool has_recompressing_topic() const = 0;
   virtual const TopicInfo* find_topic_by_id(TopicId id) const = 0;
   // Returns every supported key with its effective value.
   virtual std::vector<TopicSetting> list_topic_settings(TopicId id) const = 0;

@@ -31,6 +31,7 @@ kafka::BrokerInfo to_broker(const control::NodeInfo& node) {
 void KafkaBackend::index_topics(std::size_t max_command_size) {
   topics_by_name_.clear();
   topics_.clear();
+  has_recompressing_topic_ = false;
   for (const auto& [id, topic] : view_.metadata->topics) {
     if (topic->is_internal() || topic->config.deletion) continue;
     // A mirror also copies records that are older than a lower max.message.bytes.
@@ -38,12 +39,14 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
     const std::size_t max_batch_size =
         std::min<std::size_t>(is_mirror_target ? INT32_MAX : topic->config.max_message_bytes,
                               format::get_max_batch_size(topic->format_version, max_command_size));
-    const kafka::TopicInfo& info =
-        topics_[id] = {.id = id,
-                       .name = topic->name,
-                       .partition_count = static_cast<std::uint32_t>(topic->partitions.size()),
-                       .max_batch_size = static_cast<std::uint32_t>(max_batch_size),
-                       .is_mirror_target = is_mirror_target};
+    const kafka::TopicInfo& info = topics_[id] = {
+        .id = id,
+        .name = topic->name,
+        .partition_count = static_cast<std::uint32_t>(topic->partitions.size()),
+        .max_batch_size = static_cast<std::uint32_t>(max_batch_size),
+        .is_mirror_target = is_mirror_target,
+        .compression = is_mirror_target ? std::nullopt : find_topic_compression(topic->settings)};
+    has_recompressing_topic_ |= info.compression.has_value();
     topics_by_name_[info.name] = &info;
   }
 }

@@ -43,6 +43,7 @@ class KafkaBackend final : public kafka::Backend {
   std::optional<kafka::BrokerInfo> find_broker(NodeId node) const override;
   std::vector<const kafka::TopicInfo*> list_topics() const override;
   const kafka::TopicInfo* find_topic(std::string_view name) const override;
+  bool has_recompressing_topic() const override { return has_recompressing_topic_; }
   const kafka::TopicInfo* find_topic_by_id(TopicId id) const override;
   std::vector<kafka::TopicSetting> list_topic_settings(TopicId id) const override;
   std::vector<kafka::TopicSetting> list_default_topic_settings() const override;
@@ -96,6 +97,7 @@ class KafkaBackend final : public kafka::Backend {
   mutable MonotonicTime cache_check_time_ = boot_time_;
   mutable std::uint64_t cache_expiry_count_ = 0;
   bool is_redirecting_ = false;
+  bool has_recompressing_topic_ = false;
 };
 
 }  // namespace vrlog::node

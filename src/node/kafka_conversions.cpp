@@ -21,6 +21,7 @@ ControlCall make_control_call(const kafka::TopicChange& change) {
   if (change.kind == Kind::kDelete) return {"topic.delete", arguments};
   if (change.partition_count) arguments["partitions"] = *change.partition_count;
   if (change.replica_count) arguments["replicas"] = *change.replica_count;
+  if (!change.assignments.empty()) arguments["assignments"] = change.assignments;
   for (const auto& [name, value] : change.settings) {
     arguments["config"][name] = value ? nlohmann::json(*value) : nlohmann::json();
   }
@@ -92,6 +93,16 @@ std::vector<kafka::TopicSetting> to_kafka_settings(
   for (const auto& setting : effective_settings)
     settings.push_back({setting.name, setting.value, setting.is_default});
   return settings;
+}
+
+std::optional<partition::Compression> find_topic_compression(
+    const control::TopicSettings& settings) {
+  // In the order of partition::Compression.
+  constexpr std::array kNames{"uncompressed", "gzip", "snappy", "lz4", "zstd"};
+  const auto* const name =
+      std::ranges::find(kNames, control::get_setting(settings, "compression.type"));
+  if (name == kNames.end()) return std::nullopt;
+  return static_cast<partition::Compression>(name - kNames.begin());
 }
 
 kafka::Account to_kafka_account(const control::User& user) {

@@ -22,6 +22,8 @@ nlohmann::json make_quota_arguments(const kafka::QuotaChange& change);
 kafka::ChangedTopic parse_changed_topic(const nlohmann::json& topic);
 std::vector<kafka::TopicSetting> to_kafka_settings(
     const std::vector<control::EffectiveSetting>& effective_settings);
+std::optional<partition::Compression> find_topic_compression(
+    const control::TopicSettings& settings);
 kafka::Account to_kafka_account(const control::User& user);
 
 }  // namespace vrlog::node

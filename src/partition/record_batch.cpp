@@ -243,6 +243,27 @@ void write_record_body(auto& writer, const Record& record, std::int64_t base_tim
   }
 }
 
+// batch is valid, except for its max timestamp.
+[[gnu::noinline]] tl::expected<void, BatchError> recompress_batch(Buffer& batch,
+                                                                  const BatchLimits& limits,
+                                                                  std::int64_t max_timestamp) {
+  const Bytes bytes = batch;
+  const Result<Buffer> records =
+      decompress_bytes(get_compression(BatchView(bytes)), bytes.subspan(kBatchHeaderSize),
+                       limits.max_decompressed_size);
+  if (!records) return make_batch_error(Status::kMessageTooLarge, "{}", records.error().message);
+  const Buffer payload = compress_bytes(*limits.compression, *records);
+  BufferBuilder copy(kBatchHeaderSize + payload.size());
+  copy.append(bytes.first(kBatchHeaderSize));
+  copy.append(payload);
+  batch_field::Length::store(copy.data(), copy.size() - batch_field::Length::kEnd);
+  batch_field::Attributes::store(copy.data(), static_cast<std::uint16_t>(*limits.compression));
+  set_max_timestamp(copy, max_timestamp);
+  if (auto result = validate_framing(copy, limits); !result) return result;
+  batch = copy.finish();
+  return {};
+}
+
 tl::expected<void, BatchError> validate_single_batch(Buffer& batch, const BatchLimits& limits) {
   if (auto result = validate_framing(batch, limits); !result) return result;
   const BatchView view(batch);
@@ -258,6 +279,8 @@ tl::expected<void, BatchError> validate_single_batch(Buffer& batch, const BatchL
     return make_batch_error(is_too_large ? Status::kMessageTooLarge : Status::kInvalidRecord, "{}",
                             result.error().message);
   }
+  if (limits.compression && limits.compression != get_compression(view)) [[unlikely]]
+    return recompress_batch(batch, limits, max_timestamp);
   if (max_timestamp != view.get_max_timestamp()) {
     BufferBuilder copy(batch.size());
     copy.append(batch);

@@ -29,6 +29,8 @@ struct BatchLimits {
   std::size_t max_decompressed_size = kMaxDecompressedSize;
   // Whether only mirrored records (partition/mirrored_batches.h) are valid, or only other ones.
   bool is_mirror_target = false;
+  // A batch with another codec is replaced by one with this codec.
+  std::optional<Compression> compression;
 };
 
 struct BatchError {

@@ -100,6 +100,7 @@ void run_input(Bytes input) {
   const std::uint8_t mode = source.take_byte() % 8;
   TestBroker broker({.requires_authentication = mode == 1 || mode == 2});
   broker.backend.creates_topics = mode == 2 || mode == 3;
+  if (mode == 4) broker.backend.topics.front().compression = partition::Compression::kLz4;
   std::deque<TestClient> clients;
   while (clients.size() < 3) clients.emplace_back(broker);
   if (mode == 2) authenticate_administrator(broker, clients.front(), "other");

@@ -1,4 +1,5 @@
 #include "control/admin/handlers.h"
+#include "control/admin/manual_placement.h"
 #include "control/admin/setting_changes.h"
 #include "control/cluster_settings.h"
 #include "control/policy/layout.h"
@@ -82,7 +83,8 @@ Result<std::vector<TopicId>> plan_partition_capacity(const ClusterMetadata& meta
 
 // Stores topic, and adds the partitions that it lacks below partition_count.
 Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
-                         std::uint32_t partition_count, bool is_dry_run) {
+                         std::uint32_t partition_count, bool is_dry_run,
+                         const Json* node_lists = nullptr) {
   const ClusterMetadata& metadata = view.get_metadata();
   const Topic* existing = metadata.find_topic(topic.id);
   const std::size_t old_count = existing == nullptr ? 0 : existing->partitions.size();
@@ -94,12 +96,15 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
   MetadataDelta delta{.next_topic_id = std::max(metadata.next_topic_id, topic.id + 1),
                       .topics = {topic}};
   std::vector<TopicId> purged_topics;
-  if (partition_count > old_count) {
+  if (partition_count > old_count || node_lists != nullptr) {
     if (!topic.is_internal()) {
       purged_topics =
           TRY(plan_partition_capacity(metadata, partition_count - old_count, partition_count));
     }
-    delta.assignments = TRY(place_partitions(view, topic, partition_count));
+    delta.assignments =
+        TRY(node_lists == nullptr
+                ? place_partitions(view, topic, partition_count)
+                : parse_assignments(view, topic, old_count, partition_count, *node_lists));
   }
   if (!is_dry_run) {
     for (const TopicId id : purged_topics) remove_topic(view, id);
@@ -183,7 +188,8 @@ Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
   TRY(apply_arguments(view, arguments, topic));
   const std::uint32_t partition_count =
       TRY(arguments.get_value<std::uint32_t>("partitions", get_default_partition_count(metadata)));
-  return store_topic(view, topic, partition_count, TRY(arguments.get_value("dry_run", false)));
+  return store_topic(view, topic, partition_count, TRY(arguments.get_value("dry_run", false)),
+                     arguments.find_json("assignments"));
 }
 
 Result<Json> alter_topic(ClusterView& view, const Arguments& arguments) {
@@ -207,7 +213,7 @@ Result<Json> alter_topic(ClusterView& view, const Arguments& arguments) {
   if ((is_forced && has_retention_key(arguments.find_json("config"))) ||
       has_full_disk(view, *existing))
     end_retention_delay(topic.settings);
-  TRY(store_topic(view, topic, partition_count, is_dry_run));
+  TRY(store_topic(view, topic, partition_count, is_dry_run, arguments.find_json("assignments")));
   if (!is_dry_run && !has_equal_retention(existing->settings, topic.settings))
     view.topic_timers.retention_start_times[topic.id] = view.topic_timers.run_time;
   if (topic.replica_count != existing->replica_count) repair_assignments(view);

@@ -49,7 +49,7 @@ Result<> add_verifier(User& user, const Json& json) {
       parse_enum<ScramMechanism>(kMechanismNames, TRY(fields.get_value<std::string>("mechanism"))));
   const std::size_t key_size = kKeySizes.at(static_cast<std::size_t>(mechanism));
   ScramVerifier& verifier = user.verifiers[mechanism];
-  verifier.salt = TRY(decode_base64(fields, "salt", 8, 128));
+  verifier.salt = TRY(decode_base64(fields, "salt", 1, 128));
   verifier.stored_key = TRY(decode_base64(fields, "stored_key", key_size, key_size));
   verifier.server_key = TRY(decode_base64(fields, "server_key", key_size, key_size));
   verifier.iteration_count = TRY(fields.get_value<std::uint32_t>("iteration_count"));

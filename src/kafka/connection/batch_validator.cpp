@@ -12,12 +12,28 @@ constexpr std::uint32_t kMaxInlineBatchCount = 32;
 constexpr std::size_t kMaxSmallBatchSize = 64 * 1024;
 constexpr std::size_t kMaxSmallDecompressedSize = 128 * 1024;
 
+bool needs_codec(const TopicInfo* topic, Bytes records) {
+  return partition::is_compressed(records) ||
+         (topic != nullptr && topic->compression > partition::Compression::kNone &&
+          !records.empty());
+}
+
 }  // namespace
 
 partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version) {
   return {.max_batch_size = topic.max_batch_size,
           .is_zstd_allowed = version >= kFirstZstdVersion,
-          .is_mirror_target = topic.is_mirror_target};
+          .is_mirror_target = topic.is_mirror_target,
+          .compression = topic.compression};
+}
+
+bool needs_codec(const Backend& backend, const protocol::ProduceRequest& request) {
+  const bool may_recompress = backend.has_recompressing_topic();
+  return std::ranges::any_of(request.topics, [&](const auto& topic) {
+    const TopicInfo* info = may_recompress ? backend.find_topic(topic.name) : nullptr;
+    return std::ranges::any_of(topic.partitions,
+                               [&](const auto& entry) { return needs_codec(info, entry.records); });
+  });
 }
 
 BatchValidator::BatchValidator(ServerContext& context, const std::string& user_name,
@@ -28,7 +44,7 @@ BatchValidator::BatchValidator(ServerContext& context, const std::string& user_n
   for (const auto& topic : request.topics) {
     const TopicAccess access = context_.access_topic(user_name, Right::kWrite, topic.name);
     for (const auto& entry : topic.partitions) {
-      if (!partition::is_compressed(entry.records)) continue;
+      if (!needs_codec(access.topic, entry.records)) continue;
       auto batch = std::make_shared<Batch>(Batch{.records = entry.records});
       if (access.topic != nullptr) {
         batch->limits = get_batch_limits(*access.topic, frame_.version);

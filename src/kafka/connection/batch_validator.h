@@ -10,11 +10,14 @@ using BatchValidity = tl::expected<void, partition::BatchError>;
 
 partition::BatchLimits get_batch_limits(const TopicInfo& topic, protocol::ApiVersion version);
 
-// Validates the compressed batches of one Produce request. A few bytes can take many milliseconds
-// to decompress, so only a few small batches in each iteration are handled on the event loop. Each
-// other one is a job for a worker thread, and the jobs of different requests alternate. Once a
-// batch proves large, the rest of its request goes to separate workers, so that small batches never
-// wait behind it.
+// Returns whether validation may decompress or compress a batch of request.
+bool needs_codec(const Backend& backend, const protocol::ProduceRequest& request);
+
+// Validates the batches of one Produce request that need a codec. A few bytes can take many
+// milliseconds to decompress, so only a few small batches in each iteration are handled on the
+// event loop. Each other one is a job for a worker thread, and the jobs of different requests
+// alternate. Once a batch proves large, the rest of its request goes to separate workers, so that
+// small batches never wait behind it.
 class BatchValidator {
  public:
   // request is the decoded frame.
@@ -24,7 +27,11 @@ class BatchValidator {
 
   // Returns true if all results are available at once. Otherwise on_done reports them later.
   bool validate_batches(Task on_done);
-  // Like partition::validate_batch, for a compressed batch that is a slice of the frame.
+  // records is a slice of the frame.
+  bool has_result(const Buffer& records) const {
+    return !records.empty() && batches_.contains(records.data() - frame_.bytes.data());
+  }
+  // Like partition::validate_batch. Requires has_result(records).
   BatchValidity take_result(Buffer& records);
 
   const protocol::RequestFrame& get_frame() const { return frame_; }

@@ -21,14 +21,6 @@ constexpr std::size_t kIdleAppendCapacity = 16;
 constexpr std::size_t kIdleResponseSize = 1024;
 constexpr ApiVersion kFirstRecordBatchVersion = 3;
 
-bool has_compressed_batch(const ProduceRequest& request) {
-  return std::ranges::any_of(request.topics, [](const auto& topic) {
-    return std::ranges::any_of(topic.partitions, [](const auto& entry) {
-      return partition::is_compressed(entry.records);
-    });
-  });
-}
-
 // Sets result.error if the request or the batch in records is invalid.
 void validate_records(const ProduceRequest& request, ApiVersion version, const TopicInfo& topic,
                       BatchValidator* validator, Buffer& records,
@@ -41,7 +33,7 @@ void validate_records(const ProduceRequest& request, ApiVersion version, const T
     result.error = kTransactionalIdAuthorizationFailed;
     result.error_message = "vrlog does not support transactions";
   } else if (auto validity =
-                 validator != nullptr && partition::is_compressed(records)
+                 validator != nullptr && validator->has_result(records)
                      ? validator->take_result(records)
                      : partition::validate_batch(records, get_batch_limits(topic, version));
              !validity) {
@@ -106,7 +98,7 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
     request = {};
     return decoded;
   }
-  if (!validator_ && has_compressed_batch(request) && !start_validation(frame)) {
+  if (!validator_ && needs_codec(context_.backend, request) && !start_validation(frame)) {
     request = {};
     return {};
   }

@@ -313,13 +313,16 @@ class Coordinator final : public vsr::StateMachine {
 
   void handle_query(const DeleteQuery& query, Requester& requester) {
     DeletedGroup response;
-    if (!get_group(query.group_id).get_record().members.empty()) {
+    ActiveGroup& group = get_group(query.group_id);
+    // A session may have expired since the last tick.
+    group.check_timeouts();
+    if (!group.get_record().members.empty()) {
       response.error = kNonEmptyGroup;
     } else if (state_.find_group(query.group_id) == nullptr) {
       response.error = kGroupIdNotFound;
     } else {
       // An unrecorded change must not recreate the group after its deletion.
-      record_group_change(query.group_id, groups_.at(query.group_id));
+      record_group_change(query.group_id, group);
       prepare_deletion(query.group_id, state_.find_group(query.group_id)->offsets);
       changes_.emplace_back(GroupDeleted{query.group_id});
     }

@@ -139,6 +139,16 @@ void plan_deletion(const AclTable& table, const std::set<Acl>& deleted_acls, Del
     changes.add_change(user_name, entry->second, result);
 }
 
+// Skips a grant that the user has, because repeating it could undo a concurrent revocation.
+void plan_grants(const Backend& backend, const std::string& user_name,
+                 const std::vector<Grant>& grants, Outcome& result, GrantChanges& changes) {
+  const Account account = backend.find_account(user_name).value_or(Account{});
+  for (const Grant& grant : grants) {
+    if (std::ranges::count(account.grants, grant) == 0)
+      changes.add_change(user_name, grant, result);
+  }
+}
+
 // Returns the requested ACLs, and those that their users have already.
 std::set<Acl> collect_allowed_acls(const Backend& backend, const std::vector<Acl>& requested_acls) {
   AclTable table;
@@ -180,8 +190,7 @@ void handle_request(const CallPointer& call, const CreateAclsRequest& request) {
   GrantChanges changes(UserChange::Kind::kGrant);
   for (auto result = response->results.begin(); const Acl& acl : request.acls) {
     if (const auto grants = select_grants(acl, allowed_acls)) {
-      for (const Grant& grant : *grants)
-        changes.add_change(get_user_name(acl.principal), grant, *result);
+      plan_grants(call->context.backend, get_user_name(acl.principal), *grants, *result, changes);
     } else {
       *result = {kInvalidRequest, grants.error().message};
     }

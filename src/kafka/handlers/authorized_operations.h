@@ -11,6 +11,7 @@ inline constexpr std::int32_t kCreateOperation = 1 << 5;
 inline constexpr std::int32_t kDeleteOperation = 1 << 6;
 inline constexpr std::int32_t kAlterOperation = 1 << 7;
 inline constexpr std::int32_t kDescribeOperation = 1 << 8;
+inline constexpr std::int32_t kClusterActionOperation = 1 << 9;
 inline constexpr std::int32_t kDescribeConfigsOperation = 1 << 10;
 inline constexpr std::int32_t kAlterConfigsOperation = 1 << 11;
 inline constexpr std::int32_t kIdempotentWriteOperation = 1 << 12;
@@ -20,7 +21,7 @@ inline std::int32_t get_cluster_operations(const Call& call) {
       kDescribeOperation | kDescribeConfigsOperation | kIdempotentWriteOperation;
   if (call.has_right(Right::kCreate, ResourceKind::kCluster, "")) operations |= kCreateOperation;
   if (call.has_right(Right::kAdminister, ResourceKind::kCluster, ""))
-    operations |= kAlterOperation | kAlterConfigsOperation;
+    operations |= kClusterActionOperation | kAlterOperation | kAlterConfigsOperation;
   return operations;
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 using namespace protocol;
 
+constexpr std::int8_t kGroupResource = 32;
+
 using ConfigList = tl::expected<std::vector<DescribedConfig>, Outcome>;
 
 // The broker keys of the topic defaults, where they differ from the topic keys.
@@ -95,6 +97,11 @@ ConfigList list_broker_configs(const Call& call, const std::string& name) {
 ConfigList list_configs(const Call& call, const ResourceQuery& query) {
   if (query.resource_type == kTopicResource) return list_topic_configs(call, query.name);
   if (query.resource_type == kBrokerResource) return list_broker_configs(call, query.name);
+  if (query.resource_type == kGroupResource) {
+    // Kafka's group settings belong to protocols that vrlog lacks.
+    if (call.has_right(Right::kDescribe, ResourceKind::kGroup, query.name)) return {};
+    return tl::unexpected(Outcome{kGroupAuthorizationFailed});
+  }
   return tl::unexpected(Outcome{
       kInvalidRequest, fmt::format("resource type={} is not supported", query.resource_type)});
 }

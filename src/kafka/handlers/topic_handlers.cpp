@@ -22,18 +22,30 @@ tl::unexpected<Outcome> refuse_access(const TopicAccess& access, const std::stri
   return refuse_change(access.error, describe_access_error(access.error, name));
 }
 
-tl::unexpected<Outcome> refuse_assignments() {
-  return refuse_change(kInvalidReplicaAssignment,
-                       "vrlog places replicas itself; use `vrlog partition move` afterwards");
-}
-
 tl::unexpected<Outcome> refuse_null_value(KafkaError error, const std::string& key) {
   return refuse_change(error, fmt::format("key={:?} has a null value", key));
 }
 
+ChangePlan add_assignments(const NewTopic& topic, TopicChange change) {
+  if (change.partition_count || change.replica_count)
+    return refuse_change(kInvalidRequest,
+                         "with assignments, the partition and replica counts must be -1");
+  std::vector<ReplicaAssignment> assignments = topic.assignments;
+  std::ranges::sort(assignments, {}, &ReplicaAssignment::index);
+  for (ReplicaAssignment& assignment : assignments) {
+    if (assignment.index != std::ssize(change.assignments))
+      return refuse_change(kInvalidReplicaAssignment,
+                           "the partition indexes must be consecutive from 0");
+    change.assignments.push_back(std::move(assignment.broker_ids));
+  }
+  change.partition_count = change.assignments.size();
+  change.replica_count = change.assignments.front().size();
+  if (std::set{1U, 3U, 5U}.contains(*change.replica_count)) return change;
+  return refuse_change(kInvalidReplicaAssignment, "a partition must have 1, 3 or 5 replicas");
+}
+
 ChangePlan plan_creation(const NewTopic& topic) {
   if (!is_valid_topic_name(topic.name)) return refuse_access({.error = kInvalidTopic}, topic.name);
-  if (!topic.assignments.empty()) return refuse_assignments();
   if (topic.partition_count < 1 && topic.partition_count != -1) {
     return refuse_change(kInvalidPartitions,
                          fmt::format("partition count={} is not positive", topic.partition_count));
@@ -49,7 +61,7 @@ ChangePlan plan_creation(const NewTopic& topic) {
     if (!config.value) return refuse_null_value(kInvalidConfig, config.name);
     change.settings[config.name] = config.value;
   }
-  return change;
+  return topic.assignments.empty() ? change : add_assignments(topic, change);
 }
 
 ChangePlan plan_change(const Call& call, const NewTopic& topic) {
@@ -78,15 +90,19 @@ ChangePlan plan_change(const Call& call, const TopicReference& topic) {
 ChangePlan plan_change(const Call& call, const NewPartitions& topic) {
   const TopicAccess access = call.access_topic(Right::kAdminister, topic.name);
   if (access.topic == nullptr) return refuse_access(access, topic.name);
-  if (topic.assignments && !topic.assignments->empty()) return refuse_assignments();
   if (std::cmp_less_equal(topic.partition_count, access.topic->partition_count)) {
     return refuse_change(kInvalidPartitions,
                          fmt::format("partition count={} is not above the current count={}",
                                      topic.partition_count, access.topic->partition_count));
   }
-  return TopicChange{.kind = TopicChange::Kind::kAlter,
+  TopicChange change{.kind = TopicChange::Kind::kAlter,
                      .name = topic.name,
                      .partition_count = topic.partition_count};
+  if (topic.assignments) {
+    for (const auto& assignment : *topic.assignments)
+      change.assignments.push_back(assignment.broker_ids);
+  }
+  return change;
 }
 
 tl::expected<void, Outcome> add_setting(const ConfigValue& config, SettingChanges& settings) {

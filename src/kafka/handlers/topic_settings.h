@@ -34,6 +34,7 @@ inline protocol::KafkaError to_topic_error(const Error& error) {
                                                     : protocol::kUnknownTopicOrPartition;
     case ErrorCode::kInvalidArgument:
       // The message starts with the argument that the control group has refused.
+      if (error.message.starts_with("assignments")) return protocol::kInvalidReplicaAssignment;
       if (error.message.starts_with("partitions=")) return protocol::kInvalidPartitions;
       return error.message.starts_with("topic name") ? protocol::kInvalidTopic
                                                      : protocol::kInvalidConfig;

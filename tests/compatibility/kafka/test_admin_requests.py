@@ -9,7 +9,7 @@ import struct
 
 import confluent_kafka
 import pytest
-from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
+from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions, NewTopic
 from kafka import KafkaAdminClient
 from kafka.admin import (ACL, ACLFilter, ACLOperation, ACLPermissionType, ACLResourcePatternType,
                          ResourcePattern, ResourcePatternFilter, ResourceType)
@@ -151,6 +151,34 @@ def test_only_settings_that_are_satisfied_are_accepted(shared_cluster):
             admin.create_topics([NewTopic("tuned", 1, 3, config={key: value})])["tuned"].result()
     admin.create_topics([NewTopic("tuned", 1, 3, config=config)])["tuned"].result()
     assert describe_configs(admin, "topic", "tuned").items() >= config.items()
+
+
+@pytest.mark.parametrize("codec", ["gzip", "snappy", "lz4", "zstd"])
+def test_client_reads_batches_that_node_compressed(shared_cluster, produce_values, expect_records,
+                                                   codec):
+    topic = f"recompressed-{codec}"
+    shared_cluster.create_topic(topic, config={"compression.type": codec})
+    records = produce_values(shared_cluster, "confluent-idempotent", topic, ["x" * 100_000])
+    expect_records(shared_cluster, "confluent", topic, records)
+    assert wait_until(lambda: shared_cluster.list_partitions(topic)[0]["stored_bytes"],
+                      "a size report") < 10_000
+
+
+def test_manual_assignment_must_survive_loss_of_rack(start_cluster):
+    admin = AdminClient({"bootstrap.servers": start_cluster(4).bootstrap})
+
+    def create_topic(*assignment):
+        topic = NewTopic("events", len(assignment), replica_assignment=list(assignment))
+        admin.create_topics([topic])["events"].result()
+
+    # Nodes 1 and 4 share a rack.
+    for nodes in ([1, 2, 4], [1, 2, 2], [1, 2, 9], [1]):
+        with pytest.raises(confluent_kafka.KafkaException, match="INVALID_REPLICA_ASSIGNMENT"):
+            create_topic([1, 2, 3], nodes)
+    create_topic([3, 4, 2], [3, 4, 2])
+    admin.create_partitions([NewPartitions("events", 3, [[2, 1, 3]])])["events"].result()
+    partitions = admin.list_topics(timeout=60).topics["events"].partitions
+    assert [partitions[index].replicas for index in range(3)] == [[3, 4, 2], [3, 4, 2], [2, 1, 3]]
 
 
 def test_log_directory_lists_sizes_of_replicas(shared_cluster, topic):

@@ -14,6 +14,8 @@ from harness.kafka_requests import read_response, write_request
 from release_binaries import get_binary
 from release_cluster import TOPIC, ReleaseCluster
 
+# Tests use the small profile, whose limits are lower.
+SETTINGS = {"wal_size": "96MiB", "max_request_size": "32MiB"}
 LARGE_VALUE = random.Random(1).randbytes((10 << 20) - 100)
 
 
@@ -42,8 +44,7 @@ def has_values(cluster, expected_values):
 
 
 def test_large_batch_survives_crash_refill_mirror_and_rollback(start_cluster):
-    cluster = ReleaseCluster(start_cluster(3, "--binary", get_binary("1.3.0"), wal_size="96MiB"),
-                             None)
+    cluster = ReleaseCluster(start_cluster(3, "--binary", get_binary("1.3.0"), **SETTINGS), None)
     cluster.create_topic(TOPIC)
     cluster.roll_nodes(VRLOG)
     raise_limit = ["topic", "alter", TOPIC, "--config=max.message.bytes=10MiB"]
@@ -58,7 +59,7 @@ def test_large_batch_survives_crash_refill_mirror_and_rollback(start_cluster):
     cluster.start_nodes(1, 2, 3)
     cluster.wipe_node(3)
     cluster.start_nodes(3)
-    standby = start_cluster(1, wal_size="96MiB")
+    standby = start_cluster(1, **SETTINGS)
     run_command(VRLOG, "mirror", "--from", cluster.bootstrap, "--bootstrap", standby.bootstrap,
                 "--admin", standby.admin, "--topic", TOPIC)
     assert has_values(standby, values)

@@ -42,7 +42,10 @@ TEST_F(Admin, ValidatesNewTopics) {
   EXPECT_EQ(create_topic({"../name"}), kInvalidTopic);
   EXPECT_EQ(create_topic({"name", 0}), kInvalidPartitions);
   EXPECT_EQ(create_topic({"name", 1, 0}), kInvalidReplicationFactor);
-  EXPECT_EQ(create_topic({.name = "name", .assignments = {{0, {1}}}}), kInvalidReplicaAssignment);
+  EXPECT_EQ(create_topic({.name = "name", .assignments = {{1, {1}}}}), kInvalidReplicaAssignment);
+  EXPECT_EQ(create_topic({.name = "name", .assignments = {{0, {1, 2}}}}),
+            kInvalidReplicaAssignment);
+  EXPECT_EQ(create_topic({"name", 1, 1, {{0, {1}}}}), kInvalidRequest);
   EXPECT_TRUE(backend.changes.empty());
 
   EXPECT_EQ(create_topic({"name", 6}), kNoError);
@@ -261,6 +264,35 @@ TEST_F(Admin, ListsOffsetsOfLogWithoutTiers) {
   EXPECT_EQ(list_offset(kEarliestLocalTimestamp), 0);
   EXPECT_EQ(list_offset(kLatestTieredTimestamp), -1);
   EXPECT_EQ(list_offset(kEarliestPendingUploadTimestamp), -1);
+}
+
+TEST_F(Admin, StoresBatchesWithCodecOfTopic) {
+  using enum partition::Compression;
+  for (const auto codec : {kNone, kGzip, kSnappy, kLz4, kZstd}) {
+    backend.topics[0].compression = codec;
+    // The event loop takes the first, and each kind of worker takes some of the others.
+    for (const auto& [size, source_codec] :
+         {std::pair(10, kNone), {50'000, kNone}, {200'000, kGzip}, {200'000, kNone}}) {
+      const std::string value(size, 'x');
+      const auto produced = client.call_broker(make_produce(0, value, {source_codec}));
+      FetchRequest fetch{.topics = {{kTopic, {7, kFirstUserTopic.value}, {{0}}}}};
+      fetch.topics[0].partitions[0].fetch_offset = get_first_partition(produced).base_offset;
+      const Buffer batch = get_first_partition(client.call_broker(fetch)).records;
+      std::string stored_value;
+      ASSERT_TRUE(partition::for_each_record(
+          batch, [&](const auto& record) { stored_value += *record.value; }));
+      ASSERT_EQ(stored_value, value);
+      EXPECT_EQ(partition::get_compression(partition::BatchView(batch)), codec);
+    }
+  }
+}
+
+TEST_F(Admin, LimitsBatchSizeAfterRecompression) {
+  backend.topics[0].compression = partition::Compression::kNone;
+  backend.topics[0].max_batch_size = 1000;
+  const ProduceRequest request =
+      make_produce(0, std::string(2000, 'x'), {partition::Compression::kGzip});
+  EXPECT_EQ(get_first_partition(client.call_broker(request)).error, kMessageTooLarge);
 }
 
 TEST_F(Admin, RefusesToRemovePartitions) {

@@ -51,6 +51,10 @@ class FakeBackend : public Backend {
     return find_topic_by(&TopicInfo::name, name);
   }
 
+  bool has_recompressing_topic() const override {
+    return !topics.empty() && topics.front().compression;
+  }
+
   const TopicInfo* find_topic_by_id(TopicId id) const override {
     return find_topic_by(&TopicInfo::id, id);
   }

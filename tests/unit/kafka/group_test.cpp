@@ -192,6 +192,15 @@ TEST_F(Group, AllowsResetAndDeletionOnlyWhenEmpty) {
   EXPECT_EQ(outsider.fetch_offset().offset, -1);
 }
 
+TEST_F(Group, AllowsDeletionAsSoonAsLastSessionExpires) {
+  first.join_group();
+  // The session then expires between two ticks.
+  world.run_for(3ms);
+  EXPECT_EQ(first.send_heartbeat(), kNoError);
+  world.run_for(10s);
+  EXPECT_EQ(delete_group(), kNoError);
+}
+
 TEST_F(Group, RefusesMembersThatExceedOneEntry) {
   first.request.protocols[0].metadata = Buffer::copy_from(to_bytes(std::string(150'000, 'x')));
   std::deque<Member> members;

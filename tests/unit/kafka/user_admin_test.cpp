@@ -85,6 +85,8 @@ TEST_F(UserAdmin, ChangesAdministerOnlyWithAllOfItsOperations) {
   EXPECT_EQ(create_acls({make_acl(kAclCreate), make_acl(kAclDelete), make_acl(kAclAlter),
                          make_acl(kAclAlterConfigs)}),
             Errors(4));
+  EXPECT_EQ(create_acls({make_acl(kAclCreate)}), Errors(1));
+  EXPECT_EQ(backend.user_changes.size(), 1);
   const auto partial = client.call_broker(DeleteAclsRequest{{make_filter(kAclDelete)}});
   EXPECT_EQ(partial.results.at(0).acls.at(0).error, kInvalidRequest);
   EXPECT_EQ(get_grants(), Grants{make_topic_grant(Right::kAdminister)});

@@ -1,0 +1,59 @@
+#include "control/admin/manual_placement.h"
+
+#include "control/policy/layout.h"
+#include "control/policy/placement.h"
+#include "control/policy/redundancy.h"
+
+namespace vrlog::control {
+namespace {
+
+Result<std::vector<NodeId>> parse_nodes(const ClusterView& view, std::uint32_t replica_count,
+                                        const Json& list) {
+  const Json object{{"nodes", list}};
+  auto nodes =
+      TRY(Arguments::parse_object(object, "nodes")->get_value<std::vector<NodeId>>("nodes"));
+  if (nodes.size() != replica_count)
+    return make_error(ErrorCode::kInvalidArgument, "node count={} differs from replicas={}",
+                      nodes.size(), replica_count);
+  for (const NodeId id : nodes) {
+    const NodeInfo* node = view.get_metadata().find_node(id);
+    if (node == nullptr || node->state != NodeState::kActive || view.is_down(id))
+      return make_error(ErrorCode::kInvalidArgument, "node {} is unknown, down or decommissioned",
+                        id);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+Result<std::map<GroupId, Assignment>> parse_assignments(const ClusterView& view,
+                                                        const TopicDefinition& topic,
+                                                        std::uint32_t first_index,
+                                                        std::uint32_t partition_count,
+                                                        const Json& node_lists) {
+  if (!node_lists.is_array() || node_lists.size() != partition_count - first_index) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "assignments must list the nodes of {} new partitions",
+                      partition_count - first_index);
+  }
+  const ClusterMetadata& metadata = view.get_metadata();
+  const bool must_survive_rack_loss =
+      topic.replica_count > 1 &&
+      can_survive_rack_loss(list_racks(metadata, list_active_nodes(metadata)), topic.replica_count);
+  std::map<GroupId, Assignment> assignments;
+  for (GroupId group{topic.id, first_index}; const Json& list : node_lists) {
+    Result<std::vector<NodeId>> nodes = parse_nodes(view, topic.replica_count, list);
+    if (nodes && must_survive_rack_loss && has_majority_in_one_rack(list_racks(metadata, *nodes)))
+      nodes =
+          make_error(ErrorCode::kInvalidArgument, "one rack would have a majority of the replicas");
+    if (!nodes) {
+      return make_error(ErrorCode::kInvalidArgument, "assignments of partition={}: {}",
+                        group.partition, nodes.error().message);
+    }
+    assignments[group] = make_founding_assignment(metadata, group, *nodes, topic.format_version);
+    ++group.partition;
+  }
+  return assignments;
+}
+
+}  // namespace vrlog::control
