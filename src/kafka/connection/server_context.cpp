@@ -7,7 +7,6 @@ namespace {
 
 using namespace protocol;
 
-constexpr std::size_t kMaxCachedBodySize = std::size_t{4} << 20U;
 constexpr std::uint32_t kMaxLogLinesPerSecond = 10;
 
 }  // namespace
@@ -58,20 +57,9 @@ TopicAccess ServerContext::access_topic(const std::string& user_name, Right righ
   return access_topic(user_name, right, topic->name);
 }
 
-const ServerContext::Chunks& ServerContext::get_cached_body(
-    std::string key, absl::FunctionRef<Chunks()> encode_body) {
-  discard_stale_caches();
-  if (const auto cached = cached_bodies_.find(key); cached != cached_bodies_.end()) {
-    return cached->second;
-  }
-  Chunks body = encode_body();
-  cached_body_size_ += key.size();
-  for (const Buffer& chunk : body) cached_body_size_ += chunk.size();
-  return cached_bodies_[std::move(key)] = std::move(body);
-}
-
 const ServerContext::CachedUser& ServerContext::get_user(const std::string& user_name) {
-  discard_stale_caches();
+  const std::uint64_t generation = backend.get_metadata_generation();
+  if (std::exchange(cache_generation_, generation) != generation) cached_users_.clear();
   const auto [entry, is_new] = cached_users_.try_emplace(user_name);
   if (is_new) {
     Account account = backend.find_account(user_name).value_or(Account{});
@@ -80,15 +68,6 @@ const ServerContext::CachedUser& ServerContext::get_user(const std::string& user
                       compute_checksum(to_bytes(account.sha512.stored_key))}};
   }
   return entry->second;
-}
-
-void ServerContext::discard_stale_caches() {
-  const std::uint64_t generation = backend.get_metadata_generation();
-  if (generation == cache_generation_ && cached_body_size_ <= kMaxCachedBodySize) return;
-  cache_generation_ = generation;
-  cached_users_.clear();
-  cached_bodies_.clear();
-  cached_body_size_ = 0;
 }
 
 MonotonicTime ServerContext::refresh_coarse_time() {

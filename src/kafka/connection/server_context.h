@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/lifetime.h"
 #include "base/topic_name.h"
+#include "kafka/connection/body_cache.h"
 #include "kafka/connection/bulk_scheduler.h"
 #include "kafka/connection/frame_allocator.h"
 #include "kafka/connection/metadata_barrier.h"
@@ -43,8 +44,6 @@ struct TopicAccess {
 // What the connections and request handlers of one Server share.
 class ServerContext {
  public:
-  using Chunks = std::vector<Buffer>;
-
   ServerContext(const ServerOptions& server_options, io::EventLoop& event_loop,
                 vsr::RequestRouter& request_router, Backend& node_backend)
       : options(server_options), loop(event_loop), router(request_router), backend(node_backend) {}
@@ -71,9 +70,6 @@ class ServerContext {
 
   protocol::Uuid make_topic_uuid(TopicId id) const;
 
-  // Returns encode_body(), or its earlier result for key and the current metadata generation.
-  const Chunks& get_cached_body(std::string key, absl::FunctionRef<Chunks()> encode_body);
-
   // Returns a time of this event-loop iteration. Appends share it to save clock reads.
   MonotonicTime get_coarse_time() { return coarse_time_ ? *coarse_time_ : refresh_coarse_time(); }
 
@@ -96,6 +92,7 @@ class ServerContext {
   ServerStatistics statistics;
   TrafficMeter traffic;
   MetadataBarrier metadata_barrier{backend};
+  BodyCache body_cache{loop, backend};
   MigrationPolicy migration{options.node_id};
   PasswordChecker password_checker{loop};
   FrameAllocator frame_allocator;
@@ -119,13 +116,10 @@ class ServerContext {
   };
 
   const CachedUser& get_user(const std::string& user_name);
-  void discard_stale_caches();
   MonotonicTime refresh_coarse_time();
 
   std::uint64_t cache_generation_ = 0;
   absl::flat_hash_map<std::string, CachedUser> cached_users_;
-  absl::flat_hash_map<std::string, Chunks> cached_bodies_;
-  std::size_t cached_body_size_ = 0;
   MonotonicTime log_interval_end_;
   std::uint32_t log_line_count_ = 0;
   std::optional<MonotonicTime> coarse_time_;

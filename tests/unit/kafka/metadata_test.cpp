@@ -1,0 +1,51 @@
+#include <gtest/gtest.h>
+
+#include "kafka/connection/body_cache.h"
+#include "test_broker.h"
+
+namespace vrlog::kafka {
+namespace {
+
+class Metadata : public testing::Test, public TestBroker {};
+
+TEST_F(Metadata, DescribesEveryPartitionOfALargeTopic) {
+  backend.topics.push_back({kFirstUserTopic + 1, "large", 1300});
+  backend.redirected_groups = {{kFirstUserTopic + 1, 1299}};
+  TestClient client(*this);
+  const MetadataResponse response = client.call_broker(MetadataRequest{});
+  EXPECT_EQ(response.brokers.size(), 2);
+  EXPECT_EQ(response.topics.at(0).partitions.size(), kPartitionCount);
+  const std::vector<MetadataPartition>& partitions = response.topics.at(1).partitions;
+  ASSERT_EQ(partitions.size(), 1300);
+  for (std::int32_t index = 0; index < 1300; ++index) {
+    ASSERT_EQ(partitions[index].index, index);
+    ASSERT_EQ(partitions[index].leader_id, index == 1299 ? 2 : 1);
+  }
+}
+
+TEST_F(Metadata, SharesABuildOnlyWithinItsGeneration) {
+  BodyCache cache(loop, backend);
+  std::size_t build_count = 0;
+  // The body of the nth build has n chunks.
+  std::vector<std::size_t> chunk_counts;
+  const auto start_build = [&] {
+    return [size = ++build_count, step_count = 0]() mutable {
+      return ++step_count == 3 ? std::optional(BodyCache::Chunks(size)) : std::nullopt;
+    };
+  };
+  const auto request_body = [&] {
+    cache.request_body("key", start_build,
+                       [&](const BodyCache::Chunks& body) { chunk_counts.push_back(body.size()); });
+  };
+  request_body();
+  request_body();
+  ++backend.generation;
+  request_body();
+  EXPECT_TRUE(chunk_counts.empty());
+  world.run_for(10ms);
+  request_body();
+  EXPECT_EQ(chunk_counts, (std::vector<std::size_t>{1, 1, 2, 2}));
+}
+
+}  // namespace
+}  // namespace vrlog::kafka
