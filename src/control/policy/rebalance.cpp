@@ -14,6 +14,8 @@ constexpr double kSizeTolerance = 0.2;
 constexpr double kMinExchangeGain = 1 << 20;
 // The number of smallest nodes with which a large node tries an exchange.
 constexpr std::size_t kMaxExchangePartnerCount = 32;
+// In a cluster of this size, nearly all nodes are peers anyway.
+constexpr std::size_t kMaxSmallRingSize = 24;
 
 class Rebalancer {
  public:
@@ -45,6 +47,31 @@ class Rebalancer {
         if (sink && get_diversity_gain(index, source, *sink) > 0)
           move_replica(index, source, *sink);
       }
+    }
+  }
+
+  // Fills one node after another, each from a few sources that share groups. With a source for each
+  // replica, a new node would have three peers for each, and the heartbeats of all nodes would
+  // triple.
+  void fill_from_neighbours() {
+    if (layout_.ring.size() <= kMaxSmallRingSize) return;
+    const std::vector<std::size_t> quotas = compute_quotas();
+    std::set<std::size_t> sources;
+    for (std::size_t node = 0; node < quotas.size(); ++node) {
+      if (count_replicas(node) > quotas[node]) sources.insert(node);
+    }
+    for (std::size_t sink = 0; sink < quotas.size(); ++sink) {
+      std::set<std::size_t> unusable_sources;
+      while (count_replicas(sink) < quotas[sink] && !sources.empty()) {
+        const std::size_t source = sources.extract(choose_source(sink, sources)).value();
+        while (count_replicas(sink) < quotas[sink] && count_replicas(source) > quotas[source]) {
+          const auto group = choose_group(source, sink, get_ideal_size(get_load(sink)));
+          if (!group) break;
+          move_replica(*group, layout_.ring[source].id, layout_.ring[sink].id);
+        }
+        if (count_replicas(source) > quotas[source]) unusable_sources.insert(source);
+      }
+      sources.merge(unusable_sources);
     }
   }
 
@@ -100,6 +127,42 @@ class Rebalancer {
 
     auto operator<=>(const Load&) const = default;
   };
+
+  std::size_t count_replicas(std::size_t node) const { return layout_.ring[node].groups.size(); }
+
+  // Returns even replica counts. The higher ones go first to nodes that need no copy for them.
+  std::vector<std::size_t> compute_quotas() const {
+    const std::size_t node_count = layout_.ring.size();
+    std::size_t total_count = 0;
+    for (const Layout::Node& node : layout_.ring) total_count += node.groups.size();
+    const std::size_t lower_count = total_count / node_count;
+    std::array<std::vector<std::size_t>, 2> candidates;
+    for (std::size_t node = 0; node < node_count; ++node)
+      candidates[count_replicas(node) > lower_count ? 0 : 1].push_back(node);
+    std::vector<std::size_t> quotas(node_count, lower_count);
+    std::size_t remainder = total_count % node_count;
+    for (const std::vector<std::size_t>& nodes : candidates) {
+      const std::size_t count = std::min(remainder, nodes.size());
+      for (std::size_t index = 0; index < count; ++index)
+        ++quotas[nodes[index * nodes.size() / count]];
+      remainder -= count;
+    }
+    return quotas;
+  }
+
+  // Returns the source that shares the most groups with sink, or else the first in the ring.
+  std::size_t choose_source(std::size_t sink, const std::set<std::size_t>& sources) const {
+    std::map<std::size_t, std::size_t> shared_counts{{*sources.begin(), 0}};
+    for (const std::size_t group : layout_.ring[sink].groups) {
+      for (const NodeId target : layout_.groups[group].targets) {
+        const std::optional<std::size_t> node = layout_.find_ring_index(target);
+        if (node && sources.contains(*node)) ++shared_counts[*node];
+      }
+    }
+    return std::ranges::max_element(shared_counts, {},
+                                    [](const auto& entry) { return entry.second; })
+        ->first;
+  }
 
   Load get_load(std::size_t node) const {
     return {layout_.ring[node].groups.size(), layout_.ring[node].stored_size, node};
@@ -176,6 +239,7 @@ std::vector<Move> plan_rebalance(const ClusterView& view) {
     for (const NodeId node : list_dedicated_nodes(view.get_metadata()))
       rebalancer.vacate_node(node);
     rebalancer.restore_rack_diversity();
+    rebalancer.fill_from_neighbours();
     rebalancer.balance_counts();
     rebalancer.balance_sizes();
     layout.balance_primaries(0);

@@ -161,6 +161,23 @@ TEST(Rebalance, GrowingTheFleetMovesLittleMoreThanTheMinimum) {
   EXPECT_TRUE(plan_rebalance(cluster.view).empty());
 }
 
+TEST(Rebalance, KeepsPeerSetsSmallWhenTheFleetGrows) {
+  ModelCluster cluster(1000, 24);
+  cluster.create_topic("three", 5000, 3);
+  cluster.create_topic("five", 5000, 5);
+  for (std::uint32_t node = 1001; node <= 1166; ++node) cluster.start_node(node);
+  EXPECT_LE(cluster.call_operation("rebalance.plan")["move_count"], 166 * 35);
+  run_rebalance(cluster);
+  const Distribution distribution(cluster);
+  EXPECT_LE(get_spread(distribution.replicas), 1);
+  EXPECT_EQ(distribution.shared_rack_count, 0);
+  double mean_peer_count = 0;
+  for (const auto& [node, peers] : distribution.peers)
+    mean_peer_count += static_cast<double>(peers.size()) / distribution.peers.size();
+  RecordProperty("mean_peer_count", std::to_string(mean_peer_count));
+  EXPECT_LE(mean_peer_count, 20);
+}
+
 TEST(Rebalance, ExchangesReplicasToEvenOutBytes) {
   ModelCluster cluster(6, 3);
   cluster.create_topic("events", 24, 3);
