@@ -22,6 +22,7 @@ class ConnectionManager final : public PeerNetwork, private ConnectionOwner {
   void prepare_connection(NodeId node, Lane lane) override;
   void send_reply(ConnectionId connection, Buffer frames) override;
   bool is_connected(NodeId node, Lane lane) const override;
+  std::vector<NodeId> list_connected_nodes(Lane lane) const override;
   std::size_t get_queued_size(NodeId node, Lane lane) const override;
   std::optional<std::size_t> find_queued_size(ConnectionId connection) const override;
   void probe_address(const io::Address& address, ProbeCallback on_done) override;

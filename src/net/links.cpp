@@ -31,6 +31,14 @@ bool ConnectionManager::is_connected(NodeId node, Lane lane) const {
   return found != links_.end() && found->second.is_established();
 }
 
+std::vector<NodeId> ConnectionManager::list_connected_nodes(Lane lane) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [key, link] : links_) {
+    if (link.lane == lane && link.is_established()) nodes.push_back(link.node);
+  }
+  return nodes;
+}
+
 std::size_t ConnectionManager::get_queued_size(NodeId node, Lane lane) const {
   const auto found = links_.find({node, lane});
   if (found == links_.end()) return 0;

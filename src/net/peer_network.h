@@ -89,6 +89,8 @@ class PeerNetwork {
   virtual void send_reply(ConnectionId connection, Buffer frames) = 0;
 
   virtual bool is_connected(NodeId node, Lane lane) const = 0;
+  // In the order of their IDs.
+  virtual std::vector<NodeId> list_connected_nodes(Lane lane) const = 0;
   // The bytes that count against PeerOptions::max_queued_size. A closed connection has no value.
   virtual std::size_t get_queued_size(NodeId node, Lane lane) const = 0;
   virtual std::optional<std::size_t> find_queued_size(ConnectionId connection) const = 0;

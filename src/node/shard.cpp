@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "control/policy/cluster_view.h"
 #include "format/entry_limits.h"
 #include "node/health/health_monitor.h"
 #include "node/loop_callback.h"
@@ -189,10 +190,8 @@ std::vector<NodeId> Shard::list_candidates(GroupId group) {
 }
 
 std::vector<NodeId> Shard::list_replica_peers() const {
-  std::vector<NodeId> nodes;
-  for (const auto& [id, node] : view_.metadata->nodes) {
-    if (network_->is_connected(id, net::Lane::kReplication)) nodes.push_back(id);
-  }
+  std::vector<NodeId> nodes = network_->list_connected_nodes(net::Lane::kReplication);
+  std::erase_if(nodes, [this](NodeId node) { return !view_.metadata->nodes.contains(node); });
   return nodes;
 }
 
@@ -210,7 +209,13 @@ void Shard::check_peers(Task on_done) {
   std::erase_if(nodes, [this](NodeId node) {
     return backend_.is_unavailable(node) || avoided_nodes_.contains(node);
   });
-  router_.get_liveness_checker().check_nodes(nodes, std::move(on_done));
+  LivenessChecker& checker = router_.get_liveness_checker();
+  // Few leaders of a large cluster are peers, and the probes cost several times a Metadata request.
+  if (view_.metadata->nodes.size() >= control::kMinLargeClusterSize) {
+    const MonotonicTime max_time = loop_.get_monotonic_time() - options_.control.session_timeout;
+    std::erase_if(nodes, [&](NodeId node) { return checker.get_answer_time(node) > max_time; });
+  }
+  checker.check_nodes(nodes, std::move(on_done));
 }
 
 void Shard::move_clients(std::set<NodeId> avoided_nodes, bool should_shed) {

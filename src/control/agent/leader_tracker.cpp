@@ -1,6 +1,7 @@
 #include "control/agent/leader_tracker.h"
 
 #include "base/probe.h"
+#include "control/rate_limit.h"
 
 namespace vrlog::control {
 namespace {
@@ -9,6 +10,10 @@ namespace {
 // which limits a node to 200 lookups a second.
 constexpr Duration kMinLookupInterval = 100ms;
 constexpr Duration kLookupIntervalPerNode = 5ms;
+// The first lookup at a node opens a connection. Without a limit, clients that list all partitions
+// would connect every node to every other, and that overload would prolong the outage.
+constexpr Duration kContactInterval = 200ms;
+constexpr int kMaxContactBurstCount = 64;
 
 }  // namespace
 
@@ -44,6 +49,12 @@ void LeaderTracker::query_replicas(GroupId group) {
 void LeaderTracker::query_node(NodeId node) {
   Lookup& lookup = lookups_[node];
   if (lookup.is_pending || context_.get_time() < lookup.next_time) return;
+  if (!lookup.was_contacted) {
+    const MonotonicTime now = context_.get_time();
+    if (now < next_contact_time_) return;
+    charge_event(next_contact_time_, now, kContactInterval, kMaxContactBurstCount);
+    lookup.was_contacted = true;
+  }
   hit_probe<"control.leader_lookup">();
   ++context_.statistics.leader_lookup_count;
   lookup.is_pending = true;

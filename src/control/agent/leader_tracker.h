@@ -21,6 +21,7 @@ class LeaderTracker {
  private:
   struct Lookup {
     MonotonicTime next_time;
+    bool was_contacted = false;
     bool is_pending = false;
     // The groups whose other replicas are asked unless the pending answer lists them.
     std::set<GroupId> expected_groups;
@@ -38,6 +39,8 @@ class LeaderTracker {
   LeaderTable table_;
   std::set<GroupId> changed_groups_;
   std::map<NodeId, Lookup> lookups_;
+  // No node is asked for the first time before this.
+  MonotonicTime next_contact_time_ = MonotonicTime::min();
   Lifetime lifetime_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/policy/health.h"
+#include "control/rate_limit.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -198,9 +199,7 @@ std::string acquire_permit(ClusterView& view, NodeId node, const std::string& ta
   request.last_poll_time = view.now;
   request.waiting_reason = blocker;
   if (!is_held && blocker.empty()) {
-    view.next_permit_time =
-        std::max(view.next_permit_time, view.now - ((kMaxPermitBurstCount - 1) * kPermitInterval)) +
-        kPermitInterval;
+    charge_event(view.next_permit_time, view.now, kPermitInterval, kMaxPermitBurstCount);
     if (is_new_rollback) view.rolled_back_builds.insert(info.build_id);
     log_info("event=permit_granted node={} target_build_id={:?}", node, target_build_id);
     view.change_node(node, [&](NodeInfo& changed) {

@@ -1,5 +1,7 @@
 #include "control/primary/broadcast_schedule.h"
 
+#include "control/rate_limit.h"
+
 namespace vrlog::control {
 namespace {
 
@@ -53,8 +55,7 @@ void BroadcastSchedule::record_broadcast(MonotonicTime now, std::size_t session_
   const auto count = static_cast<std::int64_t>(session_count);
   const Duration interval = kUrgentIntervalPerSession * count;
   // After a quiet period, a node's failure and its groups' new leaders are sent without a pause.
-  if (!should_piggyback(session_count))
-    urgent_time_ = std::max(urgent_time_, now - ((kMaxBurstCount - 1) * interval)) + interval;
+  if (!should_piggyback(session_count)) charge_event(urgent_time_, now, interval, kMaxBurstCount);
   deferred_time_ =
       now + std::min(kDeferredIntervalPerSession * count, view_.options.heartbeat_interval);
   has_urgent_change_ = false;
