@@ -14,6 +14,8 @@ inline constexpr const char* kRequiredVersionKey = "required_version";
 
 // The names of the Agent's node-wide files.
 inline constexpr std::string_view kMetadataFileName = "metadata";
+inline constexpr std::array<std::string_view, 2> kMetadataBaseFileNames{"metadata-base-0",
+                                                                        "metadata-base-1"};
 inline constexpr std::string_view kProducerIdFileName = "producer-ids";
 
 // What an Agent needs from its node. No method may call the Agent before it returns.
@@ -21,7 +23,7 @@ class AgentHost {
  public:
   virtual ~AgentHost() = default;
 
-  // Atomically replaces a node-wide file. content is one frame.
+  // Atomically replaces a node-wide file. content is one frame, or empty to remove the file.
   virtual void write_node_file(std::string_view name, Buffer content, Task on_durable) = 0;
   // Stores cluster_id in the node record and passes it to every PeerNetwork.
   virtual void join_cluster(ClusterId cluster_id, Task on_durable) = 0;
@@ -63,6 +65,7 @@ struct AgentOptions {
   bool has_local_predecessor = false;
   // The content of the node-wide files at boot; empty for one that is missing or damaged.
   Buffer metadata_file;
+  std::array<Buffer, 2> metadata_base_files;
   Buffer producer_id_file;
   ControlOptions control;
 };

@@ -35,10 +35,17 @@ struct Command {
 
 struct MetadataFile {
   static constexpr format::FrameType kFrameType{0x0510};
+  static constexpr format::VersionRange kBaseVersions{.min = FormatVersion{5}};
 
+  // With base_checksum, it holds only the records that have changed since that base.
   MetadataDelta snapshot;
+  // The envelope checksum of another MetadataFile, which is a whole snapshot.
+  std::optional<Checksum> base_checksum;
 
-  static void visit_fields(auto& self, auto& field) { field("snapshot", self.snapshot); }
+  static void visit_fields(auto& self, auto& field) {
+    field("snapshot", self.snapshot);
+    field("base_checksum", self.base_checksum, kBaseVersions);
+  }
 };
 
 struct ProducerIdFile {

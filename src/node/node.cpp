@@ -298,6 +298,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
             .has_local_predecessor =
                 directory.options.has_voting_predecessor || directory.shards.front().is_current,
             .metadata_file = find_node_file(directory, control::kMetadataFileName),
+            .metadata_base_files = {find_node_file(directory, control::kMetadataBaseFileNames[0]),
+                                    find_node_file(directory, control::kMetadataBaseFileNames[1])},
             .producer_id_file = find_node_file(directory, control::kProducerIdFileName),
             .control = options_.control};
   }
@@ -389,6 +391,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void write_node_file(std::string_view name, Buffer content, Task on_durable) override {
     if (!store_) return;
+    if (content.empty()) return store_->remove_file(std::string(name), std::move(on_durable));
     const FormatVersion version = format::parse_envelope(content).value().version;
     store_->write_file(std::string(name), {std::move(content), version}, std::move(on_durable));
   }

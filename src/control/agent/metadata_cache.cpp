@@ -1,28 +1,14 @@
 #include "control/agent/metadata_cache.h"
 
 #include "base/log.h"
-#include "control/stored_types.h"
 
 namespace vrlog::control {
 namespace {
 
 // The delay of a write grows with the size of the file.
 constexpr Duration kWriteDelayPerNode = 50ms;
-// Encoding this many nodes and assignments takes about 1 ms.
-constexpr std::size_t kMaxSmallRecordCount = 1024;
-// The pause after the write of a large file, as a multiple of that write's duration.
-constexpr int kWritePauseFactor = 50;
-constexpr Duration kMaxWritePause = 1s;
-
-bool is_large(const ClusterMetadata& metadata) {
-  std::size_t record_count = metadata.nodes.size();
-  for (const auto& [id, topic] : metadata.topics) record_count += topic->partitions.size();
-  return record_count > kMaxSmallRecordCount;
-}
-
-Buffer encode_file(const ClusterMetadata& metadata) {
-  return format::encode_frame(MetadataFile{metadata.make_snapshot()}, metadata.formats.level);
-}
+// A series of moves writes at most 4 MB a second.
+constexpr Duration kWritePausePerByte = 250ns;
 
 }  // namespace
 
@@ -32,11 +18,13 @@ MetadataCache::MetadataCache(AgentContext& context)
         flush_changes();
       })) {
   const ClusterId cluster_id = context.options.cluster_id;
-  const auto file = parse_node_file<MetadataFile>(std::exchange(context.options.metadata_file, {}),
-                                                  context.options.node.format_versions);
-  const bool is_loaded = file &&
-                         (cluster_id == ClusterId{} || file->snapshot.cluster_id == cluster_id) &&
-                         latest_.apply_delta(file->snapshot);
+  std::optional<StoredMetadata> stored = decode_metadata_files(
+      std::exchange(context.options.metadata_file, {}), context.options.metadata_base_files,
+      context.options.node.format_versions);
+  const bool is_loaded =
+      stored && (cluster_id == ClusterId{} || stored->metadata.cluster_id == cluster_id);
+  if (is_loaded) latest_ = std::move(stored->metadata);
+  writer_.emplace(context, is_loaded ? std::move(stored->base) : std::nullopt);
   if (!is_loaded && cluster_id != ClusterId{}) log_warning("event=metadata_cache_missing");
   // A crash can separate the first write of the file from that of the cluster ID.
   is_write_required_ = is_loaded && cluster_id == ClusterId{};
@@ -61,9 +49,10 @@ Result<> MetadataCache::apply_deltas(const std::vector<MetadataDelta>& deltas) {
                         *delta.cluster_id, get_cluster_id());
     }
     const bool is_urgent = must_write_at_once(delta);
-    if (is_urgent || !delta.nodes.empty()) next_write_time_ = MonotonicTime::min();
     is_write_required_ = is_write_required_ || is_urgent || changes_local_assignment(delta);
+    is_write_urgent_ |= is_urgent || (is_write_required_ && !delta.nodes.empty());
     TRY(latest_.apply_delta(delta, copies));
+    writer_->record_delta(delta);
     if (!delta.topics.empty()) topics_version_ = delta.version;
     ++(delta.cluster_id ? context_.statistics.snapshot_count : context_.statistics.delta_count);
   }
@@ -88,7 +77,8 @@ void MetadataCache::flush_changes() {
   if (is_writing_ || context_.is_stopped) return;
   if (is_write_required_) {
     const MonotonicTime now = context_.get_time();
-    if (now >= next_write_time_ || awaited_version_ > published_->version) return write_file();
+    if (is_write_urgent_ || now >= next_write_time_ || awaited_version_ > published_->version)
+      return write_file();
     return write_timer_->start_timer(next_write_time_ - now);
   }
   if (latest_.version > written_version_ && !std::exchange(is_write_scheduled_, true)) {
@@ -128,38 +118,27 @@ void MetadataCache::write_file() {
   is_write_required_ = false;
   is_write_scheduled_ = false;
   write_timer_->cancel_timer();
+  is_write_urgent_ = false;
   const auto metadata = std::make_shared<const ClusterMetadata>(latest_);
-  write_start_time_ = context_.get_time();
-  if (!is_large(*metadata)) return store_file(metadata, encode_file(*metadata));
-  next_write_time_ = write_start_time_ + kMaxWritePause;
-  encoder_->submit_job([metadata](io::Disk& /*disk*/) { return encode_file(*metadata); },
-                       [this, metadata](Buffer content) {
-                         if (!context_.is_stopped) store_file(metadata, std::move(content));
-                       });
+  const MonotonicTime start_time = context_.get_time();
+  writer_->write_metadata(metadata, [this, metadata, start_time](std::size_t size) {
+    next_write_time_ = start_time + (kWritePausePerByte * static_cast<std::int64_t>(size));
+    store_cluster_id(metadata);
+  });
 }
 
-void MetadataCache::store_file(std::shared_ptr<const ClusterMetadata> metadata, Buffer content) {
-  auto on_durable = [this, metadata = std::move(metadata)] {
-    if (context_.options.cluster_id != ClusterId{} || context_.is_stopped) {
-      finish_write(metadata);
-      return;
-    }
-    context_.options.cluster_id = metadata->cluster_id;
-    log_info("event=cluster_joined cluster_id={:016x}", metadata->cluster_id);
-    context_.host.join_cluster(metadata->cluster_id, lifetime_.guard_callback([this, metadata] {
-      finish_write(metadata);
-    }));
-  };
-  context_.host.write_node_file(kMetadataFileName, std::move(content),
-                                lifetime_.guard_callback(std::move(on_durable)));
+void MetadataCache::store_cluster_id(std::shared_ptr<const ClusterMetadata> metadata) {
+  if (context_.options.cluster_id != ClusterId{} || context_.is_stopped)
+    return finish_write(std::move(metadata));
+  context_.options.cluster_id = metadata->cluster_id;
+  log_info("event=cluster_joined cluster_id={:016x}", metadata->cluster_id);
+  context_.host.join_cluster(
+      metadata->cluster_id, lifetime_.guard_callback([this, metadata] { finish_write(metadata); }));
 }
 
 void MetadataCache::finish_write(std::shared_ptr<const ClusterMetadata> metadata) {
   if (context_.is_stopped) return;
   written_version_ = metadata->version;
-  const MonotonicTime now = context_.get_time();
-  next_write_time_ =
-      std::min(next_write_time_, now + (kWritePauseFactor * (now - write_start_time_)));
   if (metadata->version > published_->version) publish_metadata(std::move(metadata));
   is_writing_ = false;
   flush_changes();

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "control/agent/context.h"
+#include "control/agent/metadata_files.h"
 
 namespace vrlog::control {
 
 // A node's copy of the metadata. A change that the node acts on is written before it is published.
 // Any other change, such as the restart of another node, is published at once and written later.
-// A large file is encoded off the event loop, and changes of assignments share its writes.
+// Moves that follow a large write share the next one.
 class MetadataCache {
  public:
   explicit MetadataCache(AgentContext& context);
@@ -31,7 +31,7 @@ class MetadataCache {
   bool changes_local_assignment(const MetadataDelta& delta) const;
   bool must_write_at_once(const MetadataDelta& delta) const;
   void write_file();
-  void store_file(std::shared_ptr<const ClusterMetadata> metadata, Buffer content);
+  void store_cluster_id(std::shared_ptr<const ClusterMetadata> metadata);
   void finish_write(std::shared_ptr<const ClusterMetadata> metadata);
   void publish_metadata(std::shared_ptr<const ClusterMetadata> metadata);
   void update_message_version();
@@ -45,13 +45,13 @@ class MetadataCache {
   MetadataVersion topics_version_;
   // latest_ has a change that must be durable before it is published.
   bool is_write_required_ = false;
+  // That write does not wait for next_write_time_.
+  bool is_write_urgent_ = false;
   bool is_writing_ = false;
   bool is_write_scheduled_ = false;
-  MonotonicTime write_start_time_;
   // The earliest start of a required write.
   MonotonicTime next_write_time_ = MonotonicTime::min();
-  std::unique_ptr<io::DiskQueue> encoder_ =
-      context_.loop.create_disk_queue(io::DiskPriority::kRead);
+  std::optional<MetadataWriter> writer_;
   std::multimap<MetadataVersion, Task> waiters_;
   std::unique_ptr<io::Timer> write_timer_;
   Lifetime lifetime_;

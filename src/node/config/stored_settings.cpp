@@ -1,7 +1,6 @@
 #include "node/config/stored_settings.h"
 
-#include "control/agent.h"
-#include "control/stored_types.h"
+#include "control/agent/metadata_files.h"
 #include "node/process/preflight.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
@@ -59,17 +58,18 @@ Result<> apply_directory_settings(NodeConfig& config) {
 }
 
 control::ClusterMetadata read_stored_metadata(const NodeOptions& options) {
-  const std::string path = fmt::format("{}/{}{}", choose_data_directory(options),
-                                       control::kMetadataFileName, storage::kNodeFileSuffix);
-  const auto node_file =
-      storage::read_frame_file(io::get_linux_disk(), path, options.format_versions)
-          .and_then(format::decode_frame<storage::NodeFile>);
-  if (!node_file) return {};
-  const auto file =
-      control::parse_node_file<control::MetadataFile>(node_file->content, options.format_versions);
-  control::ClusterMetadata metadata;
-  if (!file || !metadata.apply_delta(file->snapshot)) return {};
-  return metadata;
+  const std::string directory = choose_data_directory(options);
+  const auto read_content = [&](std::string_view name) {
+    const std::string path = fmt::format("{}/{}{}", directory, name, storage::kNodeFileSuffix);
+    const auto file = storage::read_frame_file(io::get_linux_disk(), path, options.format_versions)
+                          .and_then(format::decode_frame<storage::NodeFile>);
+    return file ? file->content : Buffer();
+  };
+  std::array<Buffer, 2> base_files;
+  std::ranges::transform(control::kMetadataBaseFileNames, base_files.begin(), read_content);
+  auto stored = control::decode_metadata_files(read_content(control::kMetadataFileName), base_files,
+                                               options.format_versions);
+  return stored ? std::move(stored->metadata) : control::ClusterMetadata{};
 }
 
 Result<> check_cluster_settings(const NodeConfig& config) {

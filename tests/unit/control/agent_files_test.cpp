@@ -18,11 +18,13 @@ class FakeHost final : public AgentHost, public net::PeerHost {
 
   std::map<std::string_view, Buffer> files;
   std::vector<Task> pending_writes;
+  std::size_t written_size = 0;
 
  private:
   void write_node_file(std::string_view name, Buffer content, Task on_durable) override {
     pending_writes.emplace_back([=, this, on_durable = std::move(on_durable)]() mutable {
       files[name] = content;
+      written_size += content.size();
       on_durable();
     });
   }
@@ -78,6 +80,8 @@ class AgentFiles : public testing::Test {
     agent.emplace(AgentOptions{.node = node,
                                .cluster_id = cluster.get_metadata().cluster_id,
                                .metadata_file = host.files[kMetadataFileName],
+                               .metadata_base_files = {host.files[kMetadataBaseFileNames[0]],
+                                                       host.files[kMetadataBaseFileNames[1]]},
                                .producer_id_file = host.files[kProducerIdFileName]},
                   loop, host);
   }
@@ -160,7 +164,7 @@ TEST_F(AgentFiles, ALocalAssignmentIsDurableBeforeItIsPublished) {
 
 TEST_F(AgentFiles, MovesShareTheWritesOfALargeFile) {
   const auto run_writes = [&] {
-    world.run_for(20ms);
+    world.run_for(1ms);
     const std::size_t write_count = host.pending_writes.size();
     host.complete_writes();
     return write_count;
@@ -176,7 +180,7 @@ TEST_F(AgentFiles, MovesShareTheWritesOfALargeFile) {
     EXPECT_LT(agent->cache.get_published()->version, cluster.get_metadata().version);
     write_count += run_writes();
   }
-  EXPECT_EQ(write_count, 2);
+  EXPECT_EQ(write_count, 3);
 
   agent->cache.expedite_version(cluster.get_metadata().version);
   EXPECT_EQ(run_writes(), 1);
@@ -186,6 +190,99 @@ TEST_F(AgentFiles, MovesShareTheWritesOfALargeFile) {
   EXPECT_EQ(run_writes(), 1);
   start_agent({.id = kNode});
   EXPECT_EQ(agent->cache.get_published()->version, cluster.get_metadata().version);
+}
+
+class MetadataBase : public AgentFiles {
+ protected:
+  MetadataBase() {
+    set_level(5);
+    cluster.create_topic("events", 2000, 3);
+    store_changes();
+  }
+
+  void set_level(std::uint16_t level) {
+    cluster.view.change_metadata(
+        {.formats = FormatState{.level = FormatVersion{level}, .floor = FormatVersion{5}}});
+  }
+
+  void move_partition(std::uint32_t index) {
+    cluster.view.change_targets({{{kFirstUserTopic, index}, {}, {kNode, NodeId(5), NodeId(6)}}});
+  }
+
+  void store_changes(int max_write_count = 4) {
+    send_changes();
+    for (int count = 0; count < max_write_count; ++count) {
+      world.run_for(60ms);
+      for (Task& write : std::exchange(host.pending_writes, {})) write();
+    }
+  }
+
+  static Buffer encode_metadata(const ClusterMetadata& metadata) {
+    return format::encode_value(metadata.make_snapshot(), format::kSupportedVersions.max);
+  }
+
+  Buffer read_after_restart() {
+    start_agent({.id = kNode, .format_versions = format::kSupportedVersions});
+    host.complete_writes();
+    return encode_metadata(*agent->cache.get_published());
+  }
+
+  std::size_t count_bases() {
+    return std::ranges::count_if(kMetadataBaseFileNames,
+                                 [&](std::string_view name) { return !host.files[name].empty(); });
+  }
+};
+
+TEST_F(MetadataBase, MovesWriteOnlyTheChangedRecords) {
+  const std::size_t snapshot_size = std::exchange(host.written_size, 0);
+  for (std::uint32_t index = 0; index < 100; ++index) {
+    move_partition(index);
+    if (index % 10 == 0) cluster.start_node(5 + (index % 3));
+    store_changes();
+    ASSERT_EQ(agent->cache.get_published()->version, cluster.get_metadata().version);
+    if (index % 90 == 9) {
+      ASSERT_TRUE(read_after_restart() == encode_metadata(cluster.get_metadata()));
+    }
+  }
+  EXPECT_LT(host.written_size, 4 * snapshot_size);
+  EXPECT_TRUE(host.files[kMetadataBaseFileNames[0]].empty());
+  EXPECT_EQ(count_bases(), 1);
+}
+
+TEST_F(MetadataBase, ACrashAtAnyWriteLeavesTheOldOrTheNewVersion) {
+  move_partition(0);
+  store_changes();
+  const auto old_files = host.files;
+  const ClusterView old_view = cluster.view;
+  for (const std::uint16_t level : {5, 4}) {
+    for (int write_count = 0; write_count <= 3; ++write_count) {
+      SCOPED_TRACE(fmt::format("level={} write_count={}", level, write_count));
+      host.files = old_files;
+      cluster.view = old_view;
+      read_after_restart();
+      set_level(level);
+      store_changes(write_count);
+      const bool is_committed = write_count >= (level == 5 ? 2 : 1);
+      EXPECT_TRUE(is_committed ||
+                  agent->cache.get_published()->version == old_view.get_metadata().version);
+      EXPECT_TRUE(read_after_restart() ==
+                  encode_metadata((is_committed ? cluster.view : old_view).get_metadata()));
+      EXPECT_EQ(count_bases(), is_committed && level == 4 ? 0 : 1);
+    }
+  }
+}
+
+TEST_F(MetadataBase, TheLossOfEitherFileNeverYieldsAnOlderVersion) {
+  move_partition(0);
+  store_changes();
+  const auto intact_files = host.files;
+  for (const std::string_view name : {kMetadataFileName, kMetadataBaseFileNames[0]}) {
+    host.files = intact_files;
+    host.files.erase(name);
+    read_after_restart();
+    EXPECT_EQ(agent->cache.get_published()->version, MetadataVersion{});
+    EXPECT_EQ(count_bases(), 0);
+  }
 }
 
 }  // namespace
