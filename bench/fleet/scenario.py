@@ -57,6 +57,7 @@ def run_steps(machine: Machine, steps: dict[str, Step], start_time: float, gap: 
             machine.record_event("error", label=label, error=str(error))
             errors.append(f"step={label!r}: {error}")
         start_time += step.duration + gap
+    sleep_until(start_time)
     if errors:
         raise BenchmarkError("\n".join(errors))
 
