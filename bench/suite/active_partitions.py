@@ -6,16 +6,14 @@ from functools import partial
 
 from harness.admin_http import read_metrics
 from suite.cluster import VrlogCluster
-from suite.experiment import FLEET_LOAD, Experiment
+from suite.experiment import Experiment
+from suite.many_topics import start_cluster_with_topics
 from suite.processes import BenchmarkError
 
 PARTITION_COUNTS = (1200, 10_000)
 WAL_SIZE = 128 << 20
 MAX_P99_MS = 5
 LAP_TIMEOUT_S = 300
-# librdkafka sends one partition in a request, and has five requests in flight on a connection.
-LOAD = {**FLEET_LOAD, "driver": "rdkafka", "producers": 12, "threads": 3,
-        "property": "statistics.interval.ms=5000"}
 RATE_METRICS = {"checkpoints/s": "checkpoints", "checkpoint log syncs/s": "checkpoint_log_syncs",
                 "segment syncs/s": "segment_syncs"}
 
@@ -46,9 +44,8 @@ def measure_active_partitions(experiment: Experiment) -> None:
     """7,500 appends/s through librdkafka to 1,200 and 10,000 partitions, for two WAL laps."""
     for count in PARTITION_COUNTS:
         prefix = f"{count:,}: "
-        with experiment.start_vrlog_cluster(count, shard_count=1, wal_size=WAL_SIZE) as cluster:
-            load = experiment.run_load(
-                cluster, partial(run_two_wal_laps, experiment, cluster, prefix), **LOAD)
+        with start_cluster_with_topics(experiment, count, wal_size=WAL_SIZE) as (run, cluster):
+            load = run.run_load(cluster, partial(run_two_wal_laps, experiment, cluster, prefix))
         experiment.record_value(prefix + "p50, ms", load.get_latency_ms(50))
         experiment.record_value(prefix + "p99, ms", load.get_latency_ms(), ("<=", MAX_P99_MS))
         experiment.record_value(prefix + "CPU for each append, us",

@@ -2,13 +2,15 @@
 
 import json
 import os
+import re
 import signal
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from harness.commands import copy_as_new_build
 from suite.cluster import NODE_IDS, TOPIC, VrlogCluster
@@ -29,6 +31,9 @@ ROLL_LIMITS = {
     "errors and retries": 0, "p99 / steady p99": 2, "p99.9, ms": 10,
     "longest stall, ms": MAX_STALL_MS, "consumer p99 / steady p99": 2, "consumer p99.9, ms": 10,
     "longest consumer stall, ms": MAX_STALL_MS}
+
+PRIMARY_EVENT = re.compile(
+    r"^time=(\S+) \S+ \S+ event=(handover_started|view_started) group=(\S+) \S+ \w+=(\d+)", re.M)
 
 
 def run_events(experiment: Experiment, cluster: VrlogCluster,
@@ -106,22 +111,38 @@ def copy_binary(experiment: Experiment) -> Path:
     return binary
 
 
+def read_new_lines(log: BinaryIO) -> str:
+    """Leaves an incomplete last line for the next call."""
+    lines, _, remainder = log.read().rpartition(b"\n")
+    log.seek(-len(remainder), os.SEEK_CUR)
+    return lines.decode()
+
+
 def upgrade_nodes(binary: Path, cluster: VrlogCluster, *node_ids: int) -> None:
     """Starts all upgrades at once, and returns when every group has its initial primary again."""
-    def have_primaries_returned() -> bool:
-        primaries = {group: node_id for _, group, node_id in cluster.list_led_views()}
-        return all(primaries.get(group) == node_id for group, node_id in initial_primaries.items())
+    initial_primaries: dict[str, int] = {}
+    primaries: dict[str, int] = {}
 
-    start_time = time.time()
-    with ThreadPoolExecutor(len(node_ids)) as executor:
+    # Parsing the whole logs of thousands of groups at each poll would take a core from the nodes.
+    def have_primaries_returned() -> bool:
+        events = sorted((*match, node_id) for node_id, log in logs.items()
+                        for match in PRIMARY_EVENT.findall(read_new_lines(log)))
+        for _, event, group, primary, node_id in events:
+            if event == "handover_started" and node_id in node_ids:
+                initial_primaries.setdefault(group, node_id)
+            elif event == "view_started" and int(primary) == node_id:
+                primaries[group] = node_id
+        return initial_primaries.items() <= primaries.items()
+
+    with ExitStack() as cleanup, ThreadPoolExecutor(len(node_ids)) as executor:
+        logs = {node_id: cleanup.enter_context(open(cluster.directory / f"node-{node_id}/node.log",
+                                                    "rb"))
+                for node_id in cluster.node_ids}
+        for log in logs.values():
+            log.seek(0, os.SEEK_END)
         list(executor.map(lambda node_id: cluster.run_dev(
             cluster.get_node_cpus(node_id), "roll", "--binary", binary, node_id), node_ids))
-    handovers = sorted(
-        (event_time, fields["group"], node_id) for node_id in node_ids
-        for event_time, fields in cluster.read_log_events(node_id, "handover_started")
-        if event_time > start_time)
-    initial_primaries = {group: node_id for _, group, node_id in reversed(handovers)}
-    poll_until(have_primaries_returned, f"the primaries of nodes {node_ids} to return")
+        poll_until(have_primaries_returned, f"the primaries of nodes {node_ids} to return")
 
 
 def roll_cluster(experiment: Experiment, cluster: VrlogCluster, binary: Path,

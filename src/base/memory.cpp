@@ -59,6 +59,8 @@ void configure_heap() {
   constexpr int kMinMappedSize = 4 << 20;
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedSize);
   ::mallopt(M_TRIM_THRESHOLD, 2 * kMinMappedSize);
+  // Otherwise one allocation merges all freed small blocks, which takes up to 20 ms.
+  ::mallopt(M_MXFAST, 0);
 }
 
 SharedBytes allocate_bytes(std::size_t size) {

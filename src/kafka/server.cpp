@@ -20,9 +20,10 @@ class DelayQueue {
              void (Connection::*method)())
       : loop_(loop), connections_(connections), delay_(delay), method_(method) {}
 
-  void add_connection(std::uint64_t connection_id) {
-    if (entries_.empty()) timer_->start_timer(delay_);
-    entries_.emplace_back(loop_.get_monotonic_time() + delay_, connection_id);
+  // extra_delay also postpones the connections that are queued later.
+  void add_connection(std::uint64_t connection_id, Duration extra_delay = {}) {
+    if (entries_.empty()) timer_->start_timer(delay_ + extra_delay);
+    entries_.emplace_back(loop_.get_monotonic_time() + delay_ + extra_delay, connection_id);
   }
 
  private:
@@ -70,7 +71,13 @@ class ShardServer final : public Server, public ConnectionOwner {
   void export_connections(ExportCallback on_connection, Task on_done) override {
     on_exported_ = std::move(on_connection);
     on_export_done_ = std::move(on_done);
-    for (const auto& [id, connection] : connections_) exports_.add_connection(id);
+    // A consumer's first Fetch makes the successor query each of its partitions.
+    constexpr Duration kMaxSpacing = 4ms;
+    constexpr Duration kMaxExportDuration = 300ms;
+    const Duration spacing =
+        std::min(kMaxSpacing, kMaxExportDuration / (std::ssize(connections_) + 1));
+    for (std::int64_t index = 0; const auto& [id, connection] : connections_)
+      exports_.add_connection(id, index++ * spacing);
     context_.loop.defer_task(lifetime_.guard_callback([this] { check_export_done(); }));
   }
 

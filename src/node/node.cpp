@@ -54,9 +54,7 @@ void start_final_checkpoints(Shard& shard) {
       [&](const HostedReplica& replica) { is_urgent |= replica.is_leading(); });
   shard.get_replicas()->for_each_replica([is_urgent](HostedReplica& replica) {
     replica.stop_admitting();
-    if (replica.get_checkpointer().is_replay_cheaper()) return;
-    if (is_urgent) return replica.get_checkpointer().request_checkpoint();
-    replica.get_checkpointer().schedule_checkpoint();
+    replica.get_checkpointer().start_final_checkpoint(is_urgent);
   });
 }
 

@@ -55,16 +55,14 @@ ShardProblems list_shard_problems(Shard& shard) {
     result.problems[NodeProblem::kSlow] = health->describe_problem();
   shard.get_replicas()->for_each_set(
       [&](ReplicaSet& set) { add_disk_problems(set, result.problems); });
-  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
-    if (!replica.is_leading()) return;
-    const auto* partition = dynamic_cast<const partition::Partition*>(&replica.get_machine());
-    if (partition == nullptr || !partition->get_statistics().is_producer_table_full) return;
-    const control::Topic* topic = shard.get_view().metadata->find_topic(replica.get_group().topic);
+  if (const std::optional<GroupId> group =
+          shard.get_replicas()->search_sets(std::mem_fn(&ReplicaSet::find_full_producer_table))) {
+    const control::Topic* topic = shard.get_view().metadata->find_topic(group->topic);
     result.problems[NodeProblem::kProducerTable] = fmt::format(
         "topic={:?} partition={} refuses new idempotent producers until others expire; reuse "
         "producers, or add partitions",
-        topic != nullptr ? topic->name : "", replica.get_group().partition);
-  });
+        topic != nullptr ? topic->name : "", group->partition);
+  }
   return result;
 }
 

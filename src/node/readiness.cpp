@@ -42,6 +42,18 @@ ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
   return readiness;
 }
 
+// Unlike check_shard, it reads no replica.
+bool has_group_without_spare(Shard& shard) {
+  const ClusterView& view = shard.get_view();
+  const auto check_set = [&](ReplicaSet& set) {
+    return std::ranges::any_of(std::views::reverse(set.get_running_groups()), [&](GroupId group) {
+      return control::is_in_service(*view.metadata, group) &&
+             !has_spare_member(view, group, set.get_context().options.node_id);
+    });
+  };
+  return shard.get_replicas() != nullptr && shard.get_replicas()->search_sets(check_set);
+}
+
 }  // namespace
 
 void ReadinessChecker::check_readiness(control::Agent& agent, Function<void(Readiness)> on_done) {
@@ -72,7 +84,15 @@ void ReadinessChecker::poll_groups(control::Agent& agent) {
   const MonotonicTime now = shards_.loop.get_monotonic_time();
   if (has_had_spare_members_ || now < next_poll_time_) return;
   next_poll_time_ = now + kMinPollInterval;
-  check_readiness(agent, [](const Readiness&) {});
+  shards_.query_all([](Shard& shard) { return static_cast<int>(has_group_without_spare(shard)); },
+                    [this, &agent](const std::vector<int>& results) {
+                      // Without a control session, only the full check refreshes the leaders of all
+                      // such groups.
+                      if (std::ranges::max(results) == 0 ||
+                          shards_.shards.front()->get_backend().get_metadata_state() !=
+                              kafka::MetadataState::kCurrent)
+                        check_readiness(agent, [](const Readiness&) {});
+                    });
 }
 
 }  // namespace vrlog::node

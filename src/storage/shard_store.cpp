@@ -34,7 +34,7 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
   context_.record_version(checkpoints_.get_log().get_newest_version());
   for (const ScannedEntry& scanned : image->scan.entries) {
     ReplicaSlot& slot = catalog_.get_live_slot(scanned.entry.group);
-    reclaimer_.track_replica(slot);
+    reclaimer_.track_replica(slot, context_.wal.get_tail());
     slot.live->index.add_entry(make_wal_entry(scanned.entry, scanned.position));
   }
 }
@@ -78,7 +78,7 @@ WalSequence ShardStore::append_entry(const format::Entry& entry) {
         entry.frame.size(), max_entry_size_);
   ReplicaSlot& slot = catalog_.get_live_slot(entry.group);
   if (context_.is_closing) return UINT64_MAX;
-  reclaimer_.track_replica(slot);
+  reclaimer_.track_replica(slot, context_.wal.get_head());
   LiveReplica& replica = *slot.live;
   context_.record_version(entry.version);
   return replica.last_sequence = context_.wal.append_entry(make_wal_entry(entry), replica.index);
@@ -298,6 +298,13 @@ void ShardStore::close_store(Task on_closed) {
   on_closed_ = std::move(on_closed);
   context_.wal.expedite_marker();
   continue_closing();
+}
+
+std::shared_ptr<const void> ShardStore::take_closed_slots() {
+  for (auto& [group, slot] : catalog_.get_slots()) {
+    if (slot.live) slot.live->index.detach_from_total();
+  }
+  return std::make_shared<std::map<GroupId, ReplicaSlot>>(std::move(catalog_.get_slots()));
 }
 
 void ShardStore::continue_closing() {

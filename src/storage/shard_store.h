@@ -124,6 +124,8 @@ class ShardStore {
   // Completes the started writes and records a clean stop, which shortens the next boot. Later
   // entries and states are dropped. Optional: destroying the store at any time is safe.
   void close_store(Task on_closed);
+  // Follows close_store. Returns what would take long to destroy. Only the destructor may follow.
+  std::shared_ptr<const void> take_closed_slots();
 
  private:
   ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& image,

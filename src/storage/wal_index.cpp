@@ -14,7 +14,9 @@ WalIndex::WalIndex(Op checkpoint, std::uint64_t granularity, std::uint64_t& tota
       granularity_(granularity),
       total_unapplied_size_(total_unapplied_size) {}
 
-WalIndex::~WalIndex() { total_unapplied_size_ -= unapplied_size_; }
+WalIndex::~WalIndex() {
+  if (unapplied_size_ != 0) total_unapplied_size_ -= unapplied_size_;
+}
 
 void WalIndex::add_entry(WalEntry entry) {
   if (entry.id.op <= applied_) {

@@ -31,6 +31,8 @@ class WalIndex {
   WalIndex(const WalIndex&) = delete;
   WalIndex& operator=(const WalIndex&) = delete;
   ~WalIndex();
+  // Lets the index outlive total_unapplied_size. Only the destructor may follow.
+  void detach_from_total() { unapplied_size_ = 0; }
 
   // A write of the entry has started at entry.position.
   void add_entry(WalEntry entry);

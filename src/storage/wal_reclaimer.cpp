@@ -43,7 +43,7 @@ WalReclaimer::WalReclaimer(StoreContext& context, ReplicaCatalog& catalog,
       reclaim_timer_(context.loop.create_timer([this] { reclaim_space(); })) {}
 
 void WalReclaimer::forget_replica(const ReplicaSlot& slot) {
-  std::erase(tracked_slots_, &slot);
+  std::erase_if(tracked_slots_, [&](const TrackedSlot& tracked) { return tracked.slot == &slot; });
   applied_groups_.erase(slot.index);
 }
 
@@ -61,17 +61,34 @@ void WalReclaimer::update_applied_group(const ReplicaSlot& slot) {
 }
 
 void WalReclaimer::visit_tracked_slots() {
-  std::erase_if(tracked_slots_, [this](ReplicaSlot* slot) {
-    LiveReplica& replica = *slot->live;
-    replica.index.drop_abandoned_entries(replica.durable.log_view);
-    update_applied_group(*slot);
-    const bool has_queued_entries = replica.last_sequence > context_.wal.get_durable_sequence();
-    if (has_queued_entries && context_.wal.is_full()) on_blocked_(*slot);
-    // A queued relocation can add an entry that was abandoned meanwhile to the index again.
-    replica.is_tracked = has_queued_entries || !replica.index.get_unapplied_entries().empty() ||
-                         context_.wal.has_queued_relocations();
-    return !replica.is_tracked;
-  });
+  // A visit misses the CPU cache, and no entry this young is due for a checkpoint or a relocation.
+  const WalPosition head = context_.wal.get_head();
+  const bool may_skip = std::ssize(tracked_slots_) > kMaxUndelayedGroupCount && !needs_space_now();
+  const std::uint64_t min_age = may_skip ? context_.record.wal.size / 8 : 0;
+  std::vector<TrackedSlot> slots = std::exchange(tracked_slots_, {});
+  tracked_slots_.reserve(slots.size());
+  for (TrackedSlot& tracked : slots) {
+    if ((tracked.is_scheduled && head - tracked.min_position < min_age) || visit_slot(tracked))
+      tracked_slots_.push_back(tracked);
+  }
+}
+
+// Returns whether the slot stays tracked.
+bool WalReclaimer::visit_slot(TrackedSlot& tracked) {
+  ReplicaSlot* slot = tracked.slot;
+  LiveReplica& replica = *slot->live;
+  replica.index.drop_abandoned_entries(replica.durable.log_view);
+  update_applied_group(*slot);
+  const bool has_queued_entries = replica.last_sequence > context_.wal.get_durable_sequence();
+  if (has_queued_entries && context_.wal.is_full()) on_blocked_(*slot);
+  // A queued relocation can add an entry that was abandoned meanwhile to the index again.
+  replica.is_tracked = has_queued_entries || !replica.index.get_unapplied_entries().empty() ||
+                       context_.wal.has_queued_relocations();
+  tracked.is_scheduled = replica.index.get_oldest_applied_position() != kNoWalPosition;
+  tracked.min_position = context_.wal.get_head();
+  for (const WalEntry& entry : replica.index.get_unapplied_entries())
+    tracked.min_position = std::min(tracked.min_position, entry.position);
+  return replica.is_tracked;
 }
 
 void WalReclaimer::schedule_reclaim() {
@@ -154,8 +171,8 @@ WalPosition WalReclaimer::find_oldest_position() const {
   WalPosition oldest = std::min(context_.wal.get_head(), catalog_.get_pinned_position());
   for (const auto& [slot_index, applied] : applied_groups_)
     oldest = std::min(oldest, applied.position);
-  for (const ReplicaSlot* slot : tracked_slots_) {
-    oldest = std::min(oldest, slot->live->index.get_oldest_position());
+  for (const auto& [slot, min_position, is_scheduled] : tracked_slots_) {
+    if (min_position < oldest) oldest = std::min(oldest, slot->live->index.get_oldest_position());
   }
   return oldest;
 }
@@ -163,7 +180,8 @@ WalPosition WalReclaimer::find_oldest_position() const {
 void WalReclaimer::relocate_entries(WalPosition limit) {
   if (context_.wal.has_queued_relocations()) return;
   std::vector<std::pair<WalEntry, WalIndex*>> entries;
-  for (ReplicaSlot* slot : tracked_slots_) {
+  for (const auto& [slot, min_position, is_scheduled] : tracked_slots_) {
+    if (min_position >= limit) continue;
     for (const WalEntry& entry : slot->live->index.get_unapplied_entries()) {
       if (entry.position < limit) entries.emplace_back(entry, &slot->live->index);
     }

@@ -9,17 +9,20 @@ namespace vrlog::storage {
 // Frees WAL space. An old entry is covered by a checkpoint if it is applied, and is written again
 // otherwise. The tail then moves past it.
 //
-// A pass visits only the replicas that have had unapplied entries since the previous pass, and a
-// compact table of the groups that have applied entries in the WAL.
+// A pass reads a compact table of the groups that have applied entries in the WAL. It visits only
+// replicas that have had unapplied entries since their last visit, and of many only the oldest.
 class WalReclaimer {
  public:
   // on_blocked receives each replica with entries that wait for space in the full ring.
   WalReclaimer(StoreContext& context, ReplicaCatalog& catalog,
                Function<void(ReplicaSlot&)> on_blocked);
 
-  // Precedes each entry that is added to the slot's WalIndex or queued for it.
-  void track_replica(ReplicaSlot& slot) {
-    if (!std::exchange(slot.live->is_tracked, true)) tracked_slots_.push_back(&slot);
+  // Precedes each entry that is added to the slot's WalIndex or queued for it. No such entry is
+  // below min_position.
+  void track_replica(ReplicaSlot& slot, WalPosition min_position) {
+    if (std::exchange(slot.live->is_tracked, true)) return;
+    tracked_slots_.push_back(
+        {&slot, min_position, slot.live->index.get_oldest_applied_position() != kNoWalPosition});
   }
   void forget_replica(const ReplicaSlot& slot);
   void handle_checkpoint_durable(const ReplicaSlot& slot);
@@ -48,9 +51,18 @@ class WalReclaimer {
     bool uses_checkpoint_files = false;
   };
 
+  struct TrackedSlot {
+    ReplicaSlot* slot = nullptr;
+    // A lower bound for its entries, except for those that its AppliedGroup covers.
+    WalPosition min_position = 0;
+    // Its AppliedGroup already counts for the rate of checkpoints.
+    bool is_scheduled = false;
+  };
+
   void reclaim_space();
   void update_applied_group(const ReplicaSlot& slot);
   void visit_tracked_slots();
+  bool visit_slot(TrackedSlot& tracked);
   void relocate_entries(WalPosition limit);
   // Requests the checkpoints that select_due_groups chooses.
   void request_checkpoints(WalPosition needed_position);
@@ -65,7 +77,7 @@ class WalReclaimer {
   ReplicaCatalog& catalog_;
   Function<void(ReplicaSlot&)> on_blocked_;
   // Invariant: any other replica has no unapplied or queued entry, and its AppliedGroup is current.
-  std::vector<ReplicaSlot*> tracked_slots_;
+  std::vector<TrackedSlot> tracked_slots_;
   // By slot index.
   absl::btree_map<std::uint32_t, AppliedGroup> applied_groups_;
   // Each task runs when the tail reaches the position.

@@ -120,7 +120,14 @@ std::size_t Replica::get_cache_size() const {
 
 void Replica::trim_cache(std::size_t max_size) {
   const Op last_op = std::min(applied_, get_durable_op());
-  while (log_.get_base_op() < last_op && get_cache_size() > max_size) log_.trim_first_entry();
+  while (log_.get_base_op() < last_op && get_cache_size() > max_size) {
+    // A member that is being upgraded would otherwise need a state transfer.
+    constexpr std::size_t kUnreplicatedSizeFactor = 4;
+    if (log_.get_base_op() >= replicated_op_ && is_primary() &&
+        get_cache_size() <= kUnreplicatedSizeFactor * max_size)
+      break;
+    log_.trim_first_entry();
+  }
 }
 
 void Replica::record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now) {

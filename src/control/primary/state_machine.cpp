@@ -12,16 +12,41 @@ std::size_t count_records(const MetadataDelta& delta) {
          delta.users.size();
 }
 
+// The result is exact only below max_count.
+std::size_t count_records(const ClusterMetadata& metadata, std::size_t max_count) {
+  std::size_t record_count = metadata.nodes.size() + metadata.topics.size() + metadata.users.size();
+  for (const auto& [id, topic] : metadata.topics) {
+    if (record_count >= max_count) break;
+    record_count += topic->partitions.size();
+  }
+  return record_count;
+}
+
 // The history covers a few changes of every record. A node that lacks more gets a snapshot, which
 // is smaller.
 std::size_t compute_history_limit(const ClusterMetadata& metadata) {
-  std::size_t record_count = metadata.nodes.size() + metadata.topics.size() + metadata.users.size();
-  for (const auto& [id, topic] : metadata.topics) {
-    if (kHistoryFactor * record_count >= kMaxHistoryRecordCount) break;
-    record_count += topic->partitions.size();
-  }
+  const std::size_t record_count = count_records(metadata, kMaxHistoryRecordCount / kHistoryFactor);
   return std::clamp(kHistoryFactor * record_count, kMinHistoryRecordCount, kMaxHistoryRecordCount);
 }
+
+// It shares the immutable records of the metadata.
+class FrozenControlState final : public vsr::FrozenState {
+ public:
+  explicit FrozenControlState(const ControlState& state)
+      : metadata_(state.get_metadata()), witnesses_(state.get_witnesses()) {}
+
+  vsr::StateGeneration get_generation() const override { return {}; }
+  bool can_encode_delta(vsr::StateGeneration /*parent*/) const override { return false; }
+  Buffer encode_snapshot(FormatVersion version, vsr::StateGeneration /*parent*/) const override {
+    Command command{.witnesses = witnesses_};
+    command.deltas.push_back(metadata_.make_snapshot());
+    return format::encode_value(command, version);
+  }
+
+ private:
+  ClusterMetadata metadata_;
+  decltype(Command::witnesses) witnesses_;
+};
 
 }  // namespace
 
@@ -60,9 +85,17 @@ Result<> ControlStateMachine::apply_entry(const format::Entry& entry) {
 }
 
 Buffer ControlStateMachine::save_snapshot(FormatVersion version) const {
-  const Command command{.deltas = {state_.get_metadata().make_snapshot()},
-                        .witnesses = state_.get_witnesses()};
-  return format::encode_value(command, version);
+  return FrozenControlState(state_).encode_snapshot(version, {});
+}
+
+std::shared_ptr<const vsr::FrozenState> ControlStateMachine::freeze_state() {
+  return std::make_shared<FrozenControlState>(state_);
+}
+
+std::size_t ControlStateMachine::estimate_snapshot_size(FormatVersion /*version*/) const {
+  // That of an assignment with three members.
+  constexpr std::size_t kRecordSize = 80;
+  return kRecordSize * count_records(state_.get_metadata(), SIZE_MAX);
 }
 
 Result<> ControlStateMachine::load_snapshot(const Buffer& snapshot, FormatVersion version) {

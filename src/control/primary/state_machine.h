@@ -47,6 +47,8 @@ class ControlStateMachine final : public vsr::StateMachine {
   Result<> apply_entry(const format::Entry& entry) override;
   Buffer save_snapshot(FormatVersion version) const override;
   Result<> load_snapshot(const Buffer& snapshot, FormatVersion version) override;
+  std::shared_ptr<const vsr::FrozenState> freeze_state() override;
+  std::size_t estimate_snapshot_size(FormatVersion version) const override;
   void start_leading() override;
   void stop_leading() override;
   // Control requests arrive as frames, never through the router.

@@ -21,9 +21,9 @@ class DiskPools {
  private:
   std::array<WorkerPool, 7> pools_{{{"vrlog-durable", 16, ThreadClass::kDurableWriter},
                                     {"vrlog-read", 4},
-                                    {"vrlog-bulk", 4},
+                                    {"vrlog-bulk", 4, ThreadClass::kBulkWriter},
                                     {"vrlog-codec", 2},
-                                    {"vrlog-segment", 4},
+                                    {"vrlog-segment", 4, ThreadClass::kBulkWriter},
                                     {"vrlog-snapshot", 1, ThreadClass::kComputation},
                                     {"vrlog-inflate", 2, ThreadClass::kComputation}}};
 };

@@ -24,7 +24,7 @@ struct SchedulingAttributes {
 std::uint64_t get_time_slice_ns(ThreadClass thread_class) {
   if (thread_class == ThreadClass::kDurableWriter) return 100'000;
   if (thread_class == ThreadClass::kUrgentLoop) return 300'000;
-  return thread_class == ThreadClass::kComputation ? 20'000'000 : 0;
+  return thread_class == ThreadClass::kDefault ? 0 : 20'000'000;
 }
 
 }  // namespace

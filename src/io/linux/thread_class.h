@@ -11,6 +11,8 @@ enum class ThreadClass : std::uint8_t {
   kUrgentLoop,
   // Runs for microseconds between blocking writes, and preempts an event loop when it wakes.
   kDurableWriter,
+  // Copies or compresses megabytes between blocking writes. An event loop that wakes preempts it.
+  kBulkWriter,
   // Computes for milliseconds. It preempts no thread, and gets a quarter of a contended core.
   kComputation,
 };

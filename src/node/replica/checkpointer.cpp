@@ -53,7 +53,7 @@ void Checkpointer::handle_tick(MonotonicTime now) {
 
 void Checkpointer::cancel_checkpoints() {
   lifetime_.reset();
-  permit_timer_.reset();
+  start_timer_.reset();
   large_checkpoint_permit_.reset();
 }
 
@@ -81,6 +81,15 @@ bool Checkpointer::can_extend_chain() const {
          context_.store.can_extend_checkpoint(replica_.get_group(), chain_.id, version);
 }
 
+void Checkpointer::start_final_checkpoint(bool is_urgent) {
+  // The checkpoint of one of many replicas takes more CPU than the replay of its share of the WAL,
+  // and takes it from the process that serves the clients.
+  constexpr std::size_t kMaxReplicaCount = 256;
+  if (context_.replica_count > kMaxReplicaCount || is_replay_cheaper()) return;
+  if (is_urgent) return request_checkpoint();
+  schedule_checkpoint();
+}
+
 bool Checkpointer::is_replay_cheaper() const {
   return is_snapshot_large() && !can_extend_chain() &&
          unsaved_command_size_ < estimate_snapshot_size();
@@ -88,7 +97,9 @@ bool Checkpointer::is_replay_cheaper() const {
 
 void Checkpointer::request_checkpoint() {
   if (!lifetime_) return;
-  is_requested_ = true;
+  if (std::exchange(is_requested_, true)) return;
+  if (const Duration delay = context_.snapshots.reserve_start_delay(); delay > Duration{})
+    return start_checkpoint_after(delay);
   context_.loop.defer_task(lifetime_->guard_callback([this] { start_checkpoint(); }));
 }
 
@@ -115,9 +126,13 @@ void Checkpointer::schedule_checkpoint() {
 bool Checkpointer::acquire_permit() {
   large_checkpoint_permit_ = context_.snapshots.acquire_large_checkpoint_permit();
   if (large_checkpoint_permit_) return true;
-  if (!permit_timer_) permit_timer_ = context_.loop.create_timer([this] { start_checkpoint(); });
-  permit_timer_->start_timer(kPermitRetryInterval);
+  start_checkpoint_after(kPermitRetryInterval);
   return false;
+}
+
+void Checkpointer::start_checkpoint_after(Duration delay) {
+  if (!start_timer_) start_timer_ = context_.loop.create_timer([this] { start_checkpoint(); });
+  start_timer_->start_timer(delay);
 }
 
 void Checkpointer::start_checkpoint() {

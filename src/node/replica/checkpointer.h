@@ -18,6 +18,8 @@ class Checkpointer {
   // The same after less than 400 ms. Use it where all replicas of a shard checkpoint together:
   // their syncs would otherwise delay every WAL write on the device.
   void schedule_checkpoint();
+  // Shortens the next boot, where that is worth its cost.
+  void start_final_checkpoint(bool is_urgent);
   // Makes a peer's snapshot, which the state machine has loaded, the protocol's applied state.
   void install_checkpoint(ReplicaSnapshot snapshot, Task on_installed);
   // Writes a checkpoint even if no entry is unsaved, to replace its bytes. It is a base, and
@@ -65,6 +67,7 @@ class Checkpointer {
   bool acquire_permit();
   void start_interval(Duration max_reduction);
   void start_checkpoint();
+  void start_checkpoint_after(Duration delay);
   FormatVersion choose_file_version(FormatVersion group_version) const;
   void sync_draft(Draft draft);
   std::optional<storage::CarriedRecords> carry_records(const Draft& draft);
@@ -93,7 +96,7 @@ class Checkpointer {
   bool is_installing_ = false;
   bool is_durability_pending_ = false;
   std::unique_ptr<io::Timer> delay_timer_;
-  std::unique_ptr<io::Timer> permit_timer_;
+  std::unique_ptr<io::Timer> start_timer_;
   std::optional<Lifetime> lifetime_;
 };
 

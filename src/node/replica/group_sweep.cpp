@@ -1,11 +1,18 @@
 #include "node/replica/group_sweep.h"
 
+#include "node/replica/pacer.h"
+
 namespace vrlog::node {
 
-GroupSweep::GroupSweep(io::EventLoop& loop, const absl::btree_set<GroupId>& groups, Pace pace)
-    : groups_(groups), pace_(pace), timer_(loop.create_timer([this] { visit_batch(); })) {}
+GroupSweep::GroupSweep(io::EventLoop& loop, const absl::btree_set<GroupId>& groups,
+                       std::size_t batch_size)
+    : groups_(groups),
+      batch_size_(batch_size),
+      timer_(loop.create_timer([this] { visit_batch(); })) {}
 
-void GroupSweep::start_sweep(Function<void(GroupId)> visit) {
+void GroupSweep::start_sweep(Function<void(GroupId)> visit, std::int64_t speedup) {
+  interval_ =
+      get_time_per_replica(groups_.size()) * static_cast<std::int64_t>(batch_size_) / speedup;
   visit_ = std::move(visit);
   final_group_ = last_group_;
   has_wrapped_ = false;
@@ -13,9 +20,15 @@ void GroupSweep::start_sweep(Function<void(GroupId)> visit) {
   visit_batch();
 }
 
+bool GroupSweep::is_pending(GroupId group) const {
+  if (!is_running()) return false;
+  return has_wrapped_ ? group > last_group_ && group <= final_group_
+                      : group > last_group_ || group <= final_group_;
+}
+
 void GroupSweep::visit_batch() {
   for (std::size_t count = 0; const std::optional<GroupId> group = find_next_group(); ++count) {
-    if (count == pace_.batch_size) return timer_->start_timer(pace_.interval);
+    if (count == batch_size_) return timer_->start_timer(interval_);
     last_group_ = group;
     visit_(*group);
   }

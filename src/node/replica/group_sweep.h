@@ -13,31 +13,29 @@ namespace vrlog::node {
 // and the messages and writes that it causes, then delay no append by more than one batch.
 class GroupSweep {
  public:
-  struct Pace {
-    std::size_t batch_size = 1;
-    Duration interval{};
-  };
-
   // groups may change at any time, also inside a visit.
-  GroupSweep(io::EventLoop& loop, const absl::btree_set<GroupId>& groups, Pace pace);
+  GroupSweep(io::EventLoop& loop, const absl::btree_set<GroupId>& groups, std::size_t batch_size);
 
   // Calls visit once for each group that stays in the set, and for the first batch inside this
   // call. It replaces an unfinished sweep, and begins with the groups that it had not reached.
-  // visit must not call start_sweep.
-  void start_sweep(Function<void(GroupId)> visit);
+  // visit must not call start_sweep. speedup divides the time that get_time_per_replica allows.
+  void start_sweep(Function<void(GroupId)> visit, std::int64_t speedup = 1);
   bool is_running() const { return static_cast<bool>(visit_); }
+  // Whether the running sweep has yet to visit group.
+  bool is_pending(GroupId group) const;
 
  private:
   void visit_batch();
   std::optional<GroupId> find_next_group();
 
   const absl::btree_set<GroupId>& groups_;
-  const Pace pace_;
+  const std::size_t batch_size_;
   const std::unique_ptr<io::Timer> timer_;
   Function<void(GroupId)> visit_;
   std::optional<GroupId> last_group_;
   // A sweep that began after this group wraps around, and ends with it.
   std::optional<GroupId> final_group_;
+  Duration interval_{};
   bool has_wrapped_ = false;
 };
 

@@ -15,6 +15,11 @@ constexpr Duration kDigestRetryInterval = 1s;
 constexpr std::uint64_t kMinDigestRate = 8 << 20;
 // Replaces a longer digest_interval while the members run different builds.
 constexpr Duration kMixedDigestInterval = 5s;
+// The members have usually answered a digest after this time.
+constexpr Duration kDigestAnswerDelay = 20ms;
+constexpr Duration kMaxDigestWait = 3s;
+// The control primary merges the reports of one heartbeat in one iteration of its event loop.
+constexpr Duration kSizeReportIntervalPerReplica = 1ms;
 
 // Returns whether condition has been true at every call for at least duration.
 bool has_held_for(bool condition, std::optional<MonotonicTime>& since, Duration duration,
@@ -157,9 +162,12 @@ void PrimaryReconciler::reconcile_digests(const control::ClusterMetadata& metada
       build_ids.insert(node->build_id);
     }
     has_mixed_builds_ = build_ids.size() > 1;
-    if (std::exchange(member_builds_, builds) != builds) {
+    if (const Checksum previous = std::exchange(member_builds_, builds); previous != builds) {
       digest_state_ = DigestState::kPending;
       digest_op_ = {};
+      digest_time_ = now;
+      reserved_digest_time_.reset();
+      if (previous == Checksum{}) adopt_matching_digest(progress, now);
     }
   }
 
@@ -174,11 +182,42 @@ void PrimaryReconciler::reconcile_digests(const control::ClusterMetadata& metada
   }
 
   propose_due_digest(progress, now);
+  // Among thousands of replicas, the group's next tick can be seconds away.
+  if (digest_state_ == DigestState::kPending && !reserved_digest_time_ &&
+      now - digest_time_ < kMaxDigestWait &&
+      count_members(progress, &vsr::ReplicaProgress::is_reachable) == members.size()) {
+    wait_until(now + std::max(kDigestAnswerDelay, (now - digest_time_) / 4), now);
+  }
+}
+
+// After a handover, the last comparison still holds, so no restart permit waits for another one. A
+// process reports only digests that it has computed itself. A periodic digest follows.
+void PrimaryReconciler::adopt_matching_digest(const Progress& progress, MonotonicTime now) {
+  const std::optional<vsr::DigestComparison> digests = replica_.get_protocol().compare_digests();
+  if (!digests || !digests->mismatching_nodes.empty() || !digests->pending_nodes.empty() ||
+      !are_all_members_caught_up(progress))
+    return;
+  digest_op_ = digests->op;
+  digest_time_ = now - options_.digest_interval;
+}
+
+bool PrimaryReconciler::are_all_members_caught_up(const Progress& progress) const {
+  return count_members(progress, &vsr::ReplicaProgress::is_caught_up) ==
+         replica_.get_protocol().get_membership().members.size();
+}
+
+// Returns whether now has reached time. If not, reconcile_group runs again by then.
+bool PrimaryReconciler::wait_until(MonotonicTime time, MonotonicTime now) {
+  if (time <= now) return true;
+  if (scheduled_time_ <= now || time < scheduled_time_) {
+    scheduled_time_ = time;
+    context_.owner.schedule_reconciliation(replica_.get_group(), time);
+  }
+  return false;
 }
 
 void PrimaryReconciler::propose_due_digest(const Progress& progress, MonotonicTime now) {
   const vsr::Replica& protocol = replica_.get_protocol();
-  const std::vector<format::Member>& members = protocol.get_membership().members;
   const Duration interval = has_mixed_builds_
                                 ? std::min(options_.digest_interval, kMixedDigestInterval)
                                 : options_.digest_interval;
@@ -190,16 +229,19 @@ void PrimaryReconciler::propose_due_digest(const Progress& progress, MonotonicTi
       digest_state_ != DigestState::kMatched
           ? digest_op_ == Op{} || now - digest_time_ >= retry_interval
           : protocol.get_applied_id().op > digest_op_ && now - digest_time_ >= interval;
-  if (!is_due || count_members(progress, &vsr::ReplicaProgress::is_caught_up) < members.size() ||
-      !replica_.can_propose()) {
+  if (!is_due || !are_all_members_caught_up(progress) || !replica_.can_propose()) {
     // The times that pass while a member is absent must not all be used when it returns.
     if (reserved_digest_time_ && now - *reserved_digest_time_ > kDigestRetryInterval)
       reserved_digest_time_.reset();
     return;
   }
-  if (!reserved_digest_time_)
-    reserved_digest_time_ = replica_.get_snapshot_scheduler().reserve_digest_time(size);
-  if (now < *reserved_digest_time_) return;
+  const bool is_awaited = digest_state_ != DigestState::kMatched;
+  if (!reserved_digest_time_) {
+    reserved_digest_time_ =
+        is_awaited ? context_.snapshots.reserve_awaited_digest_time(size, context_.replica_count)
+                   : context_.snapshots.reserve_periodic_digest_time(size);
+  }
+  if (!wait_until(*reserved_digest_time_, now)) return;
   reserved_digest_time_.reset();
   digest_time_ = now;
   replica_.send_event([&](vsr::Replica& replica, MonotonicTime time) {
@@ -225,9 +267,25 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
                           return peer.identity.node == preferred->id && peer.is_voting &&
                                  peer.is_caught_up && peer.is_willing_to_lead;
                         });
-  if (!has_held_for(is_ready, preferred_ready_since_, delay, now) ||
-      !context_.owner.admit_handover())
+  if (!is_ready) {
+    preferred_ready_since_.reset();
+    reserved_handover_time_.reset();
     return;
+  }
+  if (!preferred_ready_since_) preferred_ready_since_ = now;
+  if (!wait_until(*preferred_ready_since_ + delay, now)) return;
+  // The next primary would start the comparison again.
+  if (digest_state_ == DigestState::kPending && are_all_members_caught_up(progress) &&
+      now < *preferred_ready_since_ + kMaxDigestWait) {
+    return;
+  }
+  if (!reserved_handover_time_) {
+    // After an upgrade, a shard returns up to a sixth of its groups.
+    const Duration spacing = 6 * get_time_per_replica(context_.replica_count);
+    constexpr int kBatchSize = 12;
+    reserved_handover_time_ = context_.handovers.reserve_time(now, spacing, kBatchSize * spacing);
+  }
+  if (!wait_until(*reserved_handover_time_, now)) return;
   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime time) {
     protocol.start_handover(preferred->id, time);
   });
@@ -247,7 +305,9 @@ std::optional<control::GroupReport> PrimaryReconciler::take_report(MonotonicTime
   }
   const vsr::RecordStore* records = replica_.get_machine().get_record_store();
   if (records != nullptr && now >= next_size_report_time_) {
-    next_size_report_time_ = now + 1s;
+    next_size_report_time_ =
+        now + std::max<Duration>(1s, kSizeReportIntervalPerReplica *
+                                         static_cast<std::int64_t>(context_.replica_count));
     report.stored_size = records->get_stored_size();
   }
   if (report == report_) return std::nullopt;

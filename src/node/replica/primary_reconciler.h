@@ -11,7 +11,7 @@ namespace vrlog::node {
 // and preferred primary. It exists while the replica is the primary of one view.
 class PrimaryReconciler {
  public:
-  PrimaryReconciler(const ReplicaContext& context, HostedReplica& replica)
+  PrimaryReconciler(ReplicaContext& context, HostedReplica& replica)
       : context_(context), replica_(replica) {}
 
   // known_leader is the group's entry in the leader table, or null.
@@ -20,10 +20,8 @@ class PrimaryReconciler {
 
   // Returns the report for the control group, unless it equals the last one.
   std::optional<control::GroupReport> take_report(MonotonicTime now);
-  // Whether reconcile_group waits for a short time to pass.
-  bool has_running_timer() const {
-    return preferred_ready_since_ || isolated_since_ || removal_check_ || reserved_digest_time_;
-  }
+  // Whether reconcile_group needs every tick.
+  bool has_running_timer() const { return isolated_since_ || removal_check_; }
   // The control group has forgotten the last report.
   void reset_report() { report_ = {}; }
 
@@ -38,17 +36,23 @@ class PrimaryReconciler {
   void reconcile_format(FormatVersion version);
   void reconcile_digests(const control::ClusterMetadata& metadata, const Progress& progress,
                          MonotonicTime now);
+  void adopt_matching_digest(const Progress& progress, MonotonicTime now);
+  bool are_all_members_caught_up(const Progress& progress) const;
+  bool wait_until(MonotonicTime time, MonotonicTime now);
   void propose_due_digest(const Progress& progress, MonotonicTime now);
   void reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
                          Duration delay, MonotonicTime now);
 
-  const ReplicaContext& context_;
+  ReplicaContext& context_;
   const NodeOptions& options_ = context_.options;
   HostedReplica& replica_;
   control::GroupReport report_;
   MonotonicTime next_size_report_time_ = MonotonicTime::min();
   std::optional<MonotonicTime> isolated_since_;
   std::optional<MonotonicTime> preferred_ready_since_;
+  std::optional<MonotonicTime> reserved_handover_time_;
+  // The earliest call of reconcile_group that was requested from the owner.
+  MonotonicTime scheduled_time_ = MonotonicTime::min();
   // The last node that was passed to prepare_handover.
   NodeId prepared_node_;
   // Present from when a move could first drop a node's copy until the move ends.

@@ -23,8 +23,8 @@ class ReplicaOwner {
   virtual void activate_replica(GroupId group) = 0;
   // node is about to become the primary of a group that this node leads.
   virtual void prepare_handover(NodeId node) = 0;
-  // Returns whether a handover that is not urgent may start now. This limits their rate.
-  virtual bool admit_handover() = 0;
+  // Runs the PrimaryReconciler of the group at time, without waiting for the group's next tick.
+  virtual void schedule_reconciliation(GroupId group, MonotonicTime time) = 0;
   virtual bool has_node_failed(NodeId node) = 0;
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -45,6 +45,10 @@ struct ReplicaContext {
   // Until this time, the topic settings count as confirmed by the control group.
   MonotonicTime settings_deadline = MonotonicTime::min();
   SnapshotScheduler snapshots{loop};
+  // Paces the handovers to preferred primaries.
+  Pacer handovers;
+  // The running replicas, as of the last tick.
+  std::size_t replica_count = 0;
   // Set while the disk may be an old copy that the control group has not checked. Until this time,
   // only the control group's replica may lead.
   std::optional<MonotonicTime> disk_check_deadline;

@@ -98,6 +98,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
 void ReplicaSet::start_replica(Slot& slot) {
   slot.state = SlotState::kRunning;
   running_[slot.replica->get_group()] = {slot.replica.get(), &slot};
+  ticks_.set_needs_every_tick(slot.replica->get_group(), true);
   running_groups_.insert(slot.replica->get_group());
   configure_partition(slot);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
@@ -116,7 +117,7 @@ void ReplicaSet::start_recovered_replicas() {
     slot.replica->set_suspended(is_paced);
     start_replica(slot);
     slot.replica->set_suspended(false);
-    running_.at(group).needs_every_tick = !is_paced;
+    ticks_.set_needs_every_tick(group, !is_paced);
   }
 }
 
@@ -140,8 +141,7 @@ void ReplicaSet::apply_metadata(std::shared_ptr<const control::ClusterMetadata> 
     return previous && previous->find_node(node) != metadata_->find_node(node);
   };
   if (std::ranges::any_of(monitor_.list_nodes(), has_changed)) {
-    activation_sweep_.start_sweep(
-        [this](GroupId group) { find_replica(group)->activate_replica(); });
+    activate_all_replicas();
   }
 }
 
@@ -413,7 +413,8 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   ++closing_replica_count_;
   running_.erase(group);
   running_groups_.erase(group);
-  cache_sizes_.erase(group);
+  ticks_.set_needs_every_tick(group, false);
+  cache_budget_.remove_group(group);
   if (slot.replica) {
     slot.replica->close_replica();
     closed_totals_.add_counters(slot.replica->get_protocol().get_statistics());
@@ -461,6 +462,7 @@ void ReplicaSet::remove_replica(GroupId group) {
 
 std::vector<std::shared_ptr<const void>> ReplicaSet::take_closed_objects() {
   closed_objects_.emplace_back(context_.snapshots.take_release_queue());
+  closed_objects_.push_back(store_.take_closed_slots());
   return std::move(closed_objects_);
 }
 
@@ -477,7 +479,8 @@ void ReplicaSet::close_replicas(Task on_closed) {
     if (replica.was_last_to_lead() || replica.get_primary() == NodeId{})
       close_replica(replica.get_group(), [] {});
   });
-  closing_sweep_.start_sweep([this](GroupId group) { close_replica(group, [] {}); });
+  closing_sweep_.start_sweep([this](GroupId group) { close_replica(group, [] {}); },
+                             kLocalSweepSpeedup);
   finish_closing();
 }
 

@@ -83,30 +83,19 @@ void ReplicaSet::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat
   }
 }
 
-GroupSweep::Pace ReplicaSet::get_pace(Duration time_per_replica) const {
-  // A loop under load runs fewer iterations than shorter intervals would need.
-  constexpr Duration kMinTimePerReplica = 15us;
-  const auto batch_size = static_cast<std::int64_t>(batch_size_) *
-                          std::max<std::int64_t>(kMinTimePerReplica / time_per_replica, 1);
-  return {.batch_size = static_cast<std::size_t>(batch_size),
-          .interval = batch_size * time_per_replica};
-}
-
-void ReplicaSet::sweep_replicas(GroupSweep& sweep,
-                                Function<void(vsr::Replica&, MonotonicTime)> event) const {
-  sweep.start_sweep([this, event = std::move(event)](GroupId group) mutable {
-    find_replica(group)->send_event(std::ref(event));
-  });
-}
-
 GroupSweep& ReplicaSet::get_peer_sweep(NodeId node) {
-  return peer_sweeps_.try_emplace(node, context_.loop, running_groups_, get_pace(125us))
-      .first->second;
+  return peer_sweeps_.try_emplace(node, context_.loop, running_groups_, batch_size_).first->second;
 }
 
 void ReplicaSet::handle_peer_connected(NodeId node) {
-  sweep_replicas(get_peer_sweep(node), [node](vsr::Replica& protocol, MonotonicTime now) {
-    protocol.handle_peer_connected(node, now);
+  // A restarted member has usually caught up after this time.
+  constexpr Duration kCatchUpDelay = 100ms;
+  get_peer_sweep(node).start_sweep([=, this](GroupId group) {
+    HostedReplica& replica = *find_replica(group);
+    replica.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.handle_peer_connected(node, now);
+      if (replica.is_leading()) schedule_reconciliation(group, now + kCatchUpDelay);
+    });
   });
 }
 
@@ -119,22 +108,15 @@ void ReplicaSet::handle_peer_reset(NodeId node) {
   };
   // Each failed attempt to connect reports another reset.
   if (!reset_nodes_.insert(node).second && running_.size() > batch_size_) return;
-  get_peer_sweep(node).start_sweep([=, this](GroupId group) {
-    if (reset_nodes_.contains(node)) send_reset(*find_replica(group));
-  });
+  get_peer_sweep(node).start_sweep(
+      [=, this](GroupId group) {
+        if (reset_nodes_.contains(node)) send_reset(*find_replica(group));
+      },
+      kLocalSweepSpeedup);
   if (!get_peer_sweep(node).is_running()) return;
   for_each_replica([&](HostedReplica& replica) {
     if (replica.get_primary() == node || replica.get_primary() == NodeId{}) send_reset(replica);
   });
-}
-
-bool ReplicaSet::admit_handover() {
-  constexpr Duration kSpacing = 1500us;
-  constexpr int kBurstCount = 12;
-  const MonotonicTime now = context_.loop.get_monotonic_time();
-  if (now < next_handover_time_) return false;
-  next_handover_time_ = std::max(next_handover_time_, now - (kBurstCount * kSpacing)) + kSpacing;
-  return true;
 }
 
 void ReplicaSet::set_draining(bool is_draining) {
@@ -150,8 +132,10 @@ void ReplicaSet::update_willingness() {
       node != nullptr && node->process_id == dependencies_.process_id && !node->can_lead();
   const bool is_willing = !is_draining_ && !store_.is_disk_full() && !is_excluded;
   if (std::exchange(is_willing_to_lead_, is_willing) == is_willing) return;
-  sweep_replicas(willingness_sweep_, [is_willing](vsr::Replica& protocol, MonotonicTime now) {
-    protocol.set_willing_to_lead(is_willing, now);
+  willingness_sweep_.start_sweep([this, is_willing](GroupId group) {
+    find_replica(group)->send_event([is_willing](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.set_willing_to_lead(is_willing, now);
+    });
   });
 }
 
@@ -162,11 +146,15 @@ void ReplicaSet::handle_primary_change(HostedReplica& replica) {
   report_group(slot);
 }
 
-void ReplicaSet::update_reconciler(Slot& slot) const {
+void ReplicaSet::update_reconciler(Slot& slot) {
   const std::optional<format::EpochView> view = slot.replica->get_protocol().get_leading_view();
   if (std::exchange(slot.reconciler_view, view) == view) return;
   slot.reconciler.reset();
-  if (view) slot.reconciler.emplace(context_, *slot.replica);
+  if (!view) return;
+  slot.reconciler.emplace(context_, *slot.replica);
+  // A restart permit waits for its first report on digests.
+  schedule_reconciliation(slot.replica->get_group(),
+                          context_.loop.get_monotonic_time() + context_.options.heartbeat_interval);
 }
 
 void ReplicaSet::report_group(Slot& slot) {
@@ -200,11 +188,29 @@ std::string ReplicaSet::describe_problem(const Slot& slot) {
 
 std::optional<std::pair<GroupId, std::string>> ReplicaSet::find_problem(
     absl::FunctionRef<bool(GroupId)> is_relevant) const {
-  for (const auto& [group, slot] : std::views::reverse(slots_)) {
-    std::string problem = describe_problem(slot);
-    if (!problem.empty() && is_relevant(group)) return std::pair(group, std::move(problem));
+  std::string problem;
+  const auto has_problem = [&](const auto& entry) {
+    problem_group_ = entry.first;
+    problem = describe_problem(entry.second);
+    return !problem.empty() && is_relevant(entry.first);
+  };
+  const auto previous = slots_.find(problem_group_);
+  if ((previous != slots_.end() && has_problem(*previous)) ||
+      std::ranges::any_of(std::views::reverse(slots_), has_problem)) {
+    return std::pair(problem_group_, std::move(problem));
   }
   return std::nullopt;
+}
+
+bool ReplicaSet::refuses_new_producers(const Slot& slot) {
+  return slot.partition != nullptr && slot.replica->is_leading() &&
+         slot.partition->get_statistics().is_producer_table_full;
+}
+
+std::optional<GroupId> ReplicaSet::find_full_producer_table() const {
+  const auto found = running_.find(full_producer_group_);
+  if (found == running_.end() || !refuses_new_producers(*found->second.slot)) return std::nullopt;
+  return full_producer_group_;
 }
 
 void ReplicaSet::report_problems() {

@@ -12,9 +12,12 @@
 #include "node/freshness/epoch_survey.h"
 #include "node/freshness/founding_proof.h"
 #include "node/node_services.h"
+#include "node/replica/entry_cache_budget.h"
 #include "node/replica/group_sweep.h"
+#include "node/replica/group_timers.h"
 #include "node/replica/hosted_replica.h"
 #include "node/replica/primary_reconciler.h"
+#include "node/replica/tick_scheduler.h"
 #include "node/replica/topic_name_history.h"
 #include "node/replica/unusable_segments.h"
 #include "node/routing/router.h"
@@ -86,6 +89,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     return {groups.begin(), groups.end()};
   }
 
+  const absl::btree_set<GroupId>& get_running_groups() const { return running_groups_; }
   // Returns a running replica, or null.
   HostedReplica* find_replica(GroupId group) const {
     const auto found = running_.find(group);
@@ -142,11 +146,16 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Returns a relevant group whose replica is not voting in a started view, or is missing, and why.
   std::optional<std::pair<GroupId, std::string>> find_problem(
       absl::FunctionRef<bool(GroupId)> is_relevant) const;
+  // Returns a partition that this node leads and whose producer table is full.
+  std::optional<GroupId> find_full_producer_table() const;
   void add_statistics(ShardStatistics& statistics) const;
   ReplicaContext& get_context() { return context_; }
   const Volume& get_volume() const { return volume_; }
 
  private:
+  // For the sweeps that cause no write and no message.
+  static constexpr std::int64_t kLocalSweepSpeedup = 6;
+
   enum class SlotState : std::uint8_t {
     kOpened,
     kRunning,
@@ -180,15 +189,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   struct RunningReplica {
     HostedReplica* replica = nullptr;
     Slot* slot = nullptr;
-    // Set for a replica that is new, a learner or of an internal topic: those have short timeouts.
-    bool needs_every_tick = true;
-  };
-
-  // The visits of one tick, which are spread over its interval.
-  struct TickVisits {
-    std::vector<GroupId> groups;
-    std::size_t visited_count = 0;
-    MonotonicTime start_time;
   };
 
   // storage::ShardListener
@@ -201,29 +201,30 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // ReplicaOwner
   void watch_wal_sequence(GroupId group, storage::WalSequence sequence) override;
   void handle_primary_change(HostedReplica& replica) override;
-  void activate_replica(GroupId group) override { active_groups_.insert(group); }
+  void activate_replica(GroupId group) override { ticks_.activate_group(group); }
   void prepare_handover(NodeId node) override {
     dependencies_.node.open_request_lanes({node}, [] {});
   }
-  bool admit_handover() override;
+  void schedule_reconciliation(GroupId group, MonotonicTime time) override {
+    reconciliation_timers_.add_timer(group, time);
+  }
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
-  GroupSweep::Pace get_pace(Duration time_per_replica) const;
-  void sweep_replicas(GroupSweep& sweep, Function<void(vsr::Replica&, MonotonicTime)> event) const;
   GroupSweep& get_peer_sweep(NodeId node);
   void update_willingness();
-  void update_reconciler(Slot& slot) const;
+  void update_reconciler(Slot& slot);
   void report_group(Slot& slot);
   static std::string describe_problem(const Slot& slot);
+  static bool refuses_new_producers(const Slot& slot);
   void report_problems();
 
   // replica_ticks.cpp
-  HeartbeatsByNode visit_groups(std::size_t max_count);
-  void visit_group(GroupId group, MonotonicTime now, HeartbeatsByNode& heartbeats);
-  std::vector<GroupId> select_groups(bool ends_period);
+  void visit_group(GroupId group, TickScheduler::Duties duties, MonotonicTime now);
+  void activate_all_replicas();
   void activate_next_replicas();
   void reconcile_slot(GroupId group, Slot& slot, MonotonicTime now);
-  void update_cache_share();
+  void reconcile_primary(GroupId group);
+  bool awaits_peer_sweep(const HostedReplica& replica, NodeId node) const;
   bool has_peers() const;
 
   // replica_lifecycle.cpp
@@ -262,28 +263,27 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /
                                                        context_.options.tick_interval)};
   std::map<GroupId, Slot> slots_;
-  absl::btree_set<GroupId> active_groups_;
   // Where activate_next_replicas continues.
   GroupId last_activated_group_;
-  // Where select_groups continues.
-  GroupId last_selected_group_;
   absl::flat_hash_map<GroupId, RunningReplica> running_;
   // The keys of running_.
   absl::btree_set<GroupId> running_groups_;
-  // Each time covers the work that the event causes on all members, with room for appends.
-  GroupSweep willingness_sweep_{context_.loop, running_groups_, get_pace(125us)};
-  GroupSweep closing_sweep_{context_.loop, running_groups_, get_pace(15us)};
-  GroupSweep activation_sweep_{context_.loop, running_groups_, get_pace(1us)};
+  GroupSweep willingness_sweep_{context_.loop, running_groups_, batch_size_};
+  GroupSweep closing_sweep_{context_.loop, running_groups_, batch_size_};
+  GroupSweep activation_sweep_{context_.loop, running_groups_, 16 * batch_size_};
+  GroupTimers reconciliation_timers_{context_.loop, batch_size_,
+                                     [this](GroupId group) { reconcile_primary(group); }};
   std::map<NodeId, GroupSweep> peer_sweeps_;
   // The nodes that have sent nothing since their connection was reset.
   std::set<NodeId> reset_nodes_;
-  MonotonicTime next_handover_time_ = MonotonicTime::min();
-  TickVisits visits_;
-  std::unique_ptr<io::Timer> visit_timer_ = context_.loop.create_timer(
-      [this] { dependencies_.send_heartbeats(visit_groups(batch_size_)); });
-  // As of each replica's last reconciliation. A scan of slots_ would miss the CPU cache at each
-  // slot.
-  absl::flat_hash_map<GroupId, std::size_t> cache_sizes_;
+  // Those of the current batch of visits.
+  HeartbeatsByNode heartbeats_;
+  TickScheduler ticks_{
+      context_.options,
+      context_.loop,
+      {.visit_group = std::bind_front(&ReplicaSet::visit_group, this),
+       .finish_batch = [this] { dependencies_.send_heartbeats(std::exchange(heartbeats_, {})); }}};
+  EntryCacheBudget cache_budget_{context_.options.entry_cache_size};
   std::deque<std::pair<storage::WalSequence, GroupId>> wal_sequences_;
   std::map<GroupId, std::string> reported_problems_;
   // The counters of replicas that no longer exist.
@@ -295,6 +295,10 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::uint32_t tick_count_ = 0;
   // The groups that a reconciliation has found not voting since the last report of problems.
   absl::btree_set<GroupId> nonvoting_groups_;
+  // The last result of find_problem. It is checked first, so that polling is cheap.
+  mutable GroupId problem_group_;
+  // The last group in which a reconciliation has found the producer table full.
+  GroupId full_producer_group_;
   bool is_draining_ = false;
   bool is_willing_to_lead_ = true;
   bool is_closing_ = false;

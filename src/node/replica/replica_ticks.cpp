@@ -4,39 +4,15 @@
 namespace vrlog::node {
 namespace {
 
-constexpr std::uint32_t kTicksPerReconciliation = 2;
 constexpr std::uint32_t kTicksPerProblemReport = 10;
-// A period is one reconciliation and one heartbeat. With more active replicas than this, each
-// period visits only this many, or a tenth of them if that is more.
-constexpr std::size_t kVisitsPerPeriod = 1000;
-constexpr std::size_t kMaxPeriodsPerVisit = 10;
-constexpr Duration kMaxBatchInterval = 2ms;
-// With more batches, half of the replicas run one tick ahead, so that all ticks have equal work.
-constexpr std::size_t kMinStaggeredBatchCount = 8;
-
-struct TickDuties {
-  bool should_reconcile = false;
-  bool should_send = false;
-};
-
-TickDuties get_tick_duties(const NodeOptions& options, std::uint32_t tick_count) {
-  const std::int64_t ticks_per_heartbeat =
-      std::max<std::int64_t>(options.heartbeat_interval / options.tick_interval, 1);
-  return {.should_reconcile = tick_count % kTicksPerReconciliation == 0,
-          .should_send = tick_count % ticks_per_heartbeat == 0};
-}
 
 }  // namespace
 
 ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
   if (is_closing_) return {};
-  dependencies_.send_heartbeats(visit_groups(SIZE_MAX));
-  const NodeOptions& options = context_.options;
-  const auto [should_reconcile, should_send] = get_tick_duties(options, ++tick_count_);
-  const bool ends_period = should_reconcile && should_send;
+  context_.replica_count = running_.size();
   if (monitor_.handle_tick()) {
-    activation_sweep_.start_sweep(
-        [this](GroupId group) { find_replica(group)->activate_replica(); });
+    activate_all_replicas();
   }
   isolated_tick_count_ =
       !monitor_.list_nodes().empty() && has_peers() ? isolated_tick_count_ + 1 : 0;
@@ -44,57 +20,51 @@ ReplicaSet::HeartbeatsByNode ReplicaSet::handle_tick(MonotonicTime now) {
     context_.disk_check_deadline.reset();
     for_each_replica(std::mem_fn(&HostedReplica::schedule_advance));
   }
-  if (should_reconcile) activate_next_replicas();
-  visits_ = {.groups = select_groups(ends_period), .start_time = now};
-  HeartbeatsByNode heartbeats = visit_groups(batch_size_);
-  if (should_send) {
-    for (const NodeId node : monitor_.list_nodes()) heartbeats.try_emplace(node);
+  const TickScheduler::Duties duties = ticks_.get_next_duties();
+  if (duties.should_reconcile) activate_next_replicas();
+  ticks_.start_tick(running_.size(), now);
+  if (duties.should_send_heartbeats) {
+    for (const NodeId node : monitor_.list_nodes()) heartbeats_.try_emplace(node);
   }
-  if (should_reconcile) update_cache_share();
-  if (tick_count_ % kTicksPerProblemReport == 0) report_problems();
-  return heartbeats;
+  if (duties.should_reconcile)
+    context_.entry_cache_share = cache_budget_.update_share(slots_.size());
+  if (++tick_count_ % kTicksPerProblemReport == 0) report_problems();
+  return std::exchange(heartbeats_, {});
 }
 
-ReplicaSet::HeartbeatsByNode ReplicaSet::visit_groups(std::size_t max_count) {
-  HeartbeatsByNode heartbeats;
-  const MonotonicTime now = context_.loop.get_monotonic_time();
-  const std::vector<GroupId>& groups = visits_.groups;
-  for (std::size_t count = 0; count < max_count && visits_.visited_count < groups.size(); ++count)
-    visit_group(groups[visits_.visited_count++], now, heartbeats);
-  visit_timer_->cancel_timer();
-  if (visits_.visited_count == groups.size()) return heartbeats;
-  // The last batch is due when a fifth of the tick remains.
-  const Duration remaining_time =
-      visits_.start_time + (context_.options.tick_interval * 4 / 5) - now;
-  const auto batch_count =
-      static_cast<std::int64_t>((groups.size() - visits_.visited_count) / max_count) + 1;
-  visit_timer_->start_timer(
-      std::clamp(remaining_time / batch_count, Duration{}, kMaxBatchInterval));
-  return heartbeats;
-}
-
-void ReplicaSet::visit_group(GroupId group, MonotonicTime now, HeartbeatsByNode& heartbeats) {
-  HostedReplica* replica = find_replica(group);
-  if (replica == nullptr) {
-    if (!slots_.contains(group)) active_groups_.erase(group);
+void ReplicaSet::visit_group(GroupId group, TickScheduler::Duties duties, MonotonicTime now) {
+  const auto found = running_.find(group);
+  if (found == running_.end()) {
+    if (!slots_.contains(group)) ticks_.deactivate_group(group);
     return;
   }
-  Slot& slot = *running_.at(group).slot;
-  const bool is_ahead = running_.size() > kMinStaggeredBatchCount * batch_size_ &&
-                        (group.topic.value + group.partition) % 2 == 1;
-  const auto [should_reconcile, should_send] =
-      get_tick_duties(context_.options, tick_count_ + (is_ahead ? 1 : 0));
+  HostedReplica* replica = found->second.replica;
+  Slot& slot = *found->second.slot;
   replica->handle_tick(now);
-  if (should_reconcile) reconcile_slot(group, slot, now);
-  if (!should_send || find_replica(group) != replica) return;
+  if (duties.should_reconcile) reconcile_slot(group, slot, now);
+  if (!duties.should_send_heartbeats || find_replica(group) != replica) return;
   replica->collect_heartbeats(now, [&](NodeId node, const vsr::Heartbeat& heartbeat) {
-    heartbeats[node].push_back(heartbeat);
+    // Even an empty bundle opens the connection.
+    std::vector<vsr::Heartbeat>& bundle = heartbeats_[node];
+    if (!awaits_peer_sweep(*replica, node)) bundle.push_back(heartbeat);
   });
   // The state machines of the internal topics have timeouts of their own.
-  if (should_reconcile && slot.partition != nullptr &&
+  if (duties.should_reconcile && slot.partition != nullptr &&
       !(slot.reconciler && slot.reconciler->has_running_timer()) && replica->deactivate_replica()) {
-    active_groups_.erase(group);
+    ticks_.deactivate_group(group);
   }
+}
+
+// A heartbeat makes a restarted member catch up, so those of the ticks must not overtake the sweep
+// that paces it. A group that has lost its majority since the boot does not wait.
+bool ReplicaSet::awaits_peer_sweep(const HostedReplica& replica, NodeId node) const {
+  // The heartbeats that were queued during its boot would all arrive at once.
+  if (running_.size() > batch_size_ &&
+      !context_.network.is_connected(node, net::Lane::kReplication))
+    return true;
+  const auto sweep = peer_sweeps_.find(node);
+  return sweep != peer_sweeps_.end() && sweep->second.is_pending(replica.get_group()) &&
+         (replica.is_voting() || !replica.get_protocol().has_reported_since_boot(node));
 }
 
 bool ReplicaSet::has_peers() const {
@@ -105,30 +75,15 @@ bool ReplicaSet::has_peers() const {
   });
 }
 
-// Returns the active groups that this tick visits, in rotation. Without a limit, an overloaded
-// shard keeps all replicas active, and their ticks and heartbeats then sustain the overload.
-std::vector<GroupId> ReplicaSet::select_groups(bool ends_period) {
-  std::vector groups(active_groups_.begin(), active_groups_.end());
-  const auto visit_count =
-      static_cast<std::ptrdiff_t>(std::max(kVisitsPerPeriod, groups.size() / kMaxPeriodsPerVisit));
-  if (std::ssize(groups) <= visit_count) return groups;
-  std::ranges::rotate(groups, std::ranges::upper_bound(groups, last_selected_group_));
-  if (ends_period) last_selected_group_ = groups[visit_count - 1];
-  const auto can_skip = [this](GroupId group) {
-    const auto found = running_.find(group);
-    return found != running_.end() && !found->second.needs_every_tick;
-  };
-  groups.erase(std::remove_if(groups.begin() + visit_count, groups.end(), can_skip), groups.end());
-  return groups;
+void ReplicaSet::activate_all_replicas() {
+  constexpr std::int64_t kSpeedup = 100;
+  activation_sweep_.start_sweep([this](GroupId group) { find_replica(group)->activate_replica(); },
+                                kSpeedup);
 }
 
 // Activates every replica once in each quiescent interval, an equal number at each call.
 void ReplicaSet::activate_next_replicas() {
-  const NodeOptions& options = context_.options;
-  const std::size_t call_count =
-      std::max<std::int64_t>(vsr::kQuiescentIntervalFactor * options.replica.failure_timeout /
-                                 (kTicksPerReconciliation * options.tick_interval),
-                             1);
+  const std::size_t call_count = ticks_.get_activation_period();
   auto slot = slots_.upper_bound(last_activated_group_);
   for (std::size_t count = 0; count * call_count < slots_.size(); ++count, ++slot) {
     if (slot == slots_.end()) slot = slots_.begin();
@@ -139,15 +94,16 @@ void ReplicaSet::activate_next_replicas() {
 }
 
 void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
-  running_.at(group).needs_every_tick =
-      slot.partition == nullptr || slot.replica->get_protocol().get_role() == vsr::Role::kLearner;
+  ticks_.set_needs_every_tick(
+      group,
+      slot.partition == nullptr || slot.replica->get_protocol().get_role() == vsr::Role::kLearner);
   slot.replica->run_periodic_tasks(now);
-  cache_sizes_[group] = slot.replica->get_protocol().get_cache_size();
+  cache_budget_.record_size(group, slot.replica->get_protocol().get_cache_size());
   if (!slot.replica->is_voting()) nonvoting_groups_.insert(group);
   update_reconciler(slot);
   if (slot.reconciler) {
-    report_group(slot);
-    slot.reconciler->reconcile_group(*metadata_, dependencies_.view.find_leader(group), now);
+    reconcile_primary(group);
+    if (refuses_new_producers(slot)) full_producer_group_ = group;
   } else if (slot.replica->get_protocol().get_fork()) {
     // It must apply its committed entries, so that a checkpoint holds them.
     slot.replica->set_suspended(false);
@@ -163,21 +119,15 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   }
 }
 
-// Busy replicas share what the replicas below their share leave unused.
-void ReplicaSet::update_cache_share() {
-  std::size_t remaining_size = context_.options.entry_cache_size;
-  std::size_t busy_count = 0;
-  // The result does not depend on the order of iteration.
-  for (const auto& [group, size] : cache_sizes_) {
-    if (size >= context_.entry_cache_share / 2) {
-      ++busy_count;
-    } else {
-      remaining_size -= std::min(remaining_size, size);
-    }
-  }
-  context_.entry_cache_share =
-      std::max(remaining_size / std::max<std::size_t>(busy_count, 1),
-               context_.options.entry_cache_size / std::max<std::size_t>(slots_.size(), 1));
+void ReplicaSet::reconcile_primary(GroupId group) {
+  const auto found = running_.find(group);
+  if (found == running_.end() || is_closing_) return;
+  Slot& slot = *found->second.slot;
+  update_reconciler(slot);
+  if (!slot.reconciler) return;
+  slot.reconciler->reconcile_group(*metadata_, dependencies_.view.find_leader(group),
+                                   context_.loop.get_monotonic_time());
+  report_group(slot);
 }
 
 }  // namespace vrlog::node

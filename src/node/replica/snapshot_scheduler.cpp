@@ -3,16 +3,35 @@
 #include "node/replica/transfer_limiter.h"
 
 namespace vrlog::node {
+namespace {
 
-MonotonicTime SnapshotScheduler::reserve_digest_time(std::size_t size) {
-  // A tenth of the rate of encoding, because a node also encodes for the primaries of its peers.
-  constexpr std::uint64_t kBytesPerSecond = 100'000'000;
-  constexpr Duration kMinSpacing = 250us;
-  // Digests that are spaced over no more than this time need not wait.
-  constexpr Duration kBurstDuration = 25ms;
-  const MonotonicTime time = std::max(loop_.get_monotonic_time(), next_digest_time_);
-  next_digest_time_ = time + kMinSpacing + compute_transfer_time(size, kBytesPerSecond);
-  return time - kBurstDuration;
+// A tenth of the rate of encoding, because a node also encodes for the primaries of its peers.
+constexpr std::uint64_t kDigestBytesPerSecond = 100'000'000;
+constexpr Duration kDigestBatchDuration = 4ms;
+
+}  // namespace
+
+MonotonicTime SnapshotScheduler::reserve_awaited_digest_time(std::size_t size,
+                                                             std::size_t replica_count) {
+  // During an upgrade, a shard leads up to half of its groups.
+  const Duration spacing = 2 * get_time_per_replica(replica_count);
+  return awaited_digests_.reserve_time(loop_.get_monotonic_time(),
+                                       spacing + compute_transfer_time(size, kDigestBytesPerSecond),
+                                       kDigestBatchDuration);
+}
+
+MonotonicTime SnapshotScheduler::reserve_periodic_digest_time(std::size_t size) {
+  return periodic_digests_.reserve_time(
+      loop_.get_monotonic_time(),
+      kDigestBatchDuration + compute_transfer_time(size, kDigestBytesPerSecond / 4),
+      kDigestBatchDuration);
+}
+
+Duration SnapshotScheduler::reserve_start_delay() {
+  constexpr Duration kSpacing = 100us;
+  constexpr int kBatchSize = 16;
+  const MonotonicTime now = loop_.get_monotonic_time();
+  return std::max(checkpoint_starts_.reserve_time(now, kSpacing, kBatchSize * kSpacing), now) - now;
 }
 
 Duration SnapshotScheduler::reserve_checkpoint_delay() {

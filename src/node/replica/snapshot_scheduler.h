@@ -2,6 +2,7 @@
 
 #include "base/permit_pool.h"
 #include "io/event_loop.h"
+#include "node/replica/pacer.h"
 
 namespace vrlog::node {
 
@@ -11,9 +12,12 @@ class SnapshotScheduler {
   explicit SnapshotScheduler(io::EventLoop& loop)
       : loop_(loop), release_queue_(loop.create_disk_queue(io::DiskPriority::kSnapshot)) {}
 
-  // Returns when a primary may propose a digest for which each member encodes size bytes. Earlier
-  // calls get earlier times.
-  MonotonicTime reserve_digest_time(std::size_t size);
+  // Both return when a primary may propose a digest for which each member encodes size bytes. A
+  // restart permit waits for the first kind.
+  MonotonicTime reserve_awaited_digest_time(std::size_t size, std::size_t replica_count);
+  MonotonicTime reserve_periodic_digest_time(std::size_t size);
+  // Returns how long a checkpoint waits, so that one iteration of the event loop starts only a few.
+  Duration reserve_start_delay();
   // Returns the delay of one of many checkpoints that are requested together. It is below 400 ms.
   Duration reserve_checkpoint_delay();
   // Bounds the memory of encoded checkpoints. Returns null while too many are in progress.
@@ -25,7 +29,9 @@ class SnapshotScheduler {
 
  private:
   io::EventLoop& loop_;
-  MonotonicTime next_digest_time_ = MonotonicTime::min();
+  Pacer awaited_digests_;
+  Pacer periodic_digests_;
+  Pacer checkpoint_starts_;
   MonotonicTime next_checkpoint_time_ = MonotonicTime::min();
   PermitPool large_checkpoints_;
   std::unique_ptr<io::DiskQueue> release_queue_;

@@ -42,7 +42,7 @@ void SnapshotWorker::hash_state(vsr::StateMachine& machine, FormatVersion versio
   if (version >= vsr::kFirstIncrementalVersion) {
     if (const auto digest = machine.find_incremental_digest(version)) return on_done(*digest);
   }
-  const std::size_t size = estimate_digest_size(machine, version);
+  const std::size_t size = machine.estimate_snapshot_size(version);
   if (size <= context_.options.max_inline_snapshot_size)
     return on_done(compute_checksum(machine.save_snapshot(version)));
   run_job(

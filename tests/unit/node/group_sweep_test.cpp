@@ -3,11 +3,15 @@
 #include <gmock/gmock.h>
 
 #include "environment/world.h"
+#include "node/replica/group_timers.h"
+#include "node/replica/pacer.h"
 
 namespace vrlog::node {
 namespace {
 
 using testing::ElementsAre;
+
+constexpr Duration kInterval = 2 * get_time_per_replica(5);
 
 class GroupSweepTest : public testing::Test {
  protected:
@@ -20,21 +24,27 @@ class GroupSweepTest : public testing::Test {
     sweep.start_sweep([this](GroupId group) { indexes.push_back(group.partition); });
   }
 
+  std::vector<std::uint32_t> list_pending_indexes() const {
+    std::vector<std::uint32_t> pending;
+    for (const GroupId group : groups) {
+      if (sweep.is_pending(group)) pending.push_back(group.partition);
+    }
+    return pending;
+  }
+
   environment::World world;
   absl::btree_set<GroupId> groups;
-  GroupSweep sweep{world.add_machine("node").start_process().get_loop(),
-                   groups,
-                   {.batch_size = 2, .interval = 10ms}};
+  GroupSweep sweep{world.add_machine("node").start_process().get_loop(), groups, 2};
   std::vector<std::uint32_t> indexes;
 };
 
 TEST_F(GroupSweepTest, VisitsOneBatchAtOnceAndOneInEachInterval) {
   start_sweep();
   EXPECT_THAT(indexes, ElementsAre(0, 1));
-  world.run_for(15ms);
+  world.run_for(kInterval * 3 / 2);
   EXPECT_THAT(indexes, ElementsAre(0, 1, 2, 3));
   EXPECT_TRUE(sweep.is_running());
-  world.run_for(10ms);
+  world.run_for(kInterval);
   EXPECT_THAT(indexes, ElementsAre(0, 1, 2, 3, 4));
   EXPECT_FALSE(sweep.is_running());
 }
@@ -55,6 +65,44 @@ TEST_F(GroupSweepTest, EndsIfItsFinalGroupIsRemoved) {
   groups.erase({kFirstUserTopic, 3});
   world.run_for(1s);
   EXPECT_THAT(indexes, ElementsAre(2, 3, 4, 0));
+}
+
+TEST_F(GroupSweepTest, PendingGroupsAreThoseThatItHasNotVisited) {
+  EXPECT_THAT(list_pending_indexes(), ElementsAre());
+  start_sweep();
+  EXPECT_THAT(list_pending_indexes(), ElementsAre(2, 3, 4));
+  start_sweep();
+  EXPECT_THAT(list_pending_indexes(), ElementsAre(0, 1, 4));
+  start_sweep();
+  EXPECT_THAT(list_pending_indexes(), ElementsAre(1, 2, 3));
+  world.run_for(1s);
+  EXPECT_THAT(list_pending_indexes(), ElementsAre());
+}
+
+TEST(PacerTest, OperationsOfABatchShareATimeAndIdleTimeIsNotSaved) {
+  Pacer pacer;
+  const auto reserve_delays = [&](MonotonicTime now) {
+    std::vector<Duration> delays(5);
+    for (Duration& delay : delays) delay = pacer.reserve_time(now, 1ms, 2ms) - now;
+    return delays;
+  };
+  EXPECT_THAT(reserve_delays(MonotonicTime(0s)), ElementsAre(0ms, 0ms, 2ms, 2ms, 4ms));
+  EXPECT_THAT(reserve_delays(MonotonicTime(1ms)), ElementsAre(3ms, 5ms, 5ms, 7ms, 7ms));
+  EXPECT_THAT(reserve_delays(MonotonicTime(1s)), ElementsAre(0ms, 0ms, 2ms, 2ms, 4ms));
+}
+
+TEST(GroupTimersTest, RunsMoreThanOneBatchInTheOrderOfDeadlines) {
+  environment::World world;
+  io::EventLoop& loop = world.add_machine("node").start_process().get_loop();
+  std::vector<std::uint32_t> indexes;
+  GroupTimers timers(loop, 2, [&](GroupId group) { indexes.push_back(group.partition); });
+  for (std::uint32_t index = 0; index < 4; ++index)
+    timers.add_timer({kFirstUserTopic, index},
+                     loop.get_monotonic_time() + (index == 0 ? 1s : 10ms));
+  world.run_for(100ms);
+  EXPECT_THAT(indexes, ElementsAre(1, 2, 3));
+  world.run_for(1s);
+  EXPECT_THAT(indexes, ElementsAre(1, 2, 3, 0));
 }
 
 }  // namespace

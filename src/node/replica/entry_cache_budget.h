@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.h"
+
+namespace vrlog::node {
+
+// Divides a shard's entry cache: busy replicas share what the others leave unused. It keeps a copy
+// of each size, because a scan of the replicas would miss the CPU cache at each one.
+class EntryCacheBudget {
+ public:
+  explicit EntryCacheBudget(std::size_t total_size) : total_size_(total_size), share_(total_size) {}
+
+  void record_size(GroupId group, std::size_t size) { sizes_[group] = size; }
+  void remove_group(GroupId group) { sizes_.erase(group); }
+
+  // Returns the new limit for each of replica_count replicas.
+  std::size_t update_share(std::size_t replica_count) {
+    std::size_t remaining_size = total_size_;
+    std::size_t busy_count = 0;
+    // The result does not depend on the order of iteration.
+    for (const auto& [group, size] : sizes_) {
+      if (size >= share_ / 2) {
+        ++busy_count;
+      } else {
+        remaining_size -= std::min(remaining_size, size);
+      }
+    }
+    share_ = std::max(remaining_size / std::max<std::size_t>(busy_count, 1),
+                      total_size_ / std::max<std::size_t>(replica_count, 1));
+    return share_;
+  }
+
+ private:
+  const std::size_t total_size_;
+  std::size_t share_;
+  absl::flat_hash_map<GroupId, std::size_t> sizes_;
+};
+
+}  // namespace vrlog::node
