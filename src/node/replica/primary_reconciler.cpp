@@ -75,8 +75,11 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   reconcile_format(metadata.find_topic(group.topic)->format_version);
   // Every node registers again after a change of the control primary.
   const Duration extra_delay = group == kControlGroup ? 20ms * std::ssize(metadata.nodes) : 0ms;
+  // A restarted node first rejoins all groups. Both steps at once would saturate the shard.
+  const Duration rejoin_duration = get_time_per_replica(context_.replica_count) *
+                                   static_cast<std::int64_t>(context_.replica_count) * 5 / 4;
   reconcile_primary(metadata.find_node(assignment->target_nodes.front()), progress,
-                    options_.primary_return_delay + extra_delay, now);
+                    std::max(options_.primary_return_delay, rejoin_duration) + extra_delay, now);
 }
 
 LeaderEpoch PrimaryReconciler::get_reported_epoch() const {
