@@ -16,12 +16,15 @@ struct UnusedServices : NodeServices {
   void record_peer_generation(net::PeerIdentity /*peer*/) override {}
   void open_request_lanes(std::vector<NodeId> /*nodes*/, Task /*on_done*/) override {}
   void announce_bootstrap_client(const kafka::BootstrapClient& /*client*/) override {}
+  void list_data_directories(
+      Function<void(std::vector<kafka::DirectoryUsage>)> /*on_done*/) override {}
 };
 
 TEST(KafkaBackend, NamesLastSuccessorWhileLeaderHasJustExited) {
   const GroupId group{kFirstUserTopic, 0};
   const auto assignment = std::make_shared<control::Assignment>();
   assignment->membership.members = {{NodeId(1)}, {NodeId(2)}, {NodeId(3)}};
+  assignment->target_nodes = assignment->list_member_nodes();
   const auto topic = std::make_shared<control::Topic>();
   topic->partitions = {assignment};
   const auto metadata = std::make_shared<control::ClusterMetadata>();
