@@ -9,6 +9,10 @@ using std::chrono::milliseconds;
 constexpr std::int32_t kMinSessionTimeoutMs = 1000;
 constexpr std::int32_t kMaxSessionTimeoutMs = 30 * 60 * 1000;
 constexpr Duration kInitialRebalanceDelay = 500ms;
+// librdkafka before 2.10 waits a session timeout for its last heartbeat, which it sends up to 3 s
+// after the coordinator fell silent. It then sends its queued commits, and joins under a new ID.
+constexpr Duration kMaxReconnectionMargin = 5s;
+constexpr Duration kQueuedCommitTimeout = 500ms;
 constexpr std::size_t kMaxMemberCount = 10'000;
 constexpr std::size_t kMaxProtocolCount = 16;
 // ListGroups returns the type of every group to every client.
@@ -24,6 +28,10 @@ MemberRecord make_member(const JoinQuery& query) {
           .protocols = query.protocols};
 }
 
+Duration get_reconnection_margin(const MemberRecord& member) {
+  return std::min<Duration>(milliseconds(member.session_timeout_ms) / 9, kMaxReconnectionMargin);
+}
+
 std::size_t get_member_size(const MemberRecord& member) {
   return format::get_encoded_size(member, format::kFormat1) - member.assignment.size();
 }
@@ -34,7 +42,11 @@ ConsumerGroup::ConsumerGroup(GroupRecord record, std::size_t max_part_size, cons
                              ReplyQueue& replies)
     : record_(std::move(record)), max_part_size_(max_part_size), clock_(clock), replies_(replies) {
   for (auto& [member_id, member] : std::exchange(record_.members, {})) {
+    const Duration margin = get_reconnection_margin(member);
     store_member(member_id, std::move(member));
+    MemberSession& session = sessions_.at(member_id);
+    session.reconnection_time = session.expiry_time;
+    session.expiry_time += margin;
   }
   start_phase(record_.phase);
   is_changed_ = false;
@@ -64,12 +76,10 @@ KafkaError ConsumerGroup::check_identity(const std::string& member_id,
   return !instance_id && sessions_.contains(member_id) ? kNoError : kUnknownMemberId;
 }
 
-KafkaError ConsumerGroup::check_generation(const auto& request) {
+KafkaError ConsumerGroup::check_generation(const auto& request) const {
   const KafkaError error = check_identity(request.member_id, request.instance_id);
   if (error != kNoError) return error;
-  if (request.generation != record_.generation) return kIllegalGeneration;
-  extend_session(request.member_id);
-  return kNoError;
+  return request.generation == record_.generation ? kNoError : kIllegalGeneration;
 }
 
 bool ConsumerGroup::is_supported_by_others(std::string_view protocol_name,
@@ -206,8 +216,21 @@ bool ConsumerGroup::erase_members(auto predicate) {
 }
 
 void ConsumerGroup::extend_session(const std::string& member_id) {
-  sessions_[member_id].expiry_time =
+  MemberSession& session = sessions_[member_id];
+  session.reconnection_time.reset();
+  session.expiry_time =
       clock_.get_monotonic_time() + milliseconds(record_.members.at(member_id).session_timeout_ms);
+}
+
+void ConsumerGroup::record_commit(const std::string& member_id) {
+  MemberSession& session = sessions_.at(member_id);
+  const MonotonicTime now = clock_.get_monotonic_time();
+  if (!session.reconnection_time ||
+      now < *session.reconnection_time - get_reconnection_margin(record_.members.at(member_id))) {
+    return extend_session(member_id);
+  }
+  // The client has probably abandoned member_id, for which its next join would have to wait.
+  session.expiry_time = std::max(*session.reconnection_time, now + kQueuedCommitTimeout);
 }
 
 void ConsumerGroup::restart_phase_timeout() {
@@ -309,6 +332,7 @@ SyncGroupResponse ConsumerGroup::make_sync_response(const std::string& member_id
 
 void ConsumerGroup::sync_member(const SyncGroupRequest& request, Requester requester) {
   KafkaError error = check_generation(request);
+  if (error == kNoError) extend_session(request.member_id);
   if (error == kNoError &&
       (request.protocol_type.value_or(record_.protocol_type) != record_.protocol_type ||
        request.protocol_name.value_or(record_.protocol_name) != record_.protocol_name)) {
@@ -345,6 +369,7 @@ void ConsumerGroup::sync_member(const SyncGroupRequest& request, Requester reque
 KafkaError ConsumerGroup::record_heartbeat(const HeartbeatRequest& request) {
   const KafkaError error = check_generation(request);
   if (error != kNoError) return error;
+  extend_session(request.member_id);
   return record_.phase == GroupPhase::kPreparingRebalance ? kRebalanceInProgress : kNoError;
 }
 
@@ -365,6 +390,7 @@ KafkaError ConsumerGroup::admit_commit(const CommitQuery& query) {
   if (query.generation < 0 && sessions_.empty()) return kNoError;
   const KafkaError error = check_generation(query);
   if (error != kNoError) return error;
+  record_commit(query.member_id);
   // Members commit before they rejoin, but not before they know their new assignment.
   return record_.phase == GroupPhase::kCompletingRebalance ? kRebalanceInProgress : kNoError;
 }

@@ -41,6 +41,8 @@ class ConsumerGroup {
   // One for each member of record_.
   struct MemberSession {
     MonotonicTime expiry_time;
+    // One session timeout after a failover. The member's next request usually resets it.
+    std::optional<MonotonicTime> reconnection_time;
     CoordinatorVersion join_version;
     Requester join_requester;
     Requester sync_requester;
@@ -52,8 +54,8 @@ class ConsumerGroup {
   const std::string* find_static_member(const std::optional<std::string>& instance_id) const;
   protocol::KafkaError check_identity(const std::string& member_id,
                                       const std::optional<std::string>& instance_id) const;
-  // Also extends the member's session.
-  protocol::KafkaError check_generation(const auto& request);
+  protocol::KafkaError check_generation(const auto& request) const;
+  void record_commit(const std::string& member_id);
   protocol::KafkaError check_join(const JoinQuery& query, const std::string& replaced_id,
                                   const MemberRecord& member) const;
   bool is_supported_by_others(std::string_view protocol_name, const std::string& member_id) const;

@@ -100,6 +100,14 @@ TEST_F(ClientHint, RefusesNoFetchOfClientWithoutSoftwareName) {
   EXPECT_EQ(fetch_partition(), kNoError);
 }
 
+TEST_F(ClientHint, TakeoverKeepsTheSoftwareNameFromFormat5) {
+  backend.format_version = FormatVersion(5);
+  client.call_broker(ApiVersionsRequest{}, 2);
+  run_takeover();
+  avoid_second_node();
+  EXPECT_EQ(fetch_partition(), kNoError);
+}
+
 TEST_F(ClientHint, RefusesNothingOnConnectionThatIsNewerThanTheFailure) {
   server->move_clients({NodeId(2)}, false);
   world.run_for(300ms);

@@ -126,10 +126,26 @@ TEST_F(Group, ExpiresSilentMembersOfManyGroupsAfterFailover) {
   }
   router.fail_over_coordinator();
   const ListGroupsRequest request{.states = {"Empty"}};
-  world.run_for(199s);
+  // The session timeout, and a margin of 5 s.
+  world.run_for(204s);
   EXPECT_EQ(outsider.call_broker(request).groups.size(), 0);
   world.run_for(2s);
   EXPECT_EQ(outsider.call_broker(request).groups.size(), kGroupCount);
+}
+
+TEST_F(Group, AcceptsLateCommitAfterFailoverWithoutRenewingTheSession) {
+  start_second_join();
+  finish_second_join();
+  router.fail_over_coordinator();
+  world.run_for(9500ms);
+  EXPECT_EQ(first.commit_offset(5), kNoError);
+  EXPECT_EQ(first.send_heartbeat(), kNoError);
+  world.run_for(1300ms);
+  EXPECT_EQ(second.commit_offset(6), kNoError);
+  world.run_for(1s);
+  EXPECT_EQ(second.send_heartbeat(), kUnknownMemberId);
+  EXPECT_EQ(first.send_heartbeat(), kRebalanceInProgress);
+  EXPECT_EQ(first.fetch_offset().offset, 6);
 }
 
 TEST_F(Group, ContinuesWaitingJoinAfterTakeover) {
