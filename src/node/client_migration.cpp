@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "node/health/health_monitor.h"
-#include "node/silence_notice.h"
 
 namespace vrlog::node {
 namespace {
@@ -15,7 +14,7 @@ ClientMigration::ClientMigration(const NodeOptions& options, net::ProcessId proc
                                  const ShardSet& shards)
     : options_(options), process_id_(process_id), shards_(shards) {
   first_shard_.get_silence_detector().set_notice_callback(
-      [this](NodeId node) { pass_on_notice(node); });
+      [this](SilenceNotice notice) { pass_on_notice(notice); });
   timer_->start_timer(options_.tick_interval);
 }
 
@@ -45,11 +44,14 @@ void ClientMigration::select_watched_nodes() {
   // The first report names nodes that failed before this process had clients.
   const bool is_booting =
       shards_.loop.get_monotonic_time() < boot_time_ + 2 * options_.control.session_timeout;
+  const bool has_notices =
+      first_shard_.get_peer_sender().format_level >= SilenceNotice::kFirstVersion;
   for (const NodeId node : view.down_nodes) {
+    nodes.insert(node);
+    if (has_notices) continue;
     // A node with a restart permit is reported as down while its successor boots.
     const control::NodeInfo* info = view.metadata->find_node(node);
     detector.watch_down_node(node, !is_booting && info != nullptr && !info->permit);
-    nodes.insert(node);
   }
   std::erase_if(nodes, [&](NodeId node) {
     const control::NodeInfo* info = view.metadata->find_node(node);
@@ -59,7 +61,8 @@ void ClientMigration::select_watched_nodes() {
 }
 
 // The receivers are 1, 2, 4, ... positions ahead, so each node gets a notice on several paths.
-void ClientMigration::pass_on_notice(NodeId silent_node) {
+// They are the same for every notice, so that notices share their connections.
+void ClientMigration::pass_on_notice(SilenceNotice notice) {
   const ClusterView& view = first_shard_.get_view();
   const PeerSender& peers = first_shard_.get_peer_sender();
   if (view.metadata->nodes.size() <= kMaxFullyCheckedNodeCount ||
@@ -68,14 +71,14 @@ void ClientMigration::pass_on_notice(NodeId silent_node) {
   }
   std::vector<NodeId> nodes;
   for (const auto& [id, node] : view.metadata->nodes) {
-    if (id != options_.node_id && id != silent_node && !view.down_nodes.contains(id) &&
-        node->state != control::NodeState::kDecommissioned) {
+    if (id != options_.node_id && node->state != control::NodeState::kDecommissioned)
       nodes.push_back(id);
-    }
   }
   std::ranges::rotate(nodes, std::ranges::upper_bound(nodes, options_.node_id));
   for (std::size_t distance = 1; distance <= nodes.size(); distance *= 2) {
-    peers.send_message(nodes[distance - 1], net::Lane::kRequest, SilenceNotice{silent_node});
+    const NodeId receiver = nodes[distance - 1];
+    if (receiver != notice.node && !view.down_nodes.contains(receiver))
+      peers.send_message(receiver, net::Lane::kRequest, notice);
   }
 }
 

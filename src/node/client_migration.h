@@ -13,7 +13,7 @@ class ClientMigration {
  private:
   void handle_tick();
   void select_watched_nodes();
-  void pass_on_notice(NodeId silent_node);
+  void pass_on_notice(SilenceNotice notice);
   void publish_state();
 
   const NodeOptions& options_;

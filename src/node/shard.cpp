@@ -417,7 +417,7 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
 }
 
 void Shard::handle_message(const net::FrameSource& /*source*/, const SilenceNotice& message) {
-  silence_detector_.record_notice(message.node);
+  silence_detector_.record_notice(message);
 }
 
 void Shard::handle_message(const net::FrameSource& source, HealthReport message) {

@@ -125,7 +125,8 @@ class Shard final : net::PeerHost, RequestHandler {
   NodeServices& node_;
   ClusterView view_;
   std::set<NodeId> avoided_nodes_;
-  SilenceDetector silence_detector_{options_.tick_interval, options_.replica.failure_timeout};
+  SilenceDetector silence_detector_{options_.node_id, options_.tick_interval,
+                                    options_.replica.failure_timeout};
   PeerGenerationFilter peer_filter_;
   HealthMonitor* health_monitor_ = nullptr;
   std::size_t max_command_size_ = 0;

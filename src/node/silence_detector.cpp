@@ -6,24 +6,28 @@ namespace {
 // Covers a failover of the control group and two of its session timeouts.
 constexpr Duration kControlReportTimeout = 10s;
 constexpr Duration kStoppedNodeProbeInterval = 1s;
+// One reporter may have lost only its own link.
+constexpr std::size_t kRequiredReporterCount = 2;
 
 }  // namespace
 
-void SilenceDetector::record_notice(NodeId node) {
-  // The sender has waited for failure_timeout_, so the probes only exclude a failure of its link.
-  Peer& peer =
-      peers_.try_emplace(node, Peer{.is_serving = true, .idle_time = failure_timeout_ * 4 / 5})
-          .first->second;
-  if (peer.remaining_notice_time > Duration::zero()) return;
-  peer.remaining_notice_time = kControlReportTimeout;
-  if (on_notice_) on_notice_(node);
+void SilenceDetector::record_notice(SilenceNotice notice) {
+  if (notice.node == local_node_) return;
+  std::set<NodeId>& reporters = suspects_[notice.node].reporters;
+  if (reporters.size() == kRequiredReporterCount || !reporters.insert(notice.reporter).second)
+    return;
+  suspects_[notice.node].age = {};
+  if (on_notice_) on_notice_(notice);
 }
 
 void SilenceDetector::retain_nodes(const std::set<NodeId>& nodes) {
-  absl::erase_if(peers_, [&](const auto& peer) {
-    return !nodes.contains(peer.first) && peer.second.remaining_notice_time <= Duration::zero();
+  absl::erase_if(peers_, [&](const auto& peer) { return !nodes.contains(peer.first); });
+  absl::erase_if(suspects_, [&](const auto& suspect) {
+    return !nodes.contains(suspect.first) && suspect.second.age > kControlReportTimeout;
   });
-  std::erase_if(silent_nodes_, [this](NodeId node) { return !peers_.contains(node); });
+  std::erase_if(silent_nodes_, [this](NodeId node) {
+    return !peers_.contains(node) && !suspects_.contains(node);
+  });
 }
 
 void SilenceDetector::record_reset(NodeId node) {
@@ -45,6 +49,20 @@ bool SilenceDetector::has_responsive_majority() const {
   return margin > 0;
 }
 
+void SilenceDetector::update_suspects(const std::set<NodeId>* down_nodes) {
+  for (auto& [node, suspect] : suspects_) {
+    suspect.age += tick_interval_;
+    if (peers_.contains(node)) continue;
+    const bool is_reported = suspect.reporters.size() == kRequiredReporterCount &&
+                             (suspect.age <= kControlReportTimeout || down_nodes == nullptr);
+    if (is_reported || (down_nodes != nullptr && down_nodes->contains(node))) {
+      silent_nodes_.insert(node);
+    } else {
+      silent_nodes_.erase(node);
+    }
+  }
+}
+
 std::vector<NodeId> SilenceDetector::handle_tick(const std::set<NodeId>* down_nodes) {
   const bool has_majority = has_responsive_majority();
   std::vector<NodeId> probed_nodes;
@@ -55,19 +73,20 @@ std::vector<NodeId> SilenceDetector::handle_tick(const std::set<NodeId>* down_no
     if (peer.idle_time < failure_timeout_ || is_reported_up) {
       silent_nodes_.erase(node);
     } else if (peer.is_serving && has_majority) {
-      if (silent_nodes_.insert(node).second && peer.is_regular) record_notice(node);
+      if (silent_nodes_.insert(node).second && peer.is_regular) record_notice({node, local_node_});
     } else if (peer.idle_time > 2 * failure_timeout_) {
       // When this node's own isolation ends, its connections recover one by one.
       peer.is_serving = false;
     }
     const bool should_probe =
         peer.is_serving
-            ? peer.idle_time >= failure_timeout_ / 4
+            ? peer.idle_time >= failure_timeout_ / 4 &&
+                  (peer.is_regular || peer.idle_time < failure_timeout_)
             : peer.is_regular && peer.idle_time % kStoppedNodeProbeInterval < tick_interval_;
     if (should_probe) probed_nodes.push_back(node);
     peer.idle_time += tick_interval_;
-    peer.remaining_notice_time -= tick_interval_;
   }
+  update_suspects(down_nodes);
   return probed_nodes;
 }
 

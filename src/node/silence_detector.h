@@ -8,6 +8,7 @@
 #include "base/function.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "node/silence_notice.h"
 
 namespace vrlog::node {
 
@@ -16,8 +17,8 @@ namespace vrlog::node {
 // silent.
 class SilenceDetector {
  public:
-  SilenceDetector(Duration tick_interval, Duration failure_timeout)
-      : tick_interval_(tick_interval), failure_timeout_(failure_timeout) {}
+  SilenceDetector(NodeId local_node, Duration tick_interval, Duration failure_timeout)
+      : local_node_(local_node), tick_interval_(tick_interval), failure_timeout_(failure_timeout) {}
 
   // node can become silent once it has answered.
   void watch_peer(NodeId node) { peers_[node].is_regular = true; }
@@ -25,10 +26,13 @@ class SilenceDetector {
   void watch_down_node(NodeId node, bool may_be_silent) {
     peers_.try_emplace(node, Peer{.is_serving = may_be_silent});
   }
-  // Follows a SilenceNotice, or this node's own detection.
-  void record_notice(NodeId node);
-  // on_notice receives each node whose notice is new.
-  void set_notice_callback(Function<void(NodeId)> on_notice) { on_notice_ = std::move(on_notice); }
+  // A node that is not watched is silent once two of its peers report that, or one and the control
+  // group. It is not probed, because that would make every node of the cluster connect to it.
+  void record_notice(SilenceNotice notice);
+  // on_notice receives the notices to pass on.
+  void set_notice_callback(Function<void(SilenceNotice)> on_notice) {
+    on_notice_ = std::move(on_notice);
+  }
   // Also retains the nodes of recent notices.
   void retain_nodes(const std::set<NodeId>& nodes);
 
@@ -56,16 +60,23 @@ class SilenceDetector {
     bool is_regular = false;
     bool is_serving = false;
     Duration idle_time{};
-    Duration remaining_notice_time{};
+  };
+
+  struct Suspect {
+    std::set<NodeId> reporters;
+    Duration age{};
   };
 
   bool has_responsive_majority() const;
+  void update_suspects(const std::set<NodeId>* down_nodes);
 
+  NodeId local_node_;
   Duration tick_interval_;
   Duration failure_timeout_;
   absl::btree_map<NodeId, Peer> peers_;
+  absl::btree_map<NodeId, Suspect> suspects_;
   std::set<NodeId> silent_nodes_;
-  Function<void(NodeId)> on_notice_;
+  Function<void(SilenceNotice)> on_notice_;
 };
 
 }  // namespace vrlog::node

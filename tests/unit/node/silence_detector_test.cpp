@@ -28,7 +28,7 @@ class Silence : public testing::Test {
     return detector.get_silent_nodes();
   }
 
-  SilenceDetector detector{50ms, 500ms};
+  SilenceDetector detector{NodeId(1), 50ms, 500ms};
 };
 
 TEST_F(Silence, LastsFromTheFailureTimeoutToTheNextFrame) {
@@ -49,15 +49,30 @@ TEST_F(Silence, ExcludesNodeDuringTakeover) {
   EXPECT_THAT(run_ticks(100), IsEmpty());
 }
 
-TEST_F(Silence, PassesOnEachNoticeOnceAndChecksIt) {
-  std::vector<NodeId> notices;
-  detector.set_notice_callback([&](NodeId node) { notices.push_back(node); });
-  for (const std::uint32_t id : {8, 9, 8}) detector.record_notice(NodeId(id));
-  detector.retain_nodes({kHealthyNode, kFailingNode});
-  detector.record_frame(NodeId(9), true);
-  EXPECT_THAT(run_ticks(3), ElementsAre(NodeId(8)));
-  run_ticks(8);
-  EXPECT_THAT(notices, ElementsAre(NodeId(8), NodeId(9), kFailingNode));
+TEST_F(Silence, PassesOnTheNoticesOfTwoReportersOnce) {
+  std::vector<std::pair<int, int>> notices;
+  detector.set_notice_callback([&](SilenceNotice notice) {
+    notices.emplace_back(notice.node.value, notice.reporter.value);
+  });
+  for (const std::uint32_t reporter : {5, 5, 6, 7})
+    detector.record_notice({NodeId(8), NodeId(reporter)});
+  run_ticks(11);
+  EXPECT_THAT(notices, ElementsAre(std::pair(8, 5), std::pair(8, 6), std::pair(3, 1)));
+}
+
+TEST_F(Silence, TrustsTwoReportersOfUnwatchedNodeWithoutProbingIt) {
+  detector.record_reset(kFailingNode);
+  for (const NodeId node : {kHealthyNode, NodeId(8), NodeId(9)})
+    detector.record_notice({node, NodeId(5)});
+  for (const NodeId node : {kHealthyNode, NodeId(8)}) detector.record_notice({node, NodeId(6)});
+  detector.retain_nodes({kHealthyNode});
+  std::set<NodeId> down_nodes;
+  EXPECT_THAT(run_ticks(5, &down_nodes), ElementsAre(NodeId(8)));
+  EXPECT_THAT(detector.handle_tick(&down_nodes), IsEmpty());
+
+  down_nodes = {NodeId(9)};
+  EXPECT_THAT(run_ticks(1, &down_nodes), ElementsAre(NodeId(8), NodeId(9)));
+  EXPECT_THAT(run_ticks(200, &down_nodes), ElementsAre(NodeId(9)));
 }
 
 TEST_F(Silence, NeedsResponsiveMajority) {
