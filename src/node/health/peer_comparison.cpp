@@ -30,6 +30,10 @@ bool may_be_saturated(const HealthReport& local, const HealthReport& peer) {
 
 bool is_peer_faster(SlowResource resource, const HealthReport& local, const HealthReport& peer,
                     Duration threshold) {
+  // The round trips that a starved peer measures depend on when each process runs.
+  if (local.slow_resource == SlowResource::kNone &&
+      peer.timer_latency_us.value_or(0) * 1us >= threshold)
+    return false;
   if (resource == SlowResource::kNetwork) return peer.is_receiver_delayed;
   const auto field = resource == SlowResource::kDisk ? &HealthReport::disk_latency_us
                                                      : &HealthReport::timer_latency_us;
