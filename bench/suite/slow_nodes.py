@@ -27,12 +27,13 @@ def measure_p99_ms(clients: list[Client], start_ns: int, end_ns: int) -> float:
 def measure_slow_nodes(experiment: Experiment, fault: NodeFault, node_ids: list[int],
                        prepare_cluster: Preparation = nullcontext) -> None:
     with run_stock_clients(experiment, node_ids, prepare_cluster) as run, ExitStack() as faults:
+        steady_end_time = run.fault_time
         for node_id in node_ids:
             faults.enter_context(fault(run.cluster, node_id))
         run.fault_time = time.monotonic_ns()
         finish_run(experiment, run)
         for name, clients in run.list_roles():
-            steady_ms = measure_p99_ms(clients, run.steady_time, run.fault_time)
+            steady_ms = measure_p99_ms(clients, run.steady_time, steady_end_time)
             fault_ms = measure_p99_ms(clients, run.fault_time + REACTION_TIME_NS, run.end_time)
             experiment.record_value(f"{name}: steady p99, ms", steady_ms)
             experiment.record_value(f"{name}: p99 from 3 s on / steady p99", fault_ms / steady_ms,

@@ -21,6 +21,8 @@ PRODUCERS_PER_LIBRARY = 2
 MEMBERS_PER_GROUP = 2
 # A fault lasts this many times --duration: by default 60 s, which exceeds the session timeouts.
 FAULT_DURATION_FACTOR = 6
+# The JVMs compile for about 10 s, which would raise the steady p99 of every client.
+WARMUP_FACTOR = 5
 # It is no member of the control group.
 DATA_NODE_ID = 4
 
@@ -80,7 +82,7 @@ def run_steady_phase(experiment: Experiment, cluster: NamespaceCluster,
                      loads: list[StockLoad]) -> FaultRun:
     for load in loads:
         load.wait_until_active()
-    time.sleep(experiment.warmup_s)
+    time.sleep(WARMUP_FACTOR * experiment.warmup_s)
     steady_time = time.monotonic_ns()
     time.sleep(experiment.duration_s)
     return FaultRun(cluster, loads, steady_time, time.monotonic_ns())
@@ -144,7 +146,7 @@ def measure_rack_isolation(experiment: Experiment) -> None:
 
 
 def measure_client_timeouts(experiment: Experiment) -> None:
-    """Clients that use only a frozen node, with the timeouts that docs/kafka.md recommends."""
+    """Clients that use only a frozen node, with the timeouts of docs/silent-nodes.md."""
     with start_namespace_cluster(experiment) as cluster, ExitStack() as cleanup:
         for library in list_libraries():
             load = cleanup.enter_context(StockLoad(cluster, library))
