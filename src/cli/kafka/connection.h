@@ -50,9 +50,14 @@ class KafkaConnection {
   }
 
  private:
-  // Later versions of Fetch identify topics by ID instead of by name.
+  // The versions are not negotiated, so nodes of older releases must accept them.
   template <typename Request>
-  static constexpr auto kVersion = std::min<protocol::ApiVersion>(Request::kApi.max_version, 12);
+  static constexpr protocol::ApiVersion kVersion = []() -> protocol::ApiVersion {
+    if (Request::kApi.name == "ListOffsets") return 6;
+    if (Request::kApi.name == "ListGroups") return 4;
+    // Later versions of Fetch identify topics by ID instead of by name.
+    return std::min<protocol::ApiVersion>(Request::kApi.max_version, 12);
+  }();
 
   Result<> connect_socket(const std::string& ca_file);
   Result<> authenticate_user(const KafkaCredentials& credentials);

@@ -23,6 +23,14 @@ def test_roll_to_this_build_and_back_causes_no_client_error(start_release, versi
     assert (total["error_count"], total["retry_count"]) == (0, 0), total["errors"]
 
 
+def test_client_commands_work_with_oldest_release(start_cluster):
+    cluster = start_cluster(1, "--binary", RELEASE_1_0)
+    cluster.create_topic(TOPIC, 1, 1)
+    cluster.produce_lines(TOPIC, ["value"])
+    assert cluster.consume_lines(TOPIC) == ["value"]
+    cluster.run_client("group", "list")
+
+
 @pytest.mark.parametrize("majority_binary, other_binary",
                          [(RELEASE_1_0, RELEASE_1_1), (RELEASE_1_1, RELEASE_1_0)],
                          ids=["old-majority", "new-majority"])
