@@ -9,10 +9,6 @@ namespace {
 
 // The client can ask any node for Metadata, so the others must have noticed the failure too.
 constexpr Duration kAvoidanceDelay = 200ms;
-// Java may send its Metadata request to a silent node that has no request in flight. The hint to a
-// producer with few batches is deferred, so that one of them probably goes there first.
-constexpr Duration kMaxJavaAvoidanceDelay = 750ms;
-constexpr std::uint8_t kMaxDeferredHintCount = 8;
 // librdkafka's default socket.timeout.ms, after which it has left a silent node by itself.
 constexpr Duration kAvoidancePeriod = 60s;
 // Above the clients' retry back-off, so that the retry of a refused request is not refused.
@@ -139,12 +135,6 @@ bool ClientHints::take_hint(GroupId group) {
       !can_leave_avoided_nodes()) {
     return take_shedding_hint(group);
   }
-  if (role_ == Role::kIdempotentProducer && is_java() &&
-      now < *avoidance_time + kMaxJavaAvoidanceDelay &&
-      deferred_hint_count_++ < kMaxDeferredHintCount) {
-    return false;
-  }
-  deferred_hint_count_ = 0;
   hit_probe<"kafka.avoidance_hint">();
   refusal_time_ = now;
   record_hint(kMinSheddingInterval);

@@ -106,8 +106,6 @@ class ClientHints {
   std::optional<std::int64_t> last_correlation_id_;
   Role role_ = Role::kUnknown;
   Use use_ = Use::kNegotiation;
-  // Since the hint for an avoided node became due.
-  std::uint8_t deferred_hint_count_ = 0;
   bool has_correlation_gap_ = false;
 };
 

@@ -197,20 +197,6 @@ TEST_F(JavaHint, ClosesBootstrapConnectionAfterFurtherFailure) {
   EXPECT_TRUE(bootstrap_client->is_closed);
 }
 
-TEST_F(ClientHint, DefersHintToJavaProducerByEightBatchesOrUntilTheDeadline) {
-  name_software("apache-kafka-java");
-  avoid_second_node();
-  for (std::int32_t sequence = 0; sequence < 8; ++sequence)
-    EXPECT_EQ(append_batch(sequence), kNoError);
-  EXPECT_EQ(append_batch(8), kNotLeaderOrFollower);
-
-  server->move_clients({}, false);
-  avoid_second_node();
-  EXPECT_EQ(append_batch(8), kNoError);
-  world.run_for(500ms);
-  EXPECT_EQ(append_batch(9), kNotLeaderOrFollower);
-}
-
 TEST_F(ClientHint, RequestsNoRebootstrapWithoutBootstrapConnection) {
   name_software("apache-kafka-java");
   EXPECT_EQ(append_batch(0), kNoError);
