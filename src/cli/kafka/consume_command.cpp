@@ -1,3 +1,5 @@
+#include <fmt/compile.h>
+
 #include "cli/commands.h"
 #include "cli/kafka/client.h"
 #include "cli/output.h"
@@ -10,21 +12,46 @@ namespace {
 // The time that one round of fetches from all leaders waits if the previous round was empty.
 constexpr std::int32_t kIdleRoundMs = 100;
 
-std::string format_json_text(std::optional<std::string_view> text) {
-  return text ? Json(*text).dump(-1, ' ', false, Json::error_handler_t::replace) : "null";
+// The JSON library takes several times as long, so it gets only text beyond printable ASCII.
+void append_json_text(std::string& output, std::optional<std::string_view> text) {
+  output += text ? "\"" : "null";
+  if (!text) return;
+  for (std::string_view rest = *text; !rest.empty(); rest.remove_prefix(1)) {
+    const auto* const special = std::ranges::find_if(rest, [](char character) {
+      return character < ' ' || character > '~' || character == '"' || character == '\\';
+    });
+    output.append(rest.data(), special - rest.data());
+    rest = {special, rest.end()};
+    if (rest.empty()) break;
+    if (rest.front() != '"' && rest.front() != '\\') {
+      output.append(Json(rest).dump(-1, ' ', false, Json::error_handler_t::replace), 1);
+      return;
+    }
+    output += '\\';
+    output += rest.front();
+  }
+  output += '"';
 }
 
-// A Json object for each record would take several times as long.
-std::string format_json_record(std::int32_t partition, const partition::Record& record) {
-  std::string headers;
+void append_json_record(std::string& output, std::int32_t partition,
+                        const partition::Record& record) {
+  output += R"({"headers":[)";
   for (const auto& header : record.headers) {
-    headers += fmt::format(R"({}{{"key":{},"value":{}}})", headers.empty() ? "" : ",",
-                           format_json_text(header.key), format_json_text(header.value));
+    output += output.ends_with('[') ? R"({"key":)" : R"(,{"key":)";
+    append_json_text(output, header.key);
+    output += R"(,"value":)";
+    append_json_text(output, header.value);
+    output += '}';
   }
-  return fmt::format(
-      R"({{"headers":[{}],"key":{},"offset":{},"partition":{},"timestamp":{},"value":{}}})",
-      headers, format_json_text(record.key), record.offset.value, partition, record.timestamp,
-      format_json_text(record.value));
+  output += R"(],"key":)";
+  append_json_text(output, record.key);
+  fmt::memory_buffer numbers;
+  fmt::format_to(fmt::appender(numbers),
+                 FMT_COMPILE(R"(,"offset":{},"partition":{},"timestamp":{},"value":)"),
+                 record.offset.value, partition, record.timestamp);
+  output.append(numbers.data(), numbers.size());
+  append_json_text(output, record.value);
+  output += '}';
 }
 
 class LineConsumer {
@@ -98,7 +125,7 @@ class LineConsumer {
     TRY(partition::for_each_record(response.records, [&](const partition::Record& record) {
       if (record.offset.value < offset || remaining_count_ == 0) return;
       if (is_json_) {
-        output += format_json_record(response.index, record);
+        append_json_record(output, response.index, record);
       } else {
         if (!key_separator_.empty()) output.append(record.key.value_or("")).append(key_separator_);
         output += record.value.value_or("");
