@@ -46,6 +46,7 @@ node::NodeOptions generate_node_options(Profile profile, Random& random) {
   options.segments.sync_size = choose_value(random, {2 << 10, 8 << 20});
   options.segments.index_interval = choose_value(random, {512, 128 << 10});
   options.segments.max_small_read_size = options.segments.index_interval;
+  options.segments.overload_compression_count = options.segments.sync_size < (1 << 20) ? 0 : 1;
   options.segments.max_open_files = choose_value(random, {1, 128});
   return options;
 }

@@ -19,6 +19,7 @@ constexpr std::size_t kMinBlockSize = 9 * kBlockWordSize;
 constexpr int kCompressionLevel = 1;
 constexpr std::size_t kMinCompressedColumnSize = 64;
 constexpr std::size_t kSampleSize = std::size_t{4} << 10U;
+constexpr std::size_t kMaxCompressedSampleSize = kSampleSize * 4 / 5;
 constexpr std::size_t kMinSampledColumnSize = 16 * kSampleSize;
 
 enum BlockFlag : std::uint8_t {
@@ -93,7 +94,7 @@ class Compressor {
     if (column.size() < kMinSampledColumnSize) return column.size() >= kMinCompressedColumnSize;
     return std::ranges::any_of(std::array{1, 3, 5}, [&](std::size_t sixths) {
       const Bytes sample = column.subspan(column.size() * sixths / 6, kSampleSize);
-      return compress_bytes(sample).size() < sample.size();
+      return compress_bytes(sample).size() <= kMaxCompressedSampleSize;
     });
   }
 

@@ -22,7 +22,8 @@ class BlockReader {
     return {.batches = bytes.slice(skipped_size_, bytes.size() - skipped_size_),
             .end = cursor_,
             .is_damaged = is_damaged_,
-            .has_deferred_block = has_deferred_block_};
+            .has_deferred_block = has_deferred_block_,
+            .remainder = remainder_};
   }
 
  private:
@@ -79,7 +80,9 @@ class BlockReader {
     while (!rest.empty() && cursor_.offset < read_.limit) {
       cursor_.offset = take_batch(rest).value().get_end_offset();
     }
-    output_.truncate(rest.data() - output_.data());
+    const std::size_t size = rest.data() - output_.data();
+    if (header.end <= read_.limit) remainder_ = Buffer::copy_from(Bytes(output_).subspan(size));
+    output_.truncate(size);
   }
 
   SequentialReader file_;
@@ -89,6 +92,7 @@ class BlockReader {
   BufferBuilder output_;
   // The leading bytes of output_ that precede the requested batch.
   std::size_t skipped_size_ = 0;
+  Buffer remainder_;
   bool is_damaged_ = false;
   bool has_deferred_block_ = false;
 };

@@ -33,6 +33,8 @@ Result<> copy_bytes(BlockScanner& source, std::uint64_t start, std::uint64_t end
 
 Result<> write_splice(io::Disk& disk, const SegmentName& name, BlockScanner& source,
                       const Splice& splice, io::File& target) {
+  // The new blocks may have other boundaries.
+  TRY(remove_index(disk, name));
   TRY(target.write_at(splice.start, splice.blocks));
   if (!splice.is_in_place()) {
     hit_probe<"segment.file_replaced">();
@@ -93,8 +95,7 @@ void complete_index(SegmentIndex& index, const SegmentIndex& old_index, BlockSca
 
 Result<RepairResult> BlockRepairJob::operator()(io::Disk& disk) const {
   const Offset start = BatchView(batches).get_base_offset();
-  Offset end;
-  for (Bytes rest = batches; !rest.empty();) end = take_batch(rest).value().get_end_offset();
+  const Offset end = find_end_offset(batches);
   BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
   SegmentIndex old_index = read_stored_index(disk, name);
   SegmentIndex index = make_confirmed_prefix(old_index, scanner, start);

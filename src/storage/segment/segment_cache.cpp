@@ -51,6 +51,12 @@ void SegmentCache::charge_written_block(CacheItem& block) {
   start_timer();
 }
 
+void SegmentCache::charge_read_ahead(CacheItem& range) {
+  read_ahead_.evict_items(options_.tail_cache_size);
+  read_ahead_.charge_item(range, loop_.get_monotonic_time());
+  start_timer();
+}
+
 void SegmentCache::charge_index(CacheItem& index) {
   indexes_.evict_items(options_.index_cache_size);
   indexes_.charge_item(index);
@@ -85,6 +91,10 @@ bool SegmentCache::detect_overload(std::size_t unwritten_size) {
   return is_overloaded();
 }
 
+Permit SegmentCache::acquire_compression_permit() const {
+  return compression_permits_.acquire_permit(options_.overload_compression_count);
+}
+
 Permit SegmentCache::acquire_file_permit() const {
   return file_permits_.acquire_permit(options_.max_open_files);
 }
@@ -100,9 +110,10 @@ void SegmentCache::handle_timer() {
     schedule_write(waiting_writers_.front(), true);
   }
   start_writes();
-  written_.evict_items(options_.tail_cache_size,
-                       loop_.get_monotonic_time() - options_.tail_lifetime);
-  if (written_.get_size() > 0 || !due_writers_.empty()) start_timer();
+  const MonotonicTime min_time = loop_.get_monotonic_time() - options_.tail_lifetime;
+  written_.evict_items(options_.tail_cache_size, min_time);
+  read_ahead_.evict_items(options_.tail_cache_size, min_time);
+  if (written_.get_size() + read_ahead_.get_size() > 0 || !due_writers_.empty()) start_timer();
 }
 
 void SegmentCache::start_writes() {

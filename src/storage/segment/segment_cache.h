@@ -29,13 +29,17 @@ struct SegmentOptions {
   // A larger read waits for the ReadScheduler, and bypasses the page cache unless its bytes were
   // written recently. Seeks are smaller.
   std::size_t max_small_read_size = std::size_t{128} << 10U;
+  // The large reads that may run ahead of their requests, or wait for them.
+  std::size_t max_read_ahead_count = 8;
   // The distance between index points, and the memory for the indexes of sealed segments.
   std::size_t index_interval = std::size_t{128} << 10U;
   std::size_t index_cache_size = std::size_t{4} << 20U;
   // Files that stay open between a write and its sync. Any other file is open only inside a job.
   std::size_t max_open_files = 128;
-  // Once large writes have fallen behind, compression is deferred for this long.
+  // Once large writes have fallen behind, the shard is overloaded for this long, and compresses
+  // only this many writes at a time.
   Duration overload_duration = 2s;
+  std::size_t overload_compression_count = 1;
 };
 
 struct SegmentStatistics {
@@ -118,7 +122,8 @@ class SegmentCache {
   const SegmentStatistics& get_statistics() const { return statistics_; }
   SegmentStatistics& get_statistics() { return statistics_; }
   std::size_t get_memory_size() const {
-    return unwritten_.get_size() + written_.get_size() + indexes_.get_size();
+    return unwritten_.get_size() + written_.get_size() + read_ahead_.get_size() +
+           indexes_.get_size();
   }
   std::size_t get_open_file_count() const { return file_permits_.get_permit_count(); }
   bool is_backlogged() const { return unwritten_.get_size() > options_.write_buffer_size; }
@@ -131,6 +136,8 @@ class SegmentCache {
   }
   void charge_unwritten_block(CacheItem& block) { unwritten_.charge_item(block); }
   void charge_written_block(CacheItem& block);
+  // Evicts the other ranges of ReadAheadBuffers if they exceed tail_cache_size.
+  void charge_read_ahead(CacheItem& range);
   // Evicts other indexes if the cache is full.
   void charge_index(CacheItem& index);
   // Small writes, one at a time, no longer keep up, so they are larger and concurrent.
@@ -146,7 +153,13 @@ class SegmentCache {
   void enforce_limits();
   // Returns the right to keep one file open, or null.
   Permit acquire_file_permit() const;
+  Permit acquire_read_ahead_permit() const {
+    return read_ahead_permits_.acquire_permit(options_.max_read_ahead_count);
+  }
   Permit acquire_rewrite_permit() const { return rewrite_permits_.acquire_permit(1); }
+  // An overloaded shard defers the compression of a write that gets none. Writes that wait for the
+  // disk hold no permit, so only a lack of CPU defers many. See journal/segment-compression.md.
+  Permit acquire_compression_permit() const;
   // Call it for each write of at least write_size, with its log's unwritten_size. Returns
   // is_overloaded.
   bool detect_overload(std::size_t unwritten_size);
@@ -165,10 +178,13 @@ class SegmentCache {
   ReadScheduler read_scheduler_{loop_};
   MemoryAccount unwritten_;
   MemoryAccount written_;
+  MemoryAccount read_ahead_;
   MemoryAccount indexes_;
   IntrusiveList<WriteTrigger> due_writers_;
   IntrusiveList<WriteTrigger> waiting_writers_;
   MonotonicTime overload_end_ = MonotonicTime::min();
+  PermitPool compression_permits_;
+  PermitPool read_ahead_permits_;
   PermitPool rewrite_permits_;
   PermitPool write_permits_;
   PermitPool file_permits_;

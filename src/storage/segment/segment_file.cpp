@@ -115,9 +115,13 @@ Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) 
   return disk.sync_directory(names.front().directory);
 }
 
-Result<> replace_with_copy(io::Disk& disk, const SegmentName& name) {
+Result<> remove_index(io::Disk& disk, const SegmentName& name) {
   TRY(remove_tree(disk, name.get_index_path()));
-  TRY(make_error_final(disk.sync_directory(name.directory)));
+  return make_error_final(disk.sync_directory(name.directory));
+}
+
+Result<> replace_with_copy(io::Disk& disk, const SegmentName& name) {
+  TRY(remove_index(disk, name));
   TRY(disk.rename_path(name.get_copy_path(), name.get_data_path()));
   return make_error_final(disk.sync_directory(name.directory));
 }
@@ -246,6 +250,12 @@ std::size_t measure_batches_before(Bytes batches, Offset offset) {
     rest = rest.subspan(BatchView(rest).get_size());
   }
   return batches.size() - rest.size();
+}
+
+Offset find_end_offset(Bytes batches) {
+  Offset end;
+  while (const auto batch = take_batch(batches)) end = batch->get_end_offset();
+  return end;
 }
 
 Checksum checksum_batches(Bytes batches, Checksum checksum) {

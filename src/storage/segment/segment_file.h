@@ -64,6 +64,8 @@ Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::stri
 // Removes the data and index files of names, in that order, and syncs their directory.
 Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names);
 
+// Durably removes the index file.
+Result<> remove_index(io::Disk& disk, const SegmentName& name);
 // Durably replaces the data file by its synced copy, and removes the index.
 Result<> replace_with_copy(io::Disk& disk, const SegmentName& name);
 
@@ -121,6 +123,8 @@ struct VerifiedBatches {
   // The batch at end is damaged or missing.
   bool is_damaged = false;
   bool has_deferred_block = false;
+  // The batches from end to the end of its block, or none.
+  Buffer remainder;
 };
 
 // Reads and verifies the batches from start that are below limit: one, and then up to max_size
@@ -134,6 +138,9 @@ Result<Cursor> scan_batches(io::Disk& disk, const SegmentName& name, Cursor star
 
 // Returns the size of the batches at the start of batches that end at or below offset.
 std::size_t measure_batches_before(Bytes batches, Offset offset);
+
+// Returns the offset that follows the last of batches, of which there must be one.
+Offset find_end_offset(Bytes batches);
 
 // Continues checksum over each batch, so that the result does not depend on where reads end.
 Checksum checksum_batches(Bytes batches, Checksum checksum);

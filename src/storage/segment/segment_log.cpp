@@ -238,7 +238,7 @@ void SegmentLog::continue_read(Offset offset, PendingRead read) {
     }
     cache_.get_statistics().file_read_bytes += result->batches.size();
     if (read.source == ReadSource::kStoredBlocks) return read.on_done(result->batches);
-    if (!read.add_piece(result->batches) || !result->is_at_limit || result->end_offset >= read.end)
+    if (!read.add_piece(result->batches) || !result->can_continue || result->end_offset >= read.end)
       return read.finish_read();
     continue_read(result->end_offset, std::move(read));
   };

@@ -1,5 +1,7 @@
 #include "storage/segment/segment_reader.h"
 
+#include "base/probe.h"
+
 namespace vrlog::storage {
 namespace {
 
@@ -7,6 +9,7 @@ constexpr std::size_t kMaxHintCount = 16;
 // Smaller device reads delay a WAL write less, and larger ones reach more bandwidth.
 constexpr std::size_t kAppendingStepSize = std::size_t{128} << 10U;
 constexpr std::size_t kIdleStepSize = std::size_t{2} << 20U;
+constexpr std::size_t kMaxReadAheadSize = std::size_t{2} << 20U;
 constexpr std::size_t kMinBlockStepSize = std::size_t{64} << 10U;
 
 // Reads the batch that contains offset and its successors, verifying all batches from start.
@@ -60,6 +63,52 @@ SegmentReader::SegmentReader(SegmentCache& cache, SegmentTable& table, const Seg
 
 void SegmentReader::read_file(Offset offset, std::size_t max_size, ReadSource source,
                               ReadCallback on_done) {
+  if (source != ReadSource::kAny)
+    return locate_and_read(offset, max_size, source, std::move(on_done));
+  if (read_ahead_.has_range_at(offset)) {
+    hit_probe<"segment.read_ahead_used">();
+    Buffer batches = read_ahead_.take_batches(offset, max_size);
+    const Offset end = find_end_offset(batches);
+    const bool can_continue = batches.size() < max_size / 2 || end == get_file_limit(offset);
+    start_read_ahead(end, max_size);
+    return on_done(FileBatches{std::move(batches), end, can_continue});
+  }
+  if (running_read_ahead_ && running_read_ahead_->offset == offset &&
+      !running_read_ahead_->on_done) {
+    running_read_ahead_ = RunningReadAhead{offset, std::move(on_done), max_size};
+    return;
+  }
+  if (std::ranges::any_of(hints_,
+                          [&](const Location& hint) { return hint.cursor.offset == offset; })) {
+    on_done = [this, max_size, on_done = std::move(on_done)](Result<FileBatches> result) mutable {
+      if (result) start_read_ahead(result->end_offset, max_size);
+      on_done(std::move(result));
+    };
+  }
+  locate_and_read(offset, max_size, source, std::move(on_done));
+}
+
+void SegmentReader::start_read_ahead(Offset offset, std::size_t max_size) {
+  if (running_read_ahead_ || max_size <= cache_.get_options().max_small_read_size ||
+      offset >= get_file_limit(offset - 1) || read_ahead_.has_range_at(offset)) {
+    return;
+  }
+  Permit permit = cache_.acquire_read_ahead_permit();
+  if (!permit) return;
+  running_read_ahead_ = RunningReadAhead{.offset = offset};
+  auto on_read = [this, offset, permit = std::move(permit)](Result<FileBatches> result) mutable {
+    RunningReadAhead request = std::exchange(running_read_ahead_, std::nullopt).value();
+    if (result) read_ahead_.add_range(std::move(result->batches), std::move(permit));
+    if (!request.on_done) return;
+    if (!result) return request.on_done(std::move(result));
+    read_file(offset, request.max_size, ReadSource::kAny, std::move(request.on_done));
+  };
+  locate_and_read(offset, std::min(max_size, kMaxReadAheadSize), ReadSource::kAny,
+                  std::move(on_read));
+}
+
+void SegmentReader::locate_and_read(Offset offset, std::size_t max_size, ReadSource source,
+                                    ReadCallback on_done) {
   locate_offset(offset, [this, offset, max_size, source,
                          on_done = std::move(on_done)](Result<Location> location) mutable {
     if (!location) return on_done(tl::make_unexpected(location.error()));
@@ -149,7 +198,8 @@ void SegmentReader::start_read(Location location, Offset offset, std::size_t max
       [=, this, generation = generation_,
        on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
         if (generation != generation_ && check_retained(offset))
-          return read_file(offset, max_size, source, std::move(on_done));
+          return locate_and_read(offset, max_size, source, std::move(on_done));
+        if (result && source != ReadSource::kAny) result->remainder = {};
         on_done(finish_read(location, offset, limit, std::move(result)));
       });
   auto on_read = [this, offset,
@@ -235,11 +285,12 @@ Result<SegmentReader::FileBatches> SegmentReader::finish_read(Location location,
     stored_ratio_ =
         std::min(1.0F, static_cast<float>(size) / static_cast<float>(verified.batches.size()));
   }
+  if (!verified.remainder.empty()) read_ahead_.add_range(std::move(verified.remainder));
   if (hints_.size() == kMaxHintCount) hints_.erase(hints_.begin());
   hints_.push_back({location.segment_base, verified.end});
   return FileBatches{.batches = std::move(verified.batches),
                      .end_offset = verified.end.offset,
-                     .is_at_limit = verified.end.offset == limit};
+                     .can_continue = verified.end.offset == limit};
 }
 
 Result<> SegmentReader::check_retained(Offset offset) const {

@@ -4,6 +4,7 @@
 
 #include "base/lifetime.h"
 #include "storage/segment/damage_set.h"
+#include "storage/segment/read_ahead_buffer.h"
 #include "storage/segment/segment_writer.h"
 
 namespace vrlog::storage {
@@ -29,8 +30,8 @@ class SegmentReader {
   struct FileBatches {
     Buffer batches;
     Offset end_offset;
-    // The file holds no more of the log.
-    bool is_at_limit = false;
+    // The read ended at the end of the file or of a buffered range, and not at max_size.
+    bool can_continue = false;
   };
 
   using ReadCallback = Function<void(Result<FileBatches>)>;
@@ -55,7 +56,10 @@ class SegmentReader {
   }
   // Reports that the blocks of a sealed segment may have moved. The reads in flight start again.
   void replace_index(Offset base_offset, SegmentIndex index);
-  void clear_hints() { hints_.clear(); }
+  void clear_hints() {
+    hints_.clear();
+    read_ahead_.clear_ranges();
+  }
 
   // Returns the end of the written part of the segment that contains offset.
   Offset get_file_limit(Offset offset) const;
@@ -67,9 +71,20 @@ class SegmentReader {
   Function<void(Result<Value>)> fail_after_truncation(Function<void(Result<Value>)> on_done) const;
 
  private:
+  struct RunningReadAhead {
+    Offset offset;
+    // The request that has arrived for it, if any.
+    ReadCallback on_done;
+    std::size_t max_size = 0;
+  };
+
   // Reports the index of the segment that contains offset. It ends at or below offset only if the
   // segment is damaged or unwritten there. It is valid during the callback.
   void get_index(Offset offset, Function<void(Result<const SegmentIndex*>)> on_done);
+  void locate_and_read(Offset offset, std::size_t max_size, ReadSource source,
+                       ReadCallback on_done);
+  // Overlaps the next read of a sequential reader with its processing of the previous one.
+  void start_read_ahead(Offset offset, std::size_t max_size);
   void start_read(Location location, Offset offset, std::size_t max_size, ReadSource source,
                   ReadCallback on_done);
   ReadMethod choose_read_method(const Location& location) const;
@@ -86,6 +101,8 @@ class SegmentReader {
   std::unique_ptr<io::DiskQueue> queue_;
   // Where recent reads ended, oldest first. A sequential reader continues there with no index.
   std::vector<Location> hints_;
+  ReadAheadBuffer read_ahead_{cache_};
+  std::optional<RunningReadAhead> running_read_ahead_;
   // Counts the calls of replace_index.
   std::uint64_t generation_ = 0;
   // File bytes for each returned byte, in the last read that passed a block.

@@ -56,7 +56,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   return {};
 }
 
-Result<> SegmentWriter::Job::write_pieces(io::File& file) const {
+Result<> SegmentWriter::Job::write_pieces(io::File& file) {
   const SegmentName& name = segment->name;
   if (name.layout != kBlockLayout) {
     segment->end = TRY(storage::write_batches(file, name, segment->end, batches.pieces));
@@ -65,6 +65,7 @@ Result<> SegmentWriter::Job::write_pieces(io::File& file) const {
   const Buffer blocks = has_blocks ? concatenate_buffers(batches.pieces)
                                    : compress_batches(batches.pieces, name.group,
                                                       {.is_deferred = defers_compression});
+  compression_permit.reset();
   TRY(file.write_at(segment->end.position, blocks));
   segment->written_blocks = locate_blocks(blocks, segment->end.position);
   segment->end = segment->written_blocks.back().get_end();
@@ -227,8 +228,11 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
     if (segment_->name.base_offset == base_offset) {
       job.should_sync = segment_->unsynced_size + batches.size >= options.sync_size ||
                         (sync_waiter != waiters_.end() && sync_waiter->end <= batches.end.offset);
-      job.defers_compression =
-          batches.size >= options.write_size && cache_.detect_overload(tail_.get_unwritten_size());
+      const std::size_t unwritten_size = tail_.get_unwritten_size();
+      if (unwritten_size >= options.write_size && cache_.detect_overload(unwritten_size)) {
+        job.compression_permit = cache_.acquire_compression_permit();
+        job.defers_compression = !job.compression_permit;
+      }
       segment_->next_small_write_time =
           now + std::min(now - segment_->opened_at, kMaxSmallBlockDelay);
       job.batches = std::move(batches);

@@ -81,13 +81,14 @@ class SegmentWriter {
     // The pieces of batches are imported blocks.
     bool has_blocks = false;
     bool defers_compression = false;
+    Permit compression_permit;
     bool should_sync = false;
     bool is_sealed = false;
     SegmentOptions options;
     std::optional<SegmentIndex> index;
 
     Result<> operator()(io::Disk& disk);
-    Result<> write_pieces(io::File& file) const;
+    Result<> write_pieces(io::File& file);
     void update_index_file(io::Disk& disk, SegmentIndex& new_index) const;
     Result<> write_back(io::File& file) const;
   };

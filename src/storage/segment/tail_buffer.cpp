@@ -53,11 +53,11 @@ UnwrittenBatches TailBuffer::get_unwritten(std::size_t max_size) const {
   UnwrittenBatches result{.segment_base = blocks_[written_count_].segment_base};
   for (std::size_t index = written_count_; index < blocks_.size(); ++index) {
     const Block& block = blocks_[index];
-    if (block.segment_base != result.segment_base) break;
+    const std::size_t size = result.size + (block.end.position - block.written_position);
+    if (block.segment_base != result.segment_base || (result.size > 0 && size > max_size)) break;
     result.pieces.push_back(block.slice_from(block.written_position));
-    result.size += result.pieces.back().size();
+    result.size = size;
     result.end = block.end;
-    if (result.size >= max_size) break;
   }
   return result;
 }

@@ -34,7 +34,7 @@ class TailBuffer {
   // Returns the batch that contains offset, and its successors up to max_size bytes in all.
   Buffer read_batches(Offset offset, std::size_t max_size);
 
-  // Returns about max_size of the oldest unwritten bytes, of which there must be some.
+  // Returns the oldest unwritten block, which must exist, and its successors up to max_size bytes.
   UnwrittenBatches get_unwritten(std::size_t max_size) const;
   // Takes the end of an earlier get_unwritten.
   void mark_written(Cursor end);

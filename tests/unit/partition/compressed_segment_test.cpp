@@ -79,6 +79,64 @@ TEST_F(CompressedSegment, FindsTimestampsInBlocksAndInUnwrittenBatches) {
   }
 }
 
+TEST_F(CompressedSegment, SmallSequentialReadsExpandEachBlockOnce) {
+  int read_count = 0;
+  primary.machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    read_count += operation.kind == environment::DiskOperationKind::kRead ? 1 : 0;
+    return environment::DiskFault::kNone;
+  });
+  BufferBuilder batches;
+  for (Offset offset; offset < Offset{120}; ++offset)
+    batches.append(primary.read_chunk(offset, 1).value().bytes);
+  primary.machine.set_disk_hook({});
+  EXPECT_EQ(batches.finish(), primary.get_committed_batches());
+  EXPECT_EQ(read_count, 12);
+}
+
+TEST_F(CompressedSegment, ReadsAheadOfASequentialReader) {
+  constexpr std::size_t kReadSize = 4000;
+  primary.options.max_read_ahead_count = 1;
+  primary.options.tail_cache_size = 2 * kReadSize;
+  primary.restart_replica();
+  ASSERT_EQ(primary.read_chunk(Offset{0}, kReadSize).value().range.end, Offset{20});
+  ASSERT_TRUE(primary.read_chunk(Offset{20}, kReadSize));
+  // This request arrives while its read-ahead is running.
+  EXPECT_EQ(primary.read_chunk(Offset{40}, kReadSize).value().range.end, Offset{60});
+  world.run_for(1s);
+  primary.file_system.truncate_file(path, 0);
+  const vsr::RecordChunk chunk = primary.read_chunk(Offset{60}, 1).value();
+  EXPECT_EQ(chunk.bytes, primary.get_committed_batches(Offset{60}).slice(0, chunk.bytes.size()));
+  world.run_for(2 * primary.options.tail_lifetime);
+  EXPECT_EQ(primary.read_chunk(Offset{61}, 1).error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(CompressedSegment, RepairLeavesNoIndexOfTheOldBlocks) {
+  const std::vector<std::size_t> positions = list_block_positions(primary);
+  for (const int index : {3, 4}) primary.file_system.flip_bit(path, positions[index] + 60);
+  primary.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    return operation.kind == environment::DiskOperationKind::kWrite &&
+                   operation.path.ends_with(".index")
+               ? environment::DiskFault::kNoSpace
+               : environment::DiskFault::kNone;
+  });
+  repair_primary(1 << 20);
+  expect_intact(primary);
+}
+
+TEST_F(CompressedSegment, OverloadedShardCompressesWhileItHasAPermit) {
+  backup.options.write_size = 1024;
+  backup.options.overload_compression_count = 1;
+  backup.restart_replica();
+  primary.append_batches(600);
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(backup.write_checkpoint());
+  ASSERT_TRUE(backup.cache->is_overloaded());
+  const std::string last_path = backup.list_files(".3.segment").back();
+  const auto headers = storage::list_blocks(backup.file_system.read_file(last_path));
+  EXPECT_EQ(headers.back().end, Offset{720});
+  EXPECT_TRUE(std::ranges::none_of(headers, &storage::BlockHeader::is_deferred));
+}
+
 TEST_F(CompressedSegment, SlowPartitionWritesLargeBlocks) {
   for (int count = 0; count < 600; ++count) {
     primary.append_batches(1);

@@ -20,6 +20,7 @@ class RandomHistory {
     if (pick_below(2) == 0) return;
     // The backup then defers compression, and its rewrites overlap the other steps.
     backup_.options.write_buffer_size = 4096;
+    backup_.options.max_read_ahead_count = 2;
     backup_.options.overload_duration = 1ms;
     backup_.reopen_partition();
   }

@@ -16,9 +16,11 @@ inline constexpr storage::SegmentOptions kSmallOptions{.tail_cache_size = 2048,
                                                        .sync_size = 4096,
                                                        .page_cache_window = 0,
                                                        .max_small_read_size = 512,
+                                                       .max_read_ahead_count = 0,
                                                        .index_interval = 512,
                                                        .index_cache_size = 512,
-                                                       .max_open_files = 1};
+                                                       .max_open_files = 1,
+                                                       .overload_compression_count = 0};
 
 // Returns a batch of record_count records with 100-byte values and timestamps that count up.
 Buffer make_batch(int record_count = 1, const BatchOptions& options = {},
