@@ -17,7 +17,7 @@ using PartitionOffsets = std::map<std::int32_t, std::int64_t>;
 // --bootstrap, --timeout and the credentials.
 std::vector<Option> make_kafka_options();
 
-// A blocking Kafka client with one request in flight to each broker.
+// A blocking Kafka client.
 class KafkaClient {
  public:
   static Result<KafkaClient> create_client(const Arguments& arguments);
@@ -56,6 +56,27 @@ class KafkaClient {
         for (const auto& result : topic.partitions) TRY(on_result(topic.name, result));
       }
     }
+    return {};
+  }
+
+  // Sends the results of make_request until it returns nullopt, with several in flight. Calls
+  // on_response in their order, up to the first error that it returns.
+  template <typename Request>
+  Result<> pipeline_requests(const io::Address& address, auto make_request, auto on_response) {
+    constexpr int kMaxInFlightCount = 5;
+    TRY(get_connection(address));
+    // After an error, the connection closes with this entry.
+    auto entry = connections_.extract(address);
+    for (int in_flight_count = 0;; --in_flight_count) {
+      for (; in_flight_count < kMaxInFlightCount; ++in_flight_count) {
+        const std::optional<Request> request = make_request();
+        if (!request) break;
+        TRY(entry.mapped().write_request(*request));
+      }
+      if (in_flight_count == 0) break;
+      TRY(on_response(TRY(entry.mapped().template read_response<Request>())));
+    }
+    connections_.insert(std::move(entry));
     return {};
   }
 

@@ -36,7 +36,7 @@ class KafkaConnection {
     return read_response<Request>();
   }
 
-  // read_response must follow before the next request.
+  // read_response returns the responses in the order of the requests.
   template <typename Request>
   Result<> write_request(const Request& request) {
     return write_bytes(
@@ -46,7 +46,7 @@ class KafkaConnection {
   template <typename Request>
   Result<typename Request::Response> read_response() {
     const Buffer frame = TRY(read_frame());
-    return protocol::decode_response<Request>(frame, kVersion<Request>, correlation_id_);
+    return protocol::decode_response<Request>(frame, kVersion<Request>, ++response_count_);
   }
 
  private:
@@ -71,6 +71,7 @@ class KafkaConnection {
   Duration timeout_{};
   std::shared_ptr<BIO> socket_;
   std::int32_t correlation_id_ = 0;
+  std::int32_t response_count_ = 0;
 };
 
 }  // namespace vrlog::cli

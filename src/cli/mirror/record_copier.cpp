@@ -1,6 +1,7 @@
 #include "cli/mirror/record_copier.h"
 
 #include <future>
+#include <queue>
 
 #include "cli/mirror/batch_packer.h"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kVerificationInterval = 400ms;
 // For all partitions. It keeps a request below the target's default max_request_size.
 constexpr std::size_t kMaxRoundSize = std::size_t{12} << 20U;
+constexpr std::size_t kPipelinedAppendSize = std::size_t{512} << 10U;
 
 }  // namespace
 
@@ -38,6 +40,8 @@ Result<> RecordCopier::copy_records(const std::stop_token& stop) {
       if (!options_.should_renumber) TRY(check_no_gap(id, chunk));
     }
     TRY(verify_due_anchors(chunks));
+    if (chunks.size() == 1 && !options_.should_renumber)
+      pipeline_records(chunks.begin()->first, chunks.begin()->second);
     while (!chunks.empty() && !stop.stop_requested()) TRY(append_next_records(chunks));
   }
   return {};
@@ -96,6 +100,34 @@ Result<> RecordCopier::verify_due_anchors(const SourceChunks& chunks) {
   return {};
 }
 
+void RecordCopier::advance_position(const PartitionId& id, std::size_t record_count,
+                                    std::int64_t source_end) {
+  CopyPosition& position = positions_.at(id);
+  position.target_end += static_cast<std::int64_t>(record_count);
+  position.source_offset = source_end;
+  status_.record_copy(id, source_end, record_count);
+}
+
+void RecordCopier::pipeline_records(const PartitionId& id, const SourceChunk& chunk) {
+  const CopyPosition& position = positions_.at(id);
+  auto next = std::ranges::lower_bound(chunk.records, Offset{position.source_offset}, {},
+                                       &partition::Record::offset);
+  std::queue<std::int64_t> record_counts;
+  const auto pack_next = [&] {
+    if (next == chunk.records.end()) return Buffer();
+    const PackedRecords packed =
+        pack_records(chunk, next - chunk.records.begin(), next->offset,
+                     std::min(max_append_size_, kPipelinedAppendSize), options_);
+    next += record_counts.emplace(packed.record_count);
+    return packed.batches;
+  };
+  // append_next_records repeats a failed append, and handles its error.
+  std::ignore = target_.pipeline_appends(id, pack_next, [&] {
+    advance_position(id, record_counts.front(), position.source_offset + record_counts.front());
+    record_counts.pop();
+  });
+}
+
 Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
   struct Append {
     std::size_t record_count = 0;
@@ -133,10 +165,7 @@ Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
       max_append_size_ = max_size / 2;
     } else {
       TRY(check_append_result(id, result));
-      CopyPosition& position = positions_.at(id);
-      position.target_end += static_cast<std::int64_t>(append.record_count);
-      position.source_offset = append.source_end;
-      status_.record_copy(id, append.source_end, append.record_count);
+      advance_position(id, append.record_count, append.source_end);
     }
   }
   return adopt_target_ends(conflicts);

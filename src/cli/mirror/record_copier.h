@@ -27,6 +27,10 @@ class RecordCopier {
   Result<> verify_all_anchors();
   // Verifies one anchor of each topic in chunks that has not been verified recently.
   Result<> verify_due_anchors(const SourceChunks& chunks);
+  // Sends the records of chunk in overlapping requests, up to the first error. A request can then
+  // succeed after its predecessor was refused, which is safe only if offsets are kept.
+  void pipeline_records(const PartitionId& id, const SourceChunk& chunk);
+  void advance_position(const PartitionId& id, std::size_t record_count, std::int64_t source_end);
   // Sends some records of chunks, and removes the chunks that are wholly copied.
   Result<> append_next_records(SourceChunks& chunks);
   // Continues after the records that another mirror, or a request without a response, has stored.

@@ -104,6 +104,23 @@ Result<TargetCluster::AppendResults> TargetCluster::append_records(
   return results;
 }
 
+Result<> TargetCluster::pipeline_appends(const PartitionId& id,
+                                         absl::FunctionRef<Buffer()> pack_next,
+                                         absl::FunctionRef<void()> on_appended) {
+  return client_.pipeline_requests<protocol::ProduceRequest>(
+      TRY(client_.find_leader(id.topic, id.index)),
+      [&]() -> std::optional<protocol::ProduceRequest> {
+        const Buffer batches = pack_next();
+        if (batches.empty()) return std::nullopt;
+        return protocol::ProduceRequest{
+            .topics = {{.name = id.topic, .partitions = {{id.index, batches}}}}};
+      },
+      [&](const protocol::ProduceRequest::Response& response) {
+        return check_kafka_error(find_partition_error(response), id.describe_partition())
+            .map(on_appended);
+      });
+}
+
 Result<GroupCommits> TargetCluster::fetch_commits(const std::string& group) {
   GroupCommits commits;
   for (const auto& topic : TRY(fetch_group_offsets(client_, group))) {

@@ -32,6 +32,10 @@ class TargetCluster {
   // Sends mirrored records (partition/mirrored_batches.h). No result has a retriable error.
   Result<AppendResults> append_records(std::map<PartitionId, Buffer> records);
 
+  // Appends the results of pack_next until it returns no bytes, with several in flight. Calls
+  // on_appended for each in order. It makes no retry, and stops at the first error.
+  Result<> pipeline_appends(const PartitionId& id, absl::FunctionRef<Buffer()> pack_next,
+                            absl::FunctionRef<void()> on_appended);
   Result<GroupCommits> fetch_commits(const std::string& group);
   // Returns false if the group has members.
   Result<bool> commit_offsets(const std::string& group, const GroupCommits& commits);
