@@ -72,6 +72,18 @@ class Truncator {
   WorkerPool worker_{"vrlog-truncate", 1};
 };
 
+Descriptor open_for_truncation(const std::string& path) {
+  return Descriptor(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+}
+
+void free_unlinked_file(Descriptor file, off_t max_immediate_size) {
+  const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : 0;
+  // All shards use one disk, so they share the rate.
+  static Truncator truncator;
+  if (size > max_immediate_size && is_last_reference(file))
+    truncator.add_file(std::move(file), size);
+}
+
 }  // namespace
 
 std::int64_t compute_truncation_rate(const RemovalBacklog& backlog, std::int64_t available_size) {
@@ -85,14 +97,19 @@ std::int64_t compute_truncation_rate(const RemovalBacklog& backlog, std::int64_t
 }
 
 Result<> remove_path_gradually(const std::string& path) {
-  Descriptor file(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  Descriptor file = open_for_truncation(path);
   if (::remove(path.c_str()) != 0) return make_system_error("remove", path);
-  const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : 0;
-  // All shards use one disk, so they share the rate.
-  static Truncator truncator;
-  if (size > kMaxImmediateSize && is_last_reference(file))
-    truncator.add_file(std::move(file), size);
+  free_unlinked_file(std::move(file), kMaxImmediateSize);
   return {};
+}
+
+int replace_path_gradually(const std::string& from, const std::string& to) {
+  // Smaller files, such as the metadata, are replaced too often to wait in the backlog.
+  constexpr off_t kMaxImmediateReplacedSize = 8 << 20;
+  Descriptor file = open_for_truncation(to);
+  if (::rename(from.c_str(), to.c_str()) != 0) return errno;
+  free_unlinked_file(std::move(file), kMaxImmediateReplacedSize);
+  return 0;
 }
 
 }  // namespace vrlog::io

@@ -23,5 +23,8 @@ std::int64_t compute_truncation_rate(const RemovalBacklog& backlog, std::int64_t
 // blocks of a large file in small steps, because freeing them together delays the disk's other
 // writes. A file that has another name or is still open keeps its contents.
 Result<> remove_path_gradually(const std::string& path);
+// Renames from to to, and frees the blocks of a large file that it replaces in the same way.
+// Returns 0 or an error number.
+int replace_path_gradually(const std::string& from, const std::string& to);
 
 }  // namespace vrlog::io

@@ -99,7 +99,9 @@ class LinuxDisk final : public Disk {
   }
 
   Result<> rename_path(const std::string& from, const std::string& to) override {
-    return check_status(::rename(from.c_str(), to.c_str()), "rename", from);
+    const int error_number = replace_path_gradually(from, to);
+    if (error_number != 0) return make_path_error("rename", from, error_number);
+    return {};
   }
 
   Result<> remove_path(const std::string& path) override { return remove_path_gradually(path); }
