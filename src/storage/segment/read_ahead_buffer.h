@@ -15,10 +15,10 @@ class ReadAheadBuffer {
 
   bool has_range_at(Offset offset) { return find_range(offset) != ranges_.end(); }
   // Holds permit for as long as any of batches.
-  void add_range(Buffer batches, Permit permit = nullptr);
+  void add_range(Buffer batches, Offset end, Permit permit = nullptr);
   // Removes and returns the first batch of the range that starts at offset, and its successors up
-  // to max_size bytes in all.
-  Buffer take_batches(Offset offset, std::size_t max_size);
+  // to max_size bytes in all, with their end offset.
+  std::pair<Buffer, Offset> take_batches(Offset offset, std::size_t max_size);
   void clear_ranges() { ranges_.clear(); }
 
  private:
@@ -26,6 +26,7 @@ class ReadAheadBuffer {
     using CacheItem::CacheItem;
 
     Buffer batches;
+    Offset end;
     Permit permit;
   };
 

@@ -91,7 +91,12 @@ bool SegmentCache::detect_overload(std::size_t unwritten_size) {
   return is_overloaded();
 }
 
+void SegmentCache::report_processor_shortage() {
+  processor_shortage_end_ = overload_end_ = loop_.get_monotonic_time() + options_.overload_duration;
+}
+
 Permit SegmentCache::acquire_compression_permit() const {
+  if (loop_.get_monotonic_time() < processor_shortage_end_) return nullptr;
   return compression_permits_.acquire_permit(options_.overload_compression_count);
 }
 
@@ -122,7 +127,11 @@ void SegmentCache::start_writes() {
     schedule_write(waiting_writers_.front(), true);
   }
   const bool has_pressure = has_write_pressure();
-  const std::size_t max_write_count = has_pressure ? kMaxConcurrentWriteCount : 1;
+  // A second write compresses while the first waits for the device, which often avoids the
+  // pressure.
+  const std::size_t paced_write_count =
+      unwritten_.get_size() > options_.write_buffer_size / 8 ? 2 : 1;
+  const std::size_t max_write_count = has_pressure ? kMaxConcurrentWriteCount : paced_write_count;
   while (Permit permit = write_permits_.acquire_permit(max_write_count)) {
     auto& writers = due_writers_.empty() && has_pressure ? waiting_writers_ : due_writers_;
     if (writers.empty()) return;

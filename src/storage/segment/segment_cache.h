@@ -127,6 +127,8 @@ class SegmentCache {
   }
   std::size_t get_open_file_count() const { return file_permits_.get_permit_count(); }
   bool is_backlogged() const { return unwritten_.get_size() > options_.write_buffer_size; }
+  // For overload_duration, every large write is deferred and no segment is rewritten.
+  void report_processor_shortage();
 
   // The remaining functions are for the segment logs.
   ReadScheduler& get_read_scheduler() { return read_scheduler_; }
@@ -183,6 +185,7 @@ class SegmentCache {
   IntrusiveList<WriteTrigger> due_writers_;
   IntrusiveList<WriteTrigger> waiting_writers_;
   MonotonicTime overload_end_ = MonotonicTime::min();
+  MonotonicTime processor_shortage_end_ = MonotonicTime::min();
   PermitPool compression_permits_;
   PermitPool read_ahead_permits_;
   PermitPool rewrite_permits_;

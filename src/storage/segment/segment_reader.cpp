@@ -67,8 +67,7 @@ void SegmentReader::read_file(Offset offset, std::size_t max_size, ReadSource so
     return locate_and_read(offset, max_size, source, std::move(on_done));
   if (read_ahead_.has_range_at(offset)) {
     hit_probe<"segment.read_ahead_used">();
-    Buffer batches = read_ahead_.take_batches(offset, max_size);
-    const Offset end = find_end_offset(batches);
+    auto [batches, end] = read_ahead_.take_batches(offset, max_size);
     const bool can_continue = batches.size() < max_size / 2 || end == get_file_limit(offset);
     start_read_ahead(end, max_size);
     return on_done(FileBatches{std::move(batches), end, can_continue});
@@ -98,7 +97,8 @@ void SegmentReader::start_read_ahead(Offset offset, std::size_t max_size) {
   running_read_ahead_ = RunningReadAhead{.offset = offset};
   auto on_read = [this, offset, permit = std::move(permit)](Result<FileBatches> result) mutable {
     RunningReadAhead request = std::exchange(running_read_ahead_, std::nullopt).value();
-    if (result) read_ahead_.add_range(std::move(result->batches), std::move(permit));
+    if (result)
+      read_ahead_.add_range(std::move(result->batches), result->end_offset, std::move(permit));
     if (!request.on_done) return;
     if (!result) return request.on_done(std::move(result));
     read_file(offset, request.max_size, ReadSource::kAny, std::move(request.on_done));
@@ -285,7 +285,8 @@ Result<SegmentReader::FileBatches> SegmentReader::finish_read(Location location,
     stored_ratio_ =
         std::min(1.0F, static_cast<float>(size) / static_cast<float>(verified.batches.size()));
   }
-  if (!verified.remainder.empty()) read_ahead_.add_range(std::move(verified.remainder));
+  if (!verified.remainder.empty())
+    read_ahead_.add_range(verified.remainder, find_end_offset(verified.remainder));
   if (hints_.size() == kMaxHintCount) hints_.erase(hints_.begin());
   hints_.push_back({location.segment_base, verified.end});
   return FileBatches{.batches = std::move(verified.batches),

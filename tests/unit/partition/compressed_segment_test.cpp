@@ -135,6 +135,11 @@ TEST_F(CompressedSegment, OverloadedShardCompressesWhileItHasAPermit) {
   const auto headers = storage::list_blocks(backup.file_system.read_file(last_path));
   EXPECT_EQ(headers.back().end, Offset{720});
   EXPECT_TRUE(std::ranges::none_of(headers, &storage::BlockHeader::is_deferred));
+  backup.cache->report_processor_shortage();
+  primary.append_batch(make_batch(20));
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(backup.write_checkpoint());
+  EXPECT_TRUE(storage::list_blocks(backup.file_system.read_file(last_path)).back().is_deferred);
 }
 
 TEST_F(CompressedSegment, SlowPartitionWritesLargeBlocks) {
