@@ -30,3 +30,29 @@ themselves `read` after an upgrade, so a user must already have all three rights
 | `compression.type` | Accepting it without effect would misreport what consumers download. The workers that validate compressed batches convert them. |
 | ElectLeaders | It only waits, because groups already return to their preferred primaries. Metadata listed the members in their founding order, which tools misread after a rebalance. |
 
+## librdkafka's test suite
+
+Each of the 118 numbered tests of commit a0b50d36e that need a broker ran once, against three nodes with automatic topic creation,
+four partitions and Kafka's tools available. The nodes were unoptimized builds on a loaded machine. 84 passed, some with skipped
+parts, 19 skipped themselves, and 15 failed.
+
+| Failed | Cause |
+|---|---|
+| 0055, 0061, 0103, 0129, 0137 | Transactions |
+| 0011, 0077 | Compaction |
+| 0109, 0115, 0119 | ACLs for `User:*` on a listener without SASL |
+| 0194, 0196 | They wait for a throttle time of 2.5 s. vrlog's token bucket accumulates no excess: in 0194, each 10 KB at 5 KB/s takes 2.05 s. |
+| 0150 | A timing limit against librdkafka's own mock: 501 ms for 500 |
+| 0045 | Creating 100 topics timed out beside the 1,300 partitions of earlier tests, while a node was drained as slow and the nodes logged 43,000 view changes in 40 s. On a new cluster of optimized nodes that part passed, and the creation took 26 ms. The overload was not analyzed. |
+| 0081 | See below |
+
+The parts of 0081 ran separately.
+
+| Part | Result |
+|---|---|
+| Replica assignments, `compression.type`, a salt of 4 bytes, group settings, CLUSTER_ACTION | Were refused or missing; they pass now. |
+| DeleteGroups just as a static member's session ends | Got `NON_EMPTY_GROUP` until the next tick; it passes now. |
+| CreateAcls | Passes with SASL and existing users. |
+| DescribeAcls, DeleteAcls | Fail: they count 8 ACLs for 2, because the administrator's own wildcard rights match. vrlog has no unlisted superuser. |
+| AlterConfigs, IncrementalAlterConfigs | Fail: they change a Kerberos setting of one broker. |
+| All others | Pass. |

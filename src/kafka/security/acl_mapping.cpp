@@ -77,7 +77,7 @@ Result<Grant> select_grant(const std::string& user_name, const Acl& acl,
   // kAdminister includes the ACL of kCreate, and kRead on the cluster that of kDescribe.
   for (const Right right :
        {Right::kAdminister, Right::kCreate, Right::kDescribe, Right::kRead, Right::kWrite}) {
-    const Grant grant = make_grant(acl, right);
+    Grant grant = make_grant(acl, right);
     std::vector<Acl> acls = list_equivalent_acls(user_name, grant);
     if (std::ranges::count(acls, acl) == 0) continue;
     std::erase_if(acls, [&](const Acl& other) { return allowed_acls.contains(other); });
