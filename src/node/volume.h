@@ -13,6 +13,8 @@ struct VolumeStatus {
   // Why the node does not use the volume, or an empty string.
   std::string failure;
   bool is_full = false;
+  // A shard is moving a replica to it.
+  bool is_move_target = false;
   io::DiskSpace space;
   std::int64_t replica_count = 0;
 };

@@ -11,8 +11,7 @@ namespace {
 
 struct Candidate {
   const std::string* directory_path = nullptr;
-  RecoveredReplica* replica = nullptr;
-  ReplicaImage* image = nullptr;
+  const RecoveredReplica* replica = nullptr;
 
   bool is_usable() const { return replica->state && !replica->is_checkpoint_lost; }
   bool is_member_of(const format::Membership& membership) const {
@@ -34,22 +33,23 @@ format::Membership find_newest_membership(const std::vector<Candidate>& candidat
   return newest;
 }
 
-// Whether a committed reconfiguration has replaced other with kept, which is undamaged.
+// The last fields order the copies of one member, which an interrupted move leaves. Each is fresh
+// only by its own witness, so an older one counts as an old disk.
+auto rank_candidate(const Candidate& candidate, const format::Membership& membership) {
+  const format::DurableState state = candidate.replica->state.value_or(format::DurableState{});
+  return std::tuple(candidate.is_usable(), candidate.is_member_of(membership),
+                    !state.damage.is_restored, candidate.replica->is_fresh, state.membership.epoch,
+                    state.view, state.log_view, state.checkpoint.entry.op);
+}
+
+// Whether kept is undamaged, and is the current copy of other or has replaced it as a member.
 bool has_replaced(const Candidate& kept, const Candidate& other) {
   if (!kept.is_usable() || !other.replica->state) return false;
   const format::DurableState& state = *kept.replica->state;
-  return state.damage == format::LogDamage{} && kept.is_member_of(state.membership) &&
+  if (state.damage != format::LogDamage{}) return false;
+  if (state.identity == other.replica->state->identity) return kept.replica->is_fresh;
+  return kept.is_member_of(state.membership) &&
          state.membership.epoch > other.replica->state->membership.epoch;
-}
-
-// After a rollback, a founder can have been created twice. Either may lack what the other promised.
-void mark_restored_if_same_member(const Candidate& kept, const Candidate& other) {
-  std::optional<format::DurableState>& state = kept.replica->state;
-  if (!state || !other.replica->state || state->identity != other.replica->state->identity) return;
-  state->damage.is_restored = true;
-  kept.replica->is_fresh = false;
-  kept.image->record->state = *state;
-  kept.image->is_changed = true;
 }
 
 Result<> remove_replica(io::Disk& disk, ShardImage& image, const RecoveredReplica& replica,
@@ -81,20 +81,17 @@ SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories
   for (DataDirectory& directory : directories) {
     for (RecoveredShard& shard : directory.shards) {
       for (RecoveredReplica& replica : shard.replicas) {
-        groups[replica.group].push_back(
-            {&directory.options.path, &replica, &shard.image->replicas.at(replica.group)});
+        groups[replica.group].push_back({&directory.options.path, &replica});
       }
     }
   }
   SupersededReplicas superseded;
   for (const auto& [group, candidates] : groups) {
     const format::Membership membership = find_newest_membership(candidates);
-    const Candidate& kept = *std::ranges::max_element(candidates, {}, [&](const Candidate& other) {
-      return std::pair(other.is_usable(), other.is_member_of(membership));
-    });
+    const Candidate& kept = *std::ranges::max_element(
+        candidates, {}, [&](const Candidate& other) { return rank_candidate(other, membership); });
     for (const Candidate& other : candidates) {
       if (&other == &kept) continue;
-      mark_restored_if_same_member(kept, other);
       superseded[*other.directory_path].push_back(
           {group, !other.is_empty_learner() && !has_replaced(kept, other)});
     }

@@ -3,7 +3,8 @@
 #include "storage/data_directory.h"
 
 // While a data directory is absent, its node refills the replicas in other directories. If it
-// returns, the node has two replicas of some groups, and can run only one.
+// returns, the node has two replicas of some groups, and can run only one. A crash during a
+// move between directories also leaves two.
 namespace vrlog::storage {
 
 struct SupersededReplica {
@@ -15,7 +16,7 @@ struct SupersededReplica {
 // By the path of the data directory.
 using SupersededReplicas = std::map<std::string, std::vector<SupersededReplica>>;
 
-// Keeps the replica that the newest membership in any of them names, and otherwise the one in the
+// Keeps the replica that the newest membership in any of them names, and of equal ones that in the
 // earliest directory. It changes no file.
 SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories);
 

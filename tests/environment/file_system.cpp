@@ -78,8 +78,10 @@ bool FileSystem::reserve_size(const Inode& file, std::uint64_t size) {
   return true;
 }
 
-io::DiskSpace FileSystem::get_space() const {
-  return {capacity_bytes_, capacity_bytes_ - std::min(capacity_bytes_, used_bytes_)};
+io::DiskSpace FileSystem::get_space(std::string_view path) const {
+  const auto& [prefix, limit] = reported_space_limit_;
+  return {capacity_bytes_, std::min(capacity_bytes_ - std::min(capacity_bytes_, used_bytes_),
+                                    path.starts_with(prefix) ? limit : UINT64_MAX)};
 }
 
 void FileSystem::recount_used_bytes() {

@@ -56,7 +56,11 @@ class FileSystem {
   // Growing a file fails with kNoSpace if the sum of all file sizes would exceed the capacity.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   std::uint64_t get_used_bytes() const { return used_bytes_; }
-  io::DiskSpace get_space() const;
+  // The paths with this prefix report at most available_bytes, as if they were on another volume.
+  void limit_reported_space(std::string prefix, std::uint64_t available_bytes) {
+    reported_space_limit_ = {std::move(prefix), available_bytes};
+  }
+  io::DiskSpace get_space(std::string_view path = {}) const;
 
   // The remaining functions serve Machine and ProcessDisk.
   struct Location {
@@ -85,6 +89,7 @@ class FileSystem {
   std::shared_ptr<Inode> root_;
   std::uint64_t capacity_bytes_ = std::uint64_t{1} << 40U;
   std::uint64_t used_bytes_ = 0;
+  std::pair<std::string, std::uint64_t> reported_space_limit_{"", UINT64_MAX};
 };
 
 }  // namespace vrlog::environment

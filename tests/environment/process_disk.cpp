@@ -236,7 +236,7 @@ Result<std::unique_ptr<io::DirectoryLock>> ProcessDisk::lock_directory(const std
 
 Result<io::DiskSpace> ProcessDisk::get_space(const std::string& path) {
   if (!file_system_.has_path(path)) return make_not_found_error(path);
-  return file_system_.get_space();
+  return file_system_.get_space(path);
 }
 
 std::uint64_t ProcessDisk::begin_write(std::shared_ptr<io::File> file, std::uint64_t position,

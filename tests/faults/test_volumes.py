@@ -103,7 +103,7 @@ def test_failed_disks_are_replaced_or_return_while_the_node_serves(make_disk, cl
         second.mount()
         add_disk(cluster, second.mount_point)
         assert get_disk(cluster, second.mount_point)["state"] == "ok"
-        assert not list(second.mount_point.glob("shard-*/*/segments/*"))
+        assert cluster.read_log(1).count("is_archived=false") >= 6
 
 
 def test_hung_disk_costs_only_its_own_replicas(cluster):
@@ -126,6 +126,18 @@ def test_full_disk_costs_only_its_own_replicas(cluster):
     cluster.run_dev("kill", 2)
     cluster.produce_lines("other", ["line"])
     assert cluster.consume_lines("other") == ["line"]
+
+
+def test_replicas_leave_a_full_disk_without_a_refill(cluster):
+    full_path, free_path = (disk.mount_point for disk in cluster.disks.values())
+    epochs = sorted(replica["membership_epoch"] for replica in cluster.list_replicas(1, "events"))
+    with Workload(cluster):
+        run_command("fallocate", "--length", shutil.disk_usage(full_path).free - (1 << 20),
+                    full_path / "filler")
+        wait_until(lambda: list_directories(cluster, "events") == [str(free_path)] * 6, "the moves")
+        (full_path / "filler").unlink()
+    assert epochs == sorted(replica["membership_epoch"]
+                            for replica in cluster.list_replicas(1, "events"))
 
 
 def test_unmounted_directory_is_not_an_empty_one(start_fault_cluster):

@@ -1,5 +1,7 @@
 #include "disk_observer.h"
 
+#include "storage/shard_recovery.h"
+
 #include "storage/record_table.h"
 #include "storage/wal_format.h"
 
@@ -7,6 +9,14 @@ namespace vrlog::simulation {
 
 using storage::kSectorPayloadSize;
 using storage::kSectorSize;
+
+namespace {
+
+std::string get_volume(std::string_view path) {
+  return std::string(path.substr(0, path.find('/', 1)));
+}
+
+}  // namespace
 
 void DiskObserver::observe_operation(const environment::DiskOperation& operation) {
   if (operation.kind != environment::DiskOperationKind::kWrite) return;
@@ -44,13 +54,30 @@ void DiskObserver::observe_record_slots(const environment::DiskOperation& operat
     const auto slot = format::parse_frame(bytes.slice(start, storage::kSlotSize), {})
                           .and_then(format::decode_frame<storage::RecordSlot>);
     const auto* record = slot ? std::get_if<storage::ReplicaRecord>(&slot->content) : nullptr;
-    if (record != nullptr) {
+    if (record != nullptr && record_location(operation.path, record->state)) {
       observe_state(record->state);
       record_durable_view(record->state);
     }
     const auto* tombstone = slot ? std::get_if<storage::ReplicaTombstone>(&slot->content) : nullptr;
-    if (tombstone != nullptr && is_intact_) logs_.record_removal(node_, tombstone->group);
+    if (tombstone != nullptr) observe_tombstone(operation.path, tombstone->group);
   }
+}
+
+bool DiskObserver::record_location(std::string_view path, const format::DurableState& state) {
+  auto& locations = locations_[state.group];
+  const std::string volume = get_volume(path);
+  // The first record of a real learner has reserved no offsets.
+  if (volume != "/data" && !state.membership.contains(state.identity) &&
+      state.offset_limit > Offset{} &&
+      !(locations.contains(volume) && locations.at(volume) == state.identity))
+    return false;
+  locations[volume] = state.identity;
+  return true;
+}
+
+void DiskObserver::observe_tombstone(std::string_view path, GroupId group) {
+  locations_[group].erase(get_volume(path));
+  if (is_intact_ && locations_[group].empty()) logs_.record_removal(node_, group);
 }
 
 void DiskObserver::observe_state(const format::DurableState& state) {
@@ -103,6 +130,7 @@ void DiskObserver::observe_boot(const storage::DataDirectory& directory) {
       CHECK(!is_intact_ || !replica.is_checkpoint_lost,
             "node={} lost the checkpoint of group={} on an intact disk", node_, replica.group);
       if (!replica.state) continue;
+      locations_[replica.group][get_volume(shard.image->path)] = replica.state->identity;
       observe_state(*replica.state);
       if (is_intact_) check_recorded_log(replica);
       for (const format::Entry& entry : replica.entries) logs_.record_durable_entry(node_, entry);

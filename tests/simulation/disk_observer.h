@@ -35,12 +35,17 @@ class DiskObserver {
   void observe_wal_sectors(const environment::DiskOperation& operation);
   void observe_record_slots(const environment::DiskOperation& operation);
   void check_recorded_log(const storage::RecoveredReplica& replica);
+  // Returns false for the placeholder that a move creates on its target volume.
+  bool record_location(std::string_view path, const format::DurableState& state);
+  void observe_tombstone(std::string_view path, GroupId group);
   void observe_state(const format::DurableState& state);
   void record_durable_view(const format::DurableState& state);
 
   NodeId node_;
   LogChecker& logs_;
   bool is_intact_ = true;
+  // The identity of each group's replica on each volume.
+  std::map<GroupId, std::map<std::string, format::Member>> locations_;
   std::map<std::pair<GroupId, format::Member>, format::EpochView> durable_views_;
   std::map<std::string, std::uint64_t> last_wal_positions_;
   // A write that wraps around the ring arrives in two parts.

@@ -240,6 +240,15 @@ void FaultInjector::add_volume_faults() {
     });
   }
   if (!plan_.has_several_volumes()) return;
+  // The nodes move their replicas off that volume, amid the other faults.
+  add_fault("low_space", 10, [this](SimulatedNode&) {
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      environment::FileSystem& files = node.get_machine().get_file_system();
+      files.limit_reported_space(unreliable_disk_.choose_volume(), 64 << 20);
+    }
+    // Until the next search for a move.
+    world_.run_for(random_.generate_duration({}, 2s));
+  });
   add_fault("volume_outage", 8, [this](SimulatedNode&) {
     SimulatedNode& node = unreliable_disk_.get_node();
     node.get_disk_observer().mark_damaged();

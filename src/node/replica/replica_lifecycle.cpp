@@ -390,17 +390,28 @@ void ReplicaSet::create_replica(const format::DurableState& state,
     if (is_closing_) return;
     log_info("event=replica_created group={} incarnation={:x}", state.group,
              state.identity.incarnation);
-    const Result<> opened =
-        open_replica({.durable = state, .is_new = true, .is_fresh = is_fresh}, checkpoint);
-    if (!opened) {
-      handle_fatal_error(opened.error());
-      return;
-    }
-    start_replica(slots_.at(state.group));
-    reconcile_replica(state.group);
+    open_and_start_replica({.durable = state, .is_new = true, .is_fresh = is_fresh}, checkpoint);
   });
   if (is_fresh)
     store_.witness_replica(state.group, {.fresh_incarnation = state.identity.incarnation});
+}
+
+void ReplicaSet::open_and_start_replica(
+    vsr::BootState boot, const std::optional<storage::RecoveredCheckpoint>& checkpoint) {
+  const GroupId group = boot.durable.group;
+  if (const Result<> opened = open_replica(std::move(boot), checkpoint); !opened)
+    return handle_fatal_error(opened.error());
+  start_replica(slots_.at(group));
+  reconcile_replica(group);
+}
+
+void ReplicaSet::reopen_replica(vsr::BootState boot,
+                                const storage::RecoveredCheckpoint& checkpoint) {
+  if (is_closing_) return;
+  const GroupId group = boot.durable.group;
+  open_and_start_replica(std::move(boot), checkpoint);
+  // The store does not repeat a request that it made while the replica was closed.
+  handle_checkpoint_needed(group);
 }
 
 void ReplicaSet::close_replica(GroupId group, Task on_closed) {

@@ -79,6 +79,13 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::vector<std::shared_ptr<const void>> take_closed_objects();
   // Like close_replicas, but at once, and without a write to the store.
   void abandon_replicas(Task on_closed);
+  // The steps of a ReplicaMove. The set ignores a closed replica's group until it is reopened.
+  void close_replica(GroupId group, Task on_closed);
+  void transfer_group(GroupId group, ReplicaSet& target) {
+    slots_.erase(group);
+    target.slots_.try_emplace(group);
+  }
+  void reopen_replica(vsr::BootState boot, const storage::RecoveredCheckpoint& checkpoint);
   bool is_closing() const { return is_closing_; }
 
   // These include the replicas that do not run.
@@ -150,7 +157,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::optional<GroupId> find_full_producer_table() const;
   void add_statistics(ShardStatistics& statistics) const;
   ReplicaContext& get_context() { return context_; }
-  const Volume& get_volume() const { return volume_; }
+  Volume& get_volume() const { return volume_; }
 
  private:
   // For the sweeps that cause no write and no message.
@@ -231,6 +238,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   Result<> open_replica(vsr::BootState boot,
                         const std::optional<storage::RecoveredCheckpoint>& checkpoint);
   void start_replica(Slot& slot);
+  void open_and_start_replica(vsr::BootState boot,
+                              const std::optional<storage::RecoveredCheckpoint>& checkpoint);
   void start_recovered_replicas();
   void create_assigned_replica(GroupId group, const control::Assignment& assignment);
   void observe_departed_group(NodeId sender, const vsr::Heartbeat& heartbeat);
@@ -245,7 +254,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void archive_directory(GroupId group, format::EntryId head, Buffer entry_frames);
   void create_replica(const format::DurableState& state,
                       std::optional<storage::RecoveredCheckpoint> checkpoint = {});
-  void close_replica(GroupId group, Task on_closed);
   void remove_replica(GroupId group);
   void finish_closing();
 

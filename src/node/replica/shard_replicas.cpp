@@ -67,6 +67,7 @@ void ShardReplicas::place_replica(GroupId group, const control::Assignment* assi
         store.get_disk_space().available_bytes / (part->volume.get_status().replica_count + 1));
   };
   Part& part = **std::ranges::max_element(parts_, {}, get_rank);
+  balancer_.check_source();
   part.replicas.reconcile_replica(group);
   publish_status(part);
 }
@@ -88,6 +89,7 @@ void ShardReplicas::abandon_volume(const Volume& volume) {
       std::ranges::find_if(parts_, [&](auto& part) { return &part->volume == &volume; });
   Part& part = *abandoned_parts_.emplace_back(std::move(*found));
   parts_.erase(found);
+  balancer_.handle_volume_failure(part.replicas);
   storage::ShardStore& store = part.replicas.get_context().store;
   abandoned_wal_position_ += store.get_wal_position();
   std::vector<GroupId> groups = part.replicas.list_groups();
@@ -161,6 +163,11 @@ ReplicaSet::HeartbeatsByNode ShardReplicas::handle_tick(MonotonicTime now) {
     publish_status(*part);
   }
   if (parts_.size() > 1) detect_stalls(now);
+  if (dependencies_.options.data_directories.size() > 1) {
+    std::vector<ReplicaSet*> sets;
+    for_each_set([&](ReplicaSet& set) { sets.push_back(&set); });
+    balancer_.handle_tick(sets, now);
+  }
   return heartbeats;
 }
 

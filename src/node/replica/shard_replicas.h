@@ -2,6 +2,7 @@
 
 #include "node/replica/replica_set.h"
 #include "node/replica/scrubber.h"
+#include "node/replica/volume_balancer.h"
 
 namespace vrlog::node {
 
@@ -112,6 +113,7 @@ class ShardReplicas {
   std::vector<std::unique_ptr<Part>> abandoned_parts_;
   std::vector<ShardStatistics> abandoned_statistics_;
   storage::WalPosition abandoned_wal_position_ = 0;
+  VolumeBalancer balancer_;
   Lifetime lifetime_;
 };
 

@@ -253,6 +253,88 @@ TEST_F(Volumes, OnlyCopiesReturnWithVolumesThatWereMountedLate) {
   expect_records("first0");
 }
 
+// Node 3 is down, so the partition needs every promise of the replica that moves.
+class VolumeMove : public Volumes {
+ protected:
+  VolumeMove() {
+    cluster.get_node(3).kill_process();
+    append_records("last", 1);
+  }
+
+  // Injects fault at that write of a move, and returns whether the move had so many.
+  bool move_with_fault(std::uint64_t write_index, DiskFault fault) {
+    const std::string source = find_directory();
+    const auto write_count = std::make_shared<std::uint64_t>();
+    node.machine.set_disk_hook([=](const environment::DiskOperation& operation) {
+      const bool has_started = *write_count > 0 || operation.path.ends_with("/incoming");
+      return has_started && operation.kind != environment::DiskOperationKind::kRead &&
+                     (*write_count)++ == write_index
+                 ? fault
+                 : DiskFault::kNone;
+    });
+    files.limit_reported_space(source, 64 << 20);
+    wait_until(
+        [&] {
+          if (*write_count > write_index) return true;
+          // A call to the node would not return after the fault.
+          return *write_count > 0 &&
+                 std::ranges::none_of(find_paths(1, "/segments/"),
+                                      [&](auto& path) { return path.starts_with(source); }) &&
+                 !find_paths(1, "/segments/").empty();
+        },
+        "the move");
+    files.limit_reported_space(source, UINT64_MAX);
+    node.machine.set_disk_hook(nullptr);
+    return *write_count > write_index;
+  }
+};
+
+TEST_F(VolumeMove, ReplicaKeepsItsMembershipAndProof) {
+  const std::string source = find_directory();
+  EXPECT_FALSE(move_with_fault(UINT64_MAX, DiskFault::kNone));
+  start_nodes({1});
+  append_records("moved", 1);
+  EXPECT_NE(find_directory(), source);
+  EXPECT_EQ(cluster.find_replica(1).at("membership_epoch"), 0);
+  EXPECT_THAT(find_paths(1, "/segments/"), testing::Each(testing::Not(HasSubstr(source))));
+  start_nodes({3});
+  expect_records("first0 last0 moved0");
+}
+
+class InterruptedMove : public testing::TestWithParam<DiskFault> {};
+
+TEST_P(InterruptedMove, LosesNoRecordAtAnyWrite) {
+  struct Scenario : VolumeMove {
+    void TestBody() override {}
+
+    bool run_move(std::uint64_t write_index, DiskFault fault) {
+      node.machine.get_options().power_loss_mode = environment::PowerLossMode::kTearSectors;
+      if (!move_with_fault(write_index, fault)) return false;
+      cluster.get_node(2).kill_process();
+      world.run_for(300ms);
+      start_nodes({1});
+      world.run_for(2s);
+      // No peer runs, so the records are this node's own.
+      EXPECT_EQ(cluster.find_replica(1).at("is_damaged"), false);
+      EXPECT_NE(cluster.find_replica(1).at("role"), "learner");
+      start_nodes({3});
+      cluster.call_admin(1, "node.attest_disk", {{"node_ids", {1}}});
+      wait_until([&] { return cluster.find_replica(3).at("end_offset") == 2; }, "a primary");
+      EXPECT_EQ(read_replica(3), "first0 last0");
+      return true;
+    }
+  };
+  std::uint64_t write_index = 0;
+  for (; !HasFailure(); ++write_index) {
+    SCOPED_TRACE(fmt::format("write_index={}", write_index));
+    if (!Scenario().run_move(write_index, GetParam())) break;
+  }
+  EXPECT_GT(write_index, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Volumes, InterruptedMove,
+                         testing::Values(DiskFault::kPowerLoss, DiskFault::kError));
+
 TEST_F(Volumes, RevertNamesTheDirectories) {
   const Result<Json> result = cluster.try_admin(1, "upgrade.revert", {{"format_version", 4}});
   ASSERT_FALSE(result);

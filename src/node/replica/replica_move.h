@@ -1,0 +1,65 @@
+#pragma once
+
+#include "node/replica/replica_set.h"
+#include "node/replica/segment_copier.h"
+
+namespace vrlog::node {
+
+// Moves a partition's replica to another volume of its shard. The replica keeps its identity, and
+// its peers see a restart: it runs while its segments are copied, and is closed for the last ones.
+//
+// Until the target has everything, its record is that of an empty learner, which a boot deletes.
+// The target runs only once the source's record is gone, so a boot that finds both may keep either.
+class ReplicaMove {
+ public:
+  // Whether the replica's durable state and its log in memory are all that it has promised.
+  static bool can_move(const HostedReplica& replica);
+
+  ReplicaMove(GroupId group, ReplicaSet& source, ReplicaSet& target);
+
+  GroupId get_group() const { return group_; }
+  bool is_finished() const { return step_ == Step::kFinished; }
+  void handle_tick();
+  // Gives up the move if the replica no longer runs. Call it before creating one for the group.
+  void check_source();
+  // Precedes ReplicaSet::abandon_replicas of any set.
+  void handle_volume_failure(const ReplicaSet& set);
+
+ private:
+  enum class Step : std::uint8_t {
+    // In these three, the source runs.
+    kCopying,
+    kAwaitingCheckpoint,
+    kReadingCheckpoint,
+    kClosingSource,
+    kWritingTarget,
+    kRemovingSource,
+    kReopeningSource,
+    kFinished,
+  };
+
+  Task guard_step(Task step);
+  // Returns whether the source can be closed now. Otherwise it works toward that.
+  bool prepare_source(HostedReplica& replica);
+  void read_checkpoint(const format::CheckpointId& id);
+  void close_source(const HostedReplica& replica);
+  void write_target();
+  void remove_source();
+  void start_target();
+  void cancel_move(std::string_view reason);
+
+  GroupId group_;
+  // Null once the volume has failed.
+  ReplicaSet* source_;
+  ReplicaSet* target_;
+  Step step_ = Step::kCopying;
+  FormatVersion format_version_;
+  MonotonicTime preparation_deadline_;
+  std::unique_ptr<SegmentCopier> copier_;
+  vsr::BootState boot_;
+  storage::RecoveredCheckpoint checkpoint_;
+  // Replaced to drop the callbacks of a cancelled step.
+  std::optional<Lifetime> lifetime_{std::in_place};
+};
+
+}  // namespace vrlog::node
