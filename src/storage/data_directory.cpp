@@ -5,6 +5,7 @@
 #include "storage/files.h"
 #include "storage/resharding.h"
 #include "storage/shard_recovery.h"
+#include "storage/sharding.h"
 
 namespace vrlog::storage {
 namespace {
@@ -151,6 +152,19 @@ Result<> check_no_storage_files(io::Disk& disk, const std::string& path) {
   return make_error(ErrorCode::kAlreadyExists, "data_directory={} holds the files of a node", path);
 }
 
+// Otherwise two shards could run one member.
+Result<> check_shard_groups(const RecoveredShard& shard, std::uint32_t shard_index) {
+  for (const RecoveredReplica& replica : shard.replicas) {
+    if (get_shard_index(replica.group, shard.image->shard_count) == shard_index) continue;
+    return make_error(ErrorCode::kRefused,
+                      "path={} has group={}, so it has files from before the change to "
+                      "shard_count={}; put the original files back, or empty the data directory to "
+                      "refill the node from its peers",
+                      shard.image->path, replica.group, shard.image->shard_count);
+  }
+  return {};
+}
+
 Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& options) {
   TRY(check_options(options));
   DataDirectory directory;
@@ -261,6 +275,7 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
   std::uint32_t& restore_count = directory.node.restore_count;
   for (std::uint32_t index = 0; index < directory.node.shard_count; ++index) {
     directory.shards.push_back(TRY(inspect_shard(disk, directory, index)));
+    TRY(check_shard_groups(directory.shards.back(), index));
     const ShardImage& image = *directory.shards.back().image;
     directory.is_restored |= image.is_restored || image.record.restore_count > restore_count;
     directory.has_pending_restore |=

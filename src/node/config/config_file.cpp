@@ -1,5 +1,6 @@
 #include "node/config/config_file.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <sstream>
 #include <vector>
@@ -56,6 +57,12 @@ Result<Assignments> read_config_file(const std::string& path) {
     if (!text) {
       return make_error(ErrorCode::kRefused, "{}: {:?}: {}", origin, key.str(),
                         text.error().message);
+    }
+    if (const toml::array* paths = value.as_array();
+        key == "data_directories" && paths != nullptr && !paths->empty() &&
+        std::ranges::count(*text, ',') >= std::ssize(*paths)) {
+      return make_error(ErrorCode::kRefused, "{}: data_directories: a path contains a comma",
+                        origin);
     }
     assignments[std::string(key.str())] = {
         .text = *text,

@@ -96,6 +96,16 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndCause) {
   EXPECT_THAT(get_refusal(std::string(2 << 20, '#')), HasSubstr("exceeds the limit"));
 }
 
+TEST_F(ConfigTest, DataDirectoriesAreResolvedAndDistinct) {
+  const std::string prefix = "node_id = 1\ndata_directories = ";
+  EXPECT_THAT(load_text(prefix + "['a/', '/mnt/b']").value().options.list_data_directories(),
+              testing::ElementsAre(directory_.get_path("a"), "/mnt/b"));
+  EXPECT_THAT(get_refusal(prefix + "['a', './a/']"), HasSubstr("twice"));
+  EXPECT_THAT(get_refusal(prefix + "['a,b', 'c']"), HasSubstr("comma"));
+  EXPECT_THAT(get_refusal(kMinimalFile + "data_directories = ['a']"),
+              HasSubstr("node.toml:3: data_directories replaces data_directory"));
+}
+
 TEST_F(ConfigTest, ListenerOutsideLoopbackNeedsTlsOrInsecure) {
   for (const char* listener : {"kafka", "peer", "admin"}) {
     const auto text = fmt::format("{}{}_listen_address = '192.0.2.1:1'\n", kMinimalFile, listener);

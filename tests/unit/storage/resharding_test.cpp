@@ -120,6 +120,17 @@ TEST(ShardCountChange, WitnessDetectsARestoreOfTheEarlierLayout) {
     EXPECT_TRUE(shard.replicas.at(0).state->damage.is_restored);
 }
 
+TEST(ShardCountChange, RecordsOfTheEarlierLayoutAreRefused) {
+  ReshardedNode node(FormatVersion{5});
+  const Buffer records = node.get_files().read_file("/data/shard-0/records-0");
+  ASSERT_TRUE(node.start_with(2));
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy)
+    node.get_files().overwrite_bytes(fmt::format("/data/shard-0/records-{}", copy), 0, records);
+  const Result<VolumeSet> volumes = node.start_with(2);
+  ASSERT_FALSE(volumes);
+  EXPECT_EQ(volumes.error().code, ErrorCode::kRefused);
+}
+
 TEST(ShardCountChange, FullDiskKeepsTheOldCount) {
   ReshardedNode node(FormatVersion{5});
   node.get_files().set_capacity(node.get_files().get_used_bytes() + (2 * kMinWalSize));
