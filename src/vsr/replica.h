@@ -191,6 +191,7 @@ class Replica {
   }
   // The last state that is known to be durable.
   const format::DurableState& get_durable_state() const { return writes_.get_durable_state(); }
+  bool is_writing_state() const { return writes_.is_state_in_flight(); }
   ReplicaStatus get_status() const;
   const ReplicaStatistics& get_statistics() const { return statistics_; }
 

@@ -51,6 +51,7 @@ class WriteTracker {
     entry_progress_time_ = now;
   }
 
+  bool is_state_in_flight() const { return in_flight_change_ > durable_change_; }
   bool is_idle() const { return pending_entry_count_ == 0 && durable_change_ == last_change_; }
 
   // Both return whether a write has made no progress since before time.
@@ -62,8 +63,6 @@ class WriteTracker {
   }
 
  private:
-  bool is_state_in_flight() const { return in_flight_change_ > durable_change_; }
-
   format::DurableState durable_;
   format::DurableState in_flight_;
   std::uint64_t last_change_ = 0;

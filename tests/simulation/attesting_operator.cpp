@@ -47,6 +47,18 @@ void reinstall_new_build(SimulatedNode& node) {
   node.get_machine().kill_processes();
 }
 
+// The awaited member is on a volume that has failed and is readable again.
+void return_failed_volumes(environment::World& world, SimulatedNode& node) {
+  const auto on_statistics = [&](const node::NodeStatistics& statistics) {
+    if (std::ranges::all_of(statistics.volumes, &std::string::empty, &node::VolumeStatus::failure))
+      return;
+    log_info("event=simulator_returns_volumes node={}", node.get_id());
+    world.schedule_event({}, [&] { node.get_machine().kill_processes(); });
+  };
+  node.post_call(
+      [on_statistics](node::Node& running) { running.collect_statistics(on_statistics); });
+}
+
 void resolve_freshness_wait(environment::World& world, SimulatedNode& node,
                             SimulatedNode& damaged_node) {
   const auto on_statistics = [&](const node::NodeStatistics& statistics) {
@@ -60,6 +72,8 @@ void resolve_freshness_wait(environment::World& world, SimulatedNode& node,
         attest_disk(node);
       } else if (has_outdated_peer(node, damaged_node)) {
         reinstall_new_build(damaged_node);
+      } else {
+        return_failed_volumes(world, damaged_node);
       }
     });
   };

@@ -45,7 +45,7 @@ bool ReplicaMove::can_move(const HostedReplica& replica) {
   }
   const vsr::ReplicaStatus status = protocol.get_status();
   const format::DurableState& state = protocol.get_durable_state();
-  return !status.has_holes && state.damage == format::LogDamage{} &&
+  return !status.has_holes && !protocol.is_writing_state() && state.damage == format::LogDamage{} &&
          status.view == format::EpochView{state.membership.epoch, state.view} &&
          status.log_view == status.view && state.log_view == status.log_view;
 }
