@@ -25,6 +25,8 @@ and renames the replicas' directories. Only the unfinished state needs format 5,
 - The proofs of freshness move to the new slots in memory. A crash in between loses them, which is safe.
 - The first version told old shards from new ones by which were still staged. If damage removed a staged shard, the old one would have
   served under its name, with groups of other shards. Each old shard now gets a marker file.
+- The simulator restored only a record table from before the change, and two shards then ran the same member. A boot now refuses a shard
+  that has a group of another.
 
 The simulated disk treated a rename between directories as two independent changes, with which no directory can be moved safely.
 ext4, XFS and btrfs commit it in one transaction, and the model now does too.

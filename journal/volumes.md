@@ -35,3 +35,19 @@ newest membership decides between two replicas of a group. Each is a valid state
 
 Node files are written to all disks. Waiting for all would let a full or hung disk stop the node's metadata, so a disk that lags by 0.5 to 1 s is
 marked stale on the others first.
+
+## Moves
+
+Without moves, an added or replaced disk stays empty, and a full one stays full. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Drop the replica and refill it, as after a failure | The disks of a group's members fill together, so several nodes would drop the same partition. |
+| Move it to another node | Three nodes with three replicas have none. |
+| **Copy it locally, with its identity** | Peers see a restart. A crash leaves one complete copy, or two that have not acted since. |
+
+A closed replica takes no checkpoint, so its entries hold their space in the source's WAL during the last step. A target that hangs then can
+stall the source's other replicas until `disk_failure_timeout`.
+
+The simulator found that a replica could be closed while a write of its next view was in flight, and reopen in the view before. It had not
+acted in the new view, but a move now waits for that write.

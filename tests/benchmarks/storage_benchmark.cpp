@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "io/linux/linux_event_loop.h"
 #include "storage/shard_store.h"
+#include "storage/sharding.h"
 
 namespace vrlog::storage {
 namespace {
@@ -142,8 +143,8 @@ class Benchmark {
     pending_count_ = count;
     for (std::uint32_t index = 0; index < count; ++index) {
       const std::uint32_t partition = index * (scenario_.replica_count / count);
-      (shards_[partition % shards_.size()]->store.*method)({.group = {kFirstUserTopic, partition}},
-                                                           [this] { count_completion(); });
+      (shards_[get_shard_index({kFirstUserTopic, partition}, shards_.size())]->store.*method)(
+          {.group = {kFirstUserTopic, partition}}, [this] { count_completion(); });
     }
     loop_->run_until_stopped();
     return Clock::now() - start_time;
@@ -160,7 +161,8 @@ class Benchmark {
            --remaining_count) {
         const std::uint64_t random = loop_->generate_random();
         const auto partition = static_cast<std::uint32_t>(random % scenario_.replica_count);
-        shards_[partition % shards_.size()]->append_entry({kFirstUserTopic, partition}, body);
+        shards_[get_shard_index({kFirstUserTopic, partition}, shards_.size())]->append_entry(
+            {kFirstUserTopic, partition}, body);
         const double uniform = static_cast<double>((random >> 32U) + 1) * 0x1p-32;
         next_time += Duration(std::lround(-std::log(uniform) * 1e9 / scenario_.entries_per_second));
       }
