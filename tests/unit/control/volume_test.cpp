@@ -210,6 +210,11 @@ TEST_F(Volumes, UndetectedRollbackOfOneFormsNoMajority) {
 class ClonedVolume : public Volumes, public testing::WithParamInterface<bool> {};
 
 TEST_P(ClonedVolume, OriginalFormsNoMajority) {
+  // A view that the copy has led would expose the original.
+  cluster.poll_admin(1, "partition.move",
+                     {{"topic", "events"}, {"partition", 0}, {"nodes", {2, 1, 3}}});
+  wait_until([&] { return cluster.find_replica(2).at("role") == "primary"; }, "the handover");
+  world.run_for(1s);
   const std::string path = find_directory();
   cluster.stop_node(1);
   const environment::DiskImage original = files.capture_image();
