@@ -8,8 +8,10 @@
 namespace vrlog::storage {
 namespace {
 
+// The count is 0 until the directory is formatted.
 bool needs_resharding(const DataDirectory& directory) {
-  return !directory.is_empty && directory.node.shard_count != directory.options.shard_count;
+  return directory.node.shard_count != 0 &&
+         directory.node.shard_count != directory.options.shard_count;
 }
 
 // Stages all volumes before it commits any, so that they keep equal counts if one lacks space.

@@ -114,6 +114,17 @@ TEST_F(Volumes, NodeOutlivesTheFailureOfEitherAndTakesItBack) {
   EXPECT_THAT(find_paths(1, ".fork-"), testing::IsEmpty());
 }
 
+TEST_F(Volumes, OneBootAddsAVolumeAndChangesTheShardCount) {
+  node.kill_process();
+  files.create_directories(node.options.data_directories.emplace_back("/disk-3"));
+  io::Disk& disk = node.machine.start_process().get_loop().get_disk();
+  ASSERT_TRUE(storage::allow_formatting(disk, "/disk-3"));
+  node.shard_count = 2;
+  start_nodes({1});
+  expect_records("first0");
+  EXPECT_THAT(find_paths(1, "/shard-1/wal"), testing::SizeIs(3));
+}
+
 TEST_F(Volumes, FailureOfTheLastOneStopsTheNode) {
   fail_volume("/disk-1");
   inject_errors("/disk-2");
