@@ -24,7 +24,13 @@ std::uint32_t compute_crc32c(Bytes bytes) {
   CHECK(bytes.size() <= INT_MAX, "size={}", bytes.size());
   // ISA-L only reads the buffer, but does not declare it const.
   auto* data = const_cast<std::uint8_t*>(bytes.data());
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), UINT32_MAX);
+  const std::uint32_t crc = ~crc32_iscsi(data, static_cast<int>(bytes.size()), UINT32_MAX);
+#ifdef __x86_64__
+  // The AVX-512 code of ISA-L 2.30 omits this, so the next SSE instruction would take longer than
+  // the CRC of a small batch.
+  if (__builtin_cpu_supports("avx2")) clear_upper_vector_state();
+#endif
+  return crc;
 }
 
 }  // namespace vrlog
