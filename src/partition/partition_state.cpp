@@ -121,11 +121,11 @@ Result<> PartitionState::apply_command(const AppendCommand& command) {
       return make_error(ErrorCode::kCorruption, "append command has no batch at end_offset={}",
                         log.end_offset);
     }
-    if (batch.is_idempotent()) producers.apply_batch(batch, log.log_time);
     log.end_offset = batch.get_end_offset();
     span.max_timestamp = std::max(span.max_timestamp, batch.get_max_timestamp());
     rest = rest.subspan(batch.get_size());
   }
+  producers.apply_batches(command.batches, log.log_time);
   span.end_offset = log.end_offset;
   span.size += command.batches.size();
   span.last_time = log.log_time;

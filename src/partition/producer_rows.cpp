@@ -9,7 +9,8 @@
 namespace vrlog::partition {
 namespace {
 
-constexpr std::size_t kMaxWindowSize = kProducerWindowSize * 4 * kMaxVarintSize;
+constexpr std::size_t kVarintsPerBatch = 4;
+constexpr std::size_t kMaxWindowSize = kProducerWindowSize * kVarintsPerBatch * kMaxVarintSize;
 // The append_time of a batch that has its producer's timestamps.
 constexpr std::int64_t kNoAppendTime = -1;
 constexpr std::int64_t kMinTimeUpdateIntervalMs = 60'000;
@@ -28,6 +29,13 @@ ProducerBatch read_batch(VarintReader& reader) {
           .record_count = static_cast<std::int32_t>(reader.read_varint()),
           .base_offset = Offset{static_cast<std::int64_t>(reader.read_varint())},
           .append_time = reader.read_difference(kNoAppendTime)};
+}
+
+Bytes skip_batches(Bytes window, std::size_t batch_count) {
+  std::size_t position = 0;
+  for (std::size_t count = batch_count * kVarintsPerBatch; count > 0; ++position)
+    count -= window[position] < 0x80 ? 1 : 0;
+  return window.subspan(position);
 }
 
 std::int32_t get_next_sequence(const ProducerBatch& batch) {
@@ -147,22 +155,21 @@ void ProducerRows::write_row(Table::WritableRow target, const Row& values, Bytes
   chunk.checksum_sum += difference;
 }
 
-void ProducerRows::add_batch(std::int64_t producer_id, std::int16_t epoch,
-                             const ProducerBatch& batch, LogTime log_time) {
+[[gnu::flatten]] void ProducerRows::add_batches(std::int64_t producer_id, std::int16_t epoch,
+                                                std::span<const ProducerBatch> batches,
+                                                LogTime log_time) {
   const Table::WritableRow target = table_.change_row(producer_id);
-  Row values{.last_time = log_time,
-             .next_sequence = get_next_sequence(batch),
-             .epoch = epoch,
-             .batch_count = 1};
+  const std::size_t old_count = target.row.epoch == epoch ? target.row.batch_count : 0;
+  const std::size_t kept_count = std::min(old_count, kProducerWindowSize - batches.size());
+  const Row values{.last_time = log_time,
+                   .next_sequence = get_next_sequence(batches.back()),
+                   .epoch = epoch,
+                   .batch_count = static_cast<std::uint8_t>(kept_count + batches.size())};
   WindowBytes window;
   VarintWriter writer{window.data()};
-  if (target.row.epoch == epoch) {
-    VarintReader kept{target.chunk.get_window(target.row)};
-    if (target.row.batch_count == kProducerWindowSize) read_batch(kept);
-    values.batch_count = std::min<std::size_t>(target.row.batch_count + 1, kProducerWindowSize);
-    writer.write_bytes(kept.rest);
-  }
-  write_batch(writer, batch);
+  if (kept_count > 0)
+    writer.write_bytes(skip_batches(target.chunk.get_window(target.row), old_count - kept_count));
+  for (const ProducerBatch& batch : batches) write_batch(writer, batch);
   write_row(target, values, {window.data(), writer.position});
 }
 

@@ -38,8 +38,9 @@ class ProducerRows {
   // Returns what follows the producer's last batch.
   std::optional<ProducerPosition> find_next_position(std::int64_t producer_id) const;
 
-  void add_batch(std::int64_t producer_id, std::int16_t epoch, const ProducerBatch& batch,
-                 LogTime log_time);
+  // batches has 1 to kProducerWindowSize elements.
+  void add_batches(std::int64_t producer_id, std::int16_t epoch,
+                   std::span<const ProducerBatch> batches, LogTime log_time);
   // Inserts or replaces a producer. Fails unless it has 1 to kProducerWindowSize batches.
   Result<> store_producer(const ProducerState& state);
   // Removes the producers whose last_time is below min_time. on_expired receives some of their IDs,

@@ -39,17 +39,30 @@ void ProducerTable::load_rows(ProducerRows rows) {
   discard_proposals();
 }
 
-void ProducerTable::apply_batch(BatchView batch, LogTime log_time) {
-  rows_.add_batch(batch.get_producer_id(), batch.get_producer_epoch(),
-                  {.base_sequence = batch.get_base_sequence(),
-                   .record_count = batch.get_record_count(),
-                   .base_offset = batch.get_base_offset(),
-                   .append_time = get_append_time(batch)},
-                  log_time);
-  const auto found = pending_.find(batch.get_producer_id());
-  if (found == pending_.end()) return;
-  if (found->second.proposed_count > 0) --found->second.proposed_count;
-  if (found->second.is_empty()) pending_.erase(found);
+void ProducerTable::apply_batches(Bytes batches, LogTime log_time) {
+  // The batches that one read took from a connection are consecutive, and share one row update.
+  std::array<ProducerBatch, kProducerWindowSize> run;
+  for (std::size_t run_length = 0; !batches.empty();) {
+    const BatchView batch(batches);
+    batches = batches.subspan(batch.get_size());
+    if (!batch.is_idempotent()) continue;
+    run[run_length++] = {.base_sequence = batch.get_base_sequence(),
+                         .record_count = batch.get_record_count(),
+                         .base_offset = batch.get_base_offset(),
+                         .append_time = get_append_time(batch)};
+    const std::int64_t producer_id = batch.get_producer_id();
+    if (run_length < run.size() && !batches.empty() &&
+        BatchView(batches).get_producer_id() == producer_id &&
+        BatchView(batches).get_producer_epoch() == batch.get_producer_epoch()) {
+      continue;
+    }
+    const std::uint32_t count = std::exchange(run_length, 0);
+    rows_.add_batches(producer_id, batch.get_producer_epoch(), {run.data(), count}, log_time);
+    const auto found = pending_.empty() ? pending_.end() : pending_.find(producer_id);
+    if (found == pending_.end()) continue;
+    found->second.proposed_count -= std::min(count, found->second.proposed_count);
+    if (found->second.is_empty()) pending_.erase(found);
+  }
 }
 
 void ProducerTable::expire_producers(const ExpireCommand& command,

@@ -49,7 +49,8 @@ class ProducerTable {
   bool is_full() const { return get_batch_count() >= kMaxProducerBatchCount; }
   bool is_half_full() const { return get_batch_count() >= kMaxProducerBatchCount / 2; }
 
-  void apply_batch(BatchView batch, LogTime log_time);
+  // batches must be whole. Those that are not idempotent change nothing.
+  void apply_batches(Bytes batches, LogTime log_time);
   // See ProducerRows::expire_producers.
   void expire_producers(const ExpireCommand& command,
                         absl::FunctionRef<void(std::int64_t)> on_expired);

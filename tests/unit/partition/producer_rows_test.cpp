@@ -36,7 +36,7 @@ class ProducerModel : public testing::Test {
                               Offset{generate_integer(63)}, generate_integer(63) - 1});
       state.producer_id = id;
       state.last_time = ++time;
-      rows.add_batch(id, state.epoch, state.window.back(), time);
+      rows.add_batches(id, state.epoch, {&state.window.back(), 1}, time);
     }
   }
 
