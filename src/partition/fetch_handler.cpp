@@ -33,11 +33,7 @@ void FetchHandler::handle_request(const CancelFetchRequest& request, Responder r
 }
 
 void FetchHandler::wake_fetches() {
-  if (fetches_.empty() || std::exchange(is_wake_scheduled_, true)) return;
-  context_.loop.defer_task(lifetime_.guard_callback([this] {
-    is_wake_scheduled_ = false;
-    resume_fetches();
-  }));
+  if (!fetches_.empty()) wake_call_.schedule_call();
 }
 
 void FetchHandler::retry_fetches() {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/lifetime.h"
+#include "io/deferred_call.h"
 #include "partition/context.h"
 
 namespace vrlog::partition {
@@ -51,7 +52,7 @@ class FetchHandler {
   std::uint64_t fetch_count_ = 0;
   std::unique_ptr<io::Timer> timer_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
-  bool is_wake_scheduled_ = false;
+  io::DeferredCall wake_call_{context_.loop, [this] { resume_fetches(); }};
   Lifetime lifetime_;
 };
 

@@ -1,29 +1,11 @@
-#include <boost/circular_buffer.hpp>
-
 #include "base/lifetime.h"
+#include "base/ring_queue.h"
 #include "bench/drivers/kafka/clients.h"
 #include "kafka/protocol/produce.h"
 #include "partition/record_batch.h"
 
 namespace vrlog::bench {
 namespace {
-
-// An unbounded queue that, unlike std::deque, allocates nothing while it is unused or steady.
-template <typename Element>
-struct RingQueue : boost::circular_buffer<Element> {
-  RingQueue() = default;
-
-  void push_element(const Element& element) {
-    if (this->full()) this->set_capacity((2 * this->size()) + 2);
-    this->push_back(element);
-  }
-
-  Element pop_element() {
-    const Element element = this->front();
-    this->pop_front();
-    return element;
-  }
-};
 
 // Reused by all producers of a thread, so that it stays in the cache.
 struct Scratch {

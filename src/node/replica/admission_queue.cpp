@@ -35,7 +35,7 @@ void AdmissionQueue::add_request(RoutedRequest& routed, ReplyAddress reply_addre
   } else if (routed.token == location_.token && is_read(routed)) {
     reads_.push_back({std::move(routed.request), std::move(reply_address)});
   } else if (routed.token == location_.token) {
-    requests_.push_back({std::move(routed.request), std::move(reply_address)});
+    requests_.push_element({std::move(routed.request), std::move(reply_address)});
   } else {
     reply_address.send_location({});
   }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
+#include "base/ring_queue.h"
 #include "node/routing/outbox.h"
 
 namespace vrlog::node {
@@ -25,7 +25,7 @@ class AdmissionQueue {
   void add_request(RoutedRequest& routed, ReplyAddress reply_address);
   void answer_probes();
 
-  std::deque<WaitingRequest>& get_requests() { return requests_; }
+  RingQueue<WaitingRequest>& get_requests() { return requests_; }
   // Fetch requests, which propose nothing and so need not wait for the pipeline or the WAL.
   std::vector<WaitingRequest>& get_reads() { return reads_; }
 
@@ -35,7 +35,7 @@ class AdmissionQueue {
 
   NodeId node_id_;
   PrimaryLocation location_;
-  std::deque<WaitingRequest> requests_;
+  RingQueue<WaitingRequest> requests_;
   std::vector<WaitingRequest> reads_;
   std::vector<ReplyAddress> probes_;
 };

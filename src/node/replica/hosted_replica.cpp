@@ -327,11 +327,7 @@ bool HostedReplica::deactivate_replica() {
 
 void HostedReplica::schedule_advance() {
   activate_replica();
-  if (std::exchange(is_advance_scheduled_, true)) return;
-  context_.loop.defer_task(lifetime_.guard_callback([this] {
-    is_advance_scheduled_ = false;
-    advance_replica();
-  }));
+  advance_call_.schedule_call();
 }
 
 void HostedReplica::update_witness() {
@@ -478,6 +474,7 @@ void HostedReplica::admit_requests() {
 
 // The senders of the waiting requests have timed out. A new token refuses those requests.
 void HostedReplica::expire_requests(MonotonicTime now) {
+  admission_.get_requests().shrink_if_empty();
   if (admission_.get_requests().empty()) {
     admission_stall_start_.reset();
   } else if (!admission_stall_start_) {

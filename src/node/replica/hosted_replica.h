@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/lifetime.h"
+#include "io/deferred_call.h"
 #include "node/replica/admission_queue.h"
 #include "node/replica/checkpointer.h"
 #include "node/replica/fork_monitor.h"
@@ -194,10 +195,10 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_isolated_ = false;
   bool is_suspended_ = false;
   bool is_admitting_ = false;
-  bool is_advance_scheduled_ = false;
   bool is_seal_handled_ = false;
   bool is_closed_ = false;
   bool is_admission_stopped_ = false;
+  io::DeferredCall advance_call_{context_.loop, [this] { advance_replica(); }};
   Lifetime lifetime_;
 };
 

@@ -35,11 +35,12 @@ void Route::submit_request(vsr::Request&& request, const std::optional<vsr::Arri
   const bool is_ordered = request.is_ordered;
   const std::uint32_t sequence =
       is_ordered ? first_ordered_sequence_ + ordered_.size() : next_unordered_sequence_++;
-  PendingRequest& pending = is_ordered ? ordered_.emplace_back() : unordered_[sequence];
-  pending.request = std::move(request);
-  pending.on_reply = std::move(on_reply);
-  pending.arrival = arrival;
-  pending.arrival_epoch = primary_.leader_epoch;
+  PendingRequest submitted{.request = std::move(request),
+                           .on_reply = std::move(on_reply),
+                           .arrival = arrival,
+                           .arrival_epoch = primary_.leader_epoch};
+  PendingRequest& pending = is_ordered ? ordered_.push_element(std::move(submitted))
+                                       : unordered_[sequence] = std::move(submitted);
   if (has_primary() && !has_waiting_requests_ && ordered_token_ == primary_.token &&
       !is_stale(pending)) {
     send_request(pending, is_ordered ? IdKind::kOrdered : IdKind::kUnordered, sequence);
@@ -209,7 +210,7 @@ void Route::remove_answered_requests() {
 
 void Route::fail_ordered_requests() {
   if (ordered_token_ == primary_.token) primary_ = {};
-  std::deque<PendingRequest> failed = std::exchange(ordered_, {});
+  RingQueue<PendingRequest> failed = std::exchange(ordered_, {});
   first_ordered_sequence_ += failed.size();
   ordered_in_flight_count_ = 0;
   for (PendingRequest& pending : failed) {
@@ -324,6 +325,7 @@ bool Route::has_only_long_polls() const {
 
 void Route::check_deadlines() {
   is_check_scheduled_ = false;
+  ordered_.shrink_if_empty();
   const MonotonicTime now = context_.loop.get_monotonic_time();
   const auto is_delayed = [](const PendingRequest& pending) {
     return pending.arrival && pending.deadline;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <vector>
 
+#include "base/ring_queue.h"
 #include "node/options.h"
 #include "node/routing/interruption_monitor.h"
 #include "node/statistics.h"
@@ -108,7 +108,7 @@ class Route {
   // When one known epoch last replaced another.
   MonotonicTime epoch_change_time_ = MonotonicTime::min();
 
-  std::deque<PendingRequest> ordered_;
+  RingQueue<PendingRequest> ordered_;
   std::uint32_t first_ordered_sequence_ = 0;
   std::size_t ordered_in_flight_count_ = 0;
   AdmissionToken ordered_token_;
