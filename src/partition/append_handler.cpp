@@ -19,13 +19,10 @@ constexpr LogTime kSuccessionEndTime{3'600'000};
 }  // namespace
 
 void AppendHandler::PendingReplies::operator()(vsr::Outcome outcome) {
-  const Buffer all_bodies = bodies.finish();
-  std::size_t position = 0;
   for (Recipient& recipient : recipients) {
-    const std::size_t size =
-        outcome == vsr::Outcome::kCompleted ? recipient.body_end - position : 0;
-    recipient.on_reply({.outcome = outcome, .body = all_bodies.slice(position, size)});
-    position = recipient.body_end;
+    recipient.on_reply(outcome == vsr::Outcome::kCompleted
+                           ? vsr::Reply{.append_result = recipient.result}
+                           : vsr::Reply{.outcome = outcome});
   }
 }
 
@@ -168,11 +165,10 @@ void AppendHandler::accept_batch(BatchView batch, Responder responder) {
   batch_field::PartitionLeaderEpoch::store(stored.data(), leader_epoch_.value);
   if (entry_append_time_ >= 0) stamp_append_time(stored, entry_append_time_);
 
-  const AppendReply reply{.base_offset = next_offset_,
-                          .append_time = entry_append_time_,
-                          .start_offset = log.get_low_watermark()};
-  CHECK(format::append_value(replies_.bodies, reply, responder.version));
-  replies_.recipients.push_back({std::move(responder.on_reply), replies_.bodies.size()});
+  replies_.recipients.push_back({std::move(responder.on_reply),
+                                 {.base_offset = next_offset_,
+                                  .append_time = entry_append_time_,
+                                  .start_offset = log.get_low_watermark()}});
   next_offset_ += batch.get_record_count();
   segment_size_ += stored.size();
 }
@@ -199,7 +195,6 @@ void AppendHandler::open_entry(std::size_t batch_size) {
   if (config.timestamp_type == TimestampType::kLogAppendTime && !config.is_mirror_target) {
     entry_append_time_ = std::max(context_.loop.get_wall_time().time_since_epoch(), 0ms).count();
   }
-  replies_.bodies.reserve(previous_batch_count_ * sizeof(AppendReply));
   replies_.recipients.reserve(previous_batch_count_);
 }
 

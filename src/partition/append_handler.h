@@ -21,14 +21,13 @@ class AppendHandler {
   void handle_tick();
 
  private:
-  // The replies to the batches of one entry, which share one allocation.
+  // The replies to the batches of one entry.
   struct PendingReplies {
     struct Recipient {
       vsr::ReplyCallback on_reply;
-      std::size_t body_end = 0;
+      vsr::AppendResult result;
     };
 
-    BufferBuilder bodies;
     std::vector<Recipient> recipients;
 
     void operator()(vsr::Outcome outcome);

@@ -238,8 +238,22 @@ vsr::Request make_request(const Body& body) {
           .body = format::encode_value(body, get_request_version<Body>())};
 }
 
+inline AppendReply make_append_reply(const vsr::AppendResult& result) {
+  return {Status::kOk, result.base_offset, result.append_time, result.start_offset};
+}
+
+// Prepares a reply for another node.
+inline void encode_append_result(vsr::Reply& reply) {
+  if (const auto result = std::exchange(reply.append_result, std::nullopt))
+    reply.body =
+        format::encode_value(make_append_reply(*result), get_request_version<AppendReply>());
+}
+
 template <typename Body>
 Result<Body> parse_reply(const vsr::Reply& reply) {
+  if constexpr (std::same_as<Body, AppendReply>) {
+    if (reply.append_result) return make_append_reply(*reply.append_result);
+  }
   return format::decode_value<Body>(reply.body, get_request_version<Body>());
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/buffer.h"
 #include "base/function.h"
+#include "base/ids.h"
 #include "base/time.h"
 #include "format/schema.h"
 
@@ -42,11 +44,20 @@ struct Request {
   }
 };
 
+// Where a request's records were stored.
+struct AppendResult {
+  Offset base_offset;
+  std::int64_t append_time = 0;
+  Offset start_offset;
+};
+
 struct Reply {
   Outcome outcome = Outcome::kCompleted;
   Buffer body;
   // Bulk bytes that are passed on without a copy, such as fetched record batches.
   Buffer data;
+  // Replaces body inside a node. It is not encoded, so a forwarded reply must get its body first.
+  std::optional<AppendResult> append_result;
 
   static void visit_fields(auto& self, auto& field) {
     field("outcome", self.outcome);

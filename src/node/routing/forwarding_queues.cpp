@@ -1,5 +1,7 @@
 #include "node/routing/forwarding_queues.h"
 
+#include "partition/requests.h"
+
 namespace vrlog::node {
 namespace {
 
@@ -46,6 +48,7 @@ void ForwardingQueues::send_replies(net::ConnectionId connection,
                                     std::vector<RoutedReply>& replies) {
   ReplyQueue& queue = replies_[connection];
   for (RoutedReply& routed : replies) {
+    partition::encode_append_result(routed.reply);
     if (routed.reply.data.size() < kMinLargeDataSize) {
       queue.small_replies.push_back(std::move(routed));
     } else {
