@@ -7,15 +7,13 @@ from functools import partial
 
 from suite.cluster import NODE_IDS, TOPIC, Cluster
 from suite.experiment import (FLEET_LOAD, LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT,
-                              Experiment, Measurement)
+                              Experiment)
 from suite.processes import measure_seconds
-from suite.results import Target
 from suite.storage_cases import record_disturbance
 
 RECORD_SIZE = 100
 # A Kafka batch of one such record.
 BATCH_SIZE = 170
-MAX_P99_MS = 10
 
 
 def measure_latency(experiment: Experiment) -> None:
@@ -34,63 +32,6 @@ def measure_latency(experiment: Experiment) -> None:
     experiment.record_value("CPU per append, us", load.busy_core_count / load.rate * 1e6,
                             ("<=", 150))
     experiment.record_value("generator lateness p99, ms", load.get_latency_ms(99, "lateness"))
-
-
-def run_closed_loop(experiment: Experiment, cluster: Cluster, in_flight: int) -> Measurement:
-    load = experiment.run_load(cluster, in_flight=in_flight, **MANY_CONNECTIONS)
-    name = f"closed loop, {in_flight} in flight"
-    experiment.record_value(f"{name}: appends/s", load.rate)
-    experiment.record_value(f"{name}: p99, ms", load.get_latency_ms())
-    experiment.record_value(f"{name}: busy cores", load.busy_core_count)
-    return load
-
-
-def run_open_loop(experiment: Experiment, partition_count: int, rate: int) -> tuple[float, float]:
-    """Returns the achieved rate and its p99. A new cluster for each rate bounds the disk usage."""
-    with experiment.start_cluster(partition_count) as cluster:
-        load = experiment.run_load(cluster, rate=rate, **MANY_CONNECTIONS)
-    print(f"    {load.rate:,.0f} appends/s: p99 {load.get_latency_ms()} ms, lateness p99 "
-          f"{load.get_latency_ms(99, 'lateness')} ms, {load.busy_core_count:.1f} busy cores")
-    return load.rate, load.get_latency_ms()
-
-
-def sweep_rates(experiment: Experiment, partition_count: int, target: Target) -> None:
-    """Finds the capacity in a closed loop, offers fractions of it in an open loop, and bisects the
-    interval above the highest fraction that meets MAX_P99_MS."""
-    with experiment.start_cluster(partition_count) as cluster:
-        run_closed_loop(experiment, cluster, 1)
-        capacity = run_closed_loop(experiment, cluster, 5).rate
-    points = {percent: run_open_loop(experiment, partition_count, int(capacity * percent / 100))
-              for percent in (5, 20, 40, 60, 80)}
-
-    def find_best_percent() -> int:
-        return max((key for key, (_, p99_ms) in points.items() if p99_ms <= MAX_P99_MS), default=0)
-
-    for step in (10, 5):
-        percent = find_best_percent() + step
-        if percent not in points:
-            points[percent] = run_open_loop(experiment, partition_count,
-                                            int(capacity * percent / 100))
-    curves = experiment.results.curves.setdefault(experiment.case_name, {})
-    curves.setdefault(experiment.system.name, []).append([points[key] for key in sorted(points)])
-    best_rate, _ = points.get(find_best_percent(), (0, 0))
-    experiment.record_value(f"open loop, p99 <= {MAX_P99_MS} ms: appends/s", best_rate, target)
-
-
-def measure_single_records(experiment: Experiment) -> None:
-    """One record a request over 1,008 connections to 24 partitions."""
-    sweep_rates(experiment, PARTITION_COUNT, (">=", 1_000_000))
-
-
-def measure_capacity(experiment: Experiment) -> None:
-    """Only the closed loop of the case single, with 5 requests in flight."""
-    with experiment.start_cluster() as cluster:
-        run_closed_loop(experiment, cluster, 5)
-
-
-def measure_one_partition(experiment: Experiment) -> None:
-    """One record a request over 1,008 connections to one partition."""
-    sweep_rates(experiment, 1, (">=", 200_000))
 
 
 def measure_batches(experiment: Experiment) -> None:

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from suite import (active_partitions, cases, command_cases, compression_cases, connections,
                    disruption_cases, fairness_cases, lookup_cases, mirror_cases, partition_rolls,
-                   release_cases, slow_nodes, state_cases, stock_clients, stock_faults,
-                   storage_cases, view_cases)
+                   release_cases, request_cases, slow_nodes, state_cases, stock_clients,
+                   stock_faults, storage_cases, view_cases)
 from suite.experiment import Experiment
 
 
@@ -23,10 +23,12 @@ class Case:
 # The cases that include peers are the default.
 CASES = {
     "latency": Case(cases.measure_latency, includes_peers=True),
-    "single": Case(cases.measure_single_records, includes_peers=True),
+    "single": Case(request_cases.measure_single_records, includes_peers=True),
     "batched": Case(cases.measure_batches, includes_peers=True),
-    "capacity": Case(cases.measure_capacity),
-    "one-partition": Case(cases.measure_one_partition),
+    "capacity": Case(request_cases.measure_capacity),
+    "one-partition": Case(request_cases.measure_one_partition),
+    "four-cores": Case(request_cases.measure_four_cores),
+    "all-cores": Case(request_cases.measure_all_cores),
     "shards": Case(cases.measure_shards),
     "replay": Case(cases.measure_replay),
     "rebuild": Case(cases.measure_rebuild),
