@@ -10,6 +10,9 @@ namespace {
 
 // Bounds the work of one event-loop iteration when many connections need attention at once.
 constexpr std::size_t kConnectionsPerIteration = 128;
+// Each costs two event loops about 10 us.
+constexpr std::size_t kDetachmentsPerInterval = 8;
+constexpr Duration kDetachmentInterval = 1ms;
 
 using ConnectionMap = std::map<std::uint64_t, Connection>;
 
@@ -55,17 +58,18 @@ class ShardServer final : public Server, public ConnectionOwner {
       : context_(options, loop, router, backend) {}
 
   void adopt_socket(std::unique_ptr<io::Socket> socket) override {
-    if (connections_.size() >= context_.options.max_connection_count) {
-      return refuse_connection(fmt::format("the shard has max_connection_count={} connections",
-                                           context_.options.max_connection_count));
+    if (*context_.options.node_connection_count >= context_.options.max_connection_count) {
+      return refuse_connection(
+          fmt::format("the node has the {} connections that max_connection_count allows",
+                      context_.options.max_connection_count));
     }
-    add_connection(std::move(socket), Session{.nonce = context_.loop.generate_random() | 1U});
+    add_new_connection(std::move(socket), Session{.nonce = context_.loop.generate_random() | 1U});
   }
 
   void import_connection(std::unique_ptr<io::Socket> socket, const Buffer& session) override {
     Result<Session> decoded = format::parse_frame(session).and_then(format::decode_frame<Session>);
     if (!decoded) return refuse_connection("imported session: " + decoded.error().message);
-    add_connection(std::move(socket), *std::move(decoded));
+    add_new_connection(std::move(socket), *std::move(decoded));
   }
 
   void export_connections(ExportCallback on_connection, Task on_done) override {
@@ -79,6 +83,22 @@ class ShardServer final : public Server, public ConnectionOwner {
     for (std::int64_t index = 0; const auto& [id, connection] : connections_)
       exports_.add_connection(id, index++ * spacing);
     context_.loop.defer_task(lifetime_.guard_callback([this] { check_export_done(); }));
+  }
+
+  void detach_connections(double fraction, DetachCallback on_connection) override {
+    on_detached_ = std::make_shared<DetachCallback>(std::move(on_connection));
+    remaining_detachment_count_ =
+        static_cast<std::size_t>(fraction * static_cast<double>(connections_.size()));
+    start_detachments();
+  }
+
+  void cancel_detaching() override {
+    on_detached_.reset();
+    remaining_detachment_count_ = 0;
+  }
+
+  void attach_connection(std::unique_ptr<DetachedConnection> connection) override {
+    add_connection(std::move(static_cast<ConnectionState&>(*connection)));
   }
 
   void move_clients(std::set<NodeId> avoided_nodes, bool should_shed) override {
@@ -104,18 +124,41 @@ class ShardServer final : public Server, public ConnectionOwner {
 
   void schedule_removal(std::uint64_t connection_id) override {
     context_.loop.defer_task(lifetime_.guard_callback([this, connection_id] {
-      connections_.at(connection_id).export_connection(on_exported_);
+      if (!connections_.at(connection_id).finish_removal(on_exported_)) return;
       connections_.erase(connection_id);
-      context_.statistics.connection_count = connections_.size();
+      update_connection_count();
       check_export_done();
     }));
   }
 
  private:
-  void add_connection(std::unique_ptr<io::Socket> socket, Session session) {
+  void update_connection_count() {
+    const std::uint64_t count = connections_.size();
+    *context_.options.node_connection_count +=
+        count - std::exchange(context_.statistics.connection_count, count);
+  }
+
+  void start_detachments() {
+    const std::size_t count = std::min(remaining_detachment_count_, kDetachmentsPerInterval);
+    for (std::size_t index = 0; index < count && !connections_.empty(); ++index) {
+      auto next = connections_.upper_bound(last_detached_id_);
+      if (next == connections_.end()) next = connections_.begin();
+      last_detached_id_ = next->first;
+      next->second.start_detaching(on_detached_);
+    }
+    remaining_detachment_count_ -= count;
+    if (remaining_detachment_count_ > 0) detachment_timer_->start_timer(kDetachmentInterval);
+  }
+
+  void add_new_connection(std::unique_ptr<io::Socket> socket, Session session) {
+    add_connection(
+        ConnectionState(std::move(socket), std::move(session), context_.loop.get_monotonic_time()));
+  }
+
+  void add_connection(ConnectionState state) {
     const std::uint64_t id = next_connection_id_++;
-    connections_.try_emplace(id, id, context_, *this, std::move(socket), std::move(session));
-    context_.statistics.connection_count = connections_.size();
+    connections_.try_emplace(id, id, context_, *this, std::move(state));
+    update_connection_count();
     if (on_exported_) exports_.add_connection(id);
   }
 
@@ -135,6 +178,11 @@ class ShardServer final : public Server, public ConnectionOwner {
                              &Connection::check_timeouts};
   DelayQueue input_retries_{context_.loop, connections_, 5ms, &Connection::retry_input};
   DelayQueue exports_{context_.loop, connections_, 0ms, &Connection::start_export};
+  std::shared_ptr<DetachCallback> on_detached_;
+  std::size_t remaining_detachment_count_ = 0;
+  std::uint64_t last_detached_id_ = 0;
+  std::unique_ptr<io::Timer> detachment_timer_ =
+      context_.loop.create_timer([this] { start_detachments(); });
   ExportCallback on_exported_;
   Task on_export_done_;
   Lifetime lifetime_;

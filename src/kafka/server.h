@@ -1,18 +1,20 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <set>
 
 #include "base/histogram.h"
 #include "io/event_loop.h"
 #include "kafka/backend.h"
+#include "kafka/bulk_window.h"
 #include "kafka/quota_ledger.h"
 #include "kafka/traffic_meter.h"
 #include "vsr/request.h"
 
 namespace vrlog::kafka {
 
-// docs/kafka.md explains each limit. Counts and budgets are per shard.
+// docs/kafka.md explains each limit. Budgets are per Server.
 struct ServerOptions {
   NodeId node_id;
   // Clients must authenticate with SASL, and then have only the rights of their Account.
@@ -20,7 +22,8 @@ struct ServerOptions {
   Duration authentication_timeout = 10s;
   // Closes a connection that stops sending in the middle of a request.
   Duration incomplete_request_timeout = 30s;
-  std::uint32_t max_connection_count = 100'000;
+  // Limits node_connection_count.
+  std::uint64_t max_connection_count = 100'000;
   std::uint32_t max_request_size = 32U << 20U;
   // Caps the record bytes of one Fetch response, except for its first batch.
   std::uint32_t max_fetch_size = 8U << 20U;
@@ -30,6 +33,9 @@ struct ServerOptions {
   std::uint64_t output_budget = std::uint64_t{128} << 20U;
   // Shared by the Servers of one node.
   std::shared_ptr<QuotaLedger> quota_ledger = std::make_shared<QuotaLedger>();
+  std::shared_ptr<BulkWindow> bulk_window = std::make_shared<BulkWindow>();
+  std::shared_ptr<std::atomic_uint64_t> node_connection_count =
+      std::make_shared<std::atomic_uint64_t>();
 };
 
 struct ServerStatistics {
@@ -43,6 +49,7 @@ struct ServerStatistics {
   std::uint64_t refused_connection_count = 0;
   // Connections that the server closed: malformed input, a timeout, or the order of refusals.
   std::uint64_t aborted_connection_count = 0;
+  std::uint64_t detached_connection_count = 0;
   std::uint64_t failed_authentication_count = 0;
   std::uint64_t failed_handshake_count = 0;
   std::uint64_t denied_access_count = 0;
@@ -62,10 +69,17 @@ struct ServerStatistics {
   LatencyHistogram append_latency;
 };
 
+// A client connection between two Servers of one process. Destroying it closes the connection.
+class DetachedConnection {
+ public:
+  virtual ~DetachedConnection() = default;
+};
+
 // Serves the Kafka clients of one shard. Call it only on that shard.
 class Server {
  public:
   using ExportCallback = Function<void(std::unique_ptr<io::Socket> socket, Buffer session)>;
+  using DetachCallback = Function<void(std::unique_ptr<DetachedConnection>)>;
 
   virtual ~Server() = default;
 
@@ -78,6 +92,13 @@ class Server {
   virtual void export_connections(ExportCallback on_connection, Task on_done) = 0;
   // Continues an exported connection. It is closed if session does not decode.
   virtual void import_connection(std::unique_ptr<io::Socket> socket, const Buffer& session) = 0;
+
+  // Passes fraction of the connections, rounded down, to on_connection, each once it has no request
+  // in progress. Successive calls select them in rotation, and each cancels the previous one.
+  virtual void detach_connections(double fraction, DetachCallback on_connection) = 0;
+  // No callback of an earlier detach_connections runs after this call.
+  virtual void cancel_detaching() = 0;
+  virtual void attach_connection(std::unique_ptr<DetachedConnection> connection) = 0;
 
   // Makes clients leave avoided_nodes and, if should_shed, this node, as far as that is harmless.
   virtual void move_clients(std::set<NodeId> avoided_nodes, bool should_shed) = 0;

@@ -28,6 +28,11 @@ class KafkaBackend final : public kafka::Backend {
 
   // The control group has confirmed the metadata, which counts as current until deadline.
   void confirm_metadata(MonotonicTime deadline) { confirmation_deadline_ = deadline; }
+  void copy_state(const KafkaBackend& source) {
+    boot_time_ = source.boot_time_;
+    confirmation_deadline_ = source.confirmation_deadline_;
+    is_redirecting_ = source.is_redirecting_;
+  }
 
   // Whether node has just exited or is reported as down. After a crash, either can come first.
   bool is_unavailable(NodeId node) const;

@@ -4,8 +4,8 @@
 
 #include "base/log.h"
 #include "control/text.h"
-#include "node/client_balancer.h"
 #include "node/client_migration.h"
+#include "node/clients/client_distributor.h"
 #include "node/cluster_verifier.h"
 #include "node/condition_waiter.h"
 #include "node/deletion_confirmer.h"
@@ -67,6 +67,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
         shards_{loop},
         all_shards_{loop} {
     options_.kafka.node_id = options_.node_id;
+    options_.kafka.node_connection_count = std::make_shared<std::atomic_uint64_t>();
     options_.replica.readable_versions = options_.format_versions;
   }
 
@@ -92,16 +93,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     store_ = volumes_.get_store();
     store_->start_scrubbing(options_.scrub_interval);
 
-    std::vector<RequestExchange*> exchanges;
+    options_.kafka.max_connection_count *= options_.can_add_frontends ? shard_count : loops.size();
     control::NodeReport report;
     for (std::uint32_t index = 0; index < loops.size(); ++index) {
-      owned_shards_.push_back(
-          std::make_unique<Shard>(options_, identity_, net::PeerNetwork::Shard{index, shard_count},
-                                  *loops[index], static_cast<NodeServices&>(*this)));
-      all_shards_.shards.push_back(&get_shard(index));
-      exchanges.push_back(&get_shard(index).get_exchange());
+      create_shard(*loops[index], shard_count);
       if (index >= shard_count) continue;
-      shards_.shards.push_back(&get_shard(index));
+      shards_.shards.push_back(all_shards_.shards.back());
+      exchanges_.push_back(&get_shard(index).get_exchange());
       report.wal_positions.push_back(0);
       for (const storage::DataDirectory& volume : volumes.directories)
         report.wal_positions.back() += volume.shards[index].wal_position;
@@ -116,7 +114,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     }
     for (Shard* shard : all_shards_.shards) {
       if (shard->get_replicas() == nullptr) shard->set_max_command_size(get_max_command_size());
-      shard->get_exchange().connect_shards(exchanges, shard_count);
+      shard->get_exchange().connect_shards(exchanges_);
       shard->set_format_level(directory.node.format_level);
     }
     load_peer_generations(directory);
@@ -127,7 +125,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                             [this] { publish_draining(); });
     first_shard.set_health_monitor(*health_monitor_);
     load_survey_.emplace(options_, all_shards_, *agent_, load_);
-    balancer_.emplace(shard_count, options_.frontend_count, options_.max_shard_client_count);
+    distributor_.emplace(options_, all_shards_, environment_.get_loop_pool(),
+                         std::bind_front(&RunningNode::add_frontend, this));
     TRY(first_shard.get_network().start_listening(options_.peer_listen_address));
     if (agent_->check_identity_verified()) {
       for (Shard* shard : all_shards_.shards) shard->apply_metadata(agent_->get_metadata());
@@ -139,7 +138,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     client_listener_ = TRY(loop_.get_network().listen_on(
         options_.kafka_listen_address, io::StreamKind::kClient,
         [this](std::unique_ptr<io::Socket> socket) {
-          assign_client([socket = std::move(socket)](Shard& shard) mutable {
+          distributor_->assign_client([socket = std::move(socket)](Shard& shard) mutable {
             shard.get_server().adopt_socket(std::move(socket));
           });
         }));
@@ -238,6 +237,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   void release_storage(Task on_released) override {
+    distributor_->stop_moving([] {});
     shards_.post_to_all(&start_final_checkpoints);
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();
@@ -260,15 +260,16 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       bind_to_loop(
           loop_, std::ref(on_exported_))(ExportedConnection{std::move(socket), std::move(session)});
     };
-    all_shards_.run_on_all(
-        [pass_connection](Shard& shard, Task on_shard_done) {
-          shard.get_server().export_connections(pass_connection, std::move(on_shard_done));
-        },
-        std::move(on_done));
+    const auto export_shard = [pass_connection](Shard& shard, Task on_shard_done) {
+      shard.get_server().export_connections(pass_connection, std::move(on_shard_done));
+    };
+    distributor_->stop_moving([this, export_shard, on_done = std::move(on_done)]() mutable {
+      all_shards_.run_on_all(export_shard, std::move(on_done));
+    });
   }
 
   void import_connection(ExportedConnection connection) override {
-    assign_client([connection = std::move(connection)](Shard& shard) mutable {
+    distributor_->assign_client([connection = std::move(connection)](Shard& shard) mutable {
       shard.get_server().import_connection(std::move(connection.socket), connection.session);
     });
   }
@@ -312,23 +313,19 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     for (Shard* shard : all_shards_.shards) shard->apply_peer_generations(stored);
   }
 
-  // Runs adopt on the shard or frontend that will serve a new client connection.
-  void assign_client(Function<void(Shard&)> adopt) {
-    const std::size_t number = client_count_++;
-    get_shard(balancer_->choose_shard(number))
-        .post_task([this, number, adopt = std::move(adopt)](Shard& shard) mutable {
-          const std::size_t index = balancer_->choose_loop(number, count_clients(shard));
-          if (index == shard.get_index()) return adopt(shard);
-          get_shard(index).post_task(
-              [this, index, adopt = std::move(adopt)](Shard& frontend) mutable {
-                adopt(frontend);
-                balancer_->record_client_count(index, count_clients(frontend));
-              });
-        });
+  Shard& create_shard(io::EventLoop& loop, std::uint32_t shard_count) {
+    const net::PeerNetwork::Shard position{static_cast<std::uint32_t>(owned_shards_.size()),
+                                           shard_count};
+    owned_shards_.push_back(std::make_unique<Shard>(options_, identity_, position, loop,
+                                                    static_cast<NodeServices&>(*this)));
+    return *all_shards_.shards.emplace_back(owned_shards_.back().get());
   }
 
-  static std::size_t count_clients(Shard& shard) {
-    return shard.get_server().get_statistics().connection_count;
+  void add_frontend(io::EventLoop& loop) {
+    Shard& frontend = create_shard(loop, shards_.shards.size());
+    frontend.get_exchange().connect_shards(exchanges_);
+    frontend.get_network().set_cluster_id(store_->get_record().cluster_id);
+    frontend.copy_published_state(get_shard(0));
   }
 
   void set_draining(bool is_draining) {
@@ -346,7 +343,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   // NodeServices
 
-  Shard& get_shard(std::size_t index) override { return *owned_shards_[index]; }
+  Shard& get_shard(std::size_t index) override { return *shards_.shards[index]; }
+  void post_to_all_loops(const std::function<void(Shard&)>& action) override {
+    all_shards_.post_to_all(action);
+  }
   control::Agent& get_agent() override { return *agent_; }
   void stop_node(const Error& error) override { environment_.stop_node(error); }
 
@@ -491,6 +491,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   ShardSet all_shards_;
   NodeVolumes volumes_{shards_, environment_};
   std::vector<std::unique_ptr<Shard>> owned_shards_;
+  // Of shards_.
+  std::vector<RequestExchange*> exchanges_;
   ConditionWaiter waiter_{shards_};
   std::unique_ptr<io::DiskQueue> usage_queue_;
   DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
@@ -505,11 +507,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::optional<ReadinessChecker> readiness_;
   std::unique_ptr<io::Listener> client_listener_;
   Function<void(ExportedConnection)> on_exported_;
-  std::optional<ClientBalancer> balancer_;
+  std::optional<ClientDistributor> distributor_;
   std::optional<ClientMigration> client_migration_;
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadSurvey> load_survey_;
-  std::size_t client_count_ = 0;
   bool is_drain_requested_ = false;
   bool is_rolled_back_ = false;
 };

@@ -15,6 +15,8 @@
 
 namespace vrlog::node {
 
+class LoopPool;
+
 class NodeEnvironment {
  public:
   virtual ~NodeEnvironment() = default;
@@ -27,6 +29,8 @@ class NodeEnvironment {
   virtual Result<std::unique_ptr<io::EventLoop>> create_volume_loop(io::EventLoop& /*loop*/) {
     return nullptr;
   }
+  // Without one, client connections stay on the event loop that adopted them.
+  virtual LoopPool* get_loop_pool() { return nullptr; }
   // See storage::DirectoryOptions.
   virtual bool has_voting_predecessor() const { return false; }
   // The problems of the process and its machine.

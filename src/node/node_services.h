@@ -14,6 +14,8 @@ class NodeServices {
 
   // Only Shard::post_task may be called on another shard's object.
   virtual Shard& get_shard(std::size_t index) = 0;
+  // Runs a copy of action on each shard and frontend. Only for shard 0.
+  virtual void post_to_all_loops(const std::function<void(Shard&)>& action) = 0;
   // Only for shard 0.
   virtual control::Agent& get_agent() = 0;
   // Runs task on shard 0, in a later iteration.

@@ -44,10 +44,11 @@ struct NodeOptions {
   kafka::ServerOptions kafka;
   control::ControlOptions control;
 
-  // This many of the event loops host no replica. They take the client connections that a shard
-  // gets beyond max_shard_client_count, which moves socket, TLS and validation work off the shard.
+  // This many of the initial event loops host no replica. They take client connections from
+  // saturated loops, and with them the socket, TLS and validation work.
   std::uint32_t frontend_count = 0;
-  std::uint32_t max_shard_client_count = 64;
+  // The node adds frontends while all loops are saturated, up to one loop for each core.
+  bool can_add_frontends = false;
 
   Duration tick_interval = vsr::kTickInterval;
   Duration heartbeat_interval = vsr::kHeartbeatInterval;

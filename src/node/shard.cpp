@@ -100,6 +100,7 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
     });
   }
   view_.metadata = std::move(metadata);
+  peer_filter_.clear_cache();
   ++view_.generation;
   // Any node may have to store an entry that is prepared here.
   const std::size_t max_command_size =
@@ -113,6 +114,17 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
   const std::size_t regular_size = std::min(max_command_size, format::kMaxRegularCommandSize);
   storage_->replicas.for_each_set([=](ReplicaSet& set) { set.set_max_command_size(regular_size); });
   storage_->replicas.apply_metadata(view_.metadata);
+}
+
+void Shard::copy_published_state(Shard& source) {
+  max_command_size_ = source.max_command_size_;
+  set_format_level(source.peers_.format_level);
+  peer_filter_.copy_generations(source.peer_filter_);
+  view_ = source.view_;
+  apply_metadata(view_.metadata);
+  backend_.copy_state(source.backend_);
+  router_.copy_interruptions(source.router_);
+  move_clients(source.avoided_nodes_, source.should_shed_);
 }
 
 void Shard::apply_leaders(const std::vector<control::LeaderInfo>& changes) {
@@ -161,9 +173,8 @@ void Shard::run_on_home_shard(GroupId group, Action action) {
 
 template <typename Action>
 void Shard::post_to_all_loops(const Action& action) {
-  for (std::uint32_t index = 0; index < position_.count + options_.frontend_count; ++index) {
-    node_.get_shard(index).post_task(action);
-  }
+  if (position_.index == 0) return node_.post_to_all_loops(action);
+  node_.get_shard(0).post_task([action](Shard& shard) { shard.node_.post_to_all_loops(action); });
 }
 
 HostedReplica* Shard::find_replica(GroupId group) const {
@@ -220,6 +231,7 @@ void Shard::check_peers(Task on_done) {
 
 void Shard::move_clients(std::set<NodeId> avoided_nodes, bool should_shed) {
   avoided_nodes_ = std::move(avoided_nodes);
+  should_shed_ = should_shed;
   server_->move_clients(avoided_nodes_, should_shed);
 }
 
@@ -238,7 +250,7 @@ void Shard::record_reset(const net::Disconnection& disconnection) {
 
 void Shard::execute_request(RoutedRequest& request, ReplyAddress reply_address) {
   if (HostedReplica* replica = find_replica(request.group)) {
-    replica->handle_request(request, std::move(reply_address));
+    replica->handle_request(request, std::move(reply_address), pacer_);
   } else {
     reply_address.send_location({});
   }
@@ -328,14 +340,15 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
     return node_.get_agent().handle_frame(source, frame);
   }
   if ((family == format::FrameFamily::kVsr || frame.envelope.type == HeartbeatBundle::kFrameType) &&
-      !peer_filter_.is_recorded(source.peer) &&
-      !peer_filter_.is_disk_replaced(source.peer, *view_.metadata)) {
-    if (peer_filter_.hold_frame(source, frame)) node_.record_peer_generation(source.peer);
-    return {};
+      !peer_filter_.is_admitted(source.peer, *view_.metadata)) {
+    if (!peer_filter_.is_disk_replaced(source.peer, *view_.metadata)) {
+      if (peer_filter_.hold_frame(source, frame)) node_.record_peer_generation(source.peer);
+      return {};
+    }
+    // A vote can precede the sender's first HeartbeatBundle, which gets a RollbackNotice.
+    if (family == format::FrameFamily::kVsr) return {};
   }
   if (family == format::FrameFamily::kVsr) {
-    // A vote can precede the sender's first HeartbeatBundle, which gets a RollbackNotice.
-    if (peer_filter_.is_disk_replaced(source.peer, *view_.metadata)) return {};
     const GroupId group = TRY(vsr::peek_group(frame));
     run_on_home_shard(group, [sender = source.peer.node_id, group, frame](Shard& home) {
       home.handle_protocol_frame(sender, group, frame);

@@ -35,6 +35,8 @@ class Shard final : net::PeerHost, RequestHandler {
     loop_.post_task([this, task = std::move(task)]() mutable { task(*this); });
   }
 
+  // Gives a new frontend all that was broadcast before it existed. Call it on the loop of source.
+  void copy_published_state(Shard& source);
   void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   void apply_leaders(const std::vector<control::LeaderInfo>& changes);
   void apply_down_nodes(std::set<NodeId> down_nodes);
@@ -50,6 +52,7 @@ class Shard final : net::PeerHost, RequestHandler {
   net::PeerNetwork& get_network() { return *network_; }
   const PeerSender& get_peer_sender() const { return peers_; }
   RequestExchange& get_exchange() { return exchange_; }
+  AdmissionPacer& get_pacer() { return pacer_; }
   Router& get_router() { return router_; }
   ReplicaCaller& get_caller() { return caller_; }
   KafkaBackend& get_backend() { return backend_; }
@@ -125,6 +128,7 @@ class Shard final : net::PeerHost, RequestHandler {
   NodeServices& node_;
   ClusterView view_;
   std::set<NodeId> avoided_nodes_;
+  bool should_shed_ = false;
   SilenceDetector silence_detector_{options_.node_id, options_.tick_interval,
                                     options_.replica.failure_timeout};
   PeerGenerationFilter peer_filter_;
@@ -137,6 +141,7 @@ class Shard final : net::PeerHost, RequestHandler {
   RequestExchange exchange_;
   Router router_;
   ReplicaCaller caller_;
+  AdmissionPacer pacer_{loop_};
   // Null on a frontend, and after release_storage.
   std::unique_ptr<Storage> storage_;
   bool is_released_ = false;

@@ -11,13 +11,17 @@ namespace vrlog::node {
 struct ShardSet {
   io::EventLoop& loop;
   std::vector<Shard*> shards;
+  // The calls of post_to_all and run_on_all.
+  mutable std::uint64_t broadcast_count = 0;
 
   void post_to_all(const auto& action) const {
+    ++broadcast_count;
     for (Shard* shard : shards) shard->post_task(action);
   }
 
   // Calls action(shard, on_shard_done), and on_done once every shard has called on_shard_done.
   void run_on_all(const auto& action, Task on_done) const {
+    ++broadcast_count;
     const Completion completion(std::move(on_done));
     for (Shard* shard : shards) {
       shard->post_task([action, part = bind_to_loop(loop, completion.add_part())](

@@ -2,10 +2,12 @@
 
 import contextlib
 import gzip
+import os
 import random
 import re
 import resource
 import select
+import signal
 import socket
 import struct
 import time
@@ -152,10 +154,19 @@ def test_batch_above_the_wal_limit_is_refused_on_shards_and_frontends(start_clus
     cluster.create_topic("events", replica_count=1)
     batch = build_gzip_batch(random.Random(1).randbytes(MEBIBYTE // 4))
     request = ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])])
-    # A shard passes the connections beyond its first 64 to the frontend.
-    with open_connections(cluster, 80) as connections:
+
+    def expect_refusals(connections):
         for connection in connections:
             write_request(connection, request)
             [(_, [(_, error_code, *_)])] = read_response(connection, request).topics
             assert error_code == MESSAGE_TOO_LARGE
+
+    # The frontend takes part of a burst of connections, and later returns it to the idle shard.
+    os.kill(cluster.get_pid(1), signal.SIGSTOP)
+    with open_connections(cluster, 200) as connections:
+        os.kill(cluster.get_pid(1), signal.SIGCONT)
+        expect_refusals(connections)
+        wait_until(lambda: read_metrics(cluster.admin)["vrlog_client_moved_connections_total"] > 0,
+                   "connections to leave the frontend")
+        expect_refusals(connections)
     expect_service(cluster)

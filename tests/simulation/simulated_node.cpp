@@ -29,7 +29,7 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
   for (const std::string& path : options_.list_data_directories())
     machine_.get_file_system().create_directories(path);
   options_.frontend_count = options_.node_id.value % 2;
-  options_.max_shard_client_count = 1;
+  options_.can_add_frontends = true;
   install_build(Build::kNew);
 }
 
@@ -130,7 +130,10 @@ void SimulatedNode::check_witnesses(const storage::DataDirectory& directory) con
 void SimulatedNode::boot_process() {
   has_booted_since_power_on_ &= machine_.is_powered();
   log_info("event=simulator_boots node={} is_reboot={}", get_id(), !machine_.is_powered());
-  process_ = &machine_.start_process(shard_count_ + options_.frontend_count);
+  const std::size_t loop_count = shard_count_ + options_.frontend_count;
+  process_ = &machine_.start_process(loop_count + 1);
+  loop_pool_ = &process_->own_object(
+      std::make_unique<SimulatedLoopPool>(scheduler_, process_->get_loops(), loop_count));
   node_ = nullptr;
   is_stopping_ = is_accepting_ = false;
   ++boot_number_;
@@ -149,7 +152,7 @@ void SimulatedNode::boot_process() {
     wipe_directories();
   }
   const std::uint64_t mutation_count = machine_.get_mutation_count();
-  auto node = node::Node::boot_node(options_, process_->get_loops(), *this);
+  auto node = node::Node::boot_node(options_, loop_pool_->list_started_loops(), *this);
   if (!process_->is_alive()) return;
   if (node) {
     if (directory) disk_observer_.observe_boot_end(*directory);

@@ -3,6 +3,7 @@
 #include "disk_observer.h"
 #include "message_checker.h"
 #include "node/node.h"
+#include "simulated_loop_pool.h"
 #include "storage/volume_set.h"
 
 namespace vrlog::simulation {
@@ -76,6 +77,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   void accept_clients();
   void release_storage(bool has_successor, Function<void(node::Node&)> on_released);
   void stop_node(const Error& error) override;
+  node::LoopPool* get_loop_pool() override { return loop_pool_; }
   io::VolatileMemory& get_volatile_memory() override { return machine_.get_memory(); }
 
   environment::Machine& machine_;
@@ -84,6 +86,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   std::size_t shard_count_;
   DiskObserver disk_observer_;
   environment::Process* process_ = nullptr;
+  SimulatedLoopPool* loop_pool_ = nullptr;
   node::Node* node_ = nullptr;
   std::uint32_t boot_number_ = 0;
   std::uint32_t restore_count_ = 0;

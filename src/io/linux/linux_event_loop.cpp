@@ -72,11 +72,17 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   void run_until_stopped() override {
+    busy_start_time_ = get_monotonic_time();
     while (!std::exchange(should_stop_, false)) run_iteration();
   }
 
   void request_stop() override {
     post_task([this] { should_stop_ = true; });
+  }
+
+  LoopLoad get_load() override {
+    const std::lock_guard lock(mutex_);
+    return published_load_;
   }
 
   Result<> reserve_threads() override {
@@ -91,14 +97,18 @@ class EpollEventLoop final : public LinuxEventLoop {
 
  private:
   void run_iteration() {
-    poller_.collect_events(prepare_to_sleep());
+    const bool should_sleep = prepare_to_sleep();
+    poller_.collect_events(should_sleep);
+    if (should_sleep) busy_start_time_ = get_monotonic_time();
     {
       const std::lock_guard lock(mutex_);
       is_sleeping_ = false;
+      published_load_ = load_;
       running_tasks_.swap(posted_tasks_);
     }
     poller_.dispatch_events();
-    network_.read_streams();
+    load_.client_read_count += network_.read_streams();
+    const std::int64_t waiting_client_count = network_.count_ready_clients();
     run_tasks();
     timers_.run_expired_timers();
     while (!deferred_tasks_.empty()) {
@@ -109,6 +119,10 @@ class EpollEventLoop final : public LinuxEventLoop {
     network_.flush_streams(StreamKind::kPeer);
     submit_writes();
     network_.flush_streams(StreamKind::kClient);
+    const MonotonicTime now = get_monotonic_time();
+    const Duration duration = now - std::exchange(busy_start_time_, now);
+    load_.busy_time += duration;
+    load_.client_wait_time += waiting_client_count * duration;
   }
 
   // Returns false if there is work to do.
@@ -171,9 +185,12 @@ class EpollEventLoop final : public LinuxEventLoop {
   std::unique_ptr<FileWriter> kernel_writer_;
   std::array<std::uint64_t, 32> random_values_{};
   std::size_t random_count_ = 0;
+  MonotonicTime busy_start_time_;
+  LoopLoad load_;
 
-  // Guards the next two members.
+  // Guards the next three members.
   std::mutex mutex_;
+  LoopLoad published_load_;
   std::vector<Task> posted_tasks_;
   bool is_sleeping_ = false;
 

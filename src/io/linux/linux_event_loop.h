@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "io/event_loop.h"
+#include "io/loop_load.h"
 
 // The Linux implementation of the io interfaces:
 //
@@ -42,6 +43,8 @@ class LinuxEventLoop : public EventLoop {
   virtual void run_until_stopped() = 0;
   // Makes the current or next run_until_stopped return at the end of an iteration. Thread-safe.
   virtual void request_stop() = 0;
+  // Thread-safe. It omits the running iteration.
+  virtual LoopLoad get_load() = 0;
 
   // Starts one thread for each kind of blocking work, so that a later shortage of threads only
   // reduces concurrency. Call it after blocking signals.

@@ -175,18 +175,20 @@ Result<> LinuxNetwork::reserve_threads() {
   return get_host_resolver().reserve_thread();
 }
 
-void LinuxNetwork::read_streams() {
+std::int64_t LinuxNetwork::read_streams() {
   run_ready_streams(peers_, SIZE_MAX);
-  run_ready_streams(clients_, kMaxClientReadsPerIteration);
+  return static_cast<std::int64_t>(run_ready_streams(clients_, kMaxClientReadsPerIteration));
 }
 
-void LinuxNetwork::run_ready_streams(WorkLists& lists, std::size_t max_count) {
+std::size_t LinuxNetwork::run_ready_streams(WorkLists& lists, std::size_t max_count) {
   const std::size_t ready_count = lists.ready.size();
   // Urgent streams leave half of max_count to the others, which therefore never starve.
   const std::size_t urgent_count =
       std::min(lists.urgent.size(), max_count - std::min(ready_count, max_count / 2));
+  const std::size_t other_count = std::min(ready_count, max_count - urgent_count);
   run_first_streams(lists.urgent, urgent_count);
-  run_first_streams(lists.ready, std::min(ready_count, max_count - urgent_count));
+  run_first_streams(lists.ready, other_count);
+  return urgent_count + other_count;
 }
 
 void LinuxNetwork::run_first_streams(ReadyQueue& queue, std::size_t count) {

@@ -41,7 +41,11 @@ class LinuxNetwork final : public Network {
 
   Result<> reserve_threads();
   // Runs the callbacks of every ready peer stream, and of a bounded number of client streams.
-  void read_streams();
+  // Returns that number.
+  std::int64_t read_streams();
+  std::int64_t count_ready_clients() const {
+    return std::ssize(clients_.urgent) + std::ssize(clients_.ready);
+  }
   // Sends queued output. It runs no callback.
   void flush_streams(StreamKind kind);
   bool has_work() const;
@@ -68,7 +72,7 @@ class LinuxNetwork final : public Network {
   const std::shared_ptr<TlsContext>& get_tls_context(StreamKind kind) const {
     return kind == StreamKind::kPeer ? options_.peer_tls : options_.client_tls;
   }
-  void run_ready_streams(WorkLists& lists, std::size_t max_count);
+  std::size_t run_ready_streams(WorkLists& lists, std::size_t max_count);
   void run_first_streams(ReadyQueue& queue, std::size_t count);
 
   EventLoop& loop_;

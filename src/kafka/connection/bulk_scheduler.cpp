@@ -3,11 +3,8 @@
 namespace vrlog::kafka {
 namespace {
 
-constexpr Duration kAdjustmentInterval = 100ms;
-constexpr Duration kMaxQueueingDelay = 4ms;
 // An older request probably waits for a primary, and must not stop those of other partitions.
 constexpr Duration kMaxFlightTime = 25ms;
-constexpr std::size_t kMaxWindowSize = std::size_t{1} << 30U;
 
 }  // namespace
 
@@ -15,6 +12,7 @@ BulkScheduler::Ticket::Ticket(BulkScheduler& scheduler, std::size_t size, Task o
     : scheduler_(scheduler),
       entry_(scheduler.waiting_.insert(
           scheduler.waiting_.end(), Entry{.size = size, .on_admitted = std::move(on_admitted)})) {
+  ++scheduler.window_.waiting_request_count;
   if (scheduler.waiting_.size() > 1) return;
   const MonotonicTime now = scheduler.loop_.get_monotonic_time();
   scheduler.has_capacity(now) ? scheduler.admit_first_request(now)
@@ -23,6 +21,7 @@ BulkScheduler::Ticket::Ticket(BulkScheduler& scheduler, std::size_t size, Task o
 
 BulkScheduler::Ticket::~Ticket() {
   if (!is_admitted()) {
+    --scheduler_.window_.waiting_request_count;
     scheduler_.waiting_.erase(entry_);
   } else if (entry_->is_released) {
     scheduler_.released_size_ -= entry_->size;
@@ -36,12 +35,12 @@ BulkScheduler::Ticket::~Ticket() {
 
 bool BulkScheduler::has_capacity(MonotonicTime now) const {
   // Under a heavy load of small requests, large ones still get half of the bytes in flight.
-  return in_flight_size_ < window_size_ ||
-         (2 * in_flight_size_) + released_size_ < pending_append_size_ ||
-         now >= interval_end_ + kActivityTimeout;
+  return window_.admits_size(in_flight_size_, now) ||
+         (2 * in_flight_size_) + released_size_ < pending_append_size_;
 }
 
 void BulkScheduler::admit_first_request(MonotonicTime now) {
+  --window_.waiting_request_count;
   in_flight_.splice(in_flight_.end(), waiting_, waiting_.begin());
   in_flight_.back().admission_time = now;
   in_flight_size_ += in_flight_.back().size;
@@ -61,22 +60,6 @@ void BulkScheduler::admit_requests() {
   }
   if (!waiting_.empty())
     timer_->start_timer(*in_flight_.front().admission_time + kMaxFlightTime - now);
-}
-
-void BulkScheduler::adjust_window(MonotonicTime now) {
-  // The estimate rises slowly, so that it follows a slower disk but not a standing queue.
-  const Duration previous_base = base_latency_.value_or(min_latency_);
-  base_latency_ = std::min(min_latency_, previous_base + ((min_latency_ - previous_base) / 64));
-  if (now >= interval_end_ + kActivityTimeout) {
-    window_size_ = kMinWindowSize;
-  } else if (max_latency_ > *base_latency_ + std::max(kMaxQueueingDelay, *base_latency_)) {
-    window_size_ = std::max(kMinWindowSize, window_size_ / 2);
-  } else if (!waiting_.empty()) {
-    window_size_ = std::min(kMaxWindowSize, window_size_ + (window_size_ / 8));
-  }
-  interval_end_ = now + kAdjustmentInterval;
-  min_latency_ = Duration::max();
-  max_latency_ = {};
 }
 
 }  // namespace vrlog::kafka

@@ -33,7 +33,7 @@ constexpr std::array kNegotiationApiKeys{protocol::ApiVersionsRequest::kApi.key,
 
 void ClientHints::record_call(const protocol::RequestFrame& frame) {
   if (use_ == Use::kOther) return;
-  call_time_ = context_.get_coarse_time();
+  call_time_ = context_->get_coarse_time();
   min_correlation_id_ = std::min(min_correlation_id_, frame.correlation_id);
   if (frame.api_key == protocol::MetadataRequest::kApi.key) {
     use_ = std::max(use_, Use::kMetadata);
@@ -45,11 +45,12 @@ void ClientHints::record_call(const protocol::RequestFrame& frame) {
 }
 
 std::optional<MonotonicTime> ClientHints::get_close_time() const {
-  if (role_ != Role::kUnknown || software_ != Software::kJava || use_ == Use::kOther) return {};
+  if (role_ != Role::kUnknown || session_->software != Software::kJava || use_ == Use::kOther)
+    return {};
   // While it is open, kOpenBootstrapConnection from other nodes costs only a Metadata request.
   // After a further failure it would prevent the next rebootstrap.
   if (use_ == Use::kRebootstrap) {
-    const bool is_obsolete = accept_time_ < context_.migration.get_avoidance_time();
+    const bool is_obsolete = accept_time_ < context_->migration.get_avoidance_time();
     return call_time_ + (is_obsolete ? kObsoleteBootstrapIdleTimeout : kHintLifetime);
   }
   // An idempotent producer retries a batch that crosses the close.
@@ -61,28 +62,28 @@ std::optional<MonotonicTime> ClientHints::get_close_time() const {
 }
 
 void ClientHints::record_software(std::string_view name, std::string_view version) {
-  software_ = name.empty() ? Software::kUnnamed : Software::kOther;
+  session_->software = name.empty() ? Software::kUnnamed : Software::kOther;
   if (name != "apache-kafka-java") return;
   const bool is_legacy = version.starts_with("2.") || version.starts_with("3.") ||
-                         !is_rebootstrap_enabled(context_.backend);
-  software_ = is_legacy ? Software::kLegacyJava : Software::kJava;
+                         !is_rebootstrap_enabled(context_->backend);
+  session_->software = is_legacy ? Software::kLegacyJava : Software::kJava;
 }
 
 // Other clients count correlation IDs on each connection by itself.
 bool ClientHints::is_java() const {
-  return software_ == Software::kJava || software_ == Software::kLegacyJava ||
-         (software_ == Software::kUnknown && has_correlation_gap_);
+  return session_->software == Software::kJava || session_->software == Software::kLegacyJava ||
+         (session_->software == Software::kUnknown && has_correlation_gap_);
 }
 
 // Nothing but a rebootstrap makes a Java producer give up its unanswered requests.
 bool ClientHints::can_leave_avoided_nodes() const {
   return role_ == Role::kConsumer || !is_java() ||
-         (software_ != Software::kLegacyJava && is_rebootstrap_enabled(context_.backend));
+         (session_->software != Software::kLegacyJava && is_rebootstrap_enabled(context_->backend));
 }
 
 // kafkajs, which sends no software name, rejoins its group after any error.
 bool ClientHints::can_refuse_consumer() const {
-  return context_.migration.is_active() && software_ != Software::kUnnamed &&
+  return context_->migration.is_active() && session_->software != Software::kUnnamed &&
          role_ != Role::kOtherProducer;
 }
 
@@ -96,40 +97,40 @@ bool ClientHints::should_refuse_heartbeat(GroupId group) {
 }
 
 bool ClientHints::is_refresh_expected() const {
-  return context_.get_coarse_time() < hint_time_ + kMinSheddingInterval;
+  return context_->get_coarse_time() < hint_time_ + kMinSheddingInterval;
 }
 
 std::optional<protocol::LeaderHint> ClientHints::add_leader_hint(
     GroupId group, std::vector<protocol::Broker>& endpoints) {
   if (rebootstrap_ && rebootstrap_->should_list_nodes()) {
-    endpoints = list_rebootstrap_brokers(context_);
+    endpoints = list_rebootstrap_brokers(*context_);
     // Java ignores endpoints unless the hint has a newer epoch, and kListLocalNode gave it none.
     return protocol::LeaderHint{endpoints.front().node_id, 0};
   }
   // With a leader hint, librdkafka would move one partition and request no Metadata, and Java would
   // list another broker.
   if (rebootstrap_ || is_refresh_expected()) return std::nullopt;
-  return context_.add_leader_hint(group, endpoints);
+  return context_->add_leader_hint(group, endpoints);
 }
 
 void ClientHints::expire_rebootstrap() {
-  if (context_.migration.get_avoidance_time().value_or(MonotonicTime::max()) > repetition_time_ ||
-      context_.get_coarse_time() >= repetition_time_ + kHintLifetime) {
+  if (context_->migration.get_avoidance_time().value_or(MonotonicTime::max()) > repetition_time_ ||
+      context_->get_coarse_time() >= repetition_time_ + kHintLifetime) {
     // Connection::check_timeouts releases a held request first.
     if (!rebootstrap_->is_holding_request()) rebootstrap_.reset();
   }
 }
 
 void ClientHints::record_hint(Duration shedding_interval) {
-  ++context_.statistics.hint_count;
-  hint_time_ = context_.get_coarse_time();
+  ++context_->statistics.hint_count;
+  hint_time_ = context_->get_coarse_time();
   next_shedding_time_ = hint_time_ + shedding_interval;
 }
 
 bool ClientHints::take_hint(GroupId group) {
   if (rebootstrap_) return rebootstrap_->should_refuse_batch();
-  const std::optional<MonotonicTime> avoidance_time = context_.migration.get_avoidance_time();
-  const MonotonicTime now = context_.get_coarse_time();
+  const std::optional<MonotonicTime> avoidance_time = context_->migration.get_avoidance_time();
+  const MonotonicTime now = context_->get_coarse_time();
   if (!avoidance_time || std::max(accept_time_, refusal_time_) > *avoidance_time ||
       now < *avoidance_time + kAvoidanceDelay || now > *avoidance_time + kAvoidancePeriod ||
       !can_leave_avoided_nodes()) {
@@ -142,11 +143,11 @@ bool ClientHints::take_hint(GroupId group) {
 }
 
 bool ClientHints::take_shedding_hint(GroupId group) {
-  const std::optional<MonotonicTime> shedding_time = context_.migration.get_shedding_time();
-  const MonotonicTime now = context_.get_coarse_time();
+  const std::optional<MonotonicTime> shedding_time = context_->migration.get_shedding_time();
+  const MonotonicTime now = context_->get_coarse_time();
   if (!shedding_time || now < next_shedding_time_) return false;
-  const NodeId leader = context_.backend.describe_partition(group).leader;
-  if (leader == NodeId{} || leader == context_.options.node_id) {
+  const NodeId leader = context_->backend.describe_partition(group).leader;
+  if (leader == NodeId{} || leader == context_->options.node_id) {
     next_shedding_time_ = now + kLeaderCheckInterval;
     return false;
   }
@@ -159,7 +160,7 @@ bool ClientHints::take_shedding_hint(GroupId group) {
 
 MetadataHint ClientHints::choose_metadata_hint(
     protocol::ApiVersion version, absl::FunctionRef<BootstrapClient()> identify_client) {
-  const std::optional<MonotonicTime> avoidance_time = context_.migration.get_avoidance_time();
+  const std::optional<MonotonicTime> avoidance_time = context_->migration.get_avoidance_time();
   // A closed connection or a new leader could fail, duplicate or reorder its requests.
   if (!avoidance_time || role_ == Role::kOtherProducer) return MetadataHint::kUnchanged;
   if (role_ == Role::kConsumer) return MetadataHint::kOmitBrokers;
@@ -169,8 +170,8 @@ MetadataHint ClientHints::choose_metadata_hint(
 }
 
 MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client) {
-  const MonotonicTime avoidance_time = context_.migration.get_avoidance_time().value();
-  const MonotonicTime now = context_.get_coarse_time();
+  const MonotonicTime avoidance_time = context_->migration.get_avoidance_time().value();
+  const MonotonicTime now = context_->get_coarse_time();
   const BootstrapClient client = identify_client();
   if (rebootstrap_) {
     const bool is_connected = rebootstrap_->poll_bootstrap_connection();
@@ -178,11 +179,11 @@ MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> 
     rebootstrap_.reset();
     if (is_connected) return MetadataHint::kRebootstrap;
   } else if (auto expected = role_ == Role::kUnknown
-                                 ? context_.migration.take_bootstrap_client(client)
+                                 ? context_->migration.take_bootstrap_client(client)
                                  : std::nullopt) {
     use_ = std::max(use_, Use::kRebootstrap);
     expected->is_connected = true;
-    context_.backend.announce_bootstrap_client(*expected);
+    context_->backend.announce_bootstrap_client(*expected);
     return MetadataHint::kListLocalNode;
   }
   if (accept_time_ > avoidance_time || repetition_time_ >= avoidance_time ||
@@ -193,8 +194,8 @@ MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> 
   // Only a connection that has carried batches shows whether the producer is idempotent.
   if (role_ == Role::kUnknown) return MetadataHint::kRepeatElsewhere;
   refusal_time_ = now;
-  rebootstrap_ = std::make_unique<JavaRebootstrap>(context_, client);
-  context_.backend.announce_bootstrap_client(client);
+  rebootstrap_ = std::make_unique<JavaRebootstrap>(*context_, client);
+  context_->backend.announce_bootstrap_client(client);
   return MetadataHint::kOpenBootstrapConnection;
 }
 

@@ -37,7 +37,13 @@ enum class MetadataHint : std::uint8_t {
 class ClientHints {
  public:
   ClientHints(ServerContext& context, Session& session, MonotonicTime accept_time)
-      : context_(context), software_(session.software), accept_time_(accept_time) {}
+      : context_(&context), session_(&session), accept_time_(accept_time) {}
+
+  // Follows the connection's move to another event loop.
+  void set_owners(ServerContext& context, Session& session) {
+    session_ = &session;
+    context_ = &context;
+  }
 
   void record_request(std::int32_t correlation_id) {
     has_correlation_gap_ |= last_correlation_id_ && correlation_id > *last_correlation_id_ + 1;
@@ -51,7 +57,8 @@ class ClientHints {
   // Each returns whether to answer with a retriable error, and not to execute the request.
   bool should_refuse_batch(GroupId group, bool is_idempotent) {
     role_ = std::max(role_, is_idempotent ? Role::kIdempotentProducer : Role::kOtherProducer);
-    return context_.migration.is_active() && role_ == Role::kIdempotentProducer && take_hint(group);
+    return context_->migration.is_active() && role_ == Role::kIdempotentProducer &&
+           take_hint(group);
   }
   bool should_refuse_fetch(GroupId group);
   bool should_refuse_heartbeat(GroupId group);
@@ -90,8 +97,8 @@ class ClientHints {
   void expire_rebootstrap();
   MetadataHint choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client);
 
-  ServerContext& context_;
-  Software& software_;
+  ServerContext* context_;
+  Session* session_;
   MonotonicTime accept_time_;
   // Of the latest refusal for an avoided node, and the latest response that asked Java to repeat.
   MonotonicTime refusal_time_ = MonotonicTime::min();

@@ -28,13 +28,17 @@ bool is_bulk_request(Bytes frame) {
 }  // namespace
 
 Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner& owner,
-                       std::unique_ptr<io::Socket> socket, Session session)
+                       ConnectionState state)
     : id_(id),
       context_(context),
       owner_(owner),
-      session_(std::move(session)),
-      stream_(context.loop.get_network().attach_socket(std::move(socket), *this)),
-      accept_time_(context.loop.get_monotonic_time()) {
+      session_(std::move(state.session)),
+      stream_(context.loop.get_network().attach_socket(std::move(state.socket), *this)),
+      accept_time_(state.accept_time),
+      metadata_time_(state.metadata_time),
+      hints_(std::move(state.hints).value_or(ClientHints(context, session_, accept_time_))) {
+  hints_.set_owners(context, session_);
+  if (state.fetch_session) get_fetch_waits().get_session() = std::move(state.fetch_session);
   if (!is_authenticated()) schedule_timeout_check();
   if (session_.unanswered_request.empty()) return;
   dispatch_frame(std::exchange(session_.unanswered_request, {}));
@@ -55,7 +59,15 @@ bool Connection::is_authenticated() const {
          session_.sasl.stage == SaslStage::kAuthenticated;
 }
 
+bool Connection::can_detach() {
+  return !on_detached_.expired() && !is_closing_ && !has_unread_output() &&
+         incomplete_frame_size_ == 0 && !pipeline_.has_ticket() && !hints_.find_rebootstrap() &&
+         !(throttle_ && throttle_->is_throttled());
+}
+
 bool Connection::can_dispatch() const {
+  if (is_removal_scheduled_ || (!on_detached_.expired() && pipeline_.has_pending_appends()))
+    return false;
   return !call_ && !pipeline_.is_validating() && !is_exporting_ && !is_awaiting_room_ &&
          !pipeline_.is_waiting_for_admission() && !(throttle_ && throttle_->is_throttled()) &&
          stream_->get_queued_output_size() + pipeline_.get_unsent_size() <= kMaxUnsentOutputSize;
@@ -192,7 +204,7 @@ void Connection::update_state() {
   const bool is_idle = !call_ && !pipeline_.is_validating() && !pipeline_.has_pending_appends();
   measure_output();
   if (is_closing_ && is_idle && (queued_output_size_ == 0 || is_exporting_)) close_stream();
-  if (!stream_ || (is_exporting_ && is_idle)) {
+  if (!stream_ || (is_idle && (is_exporting_ || can_detach()))) {
     is_removal_scheduled_ = is_idle;
     if (is_idle) owner_.schedule_removal(id_);
     return;
@@ -363,13 +375,39 @@ void Connection::start_export() {
   update_state();
 }
 
-void Connection::export_connection(Server::ExportCallback& on_connection) {
-  if (!stream_) return;
+void Connection::start_detaching(std::weak_ptr<Server::DetachCallback> on_detached) {
+  // Before the first request, a worker thread may be running the TLS handshake.
+  if (!identity_ || !is_authenticated()) return;
+  on_detached_ = std::move(on_detached);
+  update_state();
+}
+
+bool Connection::finish_removal(Server::ExportCallback& on_exported) {
+  if (!stream_) return true;
+  if (!is_exporting_ && on_detached_.expired()) {
+    is_removal_scheduled_ = false;
+    // Resuming repeats the input that has arrived since the removal was scheduled.
+    stream_->set_input_paused(is_input_paused_ = true);
+    update_state();
+    return false;
+  }
   std::unique_ptr<io::Socket> socket = stream_->detach_socket();
   close_stream();
-  const FormatVersion version = context_.backend.get_format_version();
-  if (version < kClientSoftwareVersions.min) session_.software = ClientSoftware::kUnknown;
-  on_connection(std::move(socket), format::encode_frame(session_, version));
+  if (is_exporting_) {
+    const FormatVersion version = context_.backend.get_format_version();
+    if (version < kClientSoftwareVersions.min) session_.software = ClientSoftware::kUnknown;
+    on_exported(std::move(socket), format::encode_frame(session_, version));
+    return true;
+  }
+  hit_probe<"kafka.connection_detached">();
+  ++context_.statistics.detached_connection_count;
+  auto state =
+      std::make_unique<ConnectionState>(std::move(socket), std::move(session_), accept_time_);
+  state->metadata_time = metadata_time_;
+  state->hints = std::move(hints_);
+  if (fetch_waits_) state->fetch_session = fetch_waits_->get_session();
+  (*on_detached_.lock())(std::move(state));
+  return true;
 }
 
 }  // namespace vrlog::kafka

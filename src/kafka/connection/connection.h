@@ -8,6 +8,7 @@
 namespace vrlog::kafka {
 
 class Call;
+class FetchSession;
 class FetchWaits;
 
 constexpr Duration kTimeoutCheckInterval = 250ms;
@@ -21,8 +22,24 @@ class ConnectionOwner {
   virtual void schedule_timeout_check(std::uint64_t connection_id) = 0;
   // Asks for one call of retry_input, in a few milliseconds.
   virtual void schedule_input_retry(std::uint64_t connection_id) = 0;
-  // The connection has nothing in progress, and is closed or ready for export_connection.
+  // The connection has nothing in progress, and is closed or ready for finish_removal.
   virtual void schedule_removal(std::uint64_t connection_id) = 0;
+};
+
+// What a Connection starts from, and what it takes to another event loop.
+struct ConnectionState final : DetachedConnection {
+  ConnectionState(std::unique_ptr<io::Socket> client_socket, Session client_session,
+                  MonotonicTime client_accept_time)
+      : socket(std::move(client_socket)),
+        session(std::move(client_session)),
+        accept_time(client_accept_time) {}
+
+  std::unique_ptr<io::Socket> socket;
+  Session session;
+  MonotonicTime accept_time;
+  std::optional<MonotonicTime> metadata_time;
+  std::optional<ClientHints> hints;
+  std::shared_ptr<FetchSession> fetch_session;
 };
 
 // One client connection. It dispatches requests in order. Produce requests overlap; any other
@@ -30,7 +47,7 @@ class ConnectionOwner {
 class Connection final : public io::StreamHandler {
  public:
   Connection(std::uint64_t id, ServerContext& context, ConnectionOwner& owner,
-             std::unique_ptr<io::Socket> socket, Session session);
+             ConnectionState state);
   ~Connection() override;
 
   // These do nothing once the connection is closed. Call update_state afterwards.
@@ -68,8 +85,11 @@ class Connection final : public io::StreamHandler {
 
   // Dispatches no more requests, and asks for removal once none is in progress.
   void start_export();
-  // Passes the socket and the session to on_connection, unless the connection is closed.
-  void export_connection(Server::ExportCallback& on_connection);
+  // Asks for removal once nothing is in progress, unless on_detached has expired by then.
+  void start_detaching(std::weak_ptr<Server::DetachCallback> on_detached);
+  // Passes an open connection to on_exported or to the callback of start_detaching. Returns false
+  // if that has expired, and the connection continues here.
+  bool finish_removal(Server::ExportCallback& on_exported);
 
   std::size_t handle_input(Bytes input) override;
   std::size_t get_read_limit() const override;
@@ -79,6 +99,7 @@ class Connection final : public io::StreamHandler {
 
  private:
   bool can_dispatch() const;
+  bool can_detach();
   // Returns the number of bytes that it dispatched.
   std::size_t dispatch_frames(Bytes input);
   // Returns false if the request gets no response, so that no later one can be answered.
@@ -109,6 +130,7 @@ class Connection final : public io::StreamHandler {
   std::unique_ptr<FetchWaits> fetch_waits_;
   std::unique_ptr<ClientThrottle> throttle_;
   ClientIdentityPointer identity_;
+  std::weak_ptr<Server::DetachCallback> on_detached_;
 
   // This connection's parts of the shard's gauges.
   std::size_t buffered_input_size_ = 0;
@@ -123,7 +145,7 @@ class Connection final : public io::StreamHandler {
   MonotonicTime incomplete_since_;
   MonotonicTime output_queued_since_;
   std::optional<MonotonicTime> metadata_time_;
-  ClientHints hints_{context_, session_, accept_time_};
+  ClientHints hints_;
 
   bool has_new_output_ = false;
   // A Call ended while the output budget was low, and the socket has had no room since then.

@@ -25,6 +25,7 @@ class ResponsePipeline {
   // Returns whether the next request, of at least BulkScheduler::kMinRequestSize, may be
   // dispatched. If not, Connection::update_state is called when it may.
   bool admit_bulk_request(std::size_t size);
+  bool has_ticket() const { return next_ticket_ != nullptr; }
   bool is_waiting_for_admission() const { return next_ticket_ && !next_ticket_->is_admitted(); }
   // Fails, and stores nothing, if the request does not decode.
   Result<> dispatch_produce(const protocol::RequestFrame& frame);

@@ -71,7 +71,7 @@ const ServerContext::CachedUser& ServerContext::get_user(const std::string& user
 }
 
 MonotonicTime ServerContext::refresh_coarse_time() {
-  loop.defer_task(lifetime_.guard_callback([this] { coarse_time_.reset(); }));
+  time_reset_call_.schedule_call();
   inline_batch_count_ = 0;
   return coarse_time_.emplace(loop.get_monotonic_time());
 }

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/lifetime.h"
 #include "base/topic_name.h"
+#include "io/deferred_call.h"
 #include "kafka/connection/body_cache.h"
 #include "kafka/connection/bulk_scheduler.h"
 #include "kafka/connection/frame_allocator.h"
@@ -96,7 +97,7 @@ class ServerContext {
   MigrationPolicy migration{options.node_id};
   PasswordChecker password_checker{loop};
   FrameAllocator frame_allocator;
-  BulkScheduler bulk_scheduler{loop, statistics.pending_append_size};
+  BulkScheduler bulk_scheduler{loop, *options.bulk_window, statistics.pending_append_size};
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.
   std::uint64_t reserved_input_size = 0;
   // The latest time at which a Fetch had waited too long for options.output_budget.
@@ -124,7 +125,7 @@ class ServerContext {
   std::uint32_t log_line_count_ = 0;
   std::optional<MonotonicTime> coarse_time_;
   std::uint32_t inline_batch_count_ = 0;
-  Lifetime lifetime_;
+  io::DeferredCall time_reset_call_{loop, [this] { coarse_time_.reset(); }};
 };
 
 protocol::Broker to_protocol_broker(const BrokerInfo& broker);

@@ -27,6 +27,8 @@ void add_client_metrics(MetricSet& set, const kafka::ServerStatistics& kafka,
                 kafka.incomplete_input_size + kafka.pending_append_size + kafka.output_size);
   set.add_counter("client_refused_connections", "Connections beyond the limit.",
                   kafka.refused_connection_count);
+  set.add_counter("client_moved_connections", "Connections that moved to another event loop.",
+                  kafka.detached_connection_count);
   set.add_counter("client_aborted_connections", "Connections that the node closed.",
                   kafka.aborted_connection_count);
   set.add_counter("authentication_failures", "Failed SASL exchanges.",

@@ -58,6 +58,19 @@ std::vector<Setting> bind_security_settings(NodeConfig& config) {
   };
 }
 
+FieldBinding bind_frontend_count(NodeOptions& options) {
+  return {.type_name = "INTEGER or auto",
+          .parse_value = [&options](std::string_view text) -> Result<> {
+            options.can_add_frontends = text == "auto";
+            options.frontend_count = TRY(parse_integer(text == "auto" ? "1" : text, 0, 256));
+            return {};
+          },
+          .format_value =
+              [&options] {
+                return options.can_add_frontends ? "auto" : std::to_string(options.frontend_count);
+              }};
+}
+
 std::vector<Setting> bind_process_settings(NodeConfig& config) {
   return {
       {"profile",
@@ -66,8 +79,9 @@ std::vector<Setting> bind_process_settings(NodeConfig& config) {
       {"shard_count", bind_integer(config.shard_count, 1, 256),
        "Event-loop threads that host replicas, each with its own WAL in each data directory. If it "
        "is not set, a node keeps the count that it has."},
-      {"frontend_count", bind_integer(config.options.frontend_count, 0, 256),
-       "Further event-loop threads, which serve the client connections beyond 64 a shard."},
+      {"frontend_count", bind_frontend_count(config.options),
+       "Further event-loop threads, which take client connections from saturated ones. auto adds "
+       "them as the load requires, up to the cores that the CPU affinity and the cgroup allow."},
       {"wal_write_method",
        bind_choice(config.wal_write_method, {{"io_uring", io::WriteMethod::kIoUring},
                                              {"threads", io::WriteMethod::kThreads}}),
@@ -207,6 +221,7 @@ NodeConfig make_default_config(Profile profile) {
   options.kafka_listen_address = {"127.0.0.1", 9092};
   options.peer_listen_address = {"127.0.0.1", 9093};
   options.frontend_count = profile == Profile::kSmall ? 0 : 1;
+  options.can_add_frontends = profile != Profile::kSmall;
   options.storage.reserve_file_size = profile == Profile::kSmall ? 5 * kMiB : 24 * kMiB;
   options.storage.kept_reserve_size = profile == Profile::kSmall ? 4 * kMiB : 16 * kMiB;
   if (profile == Profile::kSmall) {

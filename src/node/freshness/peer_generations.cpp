@@ -98,6 +98,7 @@ bool PeerGenerationFilter::hold_frame(const net::FrameSource& source, const form
 void PeerGenerationFilter::set_generations(std::shared_ptr<const PeerGenerations> generations,
                                            FrameHandler handle_frame) {
   generations_ = std::move(generations);
+  clear_cache();
   for (const auto& [node, held] : std::exchange(held_, {})) {
     for (const format::Frame& frame : held.frames)
       handle_frame({held.peer, net::Lane::kReplication, {}}, frame);

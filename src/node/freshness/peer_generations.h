@@ -57,15 +57,27 @@ class PeerGenerationFilter {
   bool is_disk_replaced(const net::PeerIdentity& peer,
                         const control::ClusterMetadata& metadata) const;
   bool is_recorded(const net::PeerIdentity& peer) const;
+  // Whether peer is recorded and its disk is not replaced. Every replication frame needs this, so a
+  // positive result is cached until clear_cache, which must follow each change of metadata.
+  bool is_admitted(const net::PeerIdentity& peer, const control::ClusterMetadata& metadata) {
+    CachedPeer& cached = admitted_peers_[peer.node_id.value % admitted_peers_.size()];
+    const CachedPeer key{{peer.node_id, peer.disk_id, peer.process_id}};
+    if (cached != key && is_recorded(peer) && !is_disk_replaced(peer, metadata)) cached = key;
+    return cached == key;
+  }
+  void clear_cache() { admitted_peers_ = {}; }
 
   // Returns true for the first held frame of a process.
   bool hold_frame(const net::FrameSource& source, const format::Frame& frame);
+  void copy_generations(const PeerGenerationFilter& source) { generations_ = source.generations_; }
   void drop_frames(NodeId node) { held_.erase(node); }
   // Passes every held frame to handle_frame, which may hold it again.
   void set_generations(std::shared_ptr<const PeerGenerations> generations,
                        FrameHandler handle_frame);
 
  private:
+  using CachedPeer = std::optional<std::tuple<NodeId, DiskId, net::ProcessId>>;
+
   struct HeldFrames {
     net::PeerIdentity peer;
     std::vector<format::Frame> frames;
@@ -74,6 +86,8 @@ class PeerGenerationFilter {
 
   std::shared_ptr<const PeerGenerations> generations_;
   std::map<NodeId, HeldFrames> held_;
+  // Direct-mapped by node ID.
+  std::array<CachedPeer, 64> admitted_peers_;
 };
 
 }  // namespace vrlog::node

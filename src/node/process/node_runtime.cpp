@@ -45,8 +45,7 @@ NodeRuntime::~NodeRuntime() { stop_threads(); }
 
 void NodeRuntime::stop_threads() {
   admin_server_.reset();
-  for (const auto& loop : loops_) loop->request_stop();
-  for (std::thread& thread : threads_) thread.join();
+  loops_.stop_threads();
 }
 
 Result<> NodeRuntime::start_admin_server() {
@@ -61,12 +60,8 @@ Result<std::unique_ptr<io::EventLoop>> NodeRuntime::create_volume_loop(io::Event
 }
 
 Result<> NodeRuntime::create_node() {
-  loops_.clear();
-  std::vector<io::EventLoop*> loops(config_.shard_count + config_.options.frontend_count);
-  for (io::EventLoop*& loop : loops) {
-    loop = loops_.emplace_back(TRY(io::create_event_loop(loop_options_))).get();
-    TRY(loops_.back()->reserve_threads());
-  }
+  const std::vector<io::EventLoop*> loops =
+      TRY(loops_.create_loops(loop_options_, config_.shard_count + config_.options.frontend_count));
   node_ = TRY(boot_using_reserves(config_.options, loops, *this));
   return {};
 }
@@ -80,22 +75,17 @@ Result<> NodeRuntime::boot_node() {
     config_.shard_count = read_stored_shard_count(config_.options).value_or(config_.shard_count);
     TRY(create_node());
   }
-  for (const auto& loop : loops_) {
-    threads_.emplace_back([&loop = *loop, name = fmt::format("vrlog-shard-{}", threads_.size())] {
-      ::pthread_setname_np(::pthread_self(), name.c_str());
-      loop.run_until_stopped();
-    });
-  }
+  loops_.start_threads();
   attach_admin_server();
   return {};
 }
 
 void NodeRuntime::post_call(Function<void(Node&)> call) {
-  loops_.front()->post_task([this, call = std::move(call)]() mutable { call(*node_); });
+  loops_.get_first_loop().post_task([this, call = std::move(call)]() mutable { call(*node_); });
 }
 
 void NodeRuntime::set_loop_class(io::ThreadClass thread_class) {
-  for (const auto& loop : loops_) loop->post_task([=] { io::set_thread_class(thread_class); });
+  loops_.set_thread_class(thread_class);
 }
 
 template <typename Value>
@@ -174,7 +164,7 @@ void NodeRuntime::exit_after_takeover() {
 void NodeRuntime::attach_admin_server() {
   if (!admin_server_ || !node_) return;
   publish_certificates();
-  admin_server_->attach_node(*node_, *loops_.front());
+  admin_server_->attach_node(*node_, loops_.get_first_loop());
 }
 
 void NodeRuntime::publish_certificates() {

@@ -3,8 +3,6 @@
 #include <unistd.h>
 #include <nlohmann/json_fwd.hpp>
 
-#include <thread>
-
 #include "io/linux/linux_event_loop.h"
 #include "io/linux/listener_table.h"
 #include "io/linux/thread_class.h"
@@ -13,6 +11,7 @@
 #include "node/config/config.h"
 #include "node/node.h"
 #include "node/process/certificate_monitor.h"
+#include "node/process/loop_threads.h"
 #include "node/process/witness_directory.h"
 
 namespace vrlog::node {
@@ -55,6 +54,7 @@ class NodeRuntime final : private NodeEnvironment {
  private:
   void stop_node(const Error& error) override;
   io::VolatileMemory& get_volatile_memory() override { return volatile_memory_; }
+  LoopPool* get_loop_pool() override { return &loops_; }
   bool has_voting_predecessor() const override { return has_voting_predecessor_; }
   NodeProblems list_problems() override { return list_process_problems(); }
   Result<std::unique_ptr<io::EventLoop>> create_volume_loop(io::EventLoop& loop) override;
@@ -74,9 +74,8 @@ class NodeRuntime final : private NodeEnvironment {
   std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
   io::LoopOptions loop_options_;
   CertificateMonitor certificate_monitor_{config_};
-  std::vector<std::unique_ptr<io::LinuxEventLoop>> loops_;
+  LoopThreads loops_;
   std::unique_ptr<Node> node_;
-  std::vector<std::thread> threads_;
   std::unique_ptr<AdminServer> admin_server_;
 };
 

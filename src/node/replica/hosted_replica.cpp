@@ -432,9 +432,15 @@ void HostedReplica::publish_location() {
   context_.owner.handle_primary_change(*this);
 }
 
-void HostedReplica::handle_request(RoutedRequest& request, ReplyAddress reply_address) {
+void HostedReplica::handle_request(RoutedRequest& request, ReplyAddress reply_address,
+                                   AdmissionPacer& pacer) {
+  const bool is_ordered = request.request.is_ordered;
+  if (is_ordered) {
+    pacer.record_request(pacing_waiter_, request.request.body.size(),
+                         admission_.get_requests().empty());
+  }
   admission_.add_request(request, std::move(reply_address));
-  schedule_advance();
+  if (!is_ordered || !pacing_waiter_.is_linked()) schedule_advance();
 }
 
 void HostedReplica::execute_request(AdmissionQueue::WaitingRequest& waiting) {
@@ -449,7 +455,7 @@ void HostedReplica::admit_requests() {
   for (AdmissionQueue::WaitingRequest& read : admission_.get_reads()) execute_request(read);
   admission_.get_reads().clear();
   auto& requests = admission_.get_requests();
-  while (!requests.empty() && can_propose()) {
+  while (!requests.empty() && !pacing_waiter_.is_linked() && can_propose()) {
     const std::size_t max_size = std::min(kMaxPackedSize, context_.max_command_size / 2);
     std::size_t count = 0;
     std::size_t size = 0;

@@ -6,6 +6,7 @@
 
 #include "base/lifetime.h"
 #include "io/deferred_call.h"
+#include "node/replica/admission_pacer.h"
 #include "node/replica/admission_queue.h"
 #include "node/replica/checkpointer.h"
 #include "node/replica/fork_monitor.h"
@@ -47,7 +48,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // Returns true, and ends the active state, if the replica is quiescent.
   bool deactivate_replica();
   void handle_wal_progress(storage::WalSequence durable_sequence);
-  void handle_request(RoutedRequest& request, ReplyAddress reply_address);
+  void handle_request(RoutedRequest& request, ReplyAddress reply_address, AdmissionPacer& pacer);
   // Applies entries and admits requests at the end of this iteration.
   void schedule_advance();
   // A primary that reaches no majority serves nothing, so that its clients look for another one.
@@ -172,6 +173,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // The view in which the state machine leads.
   std::optional<format::EpochView> leading_view_;
   AdmissionQueue admission_;
+  AdmissionPacer::Waiter pacing_waiter_{[this] { schedule_advance(); }};
   // Since when the first waiting request has not been admitted.
   std::optional<MonotonicTime> admission_stall_start_;
   ProposalTracker proposals_;

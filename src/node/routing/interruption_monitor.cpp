@@ -28,6 +28,13 @@ void InterruptionMonitor::detect_pause() {
   if (now - previous_time > max_delay_) record_interruption({previous_time, now});
 }
 
+void InterruptionMonitor::copy_history(InterruptionMonitor& source) {
+  source.detect_pause();
+  check_time_ = source.check_time_;
+  last_interruption_ = source.last_interruption_;
+  backlog_ = source.backlog_;
+}
+
 void InterruptionMonitor::record_isolation() {
   const MonotonicTime now = loop_.get_monotonic_time();
   record_interruption({now - max_delay_, now});

@@ -20,6 +20,8 @@ class InterruptionMonitor {
   // The longest delay that is no interruption.
   Duration get_max_delay() const { return max_delay_; }
 
+  // Adopts the pauses and isolations that source has seen.
+  void copy_history(InterruptionMonitor& source);
   // No peer has been heard for failure_timeout. Repeat the call for as long as that is true.
   void record_isolation();
   // Probes nodes. Repeat the call for as long as a request waits for one of them.

@@ -20,26 +20,31 @@ void RequestExchange::pass_messages(RequestExchange& target, std::vector<Message
   target.loop_.post_task([action, moved = std::move(messages)]() mutable { action(moved); });
 }
 
-void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchanges,
-                                     std::size_t host_count) {
+void RequestExchange::connect_shards(const std::vector<RequestExchange*>& exchanges) {
   exchanges_ = exchanges;
-  host_count_ = host_count;
-  const std::size_t own_index = std::ranges::find(exchanges, this) - exchanges.begin();
   for (RequestExchange* target : exchanges) {
-    const auto execute = [target, own_index](Requests& requests) {
-      target->execute_requests(requests, target->shard_replies_[own_index]);
+    const auto execute = [this, target](Requests& requests) {
+      target->execute_requests(requests, target->get_local_outbox(*this));
     };
-    const auto complete = [target](Replies& replies) { target->handler_.handle_replies(replies); };
     shard_requests_.emplace_back(new Outbox<RoutedRequest>(
         loop_, [=, this](Requests& requests) { pass_messages(*target, requests, execute); }));
-    shard_replies_.emplace_back(new Outbox<RoutedReply>(
-        loop_, [=, this](Replies& replies) { pass_messages(*target, replies, complete); }));
   }
+}
+
+const OutboxPointer<RoutedReply>& RequestExchange::get_local_outbox(RequestExchange& requester) {
+  OutboxPointer<RoutedReply>& outbox = local_replies_[&requester];
+  if (outbox) return outbox;
+  const auto complete = [&requester](Replies& replies) {
+    requester.handler_.handle_replies(replies);
+  };
+  return outbox = new Outbox<RoutedReply>(loop_, [this, &requester, complete](Replies& replies) {
+           pass_messages(requester, replies, complete);
+         });
 }
 
 void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
   if (node == node_id_) {
-    const std::size_t index = storage::get_shard_index(request.group, host_count_);
+    const std::size_t index = storage::get_shard_index(request.group, exchanges_.size());
     shard_requests_[index]->add_message(std::move(request));
     return;
   }
@@ -73,7 +78,7 @@ void RequestExchange::handle_forwarded_requests(net::ConnectionId connection,
   const std::int64_t now_ms = get_time_ms();
   for (RoutedRequest& request : forwarded.requests) {
     request.has_expired = request.deadline_ms != 0 && request.deadline_ms < now_ms;
-    const std::size_t index = storage::get_shard_index(request.group, host_count_);
+    const std::size_t index = storage::get_shard_index(request.group, exchanges_.size());
     requests_by_shard[index].push_back(std::move(request));
   }
   for (std::size_t index = 0; index < exchanges_.size(); ++index) {

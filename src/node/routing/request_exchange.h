@@ -25,9 +25,8 @@ class RequestExchange {
                   RequestHandler& handler)
       : node_id_(node_id), loop_(loop), peers_(peers), handler_(handler) {}
 
-  // exchanges has one element for each shard of the node, this one included. The first host_count
-  // of them host replicas.
-  void connect_shards(const std::vector<RequestExchange*>& exchanges, std::size_t host_count);
+  // exchanges has one element for each shard that hosts replicas.
+  void connect_shards(const std::vector<RequestExchange*>& exchanges);
 
   void send_request(NodeId node, RoutedRequest&& request);
   // Returns RoutedRequest::deadline_ms for a request that must reach node within timeout.
@@ -45,6 +44,7 @@ class RequestExchange {
   std::int64_t get_time_ms() const { return loop_.get_monotonic_time().time_since_epoch() / 1ms; }
   void execute_requests(std::vector<RoutedRequest>& requests,
                         const OutboxPointer<RoutedReply>& reply_outbox);
+  const OutboxPointer<RoutedReply>& get_local_outbox(RequestExchange& requester);
   // Returns an outbox on this shard for replies that receiver sends on its connection.
   OutboxPointer<RoutedReply> make_connection_outbox(RequestExchange& receiver,
                                                     net::ConnectionId connection);
@@ -57,11 +57,11 @@ class RequestExchange {
   const PeerSender& peers_;
   RequestHandler& handler_;
   ForwardingQueues forwarding_{loop_, peers_};
-  std::size_t host_count_ = 1;
   // Indexed by shard.
   std::vector<RequestExchange*> exchanges_;
   std::vector<OutboxPointer<RoutedRequest>> shard_requests_;
-  std::vector<OutboxPointer<RoutedReply>> shard_replies_;
+  // By the shard or frontend that sent the requests.
+  std::map<const RequestExchange*, OutboxPointer<RoutedReply>> local_replies_;
   std::map<NodeId, OutboxPointer<RoutedRequest>> node_requests_;
   // By how much each node's monotonic clock was ahead when its last reply arrived.
   std::map<NodeId, std::int64_t> clock_offsets_ms_;

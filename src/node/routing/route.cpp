@@ -290,7 +290,8 @@ void Route::handle_location(PrimaryLocation location) {
     resume_checks();
     if (location.leader_epoch >= primary_.leader_epoch) primary_ = location;
     if (location.leader_epoch > known_epoch_) {
-      if (std::exchange(known_epoch_, location.leader_epoch) != LeaderEpoch{})
+      if (std::exchange(known_epoch_, location.leader_epoch) != LeaderEpoch{} ||
+          context_.has_moved_clients)
         epoch_change_time_ = now;
       known_epoch_time_ = now;
     }

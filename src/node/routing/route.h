@@ -18,6 +18,8 @@ struct RouteContext {
   // Returns the nodes that may hold a replica of the group, the likeliest primary first.
   Function<std::vector<NodeId>(GroupId)> list_candidates;
   RouterStatistics statistics;
+  // See Router::record_moved_client.
+  bool has_moved_clients = false;
 };
 
 // One shard's requests to one group, and the search for that group's primary.

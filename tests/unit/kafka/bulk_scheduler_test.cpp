@@ -54,6 +54,15 @@ TEST_F(BulkScheduling, LightAppendOvertakesWaitingRequestsOfItsPartition) {
   expect_ordered_responses();
 }
 
+TEST_F(BulkScheduling, LightProducerLimitsOtherEventLoops) {
+  light_client.call_broker(make_produce(0, "light"));
+  start_move(0);
+  router.held_groups = {get_partition(1)};
+  send_large_requests(20);
+  EXPECT_TRUE(
+      world.run_until([&] { return server->get_statistics().deferred_request_count >= 19; }));
+}
+
 TEST_F(BulkScheduling, StalledPartitionStopsNoOther) {
   fill_queue();
   const ProduceRequest request = make_produce(2, std::string(600'000, 'x'));

@@ -57,6 +57,13 @@ TEST_F(FetchSessions, ReturnOnlyChangedPartitions) {
   EXPECT_EQ(response.error, kNoError);
 }
 
+TEST_F(FetchSessions, ContinueOnAnotherEventLoop) {
+  start_move();
+  append_record(5);
+  EXPECT_THAT(fetch_indexes(), ElementsAre(5));
+  EXPECT_GT(server->get_statistics().fetched_byte_count, 0);
+}
+
 TEST_F(FetchSessions, AddAndForgetPartitions) {
   append_record(5);
   EXPECT_THAT(fetch_indexes({{.index = kSessionSize}}, {5}), ElementsAre(kSessionSize));

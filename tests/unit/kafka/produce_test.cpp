@@ -222,6 +222,54 @@ TEST_F(Produce, ReportsEachCompressedBatchOfMixedRequest) {
             (std::vector{kNoError, kNoError, kNoError, kCorruptMessage, kUnknownTopicOrPartition}));
 }
 
+TEST_F(Produce, MovesConnectionOnlyAfterItsAppends) {
+  router.held_groups = {get_partition(0)};
+  client.send_request(make_produce(0, "first"));
+  world.run_for(10ms);
+  start_move();
+  client.send_request(make_produce(0, "second"));
+  world.run_for(10ms);
+  EXPECT_EQ(server->get_statistics().connection_count, 0);
+  EXPECT_EQ(router.held_requests.size(), 1);
+
+  router.release_requests();
+  EXPECT_EQ(receive_result().base_offset, 0);
+  EXPECT_EQ(receive_result().base_offset, 1);
+  EXPECT_EQ(previous_server->get_statistics().connection_count, 0);
+  EXPECT_EQ(server->get_statistics().appended_batch_count, 1);
+}
+
+TEST_F(Produce, ContinuesConnectionAfterCancelledMove) {
+  append_batch(make_produce(0, "first"));
+  start_move();
+  previous_server->cancel_detaching();
+  EXPECT_EQ(append_batch(make_produce(0, "second")).base_offset, 1);
+  EXPECT_EQ(previous_server->get_statistics().appended_batch_count, 2);
+}
+
+TEST_F(Produce, MovesFractionOfConnections) {
+  append_batch(make_produce(0, "value"));
+  std::deque<TestClient> other_clients;
+  while (other_clients.size() < 39)
+    other_clients.emplace_back(*this).call_broker(make_produce(0, "value"));
+  start_move(0.26);
+  world.run_for(10ms);
+  EXPECT_EQ(previous_server->get_statistics().connection_count, 30);
+  EXPECT_EQ(server->get_statistics().connection_count, 10);
+}
+
+TEST_F(Produce, RefusesSuccessorOfRefusedBatchAfterMove) {
+  router.held_groups = {get_partition(0)};
+  client.send_request(make_idempotent(0));
+  world.run_for(10ms);
+  start_move();
+  client.send_request(make_idempotent(1));
+  router.fail_requests(vsr::Outcome::kUnknown);
+  EXPECT_EQ(receive_result().error, kRequestTimedOut);
+  EXPECT_EQ(receive_result().error, kRequestTimedOut);
+  EXPECT_EQ(server->get_statistics().refused_batch_count, 1);
+}
+
 TEST_F(Produce, ExportsConnectionOnlyAfterItsAppends) {
   router.held_groups = {get_partition(0)};
   client.send_request(make_produce(0, "first"));

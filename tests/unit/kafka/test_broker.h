@@ -39,6 +39,13 @@ struct TestBroker {
         [&is_done] { is_done = true; });
   }
 
+  // Starts to move fraction of the connections to a new Server, as to another event loop.
+  void start_move(double fraction = 1) {
+    previous_server = std::exchange(server, create_server(options, loop, router, backend));
+    previous_server->detach_connections(fraction,
+                                        std::bind_front(&Server::attach_connection, server.get()));
+  }
+
   void run_takeover() {
     bool is_done = false;
     start_takeover(is_done);

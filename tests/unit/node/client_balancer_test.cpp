@@ -1,53 +1,96 @@
-#include "node/client_balancer.h"
+#include "node/clients/client_balancer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 namespace vrlog::node {
 namespace {
 
+using testing::DoubleNear;
+using testing::Each;
 using testing::ElementsAre;
+using testing::Lt;
 
+// A node whose shard has replication_load besides the load of its clients.
 struct BalancedLoops {
-  std::size_t shard_count = 1;
-  std::size_t frontend_count = 1;
-  ClientBalancer balancer{shard_count, frontend_count, 64};
-  std::vector<std::size_t> client_counts = std::vector<std::size_t>(shard_count + frontend_count);
-  std::size_t client_number = 0;
-
-  const std::vector<std::size_t>& add_clients(std::size_t count) {
-    for (; count > 0; --count, ++client_number) {
-      const std::size_t index =
-          balancer.choose_loop(client_number, client_counts[balancer.choose_shard(client_number)]);
-      balancer.record_client_count(index, ++client_counts[index]);
-    }
-    return client_counts;
+  explicit BalancedLoops(std::size_t core_count) : max_loop_count(core_count) {
+    balancer.set_max_active_count(core_count);
   }
+
+  std::vector<double> get_loads() const {
+    std::vector<double> loads;
+    for (const double share : client_shares) loads.push_back(share * client_load);
+    loads[0] += replication_load;
+    return loads;
+  }
+
+  void run_samples(int count) {
+    for (; count > 0; --count) {
+      balancer.record_loads(get_loads());
+      if (balancer.needs_loop() && client_shares.size() < max_loop_count) {
+        balancer.add_loop();
+        client_shares.push_back(0);
+      }
+      for (const ClientBalancer::Move& move : balancer.plan_moves()) {
+        const double share = client_shares[move.source_index] * move.fraction;
+        client_shares[move.source_index] -= share;
+        client_shares[move.target_index] += share;
+      }
+    }
+  }
+
+  std::size_t max_loop_count;
+  ClientBalancer balancer{1, 2};
+  std::vector<double> client_shares{1, 0};
+  double replication_load = 0.4;
+  double client_load = 0.2;
 };
 
-TEST(ClientBalancerTest, ShardHelpsBusyFrontendUpToLimit) {
-  BalancedLoops loops;
-  EXPECT_THAT(loops.add_clients(64), ElementsAre(64, 0));
-  EXPECT_THAT(loops.add_clients(320), ElementsAre(64, 320));
-  EXPECT_THAT(loops.add_clients(200), ElementsAre(164, 420));
-  EXPECT_THAT(loops.add_clients(10'000), ElementsAre(384, 10'200));
+TEST(ClientBalancer, UsesOnlyTheShardUntilItIsSaturated) {
+  BalancedLoops loops(32);
+  loops.run_samples(100);
+  EXPECT_THAT(loops.client_shares, ElementsAre(1, 0));
+  EXPECT_EQ(loops.balancer.choose_loop(), 0);
 }
 
-TEST(ClientBalancerTest, ShardStopsHelpingAfterClientsHaveClosed) {
-  BalancedLoops loops{.shard_count = 2, .frontend_count = 2};
-  EXPECT_THAT(loops.add_clients(4000), ElementsAre(384, 384, 1616, 1616));
-  loops.client_counts = {0, 0, 0, 0};
-  // Each shard takes two connections in the one round before the frontends report again.
-  EXPECT_THAT(loops.add_clients(400), ElementsAre(66, 66, 134, 134));
+TEST(ClientBalancer, AddsOnlyTheLoopsThatTheLoadNeedsAndLaterVacatesThem) {
+  BalancedLoops loops(32);
+  loops.client_load = 2.6;
+  loops.run_samples(100);
+  EXPECT_EQ(loops.client_shares.size(), 4);
+  EXPECT_THAT(loops.get_loads(), Each(Lt(0.95)));
+  EXPECT_FALSE(loops.balancer.is_overloaded());
+
+  loops.client_load = 0.2;
+  loops.run_samples(100);
+  EXPECT_THAT(loops.client_shares, ElementsAre(DoubleNear(1, 1e-9), 0, 0, 0));
 }
 
-TEST(ClientBalancerTest, ShardDoesNotHelpSeveralFrontends) {
-  BalancedLoops loops{.frontend_count = 2};
-  EXPECT_THAT(loops.add_clients(2064), ElementsAre(64, 1000, 1000));
+TEST(ClientBalancer, EqualizesOverloadAndFollowsTheCoreCount) {
+  BalancedLoops loops(2);
+  loops.client_load = 3.6;
+  loops.run_samples(100);
+  EXPECT_THAT(loops.get_loads(), ElementsAre(DoubleNear(2, 0.11), DoubleNear(2, 0.11)));
+  EXPECT_TRUE(loops.balancer.is_overloaded());
+
+  loops.balancer.set_max_active_count(1);
+  loops.run_samples(1);
+  EXPECT_EQ(loops.client_shares[1], 0);
 }
 
-TEST(ClientBalancerTest, ShardsTakeAllClientsWithoutFrontend) {
-  BalancedLoops loops{.shard_count = 2, .frontend_count = 0};
-  EXPECT_THAT(loops.add_clients(2000), ElementsAre(1000, 1000));
+TEST(ClientBalancer, AlternatesBetweenShardsAndSpreadsABurst) {
+  ClientBalancer balancer(2, 3);
+  std::vector<double> counts(3);
+  for (int index = 0; index < 10; ++index) ++counts[balancer.choose_loop()];
+  EXPECT_THAT(counts, ElementsAre(5, 5, 0));
+  for (int index = 10; index < 3000; ++index) ++counts[balancer.choose_loop()];
+  EXPECT_THAT(counts, Each(DoubleNear(1000, 1)));
+}
+
+TEST(ClientBalancer, LoadIncludesTheWaitOfClients) {
+  const io::LoopLoad previous{1s, 10, 1s};
+  EXPECT_DOUBLE_EQ(compute_load(previous, {1050ms, 10, 1s}, 100ms), 0.5);
+  EXPECT_DOUBLE_EQ(compute_load(previous, {1100ms, 1010, 2s}, 100ms), 1.5);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace {
 
 struct UnusedServices : NodeServices {
   Shard& get_shard(std::size_t /*index*/) override { std::abort(); }
+  void post_to_all_loops(const std::function<void(Shard&)>& /*action*/) override {}
   control::Agent& get_agent() override { std::abort(); }
   void call_agent(Function<void(control::Agent&)> /*task*/) override {}
   void stop_node(const Error& /*error*/) override {}

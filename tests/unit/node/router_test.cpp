@@ -34,7 +34,7 @@ struct RoutingNode final : net::PeerHost, RequestHandler {
         router({options, process.get_loop(), exchange,
                 [](GroupId) { return std::vector{NodeId{1}, NodeId{2}, NodeId{3}}; }}),
         admission(id) {
-    exchange.connect_shards({&exchange}, 1);
+    exchange.connect_shards({&exchange});
     CHECK(network->start_listening(make_address(id)));
   }
 

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace vrlog::io {
+
+// The cumulative counters of one event loop.
+struct LoopLoad {
+  // The time outside the wait for events.
+  Duration busy_time{};
+  std::int64_t client_read_count = 0;
+  // The sum of the times for which client streams were ready, but were left to a later iteration.
+  Duration client_wait_time{};
+};
+
+}  // namespace vrlog::io
