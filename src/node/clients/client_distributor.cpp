@@ -10,6 +10,13 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kCoreCountLifetime = 2s;
 constexpr Duration kFrontendRetryDelay = 1min;
 
+void report_load(Shard& shard, double load, Duration interval, bool is_node_overloaded) {
+  shard.get_pacer().record_load(load, interval);
+  if (!is_node_overloaded || shard.get_replicas() == nullptr) return;
+  shard.get_replicas()->for_each_set(
+      [](ReplicaSet& set) { set.get_segment_cache().report_processor_shortage(); });
+}
+
 }  // namespace
 
 ClientDistributor::ClientDistributor(const NodeOptions& options, const ShardSet& all_shards,
@@ -55,12 +62,13 @@ void ClientDistributor::sample_loads() {
     const io::LoopLoad load = loops_->get_load(loads.size());
     loads.push_back(compute_load(std::exchange(state.load, load), load, interval));
   }
+  balancer_.record_loads(loads);
+  const bool is_overloaded = balancer_.is_overloaded() && states_.size() >= core_count_;
   for (std::size_t index = 0; index < balancer_.get_shard_count(); ++index) {
-    shards_.shards[index]->post_task([load = loads[index], interval](Shard& shard) {
-      shard.get_pacer().record_load(load, interval);
+    shards_.shards[index]->post_task([=, load = loads[index]](Shard& shard) {
+      report_load(shard, load, interval, is_overloaded);
     });
   }
-  balancer_.record_loads(std::move(loads));
   if (balancer_.needs_loop() || balancer_.get_active_count() > 1) refresh_core_count();
   add_frontend_if_needed();
   for (const ClientBalancer::Move& move : balancer_.plan_moves()) start_move(move);

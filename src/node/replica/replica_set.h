@@ -156,6 +156,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Returns a partition that this node leads and whose producer table is full.
   std::optional<GroupId> find_full_producer_table() const;
   void add_statistics(ShardStatistics& statistics) const;
+  storage::SegmentCache& get_segment_cache() { return segment_cache_; }
   ReplicaContext& get_context() { return context_; }
   Volume& get_volume() const { return volume_; }
 
