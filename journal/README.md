@@ -76,6 +76,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 ## Control plane and operations
 
 - [control-fan-out](control-fan-out.md): one control primary for 1,000 nodes.
+- [large-clusters](large-clusters.md): dedicated control nodes, growth that keeps peers few, and rehearsals with librdkafka.
 - [placement](placement.md): placing replicas on a ring.
 - [slow-nodes](slow-nodes.md): detecting and draining a slow machine.
 - [seal](seal.md): where the seal of a salvaged partition is stored.
