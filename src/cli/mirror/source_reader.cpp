@@ -15,7 +15,9 @@ Result<std::unique_ptr<SourceReader>> SourceReader::create_reader(Properties pro
   properties["queued.min.messages"] = std::to_string(kMaxQueuedRecordCount);
   properties["queued.max.messages.kbytes"] = std::to_string(kMaxQueuedKilobytes);
   // A partition that joins a broker's fetches waits for the fetch in flight.
-  properties.insert({{"fetch.wait.max.ms", "50"}, {"fetch.max.bytes", "8388608"}});
+  properties.insert({{"fetch.wait.max.ms", "50"},
+                     {"fetch.max.bytes", "8388608"},
+                     {"max.partition.fetch.bytes", "2097152"}});
   return std::make_unique<SourceReader>(TRY(SourceClient::create_client(std::move(properties))));
 }
 
@@ -48,6 +50,7 @@ Result<SourceChunks> SourceReader::read_chunks(Duration timeout) {
       },
       this);
   TRY(result_);
+  expected_record_count_ = chunks_.empty() ? 0 : 2 * std::max(message_count, 0) / chunks_.size();
   TRY(client_->check_error(RD_KAFKA_RESP_ERR_NO_ERROR, ""));
   for (const auto& [id, chunk] : chunks_) positions_.at(id) = chunk.end_offset;
   // After finding the queue full, librdkafka's broker threads sleep for a second. A seek wakes
@@ -81,6 +84,7 @@ void SourceReader::handle_message(const rd_kafka_message_t& message) {
   if (last_partition_ != std::pair(message.rkt, message.partition)) {
     last_partition_ = {message.rkt, message.partition};
     last_chunk_ = &chunks_[get_id()];
+    last_chunk_->records.reserve(expected_record_count_);
   }
   last_chunk_->end_offset = std::max(last_chunk_->end_offset, message.offset + (is_end ? 0 : 1));
   if (is_end) return;

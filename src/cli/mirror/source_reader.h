@@ -46,6 +46,8 @@ class SourceReader {
   RdkafkaPointer<rd_kafka_queue_t> queue_ = client_->create_queue();
   // The offset that each started partition delivers next.
   OffsetMap positions_;
+  // The capacity of a new chunk.
+  std::size_t expected_record_count_ = 0;
 
   std::array<std::pmr::monotonic_buffer_resource, 2> arenas_;
 
