@@ -40,6 +40,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [segment-layout](segment-layout.md): the first layout and its checksum.
 - [segment-writes](segment-writes.md): writing segments without delaying the WAL.
 - [compact-segments](compact-segments.md): smaller batch headers in layout 2.
+- [block-parity](block-parity.md): repairing a compressed block that every replica has lost.
 - [segment-compression](segment-compression.md): compression across batches in layout 3.
 - [retention-clock](retention-clock.md): record ages that no clock jump changes.
 

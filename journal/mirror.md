@@ -16,7 +16,7 @@ survive any crash, and a second mirror, with no gap or duplicate.
 So librdkafka reads the source, and the command's own Kafka client writes the target, which is always vrlog. A lost response and a competing
 mirror look the same: the append is refused, and the mirror reads the target's last record, compares it with the source and continues.
 
-Each partition has one request in flight. With two, the second could succeed after the first was refused, which is wrong when two renumbering
+With `--renumber`, each partition has one request in flight. With two, the second could succeed after the first was refused, which is wrong when two renumbering
 mirrors have seen different states of a compaction. A request holds several batches instead, because a log-append time needs a batch for each millisecond.
 
 A start offset above 0 is reached by entries that skip up to 2^31 offsets each. That keeps the 32-bit offset count of requests and the offset
@@ -55,9 +55,23 @@ Reading ahead cuts its wait for reads from 1.4 and 1.7 s to 0.6 and 1.2 s, which
 The benchmark cases, with 2 million records: 1.03, 1.21 and 1.21 M records/s with 24 partitions, and 0.63 to 0.70 M with one. At 7,500 appends/s the lag had a
 p50 of 3.1 and 3.6 ms, a p99 of 7.4 and 8.2 ms, and a maximum of 37 ms.
 
+### One partition
+
+These runs have ten cores of a Xeon guest to themselves. Both clusters share six, and the copy has 3 to 6 million records.
+
+| Each change adds to the previous | Million records/s |
+|---|---|
+| `deeb75b` | 0.67 |
+| Records are encoded in place, and the target skips zstd for them | 0.99, 0.91 |
+| The source reads ahead | 0.73, 0.72, 0.63 |
+| Five appends of 512 KiB in flight, which is safe with equal offsets | 0.95, 0.96, 0.96 |
+| Fetches of 2 MiB instead of 1 (256 KiB gave 0.82) | 1.05 |
+
+A faster source first lowered the rate: librdkafka's queue filled, and the copier sent appends of 3 MB one at a time. The limit is now
+the reading thread, which frees an allocation of librdkafka's broker thread for each record.
+
 ## What remains
 
-- One partition misses 1 M records/s. It needs pipelined appends, which are safe only with equal offsets or with a checksum of the predecessor in the request.
 - No run against Apache Kafka: no packaged broker was available. The tests use vrlog, librdkafka's mock cluster and a mock broker.
 - One unavailable partition delays a session's start, and one diverged topic ends the whole process.
 - The source's codec is not kept, because librdkafka does not report it.

@@ -5,8 +5,8 @@
 Records arrive one at a time, so clients cannot compress them, and layout 2 stores 1.13 bytes for each byte of our
 JSON telemetry (127 B, 1,000 producers). The fleet's size is set by its disks.
 
-All figures come from a 32-core host with a load average of 45 to 180. Sizes are exact. CPU times varied by a third
-between runs, and wall-clock figures by much more.
+The figures of the next two sections come from a 32-core host with a load average of 45 to 180, and precede the [parity](block-parity.md).
+Sizes are exact. CPU times varied by a third between runs.
 
 ## At the first write, or by rewriting
 
@@ -65,41 +65,90 @@ Positions are no longer a function of the batches. A repair therefore finds the 
 if its blocks fit, and copies the file otherwise. Markers inside a body are escaped, or a record that contains a block could
 be taken for one. An index is checked against the file when it is loaded.
 
-Damage is less local than before: replicas that each lose a different record of the same block's offsets cannot repair each other.
+Damage makes a whole block unreadable, so each block has [parity](block-parity.md). Blocks could first grow to 384 KiB, to take a
+remainder. One damaged byte then cost 3,331 records, and they now end at 256 KiB.
 
 ## Cluster results
 
-One run each, of 3 to 5 s, against the same build at format 5. The host's durable write had a p99 of 8 to 10 ms, so only the
-first two rows are reliable. Each value includes the 20 bytes with which the generator checks it, and has an 8-byte key.
+The first runs, of 3 to 5 s on the overloaded host, gave batches of 1.1 M/s, a rebuild at 1.07 times and a replay at 0.75 times the rate of
+layout 2, and a p99 of 23 ms beside the rebuild. The rebuild's figure came from the length of the run: its fixed steps take about 0.6 s.
 
-| Case | Result | Target |
+The runs below have ten cores of a Xeon guest to themselves, six for the nodes. Other benchmarks used its disk at times. They measure these
+changes on `deeb75b`. A JSON value has 148 bytes, including the 20 with which the generator checks it.
+
+| Case | Release 1.2.4 | Format 6 | Target |
+|---|---|---|---|
+| Stored bytes for a JSON record, sent singly | 159 | 40.9, or 0.28 of its value | 0.35: met |
+| Batches of JSON, three alternating runs of 8 s, M/s | 1.29, 1.51, 1.35 | 1.69, 1.73, 1.57 | 4.6: **missed** |
+| Incompressible batches, alternating runs of 3 to 8 s, M/s | 2.20, 1.89, 1.98 | 1.97, 1.90, 1.87 | No loss: **missed** |
+| Rebuild of 31 million records, s | 19.5 | 5.3, 5.4, 5.9, 5.4, 5.7 | 2.5 times: met |
+| Append p99 beside it, at 201 to 251 MB/s, ms | 8.8 | 8.1, 3.9, 4.9, 4.2, 3.6 | 10: met |
+| Cold replay of those records, in batches of 100, M/s | 11.6, 12.5, 11.7 | 15.3, 14.4, 14.4 | Met |
+| Cold replay of 3 million single records, M/s | 5.5, 5.6 | 5.3, 5.4 | **Missed** |
+| Seek p99: first by offset; by offset; by time, ms | 1.7; 0.4; 1.1 | 1.7; 1.3; 3.4 | 5: met |
+
+A replay takes 2 to 2.5 times the nodes' CPU for each record. Four of five earlier rebuilds had a p99 of 13 to 26 ms. Their donors had deferred
+segments to rewrite, and during two the disk wrote 650 to 750 MB/s. Those causes were not separated. Fewer writes are deferred now, and a
+replaced file is freed gradually.
+
+## The roofline of batches
+
+A JSON record has 157 bytes in a batch, and each of three WALs stores 162. This disk wrote 1,300 to 1,900 MB/s.
+
+| Limit | For a record | Millions/s |
 |---|---|---|
-| Stored / value bytes, JSON | 0.271 | 0.35: met |
-| The same, binary | 0.825 | |
-| Batches of JSON | 1.1 M/s, 1.10 times format 5 | 4.6 M/s: missed |
-| Incompressible batches | 1.23 times | No loss: none seen |
-| Rebuild of 6 million records | 1.07 times (4.2 s against 4.5 s) | 2.5 times: missed |
-| Cold replay | 0.75 times | No slower: missed |
-| Append p99 beside the rebuild | 23 ms; 14 to 26 ms at format 5 | 10 ms: missed |
+| The disk at 1,600 MB/s: WALs and plain segments | 957 B | 1.7 |
+| WALs and compressed segments | 600 B | 2.7 |
+| WALs alone | 486 B | 3.3 |
+| Two cores a node, plain | 0.55 us | 3.6 |
+| Two cores a node, compressed | 1.2 us | 1.7 |
 
-The rebuild is not attributed. It should copy about a quarter of the bytes. Its time includes formatting the node, the learners' random
-start delay and the membership changes, which a run this short does not amortize. The saturated host may also have left deferred
-blocks, which the case does not wait for.
+No design that compresses off the append path reaches 4.6 M/s here: the WALs alone would need 2,240 MB/s. The primary could compress a large batch
+once, before it replicates it, which divides the bytes by four and zstd's time by three. That puts compression on the append path, and expansion on
+every tail read. It was not built.
 
-Replay costs more CPU: 230 to 440 ns a record in `partition_benchmark`, against 180 to 240. It can win only where the disk is the limit.
-A seek takes 0.3 to 0.5 ms at p50 instead of 0.2, and 0.6 to 0.9 ms by time. Its p99 was 0.5 to 7 ms, and 3 to 5.5 ms with layout 2.
+I expected the CPU to limit batches, but the nodes were half idle. An overloaded shard stored every payload plain, which loaded the saturated disk
+further. Now a write needs a permit to compress, and returns it before it waits for the disk. One run of 4 s each:
+
+| Writes that compress at a time under overload | M/s | Node cores | Stored bytes for a record |
+|---|---|---|---|
+| None: rewrite sealed segments later | 1.82 | 3.1 | 155 |
+| **One** | 2.05 | 4.4 | 117 |
+| Two | 1.80 | 5.1 | 83 |
+| Three | 1.60 | 5.4 | 60 |
+| All: always at the first write | 1.51 | 5.5 | 39 |
+
+| Other changes | Result |
+|---|---|
+| **A second concurrent write** once an eighth of the write buffer is in use | At 1 M/s, 38 stored bytes instead of 51, and a p99 of 7.2 and 5.6 ms instead of 13.4 and 9.3 |
+| Segment threads of lower priority | No gain beyond the noise: 7.2 and 4.9 ms. With two permits, 1.81 M/s against 1.69 in one run. |
+| **Payloads stay plain unless a sample shrinks by a fifth**, instead of a sixteenth | The generator's random records no longer pass through zstd. Not measured alone. |
+| A zstd hash table of 2^11 entries | 2.6 to 3.1 ns a byte instead of 3.8 to 4.3 on telemetry, but 9 and 14% more bytes on source code and a package list |
+| LZ4; ISA-L's deflate | 2.0 and 2.1 ns a byte, for ratios of 0.34 and 0.26 instead of 0.23 |
+
+## Inputs that nothing was tuned to
+
+One partition, cold, one run each. "Before" is `deeb75b`.
+
+| Operation | Release 1.2.4 | Before | Now |
+|---|---|---|---|
+| Sequential fetches of 1 byte, us a record | 66 | 495 | 38 |
+| Of 4 KiB | 3.9 | 26.4 | 2.9 |
+| Of 64 KiB | 1.30 | 2.15 | 1.16 |
+| Of 1 MiB | 0.38 | 0.68 | 0.25 |
+| Seek p50 by offset; by time, ms | 0.35; 0.73 | 0.53; 0.94 | 0.81; 1.26 |
+| Metadata for 1; 500 partitions, ms | 0.06; 0.06 | 0.06; 0.08 | 0.06; 0.07 |
+| `produce`: one line; 1.5 M numbers; C++ source; 100 lines of 800 KB, ms | 13; 464; 646; 785 | 14; 484; 640; 786 | 17; 436; 548; 755 |
+| `consume` | 16; 103; 149; 194 | 18; 152; 198; 323 | 18; 104; 117; 426 |
+| `consume --json` | 14; 1,158; 1,196; 664 | 17; 1,269; 1,266; 807 | 16; 570; 455; 241 |
+
+The worst gap was a small fetch, which expanded a whole block. Keeping the rest of the block gave 42, 3.0, 1.02 and 0.67 us. Reading ahead of a
+sequential consumer then gave the gain at 1 MiB. Seeks became slower because a write now fills one block, where it used to give two halves. That
+halves the share of a 4 KiB parity. The 426 ms are not explained: the next run, with `--json`, read the same records in 241.
 
 ## What remains
 
-- Run the three cases for 30 s on an idle host, and attribute the rebuild.
-- Expand the next blocks of a sequential reader ahead of its fetch, on another thread.
-- Import without the page cache, which [rebuild-beside-appends.md](rebuild-beside-appends.md) proposes.
-- Compress deferred blocks before a transfer sends them, and free a replaced file gradually, as a deleted one is.
-- A shard that is always overloaded never compresses, and no metric shows its deferred bytes.
+- A shard that is always overloaded compresses only a third of its writes, and no metric shows its deferred bytes.
+- A transfer sends deferred blocks as they are.
 - `stored_bytes`, and with it placement, count restored bytes and not the files.
-
-## A hard limit on blocks
-
-The figures above are from blocks that could grow to 384 KiB, to take a remainder. One damaged byte then cost 3,331 records in
-`test_reports_damaged_range`, whose limit is 2,500. A write is now split into equal blocks of at most 256 KiB, so one just
-above that size gives two of 128 KiB. JSON telemetry then took 0.196 bytes for each value byte in `partition_benchmark`.
+- `vrlog produce` has one request in flight for each partition.
