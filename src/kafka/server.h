@@ -7,7 +7,7 @@
 #include "base/histogram.h"
 #include "io/event_loop.h"
 #include "kafka/backend.h"
-#include "kafka/bulk_window.h"
+#include "kafka/bulk_queue.h"
 #include "kafka/quota_ledger.h"
 #include "kafka/traffic_meter.h"
 #include "vsr/request.h"
@@ -33,7 +33,7 @@ struct ServerOptions {
   std::uint64_t output_budget = std::uint64_t{128} << 20U;
   // Shared by the Servers of one node.
   std::shared_ptr<QuotaLedger> quota_ledger = std::make_shared<QuotaLedger>();
-  std::shared_ptr<BulkWindow> bulk_window = std::make_shared<BulkWindow>();
+  std::shared_ptr<BulkQueue> bulk_queue = std::make_shared<BulkQueue>();
   std::shared_ptr<std::atomic_uint64_t> node_connection_count =
       std::make_shared<std::atomic_uint64_t>();
 };

@@ -1,23 +1,15 @@
 #pragma once
 
-#include <list>
-
+#include "base/lifetime.h"
 #include "io/event_loop.h"
-#include "kafka/bulk_window.h"
+#include "kafka/bulk_queue.h"
 
 namespace vrlog::kafka {
 
-// Limits the bytes of large Produce requests that one event loop has in flight while it also serves
-// light producers, whose appends would wait behind them in the WAL and on the peer connections.
-// Connections take turns. See journal/fair-scheduling.md.
+// One event loop's access to the BulkQueue. It delays large Produce requests while the node also
+// serves light producers, whose appends would wait behind them in the WAL and on the peer
+// connections. See journal/fair-scheduling.md.
 class BulkScheduler {
-  struct Entry {
-    std::size_t size = 0;
-    Task on_admitted;
-    std::optional<MonotonicTime> admission_time;
-    bool is_released = false;
-  };
-
  public:
   static constexpr std::size_t kMinRequestSize = 128 * 1024;
   // A producer is light if it has sent no request of kMinRequestSize for this long.
@@ -32,42 +24,39 @@ class BulkScheduler {
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket();
 
-    bool is_admitted() const { return entry_->admission_time.has_value(); }
+    bool is_admitted() const { return is_admitted_; }
 
    private:
-    BulkScheduler& scheduler_;
-    std::list<Entry>::iterator entry_;
+    void request_admission();
+    void retry_admission();
+
+    io::EventLoop& loop_;
+    BulkQueue& queue_;
+    Task on_admitted_;
+    bool is_admitted_ = false;
+    std::unique_ptr<io::Timer> retry_timer_;
+    Lifetime lifetime_;
+    const BulkQueue::RequestId id_;
   };
 
-  // pending_append_size counts the uncommitted bytes of all producers.
-  BulkScheduler(io::EventLoop& loop, BulkWindow& window, const std::uint64_t& pending_append_size)
-      : loop_(loop), window_(window), pending_append_size_(pending_append_size) {}
+  BulkScheduler(io::EventLoop& loop, BulkQueue& queue) : loop_(loop), queue_(queue) {}
 
-  void record_light_append(MonotonicTime now, Duration latency) {
-    latencies_.add_range({latency, latency});
-    if (now < interval_end_) return;
-    interval_end_ = now + BulkWindow::kAdjustmentInterval;
-    window_.record_latencies(std::exchange(latencies_, {}), now);
+  void record_light_append(MonotonicTime now, Duration latency, std::uint32_t size) {
+    ++traffic_.append_count;
+    traffic_.delayed_count += latency > latency_limit_;
+    traffic_.min_latency = std::min(traffic_.min_latency, latency);
+    traffic_.byte_time += size * latency;
+    if (now >= report_time_) report_traffic(now);
   }
 
  private:
-  bool has_capacity(MonotonicTime now) const;
-  void admit_first_request(MonotonicTime now);
-  void admit_requests();
+  void report_traffic(MonotonicTime now);
 
   io::EventLoop& loop_;
-  BulkWindow& window_;
-  const std::uint64_t& pending_append_size_;
-  // Each entry moves through these lists in order.
-  std::list<Entry> waiting_;
-  std::list<Entry> in_flight_;
-  std::list<Entry> released_;
-  std::size_t in_flight_size_ = 0;
-  std::size_t released_size_ = 0;
-
-  MonotonicTime interval_end_ = MonotonicTime::min();
-  BulkWindow::LatencyRange latencies_;
-  std::unique_ptr<io::Timer> timer_ = loop_.create_timer([this] { admit_requests(); });
+  BulkQueue& queue_;
+  LightTraffic traffic_;
+  Duration latency_limit_ = Duration::max();
+  MonotonicTime report_time_ = MonotonicTime::min();
 };
 
 }  // namespace vrlog::kafka

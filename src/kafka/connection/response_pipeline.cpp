@@ -257,7 +257,8 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
     const MonotonicTime now = context_.get_coarse_time();
     statistics.append_latency.record_latency(now - append.dispatch_time);
     if (append.dispatch_time >= light_since_)
-      context_.bulk_scheduler.record_light_append(now, now - append.dispatch_time);
+      context_.bulk_scheduler.record_light_append(now, now - append.dispatch_time,
+                                                  append.batch_size);
   }
   statistics.pending_append_size -= append.batch_size;
   pending_batch_size_ -= append.batch_size;

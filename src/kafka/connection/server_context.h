@@ -97,7 +97,7 @@ class ServerContext {
   MigrationPolicy migration{options.node_id};
   PasswordChecker password_checker{loop};
   FrameAllocator frame_allocator;
-  BulkScheduler bulk_scheduler{loop, *options.bulk_window, statistics.pending_append_size};
+  BulkScheduler bulk_scheduler{loop, *options.bulk_queue};
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.
   std::uint64_t reserved_input_size = 0;
   // The latest time at which a Fetch had waited too long for options.output_budget.

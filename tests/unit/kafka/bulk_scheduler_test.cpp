@@ -63,6 +63,15 @@ TEST_F(BulkScheduling, LightProducerLimitsOtherEventLoops) {
       world.run_until([&] { return server->get_statistics().deferred_request_count >= 19; }));
 }
 
+TEST_F(BulkScheduling, RequestsOfAllEventLoopsShareOneQueue) {
+  fill_queue();
+  start_move(0);
+  router.release_requests();
+  const ProduceRequest request = make_produce(1, std::string(600'000, 'x'));
+  EXPECT_GE(get_first_partition(TestClient(*this).call_broker(request)).base_offset, 39);
+  expect_ordered_responses();
+}
+
 TEST_F(BulkScheduling, StalledPartitionStopsNoOther) {
   fill_queue();
   const ProduceRequest request = make_produce(2, std::string(600'000, 'x'));
