@@ -2,6 +2,7 @@
 
 import os
 import re
+import select
 import signal
 import socket
 import ssl
@@ -132,9 +133,10 @@ def test_burst_completes_started_handshakes_first(start_cluster):
         others[50].recv(1)
         first.settimeout(60)
         check_api_versions(first)
-        others[-1].setblocking(False)
-        with pytest.raises(BlockingIOError):
-            others[-1].recv(1)
+        poller = select.poll()
+        for connection in others:
+            poller.register(connection, select.POLLIN)
+        assert len(poller.poll(0)) < len(others)
 
 
 def test_refused_tls_version_is_logged_and_counted(tls_cluster):

@@ -25,7 +25,7 @@ class DiskPools {
                                     {"vrlog-codec", 2},
                                     {"vrlog-segment", 4, ThreadClass::kBulkWriter},
                                     {"vrlog-snapshot", 1, ThreadClass::kComputation},
-                                    {"vrlog-inflate", 2, ThreadClass::kComputation}}};
+                                    {"vrlog-inflate", 2, ThreadClass::kBulkComputation}}};
 };
 
 }  // namespace vrlog::io

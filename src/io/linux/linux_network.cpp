@@ -167,7 +167,7 @@ std::unique_ptr<Stream> LinuxNetwork::attach_socket(std::unique_ptr<Socket> sock
 }
 
 Result<> LinuxNetwork::reserve_threads() {
-  if (options_.client_tls) TRY(workers_.client_handshakes.reserve_thread());
+  if (options_.client_tls) TRY(workers_.client_handshakes.get_pool().reserve_thread());
   if (options_.peer_tls) {
     TRY(workers_.peer_handshakes.reserve_thread());
     TRY(workers_.peer_handshake_overflow.reserve_thread());
@@ -201,6 +201,7 @@ void LinuxNetwork::run_first_streams(ReadyQueue& queue, std::size_t count) {
 
 void LinuxNetwork::flush_streams(StreamKind kind) {
   std::vector<EventTarget::Token>& unflushed = get_work_lists(kind).unflushed;
+  const std::size_t large_sender_count = large_senders_.size();
   for (const EventTarget::Token token : unflushed) {
     if (EventTarget* target = poller_.find_target(token)) {
       static_cast<LinuxStream*>(target)->flush_iteration_output();
@@ -208,11 +209,23 @@ void LinuxNetwork::flush_streams(StreamKind kind) {
     }
   }
   unflushed.clear();
+  if (kind == StreamKind::kClient) flush_large_senders(large_sender_count);
   if (!peers_.unflushed.empty() || !clients_.unflushed.empty()) return;
   if (write_buffer_.size() > kMaxRetainedBufferSize) write_buffer_ = {};
   write_buffer_.truncate(0);
 }
 
-bool LinuxNetwork::has_work() const { return peers_.has_work() || clients_.has_work(); }
+void LinuxNetwork::flush_large_senders(std::size_t max_count) {
+  for (; max_count > 0 && client_send_budget_ > 0; --max_count) {
+    EventTarget* target = poller_.find_target(large_senders_.front());
+    large_senders_.pop_front();
+    if (target != nullptr) static_cast<LinuxStream*>(target)->flush_large_output();
+  }
+  client_send_budget_ = kClientSendBudget;
+}
+
+bool LinuxNetwork::has_work() const {
+  return peers_.has_work() || clients_.has_work() || !large_senders_.empty();
+}
 
 }  // namespace vrlog::io

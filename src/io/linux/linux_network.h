@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "io/linux/client_handshake_pool.h"
 #include "io/linux/host_resolver.h"
 #include "io/linux/poller.h"
 #include "io/linux/worker_pool.h"
@@ -12,15 +13,15 @@ namespace vrlog::io {
 struct NetworkWorkers {
   ~NetworkWorkers() { get_host_resolver().cancel_lookups(this); }
 
-  // Separate, so that a burst of clients takes at most one core and delays no peer.
-  WorkerPool client_handshakes{"vrlog-tls", 1, ThreadClass::kComputation};
+  // Separate, so that a burst of clients delays no peer.
+  ClientHandshakePool client_handshakes;
   WorkerPool peer_handshakes{"vrlog-peer-tls", 2, ThreadClass::kComputation};
   // A burst of peers runs at full priority, so that it ends within handshake_timeout.
   WorkerPool peer_handshake_overflow{"vrlog-peer-tls", 2};
 
   WorkerPool& select_handshake_pool(StreamKind kind) {
     constexpr std::size_t kMaxWaitingCount = 16;
-    if (kind != StreamKind::kPeer) return client_handshakes;
+    if (kind != StreamKind::kPeer) return client_handshakes.get_pool();
     return peer_handshakes.count_waiting_tasks() < kMaxWaitingCount ? peer_handshakes
                                                                     : peer_handshake_overflow;
   }
@@ -56,6 +57,9 @@ class LinuxNetwork final : public Network {
   // A shared buffer that grew past this size is freed after use.
   static constexpr std::size_t kMaxRetainedBufferSize = std::size_t{2} << 20U;
 
+  // The bytes of large outputs that one iteration sends to all clients, beyond those it received.
+  static constexpr std::size_t kClientSendBudget = std::size_t{512} << 10U;
+
   using ReadyQueue = std::deque<EventTarget::Token>;
 
   struct WorkLists {
@@ -74,6 +78,7 @@ class LinuxNetwork final : public Network {
   }
   std::size_t run_ready_streams(WorkLists& lists, std::size_t max_count);
   void run_first_streams(ReadyQueue& queue, std::size_t count);
+  void flush_large_senders(std::size_t max_count);
 
   EventLoop& loop_;
   Poller& poller_;
@@ -81,6 +86,9 @@ class LinuxNetwork final : public Network {
   LoopOptions options_;
   WorkLists peers_;
   WorkLists clients_;
+  // Client streams that could send more. They take turns within client_send_budget_.
+  ReadyQueue large_senders_;
+  std::size_t client_send_budget_ = kClientSendBudget;
   // A stream borrows it for one read, and keeps it while it holds a large partial message.
   BufferBuilder read_buffer_;
   // The small writes of all streams in this iteration.

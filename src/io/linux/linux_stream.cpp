@@ -22,6 +22,11 @@ constexpr std::size_t kMinSharedOutputSize = 1024;
 // The most bytes that a client's stream sends in one iteration. A fast reader would otherwise keep
 // the thread copying a large response for milliseconds.
 constexpr std::size_t kMaxClientSendSize = std::size_t{256} << 10U;
+// A client's output up to this size never waits for the large outputs of other clients.
+constexpr std::size_t kMaxSmallSendSize = std::size_t{32} << 10U;
+// A handshake that has waited longer yields to newer ones. Otherwise, in a long burst, each would
+// start just before its client's timeout, and none would finish.
+constexpr Duration kMaxHandshakeWait = 500ms;
 // A lookup that takes longer is not awaited if an earlier one has an answer.
 constexpr Duration kMaxLookupDelay = 20ms;
 
@@ -225,7 +230,6 @@ void LinuxStream::run_callbacks() {
     return handler_.handle_close(std::exchange(failure_, {}));
   }
   if (state_ != State::kOpen) return;
-  if (new_output_size_ > 0 || (is_writable_ && backlog_size_ > 0)) mark_unflushed();
   if (should_report_drained_ && get_queued_output_size() == 0) {
     should_report_drained_ = false;
     const Poller& poller = network_.poller_;
@@ -314,9 +318,12 @@ void LinuxStream::start_handshake_step(Bytes records) {
     if (const auto handshake = weak_handshake.lock()) handshake->process_input();
     loop.post_task(resume_input);
   };
+  if (socket_.kind != StreamKind::kPeer)
+    step = network_.workers_.client_handshakes.guard_task(std::move(step));
   // In a burst, each handshake completes before later ones start.
-  has_sent_handshake_ ? pool.enqueue_urgent_task(std::move(step))
-                      : pool.enqueue_task(std::move(step));
+  has_sent_handshake_
+      ? pool.enqueue_urgent_task(std::move(step))
+      : pool.enqueue_task(std::move(step), handshake_step_start_ + kMaxHandshakeWait);
 }
 
 Result<> LinuxStream::receive_bytes(BufferBuilder& output) {
@@ -325,6 +332,7 @@ Result<> LinuxStream::receive_bytes(BufferBuilder& output) {
   const ssize_t count = ::recv(socket_.descriptor.get(), output.extend(read_size), read_size, 0);
   const int error_number = errno;
   output.truncate(start + std::max<ssize_t>(count, 0));
+  network_.client_send_budget_ += output.size() - start;
   is_readable_ = count > 0 && (has_hangup_ || std::cmp_equal(count, read_size));
   if (count > 0 || (count < 0 && error_number == EAGAIN)) return {};
   if (count < 0)
@@ -348,7 +356,20 @@ void LinuxStream::retain_input(BufferBuilder buffer, std::size_t consumed_size) 
 }
 
 void LinuxStream::flush_iteration_output() {
-  flush_output(socket_.kind == StreamKind::kClient ? kMaxClientSendSize : SIZE_MAX);
+  if (socket_.kind != StreamKind::kClient || get_queued_output_size() <= kMaxSmallSendSize) {
+    flush_output();
+  } else if (network_.large_senders_.empty() && network_.client_send_budget_ > 0) {
+    flush_large_output();
+  } else {
+    flush_output(0);
+  }
+}
+
+void LinuxStream::flush_large_output() {
+  is_in_sender_list_ = false;
+  std::size_t& budget = network_.client_send_budget_;
+  budget -= std::min({budget, get_queued_output_size(), kMaxClientSendSize});
+  flush_output(kMaxClientSendSize);
 }
 
 void LinuxStream::flush_output(std::size_t max_size) {
@@ -363,8 +384,9 @@ void LinuxStream::flush_output(std::size_t max_size) {
     } else {
       send_plaintext();
     }
+    if (backlog_size_ == 0 && should_report_drained_) mark_ready();
     // A socket that stays writable gets no further event.
-    if (backlog_size_ == 0 ? should_report_drained_ : is_writable_) mark_ready();
+    if (backlog_size_ > 0 && is_writable_) mark_large_sender();
   }
   new_output_.clear();
   new_output_size_ = 0;
@@ -372,7 +394,7 @@ void LinuxStream::flush_output(std::size_t max_size) {
     new_output_size_ += buffer.size();
     new_output_.push_back({.buffer = std::move(buffer)});
     should_report_drained_ = true;
-    mark_ready();
+    mark_large_sender();
   }
 }
 
@@ -482,6 +504,10 @@ void LinuxStream::mark_ready() {
 void LinuxStream::mark_unflushed() {
   if (std::exchange(is_in_unflushed_list_, true)) return;
   network_.get_work_lists(socket_.kind).unflushed.push_back(get_token());
+}
+
+void LinuxStream::mark_large_sender() {
+  if (!std::exchange(is_in_sender_list_, true)) network_.large_senders_.push_back(get_token());
 }
 
 void LinuxStream::record_failure(Error error) {

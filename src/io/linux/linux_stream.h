@@ -36,6 +36,8 @@ class LinuxStream final : public Stream, public EventTarget {
   void run_callbacks();
   // Sends the queued output, or as much of it as one iteration allows.
   void flush_iteration_output();
+  // Sends one turn's share of a client's output. The stream is not among the large senders.
+  void flush_large_output();
 
  private:
   using Pieces = absl::InlinedVector<Bytes, 64>;
@@ -74,6 +76,7 @@ class LinuxStream final : public Stream, public EventTarget {
 
   void mark_ready();
   void mark_unflushed();
+  void mark_large_sender();
   void record_failure(Error error);
 
   LinuxNetwork& network_;
@@ -85,6 +88,7 @@ class LinuxStream final : public Stream, public EventTarget {
   bool is_urgent_ = false;
   bool is_in_ready_list_ = false;
   bool is_in_unflushed_list_ = false;
+  bool is_in_sender_list_ = false;
   bool is_readable_ = false;
   bool is_writable_ = false;
   // The kernel reported the end of input, so a short read does not prove that nothing follows.

@@ -24,6 +24,7 @@ struct SchedulingAttributes {
 std::uint64_t get_time_slice_ns(ThreadClass thread_class) {
   if (thread_class == ThreadClass::kDurableWriter) return 100'000;
   if (thread_class == ThreadClass::kUrgentLoop) return 300'000;
+  if (thread_class == ThreadClass::kBulkComputation) return 1'000'000;
   return thread_class == ThreadClass::kDefault ? 0 : 20'000'000;
 }
 
@@ -37,7 +38,7 @@ void set_thread_class(ThreadClass thread_class) {
   }
   // Also for kDefault, because a thread inherits the time slice of its creator.
   attributes.runtime_ns = get_time_slice_ns(thread_class);
-  if (thread_class == ThreadClass::kComputation) {
+  if (thread_class == ThreadClass::kComputation || thread_class == ThreadClass::kBulkComputation) {
     attributes.policy = SCHED_BATCH;
     attributes.nice_value += 5;
   }

@@ -15,6 +15,9 @@ enum class ThreadClass : std::uint8_t {
   kBulkWriter,
   // Computes for milliseconds. It preempts no thread, and gets a quarter of a contended core.
   kComputation,
+  // Like kComputation, for threads that can occupy every core. An event loop that fails to preempt
+  // one waits for its time slice, which is therefore short.
+  kBulkComputation,
 };
 
 // Applies to the calling thread. It is a hint: time slices need Linux 6.12, and a process with a

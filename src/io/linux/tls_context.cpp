@@ -25,6 +25,15 @@ void parse_extensions(SSL_CTX& context) {
   }
 }
 
+// For a certificate without a chain, libssl would build and verify one in every handshake.
+void build_missing_chain(SSL_CTX& context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(&context, static_cast<void*>(&chain));
+  if (chain != nullptr) return;
+  SSL_CTX_build_cert_chain(&context,
+                           SSL_BUILD_CHAIN_FLAG_IGNORE_ERROR | SSL_BUILD_CHAIN_FLAG_CLEAR_ERROR);
+}
+
 std::time_t get_expiry_time(const X509* certificate) {
   std::tm time{};
   ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
@@ -77,6 +86,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load_context(const TlsFiles& fil
     TRY(check_loaded(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
                      "key", files.key_file));
     TRY(check_loaded(SSL_CTX_check_private_key(context), "key", files.key_file));
+    build_missing_chain(*context);
   }
   parse_extensions(*context);
   auto result = std::make_shared<TlsContext>();

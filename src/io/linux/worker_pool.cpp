@@ -9,6 +9,8 @@
 namespace vrlog::io {
 namespace {
 
+constexpr Duration kMaxOverdueTime = 1min;
+
 class SerialQueue final : public DiskQueue {
  public:
   SerialQueue(WorkerPool& pool, EventLoop& loop) : state_(std::make_shared<State>(pool, loop)) {}
@@ -99,11 +101,13 @@ Result<> WorkerPool::start_thread() {
   return {};
 }
 
-void WorkerPool::enqueue_task(Task task) { add_task(tasks_, std::move(task)); }
+void WorkerPool::enqueue_task(Task task, MonotonicTime start_deadline) {
+  add_task(tasks_, {std::move(task), start_deadline});
+}
 
-void WorkerPool::enqueue_urgent_task(Task task) { add_task(urgent_tasks_, std::move(task)); }
+void WorkerPool::enqueue_urgent_task(Task task) { add_task(urgent_tasks_, {std::move(task)}); }
 
-void WorkerPool::add_task(std::deque<Task>& queue, Task task) {
+void WorkerPool::add_task(TaskQueue& queue, QueuedTask task) {
   {
     const std::lock_guard lock(mutex_);
     if (is_stopping_) return;
@@ -119,6 +123,21 @@ std::size_t WorkerPool::count_waiting_tasks() {
   return count_tasks();
 }
 
+void WorkerPool::set_max_thread_count(std::size_t count) {
+  const std::lock_guard lock(mutex_);
+  max_thread_count_ = count;
+}
+
+WorkerPool::TaskQueue& WorkerPool::select_queue() {
+  if (!urgent_tasks_.empty()) return urgent_tasks_;
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  for (; !tasks_.empty() && tasks_.front().start_deadline < now; tasks_.pop_front())
+    overdue_tasks_.push_back(std::move(tasks_.front()));
+  if (overdue_tasks_.empty()) return tasks_;
+  const bool is_starved = overdue_tasks_.front().start_deadline + kMaxOverdueTime < now;
+  return tasks_.empty() || is_starved ? overdue_tasks_ : tasks_;
+}
+
 void WorkerPool::run_worker() {
   ::pthread_setname_np(::pthread_self(), thread_name_);
   set_thread_class(thread_class_);
@@ -126,8 +145,8 @@ void WorkerPool::run_worker() {
   while (true) {
     has_work_.wait(lock, [this] { return is_stopping_ || count_tasks() != 0; });
     if (is_stopping_) return;
-    std::deque<Task>& queue = urgent_tasks_.empty() ? tasks_ : urgent_tasks_;
-    Task task = std::move(queue.front());
+    TaskQueue& queue = select_queue();
+    Task task = std::move(queue.front().task);
     queue.pop_front();
     --idle_count_;
     lock.unlock();

@@ -25,15 +25,27 @@ class WorkerPool {
 
   // All are thread-safe. After reserve_thread has succeeded, every task runs.
   Result<> reserve_thread();
-  void enqueue_task(Task task);
+  // If task has not started by start_deadline, later tasks overtake it for up to a minute.
+  void enqueue_task(Task task, MonotonicTime start_deadline = MonotonicTime::max());
   // task runs before all waiting tasks of enqueue_task.
   void enqueue_urgent_task(Task task);
   std::size_t count_waiting_tasks();
+  // It stops no thread that has started.
+  void set_max_thread_count(std::size_t count);
 
  private:
-  void add_task(std::deque<Task>& queue, Task task);
-  // Both require mutex_.
-  std::size_t count_tasks() const { return tasks_.size() + urgent_tasks_.size(); }
+  struct QueuedTask {
+    Task task;
+    MonotonicTime start_deadline = MonotonicTime::max();
+  };
+  using TaskQueue = std::deque<QueuedTask>;
+
+  void add_task(TaskQueue& queue, QueuedTask task);
+  // The next three require mutex_.
+  std::size_t count_tasks() const {
+    return tasks_.size() + urgent_tasks_.size() + overdue_tasks_.size();
+  }
+  TaskQueue& select_queue();
   Result<> start_thread();
   void run_worker();
 
@@ -42,8 +54,9 @@ class WorkerPool {
   ThreadClass thread_class_;
   std::mutex mutex_;
   std::condition_variable has_work_;
-  std::deque<Task> tasks_;
-  std::deque<Task> urgent_tasks_;
+  TaskQueue tasks_;
+  TaskQueue urgent_tasks_;
+  TaskQueue overdue_tasks_;
   std::vector<std::thread> threads_;
   std::size_t idle_count_ = 0;
   bool is_stopping_ = false;

@@ -57,5 +57,22 @@ TEST_F(ReadOrderTest, UrgentStreamsDoNotStarveOthers) {
   EXPECT_THAT(read_order, testing::Contains(kStreamCount - 1));
 }
 
+TEST_F(ReadOrderTest, SmallOutputOvertakesLargeOutputsThatShareOneBudget) {
+  connect_streams([](std::size_t /*index*/) { return false; });
+  const std::string large_output = make_pattern(200'000);
+  for (std::size_t index = 0; index + 1 < kStreamCount; ++index)
+    servers[index].stream->write_bytes(to_bytes(large_output));
+  servers.back().stream->write_bytes(to_bytes("small"));
+  resume_streams_and_run_iteration();
+  EXPECT_EQ(servers.back().stream->get_queued_output_size(), 0);
+  const auto get_queued_size = [](const RecordingHandler& server) {
+    return server.stream->get_queued_output_size();
+  };
+  EXPECT_GE(std::ranges::count(servers, large_output.size(), get_queued_size), kStreamCount - 4);
+  EXPECT_TRUE(run_loops_until({loop.get()}, [&] {
+    return std::ranges::count(clients, large_output, &RecordingHandler::input) == kStreamCount - 1;
+  }));
+}
+
 }  // namespace
 }  // namespace vrlog::io

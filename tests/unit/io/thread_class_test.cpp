@@ -33,5 +33,27 @@ TEST(ThreadClassTest, BurstOfPeerHandshakesOverflowsToDefaultPriority) {
   release.count_down();
 }
 
+TEST(WorkerPoolTest, OverdueTaskYieldsToLaterOnesForLimitedTime) {
+  std::latch release(1);
+  std::latch done(4);
+  std::string order;
+  WorkerPool pool("test", 1);
+  pool.enqueue_urgent_task([&] { release.wait(); });
+  const auto add_task = [&](char name, Duration timeout) {
+    const auto task = [&, name] {
+      order += name;
+      done.count_down();
+    };
+    pool.enqueue_task(task, std::chrono::steady_clock::now() + timeout);
+  };
+  add_task('a', -2min);
+  add_task('b', -2s);
+  add_task('c', -1s);
+  add_task('d', 1h);
+  release.count_down();
+  done.wait();
+  EXPECT_EQ(order, "adbc");
+}
+
 }  // namespace
 }  // namespace vrlog::io
