@@ -47,4 +47,9 @@ Duration FetchHistory::take_query_timeout() {
   return std::clamp(2 * std::exchange(max_query_latency_, {}), kMinQueryTimeout, kMaxQueryTimeout);
 }
 
+bool FetchHistory::claim_redirection(GroupId group, MonotonicTime start_time) {
+  const auto [entry, is_new] = redirections_.try_emplace(group, start_time);
+  return is_new || std::exchange(entry->second, start_time) != start_time;
+}
+
 }  // namespace vrlog::kafka

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
 
 #include "base/buffer.h"
@@ -26,6 +27,9 @@ class FetchHistory {
   // partition is served, and one without a primary delays the others little.
   Duration take_query_timeout();
 
+  // Returns false if the client has already been redirected for group since start_time.
+  bool claim_redirection(GroupId group, MonotonicTime start_time);
+
  private:
   // Each size rises at once and falls gradually, because only an underestimate wastes a read.
   struct TopicSizes {
@@ -35,6 +39,7 @@ class FetchHistory {
 
   absl::flat_hash_map<TopicId, TopicSizes> topics_;
   Duration max_query_latency_{};
+  std::map<GroupId, MonotonicTime> redirections_;
 };
 
 }  // namespace vrlog::kafka

@@ -116,7 +116,7 @@ bool FetchSession::can_continue_after(const FetchResponse& response) const {
   return std::ranges::equal(topics_, response.topics, [](const Topic& topic, const auto& results) {
     return topic.partitions.size() == results.partitions.size() && !topic.partitions.empty() &&
            std::ranges::all_of(results.partitions, [](const FetchPartitionResponse& result) {
-             return result.error == kNoError;
+             return result.error == kNoError && result.preferred_read_replica < 0;
            });
   });
 }

@@ -14,6 +14,7 @@ namespace {
 
 using namespace protocol;
 
+constexpr ApiVersion kFirstReadReplicaVersion = 11;
 constexpr std::int32_t kMaxWaitMs = 60'000;
 // Partitions wait this much longer than the client asked, so that the connection's later Fetch
 // requests can adopt the waits. It also bounds the age of a reported log start offset.
@@ -26,6 +27,9 @@ constexpr std::int64_t kAssumedBatchSize = 1024 * 1024;
 // The size of a response while the shard's output budget is low. A writable socket usually accepts
 // all of it, so it takes no memory even if the client does not read it.
 constexpr std::int64_t kReducedFetchSize = 128 * 1024;
+// A response up to this size does not wait for the output budget, so that a consumer at the end of
+// a log is not delayed by the large responses of others.
+constexpr std::int64_t kMaxUnbudgetedSize = 32 * 1024;
 // A partition that returned more gets no wait until the next Fetch: its records would probably
 // arrive before that Fetch and be read twice.
 constexpr std::int64_t kMaxTailingSize = 16 * 1024;
@@ -101,6 +105,12 @@ class FetchOperation final : public FetchWaits::Listener,
     for (const FetchPartition& query : topic.partitions) {
       const GroupId group = access.get_group(query.index);
       KafkaError error = context_.check_serving(access, query.index);
+      if (const auto replica = error == kNoError ? claim_read_replica(group) : std::nullopt) {
+        results.push_back({.index = query.index,
+                           .preferred_read_replica = static_cast<std::int32_t>(replica->value)});
+        should_stop_waiting_ = true;
+        continue;
+      }
       if (error == kNoError && call_->get_connection().get_hints().should_refuse_fetch(group)) {
         error = kNotLeaderOrFollower;
       }
@@ -120,6 +130,25 @@ class FetchOperation final : public FetchWaits::Listener,
       cursor->client_epoch = query.current_leader_epoch;
       cursor->remaining_size = std::max(query.max_bytes, 1);
     }
+  }
+
+  // While this node sheds its clients, returns the leader of group, once. A consumer follows it
+  // without the back-off of a refusal (KIP-392), which only a consumer that stays gets.
+  std::optional<NodeId> claim_read_replica(GroupId group) {
+    const std::optional<MonotonicTime> shedding_time = context_.migration.get_shedding_time();
+    if (!shedding_time || call_->frame.version < kFirstReadReplicaVersion ||
+        call_->get_connection().get_session().software == ClientSoftware::kUnnamed) {
+      return std::nullopt;
+    }
+    const PartitionInfo partition = context_.backend.describe_partition(group);
+    const NodeId leader = partition.leader;
+    if (leader == NodeId{} || leader == context_.options.node_id ||
+        leader != context_.migration.choose_leader(partition) ||
+        !history_->claim_redirection(group, *shedding_time)) {
+      return std::nullopt;
+    }
+    ++context_.statistics.hint_count;
+    return leader;
   }
 
   void set_error(GroupId group, KafkaError error, FetchPartitionResponse& result) {
@@ -234,19 +263,24 @@ class FetchOperation final : public FetchWaits::Listener,
     if (read_count_ == 0) first_read_index_ = SIZE_MAX;
     std::ranges::sort(readable_cursors_, std::greater{});
     call_->set_output_reservation(record_size_ + reserved_size_);
-    while (!readable_cursors_.empty() &&
-           context_.statistics.output_size < context_.options.output_budget) {
+    while (!readable_cursors_.empty()) {
       Cursor& cursor = *readable_cursors_.back();
       const bool is_first = get_index(cursor) < std::min(first_filled_index_, first_read_index_);
       const std::int64_t free_size = max_size_ - (is_first ? 0 : record_size_ + reserved_size_);
       // A read for the last few percent would mostly return a batch that does not fit.
       if (free_size <= max_size_ / 16) return;
-      const std::int64_t size = std::min(cursor.remaining_size, free_size);
+      std::int64_t size = std::min(cursor.remaining_size, free_size);
       const std::int64_t record_count = cursor.result->high_watermark - cursor.offset.value;
+      const std::optional<std::int64_t> estimate =
+          history_->estimate_read_size(cursor.group.topic, record_count, size);
       const std::int64_t expected_size =
-          history_->estimate_read_size(cursor.group.topic, record_count, size)
-              .value_or(std::clamp(kAssumedBatchSize, size, free_size));
+          estimate.value_or(std::clamp(kAssumedBatchSize, size, free_size));
       if (expected_size > free_size && !is_first) return;
+      if (context_.statistics.output_size >= context_.options.output_budget) {
+        const std::int64_t exempt_size = kMaxUnbudgetedSize - record_size_ - reserved_size_;
+        if (!estimate || expected_size > exempt_size) return;
+        size = std::min(size, exempt_size);
+      }
       first_read_index_ = std::min(first_read_index_, get_index(cursor));
       cursor.reserved_size = expected_size;
       reserved_size_ += cursor.reserved_size;

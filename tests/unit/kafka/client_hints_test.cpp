@@ -243,6 +243,20 @@ TEST_F(ClientHint, AdvertisesRebootstrapOnlyWhenEveryReleaseHasIt) {
   }
 }
 
+TEST_F(ClientHint, ShedsConsumerWithoutErrorAndRefusesItIfItStays) {
+  name_software("librdkafka");
+  const FetchRequest request{.topics = {{.name = kTopic, .partitions = {{.index = 0}}}}};
+  server->move_clients({}, true);
+  EXPECT_EQ(get_first_partition(client.call_broker(request, 11)).preferred_read_replica, -1);
+  backend.forwarded_groups = {get_partition(0)};
+  world.run_for(100ms);
+  const FetchPartitionResponse result = get_first_partition(client.call_broker(request, 11));
+  EXPECT_EQ(result.error, kNoError);
+  EXPECT_EQ(result.preferred_read_replica, 2);
+  EXPECT_EQ(fetch_partition(), kNotLeaderOrFollower);
+  EXPECT_EQ(fetch_partition(), kNoError);
+}
+
 TEST_F(ClientHint, ShedsOnlyPartitionsOfOtherNodesAndServesTheRetry) {
   backend.forwarded_groups = {get_partition(2)};
   server->move_clients({}, true);

@@ -267,6 +267,19 @@ TEST_F(Fetch, ClosesStalledConsumersOfLargeBatchesOnceAnotherWaits) {
   EXPECT_GT(server->get_statistics().aborted_connection_count, 0);
 }
 
+TEST_F(Fetch, SmallResponseDoesNotWaitForBudget) {
+  const FetchRequest request{.topics = {{kTopic, {7, kFirstUserTopic.value}, {{1}}}}};
+  producer.call_broker(make_produce(1, "small"));
+  consumer.call_broker(request);
+  producer.call_broker(make_produce(0, std::string(1'000'000, 'x')));
+  add_stalled_clients(16);
+  world.run_for(100ms);
+  ASSERT_GE(server->get_statistics().output_size, kOutputBudget);
+  const MonotonicTime start_time = loop.get_monotonic_time();
+  EXPECT_THAT(get_values(consumer.call_broker(request)), ElementsAre("small"));
+  EXPECT_LT(loop.get_monotonic_time() - start_time, 20ms);
+}
+
 TEST_F(Fetch, KeepsSlowConsumersWhileAnotherWaits) {
   producer.call_broker(make_produce(0, std::string(1'000'000, 'x')));
   add_stalled_clients(16);
