@@ -6,6 +6,7 @@ import multiprocessing
 import socket
 import struct
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from multiprocessing.connection import Connection
 
@@ -38,16 +39,21 @@ def read_response(connection: socket.socket, min_size: int = 1) -> bytes:
     return response
 
 
-def open_connection(port: int, source_index: int = 0) -> socket.socket:
+def create_socket(source_index: int) -> socket.socket:
     """Several source addresses keep the kernel's search for a free source port short."""
     connection = socket.socket()
     connection.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
     # Closing resets the connection, which leaves no port in TIME_WAIT.
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.bind((f"127.0.0.{source_index + 2}", 0))
+    return connection
+
+
+def open_connection(port: int, source_index: int = 0) -> socket.socket:
+    connection = create_socket(source_index)
     # settimeout would make the socket non-blocking, which disables MSG_WAITALL.
     for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
         connection.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", SOCKET_TIMEOUT_S, 0))
-    connection.bind((f"127.0.0.{source_index + 2}", 0))
     connection.connect(("127.0.0.1", port))
     return connection
 
@@ -70,13 +76,15 @@ def hold_connections(process_index: int, port: int, count: int, pipe: Connection
         pipe.send(f"a connection to port={port} failed: {error}")
 
 
-def start_client_process(cleanup: ExitStack, *arguments: int) -> Connection:
+def start_client_process(cleanup: ExitStack, function: Callable[..., None],
+                         *arguments: object) -> Connection:
+    """Runs function(*arguments, pipe), and returns the other end of that pipe."""
     pipe, child_pipe = multiprocessing.Pipe()
-    process = multiprocessing.Process(target=hold_connections, args=(*arguments, child_pipe))
+    process = multiprocessing.Process(target=function, args=(*arguments, child_pipe))
     process.start()
     cleanup.callback(process.join)
     cleanup.callback(process.kill)
-    cleanup.enter_context(child_pipe)
+    child_pipe.close()
     return cleanup.enter_context(pipe)
 
 
@@ -103,7 +111,8 @@ def measure_connections(experiment: Experiment) -> None:
     with (experiment.start_cluster(node_count=max(node_count, len(NODE_IDS))) as cluster,
           ExitStack() as cleanup):
         pipes = [
-            start_client_process(cleanup, index, cluster.get_client_port(1 + index % node_count),
+            start_client_process(cleanup, hold_connections, index,
+                                 cluster.get_client_port(1 + index % node_count),
                                  len(range(index, CONNECTION_COUNT, process_count)))
             for index in range(process_count)]
         pids = cluster.list_pids()[:node_count]

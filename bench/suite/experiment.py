@@ -7,7 +7,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -52,6 +52,8 @@ class Experiment:
     base_port: int
     warmup_s: int
     duration_s: int
+    # The CPUs of vrlog-bench, if they are only a part of the cluster's generator_cpus.
+    bench_cpus: list[int] | None = field(default=None, kw_only=True)
 
     def record_value(self, name: str, value: float, target: Target | None = None) -> None:
         self.results.add_value(self.case_name, name, self.system.name, value, target)
@@ -87,8 +89,8 @@ class Experiment:
         flags = {**cluster.get_client_flags(), **flags}
         suffix = "-rdkafka" if flags["driver"] == "rdkafka" else ""
         return pin_command(
-            cluster.generator_cpus, f"{self.bench_binary}{suffix}", subcommand, "--json", "--quiet",
-            *format_flags(flags))
+            self.bench_cpus or cluster.generator_cpus, f"{self.bench_binary}{suffix}", subcommand,
+            "--json", "--quiet", *format_flags(flags))
 
     def store_data(self, cluster: Cluster, megabytes_per_second: float, topic: str = TOPIC) -> int:
         """Appends for the duration of a measurement, and returns the size of the values."""

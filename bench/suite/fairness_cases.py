@@ -1,43 +1,43 @@
 """A light librdkafka client that shares its node with heavy ones."""
 
-import asyncio
-import asyncio.sslproto
 import json
 import os
 import struct
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import replace
 
 from kafka.record.default_records import DefaultRecordBatchBuilder
 
 from suite.cluster import NODE_IDS, VrlogCluster
-from suite.connections import open_connection, read_response
+from suite.connections import open_connection, read_response, start_client_process
 from suite.experiment import Experiment, Measurement
-from suite.metadata_clients import NO_ERROR, Credentials, MetadataClient, encode_request
+from suite.metadata_clients import NO_ERROR, encode_request
 from suite.processes import BenchmarkError, raise_descriptor_limit, read_cpu_seconds
-from suite.security import USER, SecurityFiles
+from suite.reconnecting_clients import connect_clients
+from suite.security import SecurityFiles
 
 HEAVY_TOPIC = "heavy"
 HEAVY_CLIENT_COUNT = 64
 RECONNECTING_CLIENT_COUNT = 15_000
-# Each must have the CPU time to finish all its handshakes within SETUP_TIMEOUT_S.
-CLIENT_PROCESS_COUNT = 60
-# The Java client's first socket.connection.setup.timeout.ms.
-SETUP_TIMEOUT_S = 10
-RECONNECTION_TIMEOUT_S = 60
 GZIP = 1
+
+
+def get_heavy_cpus(cluster: VrlogCluster) -> list[int]:
+    """Omits the light client's CPU, for which it would otherwise wait longer than for the node."""
+    return cluster.generator_cpus[1:] or cluster.generator_cpus
 
 
 def run_light_client(experiment: Experiment, cluster: VrlogCluster,
                      action: Callable[[], object] | None = None) -> Measurement:
     """Measures the partition that node 1 leads."""
     partition = [entry["leader"] for entry in cluster.list_partitions()].index(1)
-    return experiment.run_load(cluster, action, driver="rdkafka", rate=1500, producers=1,
-                               threads=1, consumer_threads=1, report_partitions=partition)
+    return replace(experiment, bench_cpus=cluster.generator_cpus[:1]).run_load(
+        cluster, action, driver="rdkafka", rate=1500, producers=1, threads=1, consumer_threads=1,
+        report_partitions=partition)
 
 
 def create_heavy_topic(cluster: VrlogCluster, partition_count: int) -> list[int]:
@@ -79,7 +79,8 @@ def measure_heavy_producers(experiment: Experiment, batch: bytes) -> None:
     small_batch = encode_batch(os.urandom(5000) * 8, GZIP)
     stop_event = threading.Event()
     with (experiment.start_vrlog_cluster(len(NODE_IDS)) as cluster,
-          ThreadPoolExecutor(HEAVY_CLIENT_COUNT + 1) as executor):
+          ThreadPoolExecutor(HEAVY_CLIENT_COUNT + 1, initializer=os.sched_setaffinity,
+                             initargs=(0, get_heavy_cpus(cluster))) as executor):
         partitions = create_heavy_topic(cluster, 12)
         port = cluster.get_client_port(1)
         steady = run_light_client(experiment, cluster)
@@ -115,44 +116,18 @@ def measure_compressed_batches(experiment: Experiment) -> None:
     measure_heavy_producers(experiment, encode_batch(bytes(30_000_000), GZIP))
 
 
-def connect_clients(port: int, credentials: Credentials) -> list[float]:
-    """Returns the time at which each client was authenticated. Clients retry after a failure."""
-    clients = []
-
-    async def connect_client() -> float:
-        while True:
-            with suppress(OSError, EOFError):
-                client = MetadataClient()
-                async with asyncio.timeout(SETUP_TIMEOUT_S):
-                    await client.connect_to(("127.0.0.1", port), credentials)
-                clients.append(client)
-                return time.monotonic()
-            await asyncio.sleep(0.1)
-
-    async def connect_all() -> list[float]:
-        tasks, _ = await asyncio.wait(
-            [asyncio.create_task(connect_client())
-             for _ in range(RECONNECTING_CLIENT_COUNT // CLIENT_PROCESS_COUNT)],
-            timeout=RECONNECTION_TIMEOUT_S)
-        return [task.result() for task in tasks]
-
-    # The default allocates 256 KiB for each connection.
-    asyncio.sslproto.SSLProtocol.max_size = 4096
-    return asyncio.run(connect_all())
-
-
 def measure_reconnection(experiment: Experiment) -> None:
     """15,000 clients connect to one node at once, with TLS and SCRAM."""
     def reconnect_clients() -> None:
         initial_cpu_s = read_cpu_seconds(cluster.list_pids()[0])
         start_time = time.monotonic()
-        processes = [executor.submit(connect_clients, cluster.get_client_port(1), credentials)
-                     for _ in range(CLIENT_PROCESS_COUNT)]
-        times = [end_time for process in processes for end_time in process.result()]
+        for pipe in pipes:
+            pipe.send(True)
+        client_count = sum(pipe.recv() for pipe in pipes)
+        duration_s = time.monotonic() - start_time
         cpu_s = read_cpu_seconds(cluster.list_pids()[0]) - initial_cpu_s
-        cpu_s -= (time.monotonic() - start_time) * steady.busy_core_count / len(NODE_IDS)
-        duration_s = max(times, default=time.monotonic()) - start_time
-        experiment.record_value("authenticated clients", len(times),
+        cpu_s -= duration_s * steady.busy_core_count / len(NODE_IDS)
+        experiment.record_value("authenticated clients", client_count,
                                 (">=", RECONNECTING_CLIENT_COUNT))
         experiment.record_value("seconds", duration_s)
         experiment.record_value("seconds / the node's extra CPU time", duration_s / cpu_s,
@@ -160,10 +135,15 @@ def measure_reconnection(experiment: Experiment) -> None:
 
     raise_descriptor_limit()
     with (experiment.start_vrlog_cluster(len(NODE_IDS), secure="true") as cluster,
-          ProcessPoolExecutor(CLIENT_PROCESS_COUNT, initializer=os.sched_setaffinity,
-                              initargs=(0, cluster.generator_cpus)) as executor):
-        files = SecurityFiles(cluster.directory)
-        credentials = Credentials(files.ca_file, USER, files.password_file.read_bytes())
+          ExitStack() as cleanup):
+        cpus = get_heavy_cpus(cluster)
+        password = SecurityFiles(cluster.directory).password_file.read_bytes()
+        pipes = [
+            start_client_process(cleanup, connect_clients, index, cpu, cluster.get_client_port(1),
+                                 len(range(index, RECONNECTING_CLIENT_COUNT, len(cpus))), password)
+            for index, cpu in enumerate(cpus)]
+        for pipe in pipes:
+            pipe.recv()
         steady = run_light_client(experiment, cluster)
         burst = run_light_client(experiment, cluster, reconnect_clients)
     record_ratio(experiment, "connected client", steady.get_latency_ms(), burst.get_latency_ms())
@@ -176,13 +156,14 @@ def record_ratio(experiment: Experiment, name: str, steady_ms: float, disturbed_
 
 def measure_drain_with_consumers(experiment: Experiment) -> None:
     """A drain under 400 tailing consumers of 900 kB records."""
-    def measure_delivery_ms(action: Callable[[], object] | None) -> list[float]:
+    def run_loads(action: Callable[[], object] | None) -> list[Measurement]:
         loads = []
-        loads.append(replace(experiment, case_name=f"{experiment.case_name}-heavy").run_load(
+        loads.append(replace(experiment, case_name=f"{experiment.case_name}-heavy",
+                             bench_cpus=get_heavy_cpus(cluster)).run_load(
             cluster, lambda: loads.append(run_light_client(experiment, cluster, action)),
             topic=HEAVY_TOPIC, rate=1, uniform_arrivals="true", record_size=900_000, producers=1,
             threads=1, consumers=400, consumer_threads=1))
-        return [load.get_latency_ms(metric="delivery_latency") for load in loads]
+        return loads
 
     def drain_node() -> None:
         cluster.run_admin("node", "drain", 1)
@@ -191,10 +172,12 @@ def measure_drain_with_consumers(experiment: Experiment) -> None:
     raise_descriptor_limit()
     with experiment.start_vrlog_cluster(len(NODE_IDS)) as cluster:
         cluster.create_topic(HEAVY_TOPIC, len(NODE_IDS))
-        for name, steady_ms, drain_ms in zip(("other topic", "large records"),
-                                             measure_delivery_ms(None),
-                                             measure_delivery_ms(drain_node)):
-            record_ratio(experiment, f"delivery, {name}", steady_ms, drain_ms)
+        for name, steady_load, drain_load in zip(("other topic", "large records"), run_loads(None),
+                                                 run_loads(drain_node)):
+            steady, drain = (load.report["total"]["delivery_latency"]
+                             for load in (steady_load, drain_load))
+            record_ratio(experiment, f"delivery, {name}", steady["p99_ms"], drain["p99_ms"])
+            experiment.record_value(f"delivery, {name}: max, ms", drain["max_ms"])
         experiment.record_value("peer disconnections", sum(
             len(cluster.read_log_events(node_id, "peer_disconnected")) for node_id in NODE_IDS),
             ("<=", 0))
