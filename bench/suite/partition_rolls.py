@@ -16,14 +16,14 @@ MAX_ROLL_DURATION_S = 20
 
 
 def measure_partition_rolls(experiment: Experiment) -> None:
-    """An upgrade of each node at 7,500 appends/s to 1,200 and 10,000 partitions."""
+    """An upgrade of all nodes at 7,500 appends/s to 1,200 and 10,000 partitions."""
     binary = copy_binary(experiment)
     for count, topic_partition_count in SHAPES:
         prefix = f"{count:,} in topics of {topic_partition_count:,}: "
         with start_cluster_with_topics(experiment, count, topic_partition_count) as (run, cluster):
-            upgrades = {f"upgrade node {node_id}": partial(upgrade_nodes, binary, cluster, node_id)
-                        for node_id in NODE_IDS}
+            upgrades = {"upgrade all nodes": partial(upgrade_nodes, binary, cluster, *NODE_IDS)}
             report = run_events(run, cluster, upgrades, SHORT_RECOVERY_S)
         record_impact(experiment, report, LIMITS[count], prefix)
-        duration_s = sum(event["end_s"] - event["start_s"] for event in report["events"])
+        event, = report["events"]
+        duration_s = event["end_s"] - event["start_s"]
         experiment.record_value(prefix + "duration, s", duration_s, ("<=", MAX_ROLL_DURATION_S))
