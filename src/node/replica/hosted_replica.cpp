@@ -64,7 +64,7 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
 }
 
 void HostedReplica::close_replica() {
-  is_closed_ = true;
+  lifecycle_ = Lifecycle::kClosed;
   if (is_leading()) stop_leading();
   admission_.set_location({});
   admission_.answer_probes();
@@ -77,13 +77,13 @@ void HostedReplica::close_replica() {
 }
 
 void HostedReplica::report_fatal_error(const Error& error) {
-  is_closed_ = true;
+  lifecycle_ = Lifecycle::kClosed;
   context_.owner.handle_fatal_error(
       make_error(error.code, "group {}: {}", group_, error.message).value());
 }
 
 void HostedReplica::send_frame(NodeId node, const Buffer& frame) {
-  if (is_closed_ || is_suspended_) return;
+  if (is_closed() || is_suspended_) return;
   if (fenced_nodes_.contains(node)) return;
   context_.network.send_frame(node, net::Lane::kReplication, frame);
 }
@@ -104,7 +104,7 @@ void HostedReplica::collect_heartbeats(
 }
 
 void HostedReplica::write_entry(const format::Entry& entry) {
-  if (is_closed_) return;
+  if (is_closed()) return;
   if (const std::size_t limit = context_.store.get_max_entry_size(); entry.frame.size() > limit) {
     report_fatal_error(
         make_error(ErrorCode::kRefused,
@@ -137,9 +137,9 @@ void HostedReplica::handle_wal_progress(storage::WalSequence durable_sequence) {
 }
 
 void HostedReplica::write_state(const format::DurableState& state) {
-  if (is_closed_) return;
+  if (is_closed()) return;
   context_.store.write_state(state, lifetime_.guard_callback([this] {
-    if (is_closed_) return;
+    if (is_closed()) return;
     send_event(std::mem_fn(&vsr::Replica::handle_state_durable));
     checkpointer_.handle_state_durable();
     if (!replica_.get_durable_state().is_sealed) return;
@@ -191,7 +191,7 @@ void HostedReplica::pin_entry_cache(std::size_t snapshot_size) {
 }
 
 void HostedReplica::request_state_transfer(NodeId donor) {
-  if (is_closed_ || is_suspended_ || transfer_ || replica_.get_fork()) return;
+  if (is_closed() || is_suspended_ || transfer_ || replica_.get_fork()) return;
   // No majority waits for a learner, and the syncs of many transfers that end together delay the
   // WAL.
   const bool is_learner = replica_.get_role() == vsr::Role::kLearner;
@@ -285,13 +285,13 @@ void HostedReplica::checkpoint_loaded_snapshot(ReplicaSnapshot snapshot) {
 }
 
 void HostedReplica::handle_tick(MonotonicTime now) {
-  if (is_closed_) return;
+  if (is_closed()) return;
   replica_.handle_tick(now);
   advance_replica();
 }
 
 void HostedReplica::run_periodic_tasks(MonotonicTime now) {
-  if (is_closed_) return;
+  if (is_closed()) return;
   if (is_leading()) machine_->handle_tick();
   if (++period_count_ % kPeriodsPerProbeAnswer == 0) admission_.answer_probes();
   if (cache_pin_deadline_ && *cache_pin_deadline_ <= now) cache_pin_deadline_.reset();
@@ -305,7 +305,7 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
 }
 
 void HostedReplica::request_repair() {
-  if (!is_closed_ && repair_) repair_->review_damage();
+  if (!is_closed() && repair_) repair_->review_damage();
 }
 
 void HostedReplica::handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat) {
@@ -335,18 +335,18 @@ void HostedReplica::update_witness() {
       .fresh_incarnation =
           replica_.is_fresh() ? replica_.get_durable_state().identity.incarnation : Incarnation{},
       .commit = replica_.get_commit_id()};
-  if (!is_closed_ && std::exchange(witnessed_, current) != current)
+  if (!is_closed() && std::exchange(witnessed_, current) != current)
     context_.store.witness_replica(group_, current);
 }
 
 void HostedReplica::advance_replica() {
-  if (replica_.get_fork() && !is_closed_) {
+  if (replica_.get_fork() && !is_closed()) {
     if (!is_installing()) transfer_.reset();
     fork_monitor_->store_fork();
   }
   update_witness();
   apply_entries();
-  if (is_closed_) return;
+  if (is_closed()) return;
   if (!is_leading() && can_start_leading()) {
     leading_view_ = replica_.get_leading_view();
     led_epoch_ = leader_epoch_;
@@ -357,7 +357,7 @@ void HostedReplica::advance_replica() {
   } else if (!is_leading() && replica_.get_primary() != get_primary()) {
     publish_location();
   }
-  if (is_leading() && !is_admission_stopped_) admit_requests();
+  if (is_leading() && lifecycle_ == Lifecycle::kServing) admit_requests();
   if (!proposals_.has_waiting_barriers()) return;
   if (!is_leading()) {
     proposals_.drop_waiting_barriers();
@@ -370,7 +370,7 @@ void HostedReplica::advance_replica() {
 void HostedReplica::apply_entries() {
   // The appends in flight can still commit, but the salvaged copy may lack them.
   if (is_sealed() && !std::exchange(is_seal_handled_, true)) proposals_.abandon_proposals();
-  while (!is_closed_) {
+  while (!is_closed()) {
     if (is_leading() && (is_isolated_ || leading_view_ != replica_.get_leading_view())) {
       stop_leading();
     }

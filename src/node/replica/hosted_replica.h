@@ -85,7 +85,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_leading() const { return leading_view_.has_value(); }
   vsr::Log take_log() { return replica_.take_log(); }
   // Precedes close_replica, which leaves the outcome of any pending proposal unknown.
-  void stop_admitting() { is_admission_stopped_ = true; }
+  void stop_admitting() { lifecycle_ = std::max(lifecycle_, Lifecycle::kFinishing); }
   bool has_pending_proposals() const { return proposals_.has_proposals(); }
   // A replica keeps its role when its group loses the majority, but then votes on nothing.
   bool is_voting() const {
@@ -111,6 +111,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
                           absl::FunctionRef<void(NodeId, const vsr::Heartbeat&)> add_heartbeat);
 
  private:
+  // It only advances. A replica that is finishing admits no request.
+  enum class Lifecycle : std::uint8_t { kServing, kFinishing, kClosed };
+
   HostedReplica(ReplicaContext& context, vsr::BootState boot);
 
   // vsr::Effects
@@ -142,6 +145,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
     context_.snapshots.release_in_background(std::move(object));
   }
 
+  bool is_closed() const { return lifecycle_ == Lifecycle::kClosed; }
   MonotonicTime get_time() const { return context_.loop.get_monotonic_time(); }
   void adopt_snapshot_header(const ReplicaSnapshot& snapshot);
   Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot, NodeId donor);
@@ -198,9 +202,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_suspended_ = false;
   bool is_admitting_ = false;
   bool is_seal_handled_ = false;
-  bool is_closed_ = false;
-  bool is_admission_stopped_ = false;
   io::DeferredCall advance_call_{context_.loop, [this] { advance_replica(); }};
+  Lifecycle lifecycle_ = Lifecycle::kServing;
   Lifetime lifetime_;
 };
 
