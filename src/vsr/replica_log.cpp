@@ -119,7 +119,10 @@ std::size_t Replica::get_cache_size() const {
 }
 
 void Replica::trim_cache(std::size_t max_size) {
-  const Op last_op = std::min(applied_, get_durable_op());
+  // Freeing the thousands of entries that a peer has needed would stall the event loop.
+  constexpr std::uint64_t kMinStepCount = 32;
+  const std::uint64_t max_count = kMinStepCount + ((applied_ - log_.get_base_op()) / 32);
+  const Op last_op = std::min({applied_, get_durable_op(), log_.get_base_op() + max_count});
   while (log_.get_base_op() < last_op && get_cache_size() > max_size) {
     // A member that is being upgraded would otherwise need a state transfer.
     constexpr std::size_t kUnreplicatedSizeFactor = 4;

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "control/policy/permits.h"
 
 namespace vrlog::node {
 namespace {
@@ -74,12 +75,18 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   rewrite_sole_state();
   reconcile_format(metadata.find_topic(group.topic)->format_version);
   // Every node registers again after a change of the control primary.
-  const Duration extra_delay = group == kControlGroup ? 20ms * std::ssize(metadata.nodes) : 0ms;
-  // A restarted node first rejoins all groups. Both steps at once would saturate the shard.
-  const Duration rejoin_duration = get_time_per_replica(context_.replica_count) *
-                                   static_cast<std::int64_t>(context_.replica_count) * 5 / 4;
+  // With thousands of groups to report, that must not coincide with a step of a roll.
+  constexpr std::size_t kMinLargeReplicaCount = 2000;
+  if (group == kControlGroup && context_.replica_count >= kMinLargeReplicaCount &&
+      !control::list_permit_holders(metadata).empty()) {
+    return reconcile_primary(nullptr, progress, {}, now);
+  }
+  const Duration step_duration = get_time_per_replica(context_.replica_count) *
+                                 static_cast<std::int64_t>(context_.replica_count);
+  const Duration extra_delay =
+      group == kControlGroup ? (20ms * std::ssize(metadata.nodes)) + step_duration : 0ms;
   reconcile_primary(metadata.find_node(assignment->target_nodes.front()), progress,
-                    std::max(options_.primary_return_delay, rejoin_duration) + extra_delay, now);
+                    options_.primary_return_delay + extra_delay, now);
 }
 
 LeaderEpoch PrimaryReconciler::get_reported_epoch() const {
@@ -283,6 +290,12 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
     return;
   }
   if (!reserved_handover_time_) {
+    // Both steps at once would saturate the shard. A common time keeps the groups in order.
+    constexpr Duration kPollInterval = 200ms;
+    if (context_.owner.is_peer_rejoining(preferred->id)) {
+      wait_until(now + kPollInterval - (now.time_since_epoch() % kPollInterval), now);
+      return;
+    }
     // After an upgrade, a shard returns up to a sixth of its groups.
     const Duration spacing = 6 * get_time_per_replica(context_.replica_count);
     constexpr int kBatchSize = 12;

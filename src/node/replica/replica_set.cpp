@@ -3,6 +3,18 @@
 #include "format/entry_limits.h"
 
 namespace vrlog::node {
+namespace {
+
+constexpr std::size_t kMinLargeReplicaCount = 1000;
+constexpr Duration kReportTimePerReplica = 20us;
+
+void send_willingness(HostedReplica& replica, bool is_willing) {
+  replica.send_event([is_willing](vsr::Replica& protocol, MonotonicTime now) {
+    protocol.set_willing_to_lead(is_willing, now);
+  });
+}
+
+}  // namespace
 
 ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resources,
                        storage::RecoveredShard& recovered)
@@ -99,6 +111,11 @@ void ReplicaSet::handle_peer_connected(NodeId node) {
   });
 }
 
+bool ReplicaSet::is_peer_rejoining(NodeId node) const {
+  const auto sweep = peer_sweeps_.find(node);
+  return sweep != peer_sweeps_.end() && sweep->second.is_running();
+}
+
 // Only the groups that have lost their primary need the event at once.
 void ReplicaSet::handle_peer_reset(NodeId node) {
   const auto send_reset = [node](HostedReplica& replica) {
@@ -132,11 +149,19 @@ void ReplicaSet::update_willingness() {
       node != nullptr && node->process_id == dependencies_.process_id && !node->can_lead();
   const bool is_willing = !is_draining_ && !store_.is_disk_full() && !is_excluded;
   if (std::exchange(is_willing_to_lead_, is_willing) == is_willing) return;
-  willingness_sweep_.start_sweep([this, is_willing](GroupId group) {
-    find_replica(group)->send_event([is_willing](vsr::Replica& protocol, MonotonicTime now) {
-      protocol.set_willing_to_lead(is_willing, now);
-    });
-  });
+  willingness_timer_->cancel_timer();
+  HostedReplica* control = find_replica(kControlGroup);
+  if (is_willing || control == nullptr || !control->is_leading() ||
+      running_.size() < kMinLargeReplicaCount)
+    return sweep_willingness();
+  // Every node first reports all its groups to the next control primary.
+  send_willingness(*control, false);
+  willingness_timer_->start_timer(kReportTimePerReplica * std::ssize(running_));
+}
+
+void ReplicaSet::sweep_willingness() {
+  willingness_sweep_.start_sweep(
+      [this](GroupId group) { send_willingness(*find_replica(group), is_willing_to_lead_); });
 }
 
 void ReplicaSet::handle_primary_change(HostedReplica& replica) {

@@ -216,10 +216,12 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void schedule_reconciliation(GroupId group, MonotonicTime time) override {
     reconciliation_timers_.add_timer(group, time);
   }
+  bool is_peer_rejoining(NodeId node) const override;
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
   GroupSweep& get_peer_sweep(NodeId node);
   void update_willingness();
+  void sweep_willingness();
   void update_reconciler(Slot& slot);
   void report_group(Slot& slot);
   static std::string describe_problem(const Slot& slot);
@@ -278,6 +280,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // The keys of running_.
   absl::btree_set<GroupId> running_groups_;
   GroupSweep willingness_sweep_{context_.loop, running_groups_, batch_size_};
+  std::unique_ptr<io::Timer> willingness_timer_ =
+      context_.loop.create_timer([this] { sweep_willingness(); });
   GroupSweep closing_sweep_{context_.loop, running_groups_, batch_size_};
   GroupSweep activation_sweep_{context_.loop, running_groups_, 16 * batch_size_};
   GroupTimers reconciliation_timers_{context_.loop, batch_size_,
