@@ -32,6 +32,19 @@ def test_roll_and_rollback_cause_no_client_error(cluster, second_binary, load_fl
     assert (total["error_count"], total["retry_count"]) == (0, 0), total["errors"]
 
 
+def test_paced_roll_replays_the_wal_and_returns_every_primary(cluster, second_binary):
+    # A shard with this many replicas takes no final checkpoints.
+    cluster.create_topic("events", partition_count=1000)
+    with Load(cluster, "events", rate=500, **STOCK_TIMEOUTS) as load:
+        load.wait_for_progress()
+        cluster.run_dev("roll", "--binary", second_binary)
+        wait_until(lambda: all(partition["leader"] == partition["replicas"][0]
+                               for partition in cluster.list_partitions("events")),
+                   "the primaries to return")
+        total = load.finish_and_check()["total"]
+    assert (total["error_count"], total["retry_count"]) == (0, 0), total["errors"]
+
+
 def test_single_node_keeps_its_clients(start_cluster, second_binary):
     cluster = start_cluster(1)
     cluster.create_topic("events", partition_count=2, replica_count=1)
