@@ -4,6 +4,8 @@ Every figure is from one run on a 32-vCPU guest at a load average of 140 to 340,
 the steady targets. They compare designs and are not benchmark results. "Before" already had the checkpoint log; 1.2.4
 was not measured. Unless stated, the gain of each change alone is unknown.
 
+[Later traces](roll-traces.md) replaced the fixed rates below with a pace that depends on the number of replicas.
+
 ## A permit that never came
 
 With 10,000 partitions at 7,500 appends/s, an upgrade waited 100 s for its restart permit, until the run was stopped.

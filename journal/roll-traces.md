@@ -1,0 +1,79 @@
+# Where the time of a roll's stalls goes
+
+## Problem
+
+After [the first batches](paced-rolls.md), a roll stalled librdkafka for 113 ms with 1,200 partitions (target 25), while the
+generator's own client saw 20. With 10,000 partitions there was no result.
+
+## Method
+
+A preloaded library logged each event-loop iteration above 2 ms and each append above 8 ms. These were merged with the node logs and
+a `perf` profile of every core. Three nodes had two cores each. Compilers ran on the guest's other cores, and in most runs another
+benchmark shared the disk. Runs in which it saturated the disk had a p50 of up to 490 ms and are omitted. **Every figure is one run.**
+
+## librdkafka's share
+
+- It sends one partition in a request and has five requests in flight on a connection. At 833 appends/s for each connection, a backlog
+  starts at a latency of 6 ms. Its scan of the partitions then starts only one further each time, so some starve: with iterations of at most
+  8 ms, appends took up to 53 ms. It never reacted to a change of leader, since it gets no error. **A roll must not saturate a shard, even briefly.**
+- It visits every partition of a connection at each wakeup, which took 2.7 cores for one topic of 1,200. The cases with 10,000
+  partitions therefore use 50 topics with one producer and one consumer each. One topic of 10,000 was not measured through librdkafka.
+
+## Causes
+
+Durations are of single iterations with 10,000 partitions, unless stated. Most changes were measured only together.
+
+| Cause | Before | Change |
+|---|---|---|
+| Final checkpoints of the predecessor | 20 to 57 ms, for 0.5 s | None above 256 replicas. The successor replays for 50 to 90 ms, before it has clients. |
+| Destroying the store | 58 to 83 ms | Its slots are kept until exit: 7 ms. |
+| Checkpoint or digest of the control group | 15 to 42 ms | A frozen copy, encoded on the worker |
+| `malloc_consolidate` | 7 to 8 ms within those | No fast bins. Its cost for each append was not measured. |
+| A restarted member rejoins | 1,200 groups within 100 ms | Tick heartbeats wait for the paced sweep. |
+| Readiness poll; scan for full producer tables | 16 ms every 400 ms; about 2 ms every 500 ms | Neither reads every replica now. |
+| WAL reclaim pass, and its checkpoints | 2 to 4 ms | Young slots are skipped, and 16 checkpoints start at a time. |
+| Digests and returning primaries wait for their turn in the ticks | 8.5 s until the permit ended | Timers, and a new primary keeps a matching comparison: 2.9 s. |
+| Freeing pinned entries, 96 partitions of 40,000 producers | 18 to 31 ms | Freed in steps. The only run since was disturbed. |
+
+With no event, the three shards had 36 iterations a second above 2 ms of CPU before, and 2 to 14 afterwards.
+
+## What failed
+
+- Making heartbeats wait for the sweep changed nothing at first. The successor inherits the listener, so its peers' connections
+  do not fail during its boot, and they queued every heartbeat. A large shard now sends none without a connection.
+- Skipping all young slots in the reclaim pass made 66 of 240 checkpoints due together. Only groups that are already scheduled are skipped.
+- With timers, the primaries returned during the rejoin: 19.6 s for three nodes, but a stall of 229 ms (tmpfs). One after the other they
+  took 22.9 s and 56 ms. A fixed delay overlapped again on the disk, so the return now waits for the sweep.
+- A change of the control primary takes iterations of up to 33 ms, because every node reports all its groups. It now precedes a drain,
+  and the group returns only when no permit is held.
+
+## Results
+
+Through librdkafka, between two builds of the same source, on the disk unless stated. "First" lacks the last two changes above and the
+freeing in steps. The last runs had a higher load average (166 against 110), and `roll` then had a steady p99 of 2.7 to 4.4 ms.
+
+| Roll p99.9; stall, ms | 1.2.4 | Before | First | Last | Target |
+|---|---|---|---|---|---|
+| 40,000 producers on 24 partitions | | 11.9; 20 and 25; 29 | 5.1; 9.5 | **23; 29** | 10; 25 |
+| On 96 partitions | | | 38; **61** | 38; **51** | Stall 25 |
+| Their stall with no event | | | 8.8 | **39** | 25 |
+| 79,000 groups; with no event | | 7.9; 16; 16 | | | Stall 25 |
+| 1,200 partitions in one topic | 113; 166 | 26; 59 | 7.3; 19 | | 25 |
+| 10,000 partitions | 664; 918 | 211; 340 | 110; **254** | 117; **190** | Stall 100 |
+| Their steady p99 | 31 | 28 and 113 | **7.8** | **5.7** | 5 |
+| Their roll, s | 24 a node | 12 to 15 a node | **26.5**, one command a node | **22.0**; on tmpfs 19.0, with a stall of 111 | 20 |
+| 24 partitions, few producers | 4.6; 6.7 | | | **10.8; 17.7** | No worse |
+
+A producer takes 147 bytes for each of 24 partitions, and 92 for each of 96.
+
+**Leaving 1.2.4** with 40,000 producers stalled for 680 ms (tmpfs), and that release stalls for 549 ms with no event. The longest stalls are its final
+checkpoints, which it encodes on its loop while it still has the clients. The successor gets no message between its preflight and
+that point, so it cannot prevent them. Withholding acknowledgements could spread the old release's digests (up to 483 ms), but would cost redundancy and leave the maximum.
+
+## What remains
+
+- Repeat every row on an idle machine.
+- With 10,000 partitions the rejoin and its digests saturate the two serving shards for 1.5 to 2.5 s, with a flat profile. A slower pace would
+  lower the stall and lengthen the roll; meeting both targets needs less work for each group.
+- Iterations above 2 ms remain: a successor's replay and catch-up, a permit check (9 to 15 ms), one readiness check after a roll (22 ms),
+  the work after each metadata change (8 ms), and the completion of a batch of checkpoints (up to 10 ms).
