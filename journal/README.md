@@ -91,6 +91,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 
 - [process-takeover](process-takeover.md): replacing a process under its clients.
 - [paced-rolls](paced-rolls.md): rolls with thousands of partitions, and fetch sessions.
+- [roll-traces](roll-traces.md): the causes of a roll's stalls, and librdkafka's share.
 - [first-quiet-runs-of-1.4](first-quiet-runs-of-1.4.md): which targets of 1.4.0 an unloaded guest met and missed.
 - [side-by-side-releases](side-by-side-releases.md): keeping older binaries with dpkg.
 - [revert](revert.md): bytes of the newer format that outlive a revert.
