@@ -12,6 +12,9 @@ The control group reports a node after 2 s, which is too late, and needs a quoru
 ask any node for Metadata, so above 16 nodes a notice spreads to the nodes 1, 2, 4, ... positions ahead. Of 24 nodes, 4 of them
 peers of the isolated one, all 23 survivors avoided it between 0.51 and 0.67 s.
 
+Each receiver of a notice at first probed the suspect itself. With 1,000 nodes that cost a slow or returning node 600 TLS handshakes,
+which made more nodes look silent. A node that is no peer now trusts two reporters, or one and the control group.
+
 Two false detections appeared in runs. A node whose isolation ended took the peers that reconnected last for silent. A slow
 takeover looked silent, because the predecessor answers probes for a while and then closes without a reset.
 
@@ -30,8 +33,23 @@ asks a random bootstrap server, which may be the silent one; that would stall ev
 and identifies bootstrap servers only by the IDs -1, -2, and so on. Three responses use that:
 
 1. The only broker is this node, with the ID -1. Java connects under that ID.
-2. The brokers are this node under its own ID, and the silent nodes. The connection -1 is now unlisted and stays open.
-3. `REBOOTSTRAP_REQUIRED`.
+2. The only broker is this node under its own ID. The connection -1 is now unlisted and stays open.
+3. `REBOOTSTRAP_REQUIRED`, directly behind a refused Produce request whose leader hint (KIP-951) lists the silent nodes.
+
+The second response at first listed the silent nodes. Java sends Metadata to the listed broker with the fewest requests in flight,
+which was often a silent one. The node now holds the latest Produce request until it sees the next request. If no batch is pending, or
+the client allows only one request in flight, a further Metadata response lists them as before.
+
+Each design ran with 32 producers, eight each at 2, 10, 50 and 500 records/s, while one of 6, two of 6 and one of 24 nodes were cut off.
+
+| Design | Never freed, of 96 | Longest stall of the others |
+|---|---|---|
+| The second response lists the silent nodes | 17, at up to 50 records/s | 1.8 s |
+| A Produce response lists them (chosen) | 3, at up to 10 records/s | 1.8 s |
+| The same, with the first refusal deferred by 8 batches or 550 ms (97e7256, removed by 79db1af) | 3 | 3.4 s |
+
+Those three sent their first Metadata request to the silent node, on which nothing was in flight. Java 4.4 also bootstraps again on an
+error in ApiVersions, but from a random server, which would turn one node's stall into all partitions' as often as it is the silent one.
 
 | What failed | Stall | Change |
 |---|---|---|
@@ -44,6 +62,18 @@ For the last row, `DUPLICATE_SEQUENCE_NUMBER` was rejected without building: it 
 precedes an unknown producer's first accepted one. Metadata 13 is advertised from format 5, because a rollback passes connections to
 a release that would close them at that version.
 
+## The coordinator of librdkafka 2.0.2
+
+Its session ends 45 s after the last answered heartbeat, and its connection 45 s after the next one, so the session always ends first.
+Only a response on that connection, or a timer of 10 minutes, makes it send FindCoordinator.
+
+| Option | Result |
+|---|---|
+| Survivors keep a FindCoordinator request unanswered until a failure | Not built. It needs responses out of order at all times, and cannot be told from a request that the client waits for. |
+| Nothing | The client reconnects after 45 to 48 s, sends its queued commits and joins under a new ID. In one run the commits came too late, and the group repeated 45 s of records, with a stall of 8.1 s. In another they were just in time, which renews the old ID, and the group had not resumed when the run ended 20 s later. |
+| After a failover, sessions last 5 s longer, and a late commit renews none (chosen) | One rebalance, with a stall of 4.2 s in two runs. A member that died during the failover is noticed 5 s later. |
+| `coordinator.query.interval.ms=5000` (documented) | No rebalance in 57 s, and a stall of 1.1 s. |
+
 ## After a power loss
 
 A returning node sends a SYN from its Kafka port to each former client. The list comes from a scan of the process's descriptors on
@@ -51,31 +81,32 @@ a background thread. In the process test, librdkafka 2.0.2 stalled for 61.9 s wi
 
 ## Measurements
 
-Longest latency of any record in ms, producers / consumers, one run each. Release builds, six nodes, 45,000 records/s with Zipf keys,
-and 6 s of load during the fault. The load average was 160 to 300 on 32 vCPUs, and a JVM took up to 17 s to get its first Metadata.
-Two further runs that shared the machine with each other were starved (up to 4.5 s for librdkafka, and 11.5 s for Java).
+Longest latency of any record in ms, producers / consumers, one run each. Six nodes, 45,000 records/s with Zipf keys, and default settings
+plus idempotence. No append failed, and no record was duplicated or reordered.
+
+Separate virtual machines of 4 vCPUs, joined by tunnels that use their CPUs, with 60 s of fault:
 
 | Case | librdkafka 2.0.2 | librdkafka 2.16.0 | Java 4.4 |
 |---|---|---|---|
-| One node without power, before the second change above | 1,344 / 1,315 | 964 / 1,330 | 31,049 / 31,080 |
-| The control primary's rack cut off | 1,423 / 1,469 | 1,257 / 1,232 | 3,002 / 3,928 |
-| All nodes without power, beyond the last partition's outage | 675 / 440 | 707 / 467 | 149 / 576 |
-| Drain; records stopped passing through the node after 724 ms | 318 / 568 | 361 / 364 | 1,317 / 1,618 |
-| One partition on a frozen node, 2,500/s, timeouts of 2 s | 2,394 / 4,643 | 4,047 / 4,209 | 2,103 / 2,178 |
-| One of 3 nodes frozen, TLS and SCRAM, 500/s each, unoptimized | 1,140 / 1,141 | 863 / 940 | 1,752 / 1,786 |
-| 2 of 5 cut off, no control quorum, 500/s each, unoptimized | 1,387 / 1,391 | 859 / 1,003 | 1,675 / 1,801 |
-| One of 24 nodes cut off, 1,000/s each | 1,067 / 1,065 | 876 / 944 | 30,038 / 30,039 |
+| One node cut off (2 vCPUs) | 1,138 / 1,137 | 946 / 948 | 1,322 / 1,375 |
+| The control primary's rack cut off | 1,416 / 1,418 | 898 / 904 | 1,472 / 1,508 |
+| One node frozen | 1,151 / 1,156 | 845 / 851 | 1,447 / 1,453 |
+| All nodes without power; the last partition served after 3,101 ms | 3,095 / 3,144 | 3,084 / 3,199 | 3,207 / 3,419 |
+| All nodes killed, so that their kernels refuse connections for 2 s (2 vCPUs) | 5,983 / 6,742 | 5,237 / 5,273 | 3,445 / 6,292 |
+| Drain; records stopped passing through the node within 400 ms | 155 / 537 | 359 / 558 | 170 / 388 |
 
-In the rack run Java spent 0.5 to 0.8 s between the second and third response. The second now names no leader for the silent node's
-partitions; that change was not measured.
+The first three rows omit the librdkafka 2.0.2 group whose coordinator failed. Refused connections make librdkafka back off, and Java
+consumers bootstrap again and rejoin their groups.
+
+Network namespaces on 10 cores of one machine, with 9 to 12 s of fault:
+
+| Case | librdkafka 2.0.2 | librdkafka 2.16.0 | Java 4.4 |
+|---|---|---|---|
+| One node without power | 987 / 1,131 | 756 / 761 | 1,222 / 1,211 |
+| One partition on a frozen node, 2,500/s, timeouts of 2 s | 3,063 / 3,467 | 3,990 / 3,997 | 2,020 / 2,033 |
 
 ## What remains
 
-- Runs of 60 s, on a quiet machine and on separate machines. Java missed 2 s at the peak rate here.
-- The Java producer on 24 nodes was not freed, and its log was not kept. The likely cause is that Java sends Metadata to the
-  connection with the fewest requests in flight, which for a slow partition can be the silent node's.
-- A second failure within about 5 s of the first can find Java's connection -1 open at another node, and then frees nothing.
-- librdkafka 2.0.2 gave up its assignment after 45 s with a silent coordinator. In its source, no response from another broker
-  makes it look for the coordinator.
-- A takeover does not pass on the client's software name. Java is then recognized by gaps in its correlation IDs, and
-  a kafkajs consumer gets the refusal, on which it rejoins its group.
+- A Java producer that sends a node a few batches a second or fewer can wait 30 s. So can one whose connection -1 is at the node that
+  fails next, within 5 s.
+- librdkafka 2.0.2 rebalances at its default settings.
