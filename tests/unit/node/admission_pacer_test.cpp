@@ -36,10 +36,10 @@ TEST_F(AdmissionPacing, NeedsSaturationAndManyRequests) {
   EXPECT_FALSE(is_request_held());
 }
 
-TEST_F(AdmissionPacing, ReleasesAllGroupsTogetherAndWaitsLongerForMore) {
+TEST_F(AdmissionPacing, ReleasesAllGroupsTogetherAndStopsForASingleGroup) {
   run_samples(5, 10'000);
   EXPECT_TRUE(is_request_held());
-  world.run_for(140us);
+  world.run_for(290us);
   pacer.record_request(second, 100, true);
   EXPECT_EQ(release_count, 0);
   world.run_for(20us);
@@ -50,6 +50,7 @@ TEST_F(AdmissionPacing, ReleasesAllGroupsTogetherAndWaitsLongerForMore) {
   EXPECT_EQ(release_count, 2);
   world.run_for(20us);
   EXPECT_EQ(release_count, 3);
+  EXPECT_FALSE(is_request_held());
 }
 
 TEST_F(AdmissionPacing, LargeRequestEndsTheWaitOfItsGroup) {
