@@ -49,6 +49,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [append-path](append-path.md): the CPU cost of one append.
 - [event-loop](event-loop.md): epoll instead of Asio.
 - [client-scheduling](client-scheduling.md): the order in which connections are served.
+- [cores](cores.md): frontends that follow the load, pacing, and the cost against 1.2.4.
 - [fair-scheduling](fair-scheduling.md): heavy clients, forwarding and quotas.
 - [batched-appends](batched-appends.md): the throughput of large batches.
 - [overload](overload.md): throughput at three times the capacity.

@@ -66,4 +66,4 @@ Each row adds one change to the row above. Median p50, then median and range of 
   738,000/s, and 9 / 43 ms at 400,000/s in one run, which is no better than the default.
 - **mimalloc** and **huge pages for the heap** gave 788,000 and 768,000/s against 748,000, in one run each.
 
-Moving a live connection to the less loaded thread would replace the fitted threshold. It was not built.
+Moving a live connection to the less loaded thread has since [replaced](cores.md) the fitted threshold.
