@@ -19,12 +19,13 @@ A disk is added by a takeover. That reuses the preflight, the permit and the boo
 
 ## Old disks
 
-Each disk keeps its own witnesses. The node's `DiskId` and generation are shared, which gives three ways to lose records.
+Each disk keeps its own witnesses. The node's `DiskId` and generation are shared, which gives four ways to lose records.
 
 | Danger | Rule |
 |---|---|
 | The node lacks a replica, because its disk is absent, and founds it again with the same incarnation. | The node record lists the disks. A boot that lacks one takes a new `DiskId`; a running node remembers the lost groups. |
 | Both disks were cloned, and the copies have served. The original boots with one disk absent, or with one of the copies, and so gets a new `DiskId` or the copy's generation. Peers no longer refuse it, and its witness matches. | A boot with other disks than the last, or with unequal generations, discards all proofs. |
+| One disk is copied to another path and serves there, beside a disk that keeps its proof and so the generation. The original returns to its path and witness. | Proofs hold for all disks or for none. The first version lacked this; an independent review lost an acknowledged record that way. |
 | One disk is rolled back across a reboot. The new `DiskId` hides that from the peers. | Each disk records the boot count that the others have durably reached. |
 
 The second rule costs availability: after a disk has failed, the next restart needs every member of each group once. Keeping the `DiskId` and

@@ -23,6 +23,12 @@ class DirectoryStarter {
       : loop_(loop), disk_(loop.get_disk()), directories_(directories), failed_path_(failed_path) {}
 
   Result<> start_all() {
+    // The next boot takes the new node records for those of a boot that kept its proofs.
+    for (const DataDirectory& directory : directories_) {
+      for (const RecoveredShard& shard : directory.shards) {
+        if (!shard.is_current) shard.image->table->get_witness().clear_proofs();
+      }
+    }
     choose_node_record();
     choose_generation();
     list_volumes();

@@ -46,6 +46,15 @@ void apply_proofs(const Proofs& proofs, RecoveredShard& shard) {
   }
 }
 
+// A restore over existing files leaves directories of another layout. They get such a name.
+std::string make_unused_path(io::Disk& disk, const std::string& path) {
+  for (int index = 1;; ++index) {
+    if (std::string unused_path = fmt::format("{}.unused-{}", path, index);
+        !disk.list_directory(unused_path))
+      return unused_path;
+  }
+}
+
 // Moves the directories of replicas and of their archives, whose names start with the group.
 Result<> move_replica_directories(io::Disk& disk, const DataDirectory& directory,
                                   const std::string& shard_path) {
@@ -54,8 +63,12 @@ Result<> move_replica_directories(io::Disk& disk, const DataDirectory& directory
     if (!group) continue;
     const std::string target_path = get_shard_path(
         get_staging_path(directory), get_shard_index(*group, directory.node.next_shard_count));
+    const std::string path = fmt::format("{}/{}", target_path, name);
+    const bool is_unused =
+        shard_path !=
+        get_shard_path(directory.options.path, get_shard_index(*group, directory.node.shard_count));
     TRY(disk.rename_path(fmt::format("{}/{}", shard_path, name),
-                         fmt::format("{}/{}", target_path, name)));
+                         is_unused ? make_unused_path(disk, path) : path));
   }
   return {};
 }
@@ -81,6 +94,10 @@ Result<> replace_shards(io::Disk& disk, const DataDirectory& directory) {
   for (const std::uint32_t index : staged_indexes)
     TRY(disk.sync_directory(get_shard_path(staging_path, index)));
   for (const std::string& old_path : old_paths) TRY(remove_tree(disk, old_path));
+  for (const std::uint32_t index : staged_indexes) {
+    if (const std::string shard_path = get_shard_path(path, index); disk.list_directory(shard_path))
+      TRY(disk.rename_path(shard_path, make_unused_path(disk, shard_path)));
+  }
   TRY(disk.sync_directory(path));
   for (const std::uint32_t index : staged_indexes)
     TRY(disk.rename_path(get_shard_path(staging_path, index), get_shard_path(path, index)));

@@ -2,6 +2,7 @@
 #include "base/probe.h"
 #include "storage/checkpoint_log_scan.h"
 #include "storage/shard_recovery.h"
+#include "storage/sharding.h"
 
 namespace vrlog::storage {
 namespace {
@@ -119,6 +120,13 @@ class ShardInspector {
     std::size_t orphan_count = 0;
     for (const std::string& name : TRY(list_names(image_.path))) {
       const std::optional<GroupId> group = parse_replica_name(name);
+      // A restore over existing files can leave a directory from a time with another shard count.
+      if (group && get_shard_path(directory_.options.path,
+                                  get_shard_index(*group, image_.shard_count)) != image_.path) {
+        add_finding(
+            fmt::format("the directory {} belongs to another shard, and is not used", name));
+        continue;
+      }
       if (group && image_.replicas.emplace(*group, ReplicaImage{.is_changed = true}).second) {
         ++orphan_count;
       }

@@ -37,9 +37,13 @@ format::Membership find_newest_membership(const std::vector<Candidate>& candidat
 // only by its own witness, so an older one counts as an old disk.
 auto rank_candidate(const Candidate& candidate, const format::Membership& membership) {
   const format::DurableState state = candidate.replica->state.value_or(format::DurableState{});
+  Op head = std::max(state.log_head.op, state.checkpoint.entry.op);
+  for (const format::Entry& entry : candidate.replica->entries) {
+    if (entry.prepared_in == state.log_view) head = std::max(head, entry.op);
+  }
   return std::tuple(candidate.is_usable(), candidate.is_member_of(membership),
                     !state.damage.is_restored, candidate.replica->is_fresh, state.membership.epoch,
-                    state.view, state.log_view, state.checkpoint.entry.op);
+                    state.view, state.log_view, head);
 }
 
 // Whether kept is undamaged, and is the current copy of other or has replaced it as a member.

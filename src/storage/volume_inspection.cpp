@@ -66,7 +66,8 @@ void order_by_authority(std::vector<DataDirectory>& directories) {
   directories.front().node.volumes = newest;
 }
 
-// Whether these are exactly the volumes of one boot.
+// Whether these are exactly the volumes of one boot. One that alone lacks a proof may be a copy,
+// whose original must not keep the current generation.
 bool are_from_same_boot(const std::vector<DataDirectory>& directories) {
   const DataDirectory& first = directories.front();
   const auto& records = first.node.volumes.records;
@@ -75,7 +76,8 @@ bool are_from_same_boot(const std::vector<DataDirectory>& directories) {
          std::ranges::all_of(directories, [&](const DataDirectory& directory) {
            return !directory.is_empty && records.contains(directory.node.directory_id) &&
                   !directory.is_restored && directory.node.disk_id == first.node.disk_id &&
-                  get_disk_generation(directory) == get_disk_generation(first);
+                  get_disk_generation(directory) == get_disk_generation(first) &&
+                  directory.has_proof() == first.has_proof();
          });
 }
 

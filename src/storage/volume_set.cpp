@@ -1,7 +1,6 @@
 #include "storage/volume_set.h"
 
 #include "base/probe.h"
-#include "storage/files.h"
 #include "storage/resharding.h"
 #include "storage/shard_recovery.h"
 
@@ -92,13 +91,6 @@ Result<> check_shard_count_change(io::Disk& disk, const DataDirectory& directory
   if (options.support.versions.max < kFirstVolumeVersion) {
     return make_error(ErrorCode::kFailedPrecondition, "this build lacks format version {}",
                       kFirstVolumeVersion);
-  }
-  for (std::uint32_t index = directory.node.shard_count;
-       index < options.shard_count && directory.node.next_shard_count == 0; ++index) {
-    if (const std::string path = get_shard_path(options.path, index); disk.list_directory(path)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "path={} remains from before a restore; move it away", path);
-    }
   }
   std::uint64_t size = options.shard_count * options.storage.wal_size;
   for (const RecoveredShard& shard : directory.shards) {

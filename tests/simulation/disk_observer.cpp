@@ -66,10 +66,9 @@ void DiskObserver::observe_record_slots(const environment::DiskOperation& operat
 bool DiskObserver::record_location(std::string_view path, const format::DurableState& state) {
   auto& locations = locations_[state.group];
   const std::string volume = get_volume(path);
-  // The first record of a real learner has reserved no offsets.
-  if (volume != "/data" && !state.membership.contains(state.identity) &&
-      state.offset_limit > Offset{} &&
-      !(locations.contains(volume) && locations.at(volume) == state.identity))
+  // The first record of a real learner on a volume has reserved no offsets.
+  if (!state.membership.contains(state.identity) && state.offset_limit > Offset{} &&
+      !locations.empty() && !locations.contains(volume))
     return false;
   locations[volume] = state.identity;
   return true;
@@ -125,6 +124,7 @@ void DiskObserver::observe_boot_end(const storage::DataDirectory& directory) {
 
 void DiskObserver::observe_boot(const storage::DataDirectory& directory) {
   partial_writes_.clear();
+  locations_.clear();
   for (const storage::RecoveredShard& shard : directory.shards) {
     for (const storage::RecoveredReplica& replica : shard.replicas) {
       CHECK(!is_intact_ || !replica.is_checkpoint_lost,

@@ -45,6 +45,10 @@ bool ReplicaMove::can_move(const HostedReplica& replica) {
   }
   const vsr::ReplicaStatus status = protocol.get_status();
   const format::DurableState& state = protocol.get_durable_state();
+  // The write of such an entry waits for its reservation.
+  if (const format::Entry* head = protocol.find_entry(status.head);
+      head != nullptr && head->end_offset > state.offset_limit)
+    return false;
   return !status.has_holes && !protocol.is_writing_state() && state.damage == format::LogDamage{} &&
          status.view == format::EpochView{state.membership.epoch, state.view} &&
          status.log_view == status.view && state.log_view == status.log_view;

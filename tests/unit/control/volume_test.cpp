@@ -242,6 +242,21 @@ TEST_P(ClonedVolume, OriginalFormsNoMajority) {
 
 INSTANTIATE_TEST_SUITE_P(IsOtherAbsent, ClonedVolume, testing::Bool());
 
+TEST_F(Volumes, OriginalOfACopyAtAnotherPathFormsNoMajority) {
+  const std::string path = find_directory();
+  cluster.stop_node(1);
+  files.find_inode("/")->change_entries({{"copy", files.find_inode(path)->clone_tree()}});
+  node.options.data_directories = {get_other_directory(path), "/copy"};
+  start_nodes({1});
+  expect_records("first0");
+  append_without_node_3();
+  node.options.data_directories.back() = path;
+  start_nodes({1});
+  world.run_for(3s);
+  EXPECT_EQ(cluster.find_replica(1).at("role"), "recovering");
+  expect_wait_for_node_2();
+}
+
 TEST_F(Volumes, RestartKeepsTheProofOfEach) {
   append_without_node_3();
   start_nodes({1, 3});
