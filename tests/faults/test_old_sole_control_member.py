@@ -30,10 +30,11 @@ def wait_for_warning(cluster, log_size, awaited_nodes):
                cluster.read_log(1)[log_size:], "a warning")
 
 
-@pytest.mark.parametrize("node_count, awaited_nodes", [(3, "2,3"), (1, "")],
-                         ids=["known_nodes", "new_seeds"])
+@pytest.mark.parametrize("node_count, awaited_nodes, has_metadata_file",
+                         [(3, "2,3", True), (1, "", True), (3, "2,3", False)],
+                         ids=["known_nodes", "new_seeds", "no_metadata_file"])
 def test_rebooted_old_disk_waits_for_the_other_nodes(start_fault_cluster, node_count,
-                                                     awaited_nodes):
+                                                     awaited_nodes, has_metadata_file):
     cluster = start_with_sole_members_on_node_1(start_fault_cluster, node_count)
     with node_faults.kill_nodes(cluster, [1]):
         backup = Backup(cluster.get_data_directory(1), "cp")
@@ -48,6 +49,8 @@ def test_rebooted_old_disk_waits_for_the_other_nodes(start_fault_cluster, node_c
 
     cluster.run_dev("kill", 1, 2, 3)
     backup.restore_data()
+    if not has_metadata_file:
+        (cluster.get_data_directory(1) / "metadata.frame").unlink()
     clear_machine_memory(cluster, [1])
     log_size = len(cluster.read_log(1))
     cluster.start_node(1)
@@ -77,6 +80,17 @@ def test_rebooted_member_serves_after_all_answers_or_an_attestation(start_fault_
         cluster.start_node(3)
     cluster.produce_lines("events", ["second"])
     assert cluster.consume_lines("events") == ["first", "second"]
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_rebooted_member_serves_without_its_metadata_file(start_fault_cluster, node_count):
+    cluster = start_with_sole_members_on_node_1(start_fault_cluster, 1)
+    cluster.run_dev("up", "--nodes", node_count)
+    with node_faults.kill_nodes(cluster, [1]):
+        clear_machine_memory(cluster, [1])
+        (cluster.get_data_directory(1) / "metadata.frame").unlink()
+    cluster.wait_until_recovered()
+    assert cluster.consume_lines("events") == ["first"]
 
 
 def test_rebooted_member_serves_beside_a_former_member_that_missed_the_move(start_fault_cluster):

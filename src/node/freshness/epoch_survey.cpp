@@ -1,5 +1,7 @@
 #include "node/freshness/epoch_survey.h"
 
+#include "control/primary/state_machine.h"
+
 namespace vrlog::node {
 namespace {
 
@@ -55,6 +57,24 @@ bool EpochSurvey::poll_seeds(net::PeerNetwork& network, const control::ClusterMe
         }));
   }
   return is_complete;
+}
+
+const control::ClusterMetadata& EpochSurvey::replay_metadata(const vsr::StateMachine& machine,
+                                                             const vsr::Replica& protocol) {
+  if (replayed_metadata_) return *replayed_metadata_;
+  control::ControlState state;
+  // The replica itself stops the node at a command that fails.
+  const auto apply_command = [&](const Buffer& body, FormatVersion version) {
+    if (auto command = format::decode_value<control::Command>(body, version))
+      std::ignore = state.apply_command(*std::move(command));
+  };
+  const FormatVersion version = protocol.get_applied_state().format_version;
+  apply_command(machine.save_snapshot(version), version);
+  Op op = protocol.get_applied_id().op;
+  while (const format::Entry* entry = protocol.find_entry(++op)) {
+    if (entry->kind == format::EntryKind::kCommand) apply_command(entry->body, entry->version);
+  }
+  return replayed_metadata_.emplace(state.get_metadata());
 }
 
 }  // namespace vrlog::node

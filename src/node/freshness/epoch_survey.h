@@ -6,6 +6,7 @@
 #include "control/metadata.h"
 #include "node/replica/replica_caller.h"
 #include "vsr/replica.h"
+#include "vsr/state_machine.h"
 
 namespace vrlog::node {
 
@@ -23,8 +24,13 @@ class EpochSurvey {
   // ruled that out. Otherwise it sends the probes that are due.
   bool poll_seeds(net::PeerNetwork& network, const control::ClusterMetadata& metadata,
                   const std::vector<io::Address>& seeds);
+  // Returns the metadata at the head of a control replica's log, for a node that has lost its
+  // metadata file. Only the first call reads the log.
+  const control::ClusterMetadata& replay_metadata(const vsr::StateMachine& machine,
+                                                  const vsr::Replica& protocol);
 
  private:
+  std::optional<control::ClusterMetadata> replayed_metadata_;
   std::set<NodeId> pending_nodes_;
   std::set<NodeId> nodes_without_replica_;
   std::vector<NodeId> awaited_nodes_;

@@ -293,9 +293,12 @@ bool ReplicaSet::is_epoch_current(Slot& slot) const {
   EpochSurvey& survey = *slot.epoch_survey;
   // The control group has no other group to ask.
   if (group == kControlGroup) {
-    return is_asserted || assignment == nullptr ||
-           (survey.poll_nodes(context_.caller, *metadata_, protocol) &&
-            survey.poll_seeds(context_.network, *metadata_, context_.options.seeds));
+    const control::ClusterMetadata& metadata =
+        assignment != nullptr ? *metadata_
+                              : survey.replay_metadata(slot.replica->get_machine(), protocol);
+    return is_asserted || metadata.find_assignment(group) == nullptr ||
+           (survey.poll_nodes(context_.caller, metadata, protocol) &&
+            survey.poll_seeds(context_.network, metadata, context_.options.seeds));
   }
   if (!is_process_registered() || assignment == nullptr) return false;
   // A primary ends an epoch only after the assignment has had that epoch and other target nodes.
