@@ -11,7 +11,7 @@ import random
 import signal
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -111,20 +111,24 @@ class Campaign:
             control_nodes=self.generator.sample(self.cluster.node_ids, self.replica_count))
         time.sleep(self.generator.choice([0, 0.1, 0.3, 1]))
 
-    def take_backup(self, scenario: Scenario) -> Backup:
+    def delete_backups(self) -> None:
+        while self.backups:
+            self.backups.popitem()[1].delete_files()
+
+    def take_backup(self, scenario: Scenario) -> None:
         node_id = scenario.restored_id
         if backup := self.backups.get(node_id):
             if scenario.reuses_backup and backup.method == scenario.method:
                 self.counts["reused_backup_count"] += 1
-                return backup
+                return
             backup.delete_files()
         with self.inject_outage(scenario.backup_outage, [node_id]):
             self.backups[node_id] = Backup(
                 self.cluster.get_data_directory(node_id), scenario.method,
                 self.cluster.disks[node_id], is_running=scenario.backup_outage == "none")
-        return self.backups[node_id]
 
-    def restore_node(self, scenario: Scenario, backup: Backup) -> None:
+    def restore_node(self, scenario: Scenario) -> None:
+        backup = self.backups[scenario.restored_id]
         with node_faults.kill_nodes(self.cluster, [scenario.restored_id]):
             if scenario.pattern:
                 backup.restore_files(scenario.pattern)
@@ -140,7 +144,7 @@ class Campaign:
         node_id = scenario.restored_id
         self.cluster.wait_until_recovered()
         self.start_moves(scenario, "before_backup")
-        backup = self.take_backup(scenario)
+        self.take_backup(scenario)
         self.cluster.wait_until_recovered()
         self.start_moves(scenario, "after_backup")
         with (repeat_in_background(self.topics.change_topic, 0.5),
@@ -151,12 +155,12 @@ class Campaign:
             self.start_moves(scenario, "while_lagging")
             time.sleep(1)
             with self.inject_outage(scenario.current_outage, scenario.current_ids):
-                self.restore_node(scenario, backup)
+                self.restore_node(scenario)
                 lagging_outage.close()
                 if scenario.repetition != "none":
                     time.sleep(1)
                 if scenario.repetition == "restore":
-                    self.restore_node(scenario, backup)
+                    self.restore_node(scenario)
                 elif scenario.repetition == "restart":
                     self.cluster.run_dev("kill", node_id)
                     self.cluster.start_node(node_id)
@@ -193,24 +197,29 @@ def report_reused_offsets(workload: Workload) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def run_workload(cluster: FaultCluster, replica_count: int, seed: int) -> Iterator[Workload]:
+    cluster.create_topic("events", 4, replica_count)
+    if len(cluster.node_ids) > 3:
+        cluster.create_topic("moving", 3)
+    with Workload(cluster, seed=seed) as workload, report_reused_offsets(workload):
+        yield workload
+
+
+@contextlib.contextmanager
 def run_campaign(directory: Path, node_count: int = 3, replica_count: int = 3, seed: int = 0,
                  **options: Any) -> Iterator[Campaign]:
     """options are those of run_cluster. The end of the block checks the history."""
-    with run_cluster(directory, node_count, has_private_network=True, disk_size=2 << 30,
-                     **options) as cluster:
-        cluster.create_topic("events", 4, replica_count)
-        if node_count > 3:
-            cluster.create_topic("moving", 3)
-        with Workload(cluster, seed=seed) as workload, report_reused_offsets(workload):
-            campaign = Campaign(cluster, workload, replica_count, seed)
-            try:
-                yield campaign
-            finally:
-                for backup in campaign.backups.values():
-                    backup.delete_files()
+    with (run_cluster(directory, node_count, has_private_network=True, disk_size=2 << 30,
+                      **options) as cluster,
+          run_workload(cluster, replica_count, seed) as workload):
+        campaign = Campaign(cluster, workload, replica_count, seed)
+        try:
+            yield campaign
+        finally:
+            campaign.delete_backups()
 
 
-def main() -> None:
+def main(start_campaign: Callable[..., contextlib.AbstractContextManager[Campaign]]) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="a new directory for disks, logs and history")
     parser.add_argument("--rounds", type=int, default=50)
@@ -225,8 +234,8 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     generator = random.Random(arguments.seed)
     settings: dict[str, Any] = dict.fromkeys(SETTINGS) if arguments.default_settings else {}
-    with run_campaign(arguments.directory.resolve(), arguments.nodes, arguments.replicas,
-                      arguments.seed, binary=arguments.binary.resolve(), **settings) as campaign:
+    with start_campaign(arguments.directory.resolve(), arguments.nodes, arguments.replicas,
+                        arguments.seed, binary=arguments.binary.resolve(), **settings) as campaign:
         if arguments.roll_to:
             campaign.cluster.run_dev("roll", "--binary", arguments.roll_to.resolve())
         for _ in range(arguments.rounds):
@@ -238,4 +247,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(run_campaign)
