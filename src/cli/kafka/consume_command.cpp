@@ -20,7 +20,7 @@ void append_json_text(std::string& output, std::optional<std::string_view> text)
     const auto* const special = std::ranges::find_if(rest, [](char character) {
       return character < ' ' || character > '~' || character == '"' || character == '\\';
     });
-    output.append(rest.data(), special - rest.data());
+    output += std::string_view(rest.begin(), special);
     rest = {special, rest.end()};
     if (rest.empty()) break;
     if (rest.front() != '"' && rest.front() != '\\') {
