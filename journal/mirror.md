@@ -66,6 +66,7 @@ These runs have ten cores of a Xeon guest to themselves. Both clusters share six
 | The source reads ahead | 0.73, 0.72, 0.63 |
 | Five appends of 512 KiB in flight, which is safe with equal offsets | 0.95, 0.96, 0.96 |
 | Fetches of 2 MiB instead of 1 (256 KiB gave 0.82) | 1.05 |
+| Record lists of the expected size (24 partitions: 1.54, 1.29, 1.47) | 1.14, 1.04, 1.05 |
 
 A faster source first lowered the rate: librdkafka's queue filled, and the copier sent appends of 3 MB one at a time. The limit is now
 the reading thread, which frees an allocation of librdkafka's broker thread for each record.
