@@ -66,17 +66,21 @@ At 7,500/s two clusters ran at the same time, with one core a node, so that both
 
 The shard accounts for 2.7 of those points, and the segment thread, which now compresses, for about 1.5.
 
-At high rates `a07cd63` was **slower than 1.2.4**. With keyed records its segment thread took 30 to 41% of a core, against 5 to 8%.
+At high rates there is **no gain over 1.2.4, and one partition is slower**. With keyed records, the segment thread of `a07cd63` took
+30 to 41% of a core, against 5 to 8%. That build preceded its rebase, and still compressed payloads that shrink by less than a fifth.
+The last column stops that, which leaves 17 to 24%, and adds `c6bcfeb` but not `24ff1ed`.
 
-| p50; p99, ms | 1.2.4 | `a07cd63`, median of three |
-|---|---|---|
-| 24 partitions, 260,000/s | 3.7; 13 | 4.6; 13 |
-| 320,000/s | 5.6; 15 | 8.3; 20 |
-| 380,000/s | 7.2; 19 | 11; 40 |
-| One partition, 160,000/s | 1.6; 6.0 | 4.5; 13 |
-| 200,000/s | 4.2; 9.0 | 9.3; 20 |
+| p50; p99, ms | 1.2.4 | `a07cd63`, median of three | Last build |
+|---|---|---|---|
+| 24 partitions, 260,000/s | 3.7; 13 and 4.4; 11 | 4.6; 13 | 3.1; 10 |
+| 320,000/s | 5.6; 15 and 6.0; 14 | 8.3; 20 | 6.8; 16 |
+| 380,000/s | 7.2; 19 and 7.4; 19 | 11; 40 | 8.6; 22 |
+| One partition, 160,000/s | 1.6; 6.0 | 4.5; 13 | 2.4; 6.4 |
+| 200,000/s | 4.2; 9.0 | 9.3; 20 | 5.9; 13 |
 
-The measured build of `a07cd63` preceded its rebase, and still compressed payloads that shrink by less than a fifth.
+In the last row the consumer's p99 was 35 ms, against 10. Without pacing, the last build took 1 to 4% more CPU on 24 partitions,
+and its p99 was 13, 17 and 24 ms. It also reaped WAL writes without a second `epoll_wait`. That gained nothing (+5.7% CPU and
++2.7% p50 against 1.2.4 in one pair), and was dropped.
 
 ## Allocators
 
