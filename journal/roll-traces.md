@@ -64,6 +64,10 @@ freeing in steps. The last runs had a higher load average (166 against 110), and
 | Their roll, s | 24 a node | 12 to 15 a node | **26.5**, one command a node | **22.0**; on tmpfs 19.0, with a stall of 111 | 20 |
 | 24 partitions, few producers | 4.6; 6.7 | | | **10.8; 17.7** | No worse |
 
+The last row may be a regression: the only other undisturbed pair gave 4.5; 6.0 for 1.2.4 and 10.0; 20.7. On tmpfs, "Before" had
+6.0; 10.4, and "Last" had 4.4; 8.8 and 14.5; 21. Without the long time slice that bulk writers got in this work, it had 4.9; 6.8 and 21; 26.
+These runs identify no cause.
+
 A producer takes 147 bytes for each of 24 partitions, and 92 for each of 96.
 
 **Leaving 1.2.4** with 40,000 producers stalled for 680 ms (tmpfs), and that release stalls for 549 ms with no event. The longest stalls are its final
