@@ -28,12 +28,6 @@ struct Address {
 // Selects the TLS settings of a connection. The Network applies them; a Stream carries plaintext.
 enum class StreamKind : std::uint8_t { kClient, kPeer };
 
-struct SegmentCounts {
-  // Segments with data, including the retransmitted ones. Both counters wrap.
-  std::uint32_t sent_count = 0;
-  std::uint32_t retransmitted_count = 0;
-};
-
 class StreamHandler {
  public:
   virtual ~StreamHandler() = default;
@@ -88,8 +82,6 @@ class Stream {
   virtual bool is_resolving() const { return false; }
   // The total time for which the TLS handshake has waited for this process's worker threads.
   virtual Duration get_handshake_delay() const { return {}; }
-  // It costs a system call.
-  virtual SegmentCounts count_segments() const { return {}; }
   virtual Address get_remote_address() const = 0;
   // The common name of the peer's verified certificate. It is set before the first input.
   virtual std::optional<std::string> get_certificate_name() const = 0;

@@ -25,7 +25,6 @@ class ConnectionManager final : public PeerNetwork, private ConnectionOwner {
   std::vector<NodeId> list_connected_nodes(Lane lane) const override;
   std::size_t get_queued_size(NodeId node, Lane lane) const override;
   std::optional<std::size_t> find_queued_size(ConnectionId connection) const override;
-  io::SegmentCounts count_segments(NodeId node, Lane lane) const override;
   void probe_address(const io::Address& address, ProbeCallback on_done) override;
   void set_cluster_id(ClusterId cluster_id) override;
   void stop_serving() override;

@@ -47,11 +47,6 @@ std::size_t ConnectionManager::get_queued_size(NodeId node, Lane lane) const {
                                : link.pending_size;
 }
 
-io::SegmentCounts ConnectionManager::count_segments(NodeId node, Lane lane) const {
-  if (!is_connected(node, lane)) return {};
-  return links_.at({node, lane}).connection->stream->count_segments();
-}
-
 std::optional<std::size_t> ConnectionManager::find_queued_size(ConnectionId connection) const {
   const auto found = connections_.find(connection);
   if (found == connections_.end() || !found->second->stream) return std::nullopt;

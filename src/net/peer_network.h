@@ -94,8 +94,6 @@ class PeerNetwork {
   // The bytes that count against PeerOptions::max_queued_size. A closed connection has no value.
   virtual std::size_t get_queued_size(NodeId node, Lane lane) const = 0;
   virtual std::optional<std::size_t> find_queued_size(ConnectionId connection) const = 0;
-  // Of the present connection, or zero without one.
-  virtual io::SegmentCounts count_segments(NodeId node, Lane lane) const = 0;
 
   // Reports who listens at address, which may be this process. kUnsupportedVersion and kRefused
   // mean that the two refuse each other; any other error, that nobody answered.

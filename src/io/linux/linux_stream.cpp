@@ -1,8 +1,6 @@
 #include "io/linux/linux_stream.h"
 
 #include <linux/sockios.h>
-#include <linux/tcp.h>
-#include <netinet/in.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -161,13 +159,6 @@ std::size_t LinuxStream::measure_undelivered_size() const {
   int socket_size = 0;
   ::ioctl(socket_.descriptor.get(), SIOCOUTQ, &socket_size);
   return get_queued_output_size() + socket_size;
-}
-
-SegmentCounts LinuxStream::count_segments() const {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  ::getsockopt(socket_.descriptor.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {.sent_count = info.tcpi_data_segs_out, .retransmitted_count = info.tcpi_total_retrans};
 }
 
 bool LinuxStream::poll_writable() {

@@ -27,7 +27,6 @@ class LinuxStream final : public Stream, public EventTarget {
   bool has_peer_closed() const override;
   bool is_resolving() const override { return resolution_timer_ != nullptr; }
   Duration get_handshake_delay() const override;
-  SegmentCounts count_segments() const override;
   Address get_remote_address() const override { return remote_address_; }
   std::optional<std::string> get_certificate_name() const override;
   std::unique_ptr<Socket> detach_socket() override;

@@ -57,12 +57,8 @@ std::string HealthMonitor::describe_problem() const {
 
 void HealthMonitor::update_peers(MonotonicTime now) {
   std::erase_if(peers_, [&](const auto& peer) { return !meter_.get_peers().contains(peer.first); });
-  for (const NodeId node : meter_.get_peers()) {
-    PeerHealth& peer = peers_.try_emplace(node, options_.heartbeat_interval).first->second;
-    peer.sample_segments(
-        shards_.shards.front()->get_network().count_segments(node, net::Lane::kReplication));
-    peer.sample_round_trip(now);
-  }
+  for (const NodeId node : meter_.get_peers())
+    peers_.try_emplace(node, options_.heartbeat_interval).first->second.sample_round_trip(now);
 }
 
 bool HealthMonitor::may_be_slow(MonotonicTime now) const {

@@ -23,8 +23,6 @@ struct HealthReport {
   std::optional<std::int64_t> echo_time_us;
   // The sender's round trips to it are delayed far more than those to a majority.
   bool is_receiver_delayed = false;
-  // Of the sender's TCP segments to it in the last heartbeat interval.
-  std::uint8_t retransmitted_percent = 0;
   std::optional<std::uint32_t> disk_latency_us;
   std::optional<std::uint32_t> timer_latency_us;
   std::uint64_t bytes_per_second = 0;
@@ -37,7 +35,6 @@ struct HealthReport {
     field("receiver_process_id", self.receiver_process_id);
     field("echo_time_us", self.echo_time_us);
     field("is_receiver_delayed", self.is_receiver_delayed);
-    field("retransmitted_percent", self.retransmitted_percent);
     field("disk_latency_us", self.disk_latency_us);
     field("timer_latency_us", self.timer_latency_us);
     field("bytes_per_second", self.bytes_per_second);

@@ -12,17 +12,15 @@ class PeerHealth {
 
   void record_report(const net::PeerIdentity& sender, net::Lane lane, HealthReport report,
                      MonotonicTime now);
-  // Call both once in each interval.
-  void sample_segments(io::SegmentCounts counts);
+  // Call it once in each interval.
   void sample_round_trip(MonotonicTime now);
-  // Sets receiver_process_id, echo_time_us and retransmitted_percent.
+  // Sets receiver_process_id and echo_time_us.
   void add_echo(HealthReport& report, MonotonicTime now);
 
   // Returns null if the peer is silent.
   const HealthReport* find_report(MonotonicTime now) const;
   SlowResource get_slow_resource(MonotonicTime now) const;
-  // The part of the round trip time that the distance to the peer does not explain, or the
-  // equivalent of the packet loss in either direction, whichever is higher.
+  // The part of the round trip time that the distance to the peer does not explain.
   std::optional<Duration> get_delay() const { return delay_; }
   // Whether reports wait behind other frames of the replication lane.
   bool is_backlogged() const { return latest_sample_ > base_round_trip_.value_or(0s) + interval_; }
@@ -45,9 +43,6 @@ class PeerHealth {
   LatencyWindow round_trips_;
   // The lowest latency of round_trips_ at address_.
   std::optional<Duration> base_round_trip_;
-  io::SegmentCounts segment_counts_;
-  std::uint8_t retransmitted_percent_ = 0;
-  LatencyWindow loss_delays_;
   std::optional<Duration> delay_;
 };
 
