@@ -62,7 +62,7 @@ connection repairs a loss within one round trip, while a client's waits for a re
 
 ## Remaining
 
-- TCP's retransmission counters would show loss sooner than round trips do.
+- TCP's retransmission counters (`8433a26`, removed by the next commit) gained nothing on one machine. They have not run on separate ones.
 - An hour at saturation, and the idle cost of the reports, are not measured.
 - Moving librdkafka clients stalls them for about 1 s, which can exceed the stalls of a mildly slow node.
 - A lossy rack misses the simulated test's limits on 1 of 7 seeds.
