@@ -159,8 +159,11 @@ void SimulatedNode::boot_process() {
     has_booted_since_power_on_ = true;
     node_ = &process_->own_object(*std::move(node));
   } else if (node.error().code == ErrorCode::kFailedPrecondition) {
-    // As node::NodeRuntime does.
-    shard_count_ = inspect_directory().value().node.shard_count;
+    // node::NodeRuntime retries once with the stored count, and exits after any other refusal.
+    const std::size_t stored_shard_count = inspect_directory().value().node.shard_count;
+    CHECK(stored_shard_count != shard_count_, "node={} cannot boot: {}", get_id(),
+          node.error().message);
+    shard_count_ = stored_shard_count;
     process_->interrupt_process();
   } else {
     const ErrorCode code = node.error().code;
