@@ -64,7 +64,7 @@ class MockAdmin:
             {"node_id": node_id, "reason": "another rack restarts"} for node_id in (21, 22, 23)])
         self.publish_status()
 
-    def fail_two_racks(self):
+    def fail_two_racks(self, has_control_quorum):
         for node in self.nodes[10:]:
             node["liveness"] = "down"
         groups = [dict(topic="vehicle-telemetry", partition=1000 + index, health="unavailable",
@@ -72,7 +72,8 @@ class MockAdmin:
                   for index in range(41)]
         self.cluster.update(
             is_healthy=False, is_restart_safe=False, live_node_count=10, unhealthy_groups=groups,
-            unhealthy_group_count=41, unavailable_group_count=41, has_control_quorum=False,
+            unhealthy_group_count=41, unavailable_group_count=41,
+            has_control_quorum=has_control_quorum,
             warnings=[f"warning {index}" for index in range(4)],
             restart_blockers=["20 nodes are down"])
         self.publish_status()
@@ -115,9 +116,9 @@ def test_roll_names_waiting_nodes_and_keeps_throughput_and_colors(admin, browser
     assert browser.evaluate_script(list_colors) == colors
 
 
-@pytest.mark.parametrize("width", [390, 1280])
-def test_outage_comes_first_and_every_group_is_legible(admin, browser, width):
-    admin.fail_two_racks()
+@pytest.mark.parametrize("width, has_control_quorum", [(390, False), (1280, True)])
+def test_outage_comes_first_and_every_group_is_legible(admin, browser, width, has_control_quorum):
+    admin.fail_two_racks(has_control_quorum)
     browser.open_tab(admin.url, width)
     browser.wait_for_text("#verdict strong", "Outage: 41 of 120 groups unavailable")
     assert browser.get_text("#verdict ul").splitlines() == [
@@ -153,7 +154,7 @@ def test_refresh_keeps_node_details_focus_and_text_selection(admin, browser):
         tile.click();
         getSelection().selectAllChildren(document.querySelectorAll("#node-details li")[1]);""")
     admin.nodes[11]["problems"] = ["the disk is slow"]
-    admin.fail_two_racks()
+    admin.fail_two_racks(has_control_quorum=False)
     browser.wait_for_text("#node-details", "Node 12: down\nthe disk is slow")
     assert browser.evaluate_script("`${getSelection()}`") == "Kafka log12:9092, admin log12:9094"
     assert browser.evaluate_script("document.activeElement.innerText") == "12"
