@@ -92,8 +92,11 @@ class KafkaClient {
       topics[0].partitions.push_back(partition);
     }
     return call_brokers(requests, [&](const std::string& name, const auto& result) -> Result<> {
+      std::optional<std::string> broker_message;
+      if constexpr (requires { result.error_message; }) broker_message = result.error_message;
       TRY(check_kafka_error(result.error,
-                            fmt::format("topic {:?} partition {}", name, result.index)));
+                            fmt::format("topic {:?} partition {}", name, result.index),
+                            broker_message));
       on_result(result);
       return {};
     });

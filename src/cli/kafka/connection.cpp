@@ -25,10 +25,12 @@ std::string describe_socket_error() {
 
 }  // namespace
 
-Result<> check_kafka_error(protocol::KafkaError error, std::string_view subject) {
+Result<> check_kafka_error(protocol::KafkaError error, std::string_view subject,
+                           const std::optional<std::string>& broker_message) {
   if (error == protocol::kNoError) return {};
   return make_error(is_retriable(error) ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
-                    "{}: Kafka error {} ({})", subject, error, get_error_name(error));
+                    "{}: Kafka error {} ({}){}", subject, error, get_error_name(error),
+                    broker_message ? ": " + *broker_message : "");
 }
 
 Result<KafkaConnection> KafkaConnection::open_connection(const io::Address& address,

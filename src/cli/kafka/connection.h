@@ -21,7 +21,8 @@ struct KafkaCredentials {
 };
 
 // Returns kUnavailable for an error that is retriable, and kFailedPrecondition for any other.
-Result<> check_kafka_error(protocol::KafkaError error, std::string_view subject);
+Result<> check_kafka_error(protocol::KafkaError error, std::string_view subject,
+                           const std::optional<std::string>& broker_message = std::nullopt);
 
 // A blocking connection to one broker. Discard it after an error; kUnavailable is retriable.
 class KafkaConnection {

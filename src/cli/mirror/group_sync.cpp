@@ -32,8 +32,7 @@ Result<std::vector<std::string>> GroupSynchronizer::list_groups() {
   auto groups = context_.source->list_groups();
   if (groups) std::erase(*groups, kPositionGroup);
   if (groups || groups.error().code != ErrorCode::kUnsupportedVersion) return groups;
-  context_.status.print_notice(
-      "the source lacks ListGroups, so only a group named by --group is copied");
+  report_omission("the source lacks ListGroups, so only a group named by --group is copied");
   return std::vector<std::string>();
 }
 

@@ -8,9 +8,8 @@ namespace vrlog::cli {
 
 Result<> check_append_result(const PartitionId& id,
                              const protocol::ProducePartitionResponse& result) {
-  Result<> checked = check_kafka_error(result.error, "target: " + id.describe_partition());
-  if (checked) return {};
-  if (result.error_message) checked.error().message += ": " + *result.error_message;
+  Result<> checked =
+      check_kafka_error(result.error, "target: " + id.describe_partition(), result.error_message);
   if (result.error == protocol::kPolicyViolation) checked.error().code = ErrorCode::kUnavailable;
   return checked;
 }

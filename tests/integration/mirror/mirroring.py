@@ -105,4 +105,4 @@ def make_lines(prefix, count):
 
 def assert_refuses_producers(cluster):
     result = cluster.run_client("produce", TOPIC, input_text="value\n", expected_status=1)
-    assert "PolicyViolation" in result.stderr
+    assert "(PolicyViolation): the topic is a mirror target" in result.stderr

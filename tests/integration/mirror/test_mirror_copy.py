@@ -50,7 +50,8 @@ def test_copies_from_librdkafka_mock_into_empty_topic(target):
     broker = producer.list_topics().brokers[1]
     broker.bootstrap = f"{broker.host}:{broker.port}"
     target.create_topic(TOPIC, 2, 1)
-    assert "no topic setting is copied" in run_mirror(broker, target).stderr
+    assert "no topic setting is copied" in run_mirror(broker, target, "--skip-groups").stderr
+    assert "lacks ListGroups" in get_refusal(broker, target)
     assert [(record[0], record[1], record[6]) for record in read_records(target)] == [
         (index, offset, [("null", None)]) for index in range(4) for offset in range(5)]
     assert_refuses_producers(target)
