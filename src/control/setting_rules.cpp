@@ -1,5 +1,6 @@
 #include "control/setting_rules.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -42,7 +43,9 @@ Result<std::string> SettingRule::normalize_value(const std::string& value) const
   std::vector<std::string> values =
       absl::StrSplit(std::string(alternatives), ' ', absl::SkipEmpty());
   values.emplace(values.begin(), default_value);
-  if (std::ranges::count(values, value) > 0) return value;
+  // Kafka ignores the case of a boolean, and Python's clients send "False".
+  std::string normalized_value = default_value == "false" ? absl::AsciiStrToLower(value) : value;
+  if (std::ranges::count(values, normalized_value) > 0) return normalized_value;
   return make_error(ErrorCode::kInvalidArgument, "{}={:?} is not supported; use {}", name, value,
                     default_value.empty() ? "an empty value" : join_values(values, " or "));
 }

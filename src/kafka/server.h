@@ -19,6 +19,8 @@ struct ServerOptions {
   NodeId node_id;
   // Clients must authenticate with SASL, and then have only the rights of their Account.
   bool requires_authentication = false;
+  // Whether clients may list and change credentials if requires_authentication is false.
+  bool allows_anonymous_user_access = true;
   Duration authentication_timeout = 10s;
   // Closes a connection that stops sending in the middle of a request.
   Duration incomplete_request_timeout = 30s;

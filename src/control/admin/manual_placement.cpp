@@ -24,6 +24,13 @@ Result<std::vector<NodeId>> parse_nodes(const ClusterView& view, std::uint32_t r
   return nodes;
 }
 
+// With two racks one has a majority, but the other must still have a copy.
+bool has_avoidable_rack_majority(const ClusterMetadata& metadata, const std::vector<NodeId>& nodes,
+                                 bool must_survive_rack_loss, std::size_t rack_count) {
+  return nodes.size() > 1 && has_majority_in_one_rack(list_racks(metadata, nodes)) &&
+         (must_survive_rack_loss || count_racks(metadata, nodes) < rack_count);
+}
+
 }  // namespace
 
 Result<std::map<GroupId, Assignment>> parse_assignments(const ClusterView& view,
@@ -37,15 +44,18 @@ Result<std::map<GroupId, Assignment>> parse_assignments(const ClusterView& view,
                       partition_count - first_index);
   }
   const ClusterMetadata& metadata = view.get_metadata();
+  const std::vector<NodeId> active_nodes = list_active_nodes(metadata);
   const bool must_survive_rack_loss =
-      topic.replica_count > 1 &&
-      can_survive_rack_loss(list_racks(metadata, list_active_nodes(metadata)), topic.replica_count);
+      can_survive_rack_loss(list_racks(metadata, active_nodes), topic.replica_count);
+  const std::size_t rack_count = count_racks(metadata, active_nodes);
   std::map<GroupId, Assignment> assignments;
   for (GroupId group{topic.id, first_index}; const Json& list : node_lists) {
     Result<std::vector<NodeId>> nodes = parse_nodes(view, topic.replica_count, list);
-    if (nodes && must_survive_rack_loss && has_majority_in_one_rack(list_racks(metadata, *nodes)))
+    if (nodes && has_avoidable_rack_majority(metadata, *nodes, must_survive_rack_loss, rack_count))
       nodes =
-          make_error(ErrorCode::kInvalidArgument, "one rack would have a majority of the replicas");
+          make_error(ErrorCode::kInvalidArgument,
+                     "one rack would have too many of the replicas; spread them over the {} racks",
+                     rack_count);
     if (!nodes) {
       return make_error(ErrorCode::kInvalidArgument, "assignments of partition={}: {}",
                         group.partition, nodes.error().message);

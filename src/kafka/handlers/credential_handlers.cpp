@@ -67,6 +67,8 @@ std::map<std::string, ChangePlan> plan_changes(const AlterUserScramCredentialsRe
 
 void handle_request(const CallPointer& call, const DescribeUserScramCredentialsRequest& request) {
   using Request = DescribeUserScramCredentialsRequest;
+  if (const Outcome refusal = check_anonymous_user_access(*call); refusal.error != kNoError)
+    return call->send_response<Request>({refusal});
   Request::Response response{call->check_cluster_right(Right::kDescribe)
                                  ? check_metadata_is_current(*call)
                                  : Outcome{kClusterAuthorizationFailed}};

@@ -60,18 +60,40 @@ void apply_next_change(const std::shared_ptr<ChangeSequence>& sequence) {
       });
 }
 
+// No release before 1.4.0 can store this grant, so an upgrade lets no existing user change users.
+bool has_cluster_describe_grant(const Call& call) {
+  const Account account = call.context.backend.find_account(call.user_name).value_or(Account{});
+  const Grant grant{.kind = ResourceKind::kCluster, .right = Right::kDescribe};
+  return std::ranges::count(account.grants, grant) > 0;
+}
+
+Outcome check_user_change_rights(const Call& call) {
+  if (!call.context.options.requires_authentication) return check_anonymous_user_access(call);
+  // Whoever changes users can obtain every right, and so must have every right already.
+  if (call.check_cluster_right(Right::kAdminister) &&
+      call.has_right(Right::kRead, ResourceKind::kTopic, "") &&
+      call.has_right(Right::kWrite, ResourceKind::kTopic, "") &&
+      call.has_right(Right::kRead, ResourceKind::kGroup, "") && has_cluster_describe_grant(call)) {
+    return {};
+  }
+  return {kClusterAuthorizationFailed,
+          "changing users needs grants of administer, describe, read and write on the cluster"};
+}
+
 }  // namespace
+
+Outcome check_anonymous_user_access(const Call& call) {
+  const ServerOptions& options = call.context.options;
+  if (options.requires_authentication || options.allows_anonymous_user_access) return {};
+  return {kClusterAuthorizationFailed,
+          "kafka_security_protocol has no SASL; use `vrlog user` with an admin certificate"};
+}
 
 Outcome check_user_changes(const Call& call, std::string_view operation,
                            std::size_t element_count) {
-  // Whoever changes users can obtain every right, and so must have every right already.
-  if (!call.check_cluster_right(Right::kAdminister) ||
-      !call.has_right(Right::kRead, ResourceKind::kTopic, "") ||
-      !call.has_right(Right::kWrite, ResourceKind::kTopic, "") ||
-      !call.has_right(Right::kRead, ResourceKind::kGroup, "")) {
-    log_denied_change(call, operation, "", kClusterAuthorizationFailed);
-    return {kClusterAuthorizationFailed,
-            "changing users needs the rights administer, read and write on the cluster"};
+  if (Outcome refusal = check_user_change_rights(call); refusal.error != kNoError) {
+    log_denied_change(call, operation, "", refusal.error);
+    return refusal;
   }
   if (element_count > kMaxChangeCount) {
     return {kInvalidRequest,

@@ -5,6 +5,9 @@
 // What the requests that change grants and credentials share.
 namespace vrlog::kafka {
 
+// Refuses a client without SASL, unless allows_anonymous_user_access.
+protocol::Outcome check_anonymous_user_access(const Call& call);
+
 // Returns the error for the whole request, if there is one, and logs a denied attempt.
 protocol::Outcome check_user_changes(const Call& call, std::string_view operation,
                                      std::size_t element_count);

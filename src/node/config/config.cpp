@@ -95,6 +95,8 @@ class ConfigResolver {
         options.tick_interval);
     TRY(resolve_tls());
     options.kafka.requires_authentication = config_.has_kafka_sasl();
+    // With TLS, the admin port needs a certificate for the same operations.
+    options.kafka.allows_anonymous_user_access = !config_.has_tls();
     TRY(resolve_listener("kafka", options.kafka_listen_address, options.kafka_advertised_address,
                          config_.kafka_security_protocol == SecurityProtocol::kSaslSsl));
     TRY(resolve_listener("peer", options.peer_listen_address, options.peer_advertised_address,

@@ -19,6 +19,7 @@ from kafka.protocol.types import Array, Boolean, Int16, Int32, Int64, String
 from harness.commands import wait_until
 
 SHA_256, SHA_512 = 1, 2
+CLUSTER_AUTHORIZATION_FAILED = 31
 PREFERRED_LEADER_NOT_AVAILABLE, ELECTION_NOT_NEEDED = 80, 84
 RESOURCE_NOT_FOUND, UNACCEPTABLE_CREDENTIAL = 91, 93
 
@@ -73,8 +74,8 @@ def test_acls_change_what_a_user_may_do(start_cluster, tmp_path):
     (tmp_path / "password").write_text("secret")
     for name in ("root", "ann"):
         cluster.run_admin("user", "set", name, "--password-file", tmp_path / "password")
-    cluster.run_admin("user", "grant", "root", "read", "write", "administer", "--resource=cluster",
-                      "--prefix=")
+    cluster.run_admin("user", "grant", "root", "read", "write", "administer", "describe",
+                      "--resource=cluster", "--prefix=")
     acls = [ACL("User:ann", "*", ACLOperation[name], ACLPermissionType.ALLOW,
                 ResourcePattern(ResourceType.TOPIC, "events"))
             for name in ("WRITE", "CREATE", "DESCRIBE", "DELETE")]
@@ -120,6 +121,13 @@ def test_each_mechanism_has_its_own_credential(start_cluster):
     assert produce_value(cluster, "events", make_login("second", "SCRAM-SHA-512")) is None
 
 
+def test_credentials_need_sasl_where_admin_port_needs_certificate(start_cluster):
+    cluster = start_cluster(1, "--secure", kafka_security_protocol="PLAINTEXT")
+    assert alter_credential(cluster, SHA_256, b"secret") == CLUSTER_AUTHORIZATION_FAILED
+    description = call_node(cluster, 1, 50, bytes(3))
+    assert struct.unpack_from(">h", description, 5)[0] == CLUSTER_AUTHORIZATION_FAILED
+
+
 def test_producer_creates_topic_only_with_cluster_setting(cluster):
     config = {"topic.metadata.propagation.max.ms": 0}
     assert produce_value(cluster, "absent", config) == "UNKNOWN_TOPIC_OR_PART"
@@ -151,6 +159,8 @@ def test_only_settings_that_are_satisfied_are_accepted(shared_cluster):
             admin.create_topics([NewTopic("tuned", 1, 3, config={key: value})])["tuned"].result()
     admin.create_topics([NewTopic("tuned", 1, 3, config=config)])["tuned"].result()
     assert describe_configs(admin, "topic", "tuned").items() >= config.items()
+    admin.create_topics([NewTopic("cased", 1, 3, config={"preallocate": "True"})])["cased"].result()
+    assert describe_configs(admin, "topic", "cased")["preallocate"] == "true"
 
 
 @pytest.mark.parametrize("codec", ["gzip", "snappy", "lz4", "zstd"])
@@ -179,6 +189,13 @@ def test_manual_assignment_must_survive_loss_of_rack(start_cluster):
     admin.create_partitions([NewPartitions("events", 3, [[2, 1, 3]])])["events"].result()
     partitions = admin.list_topics(timeout=60).topics["events"].partitions
     assert [partitions[index].replicas for index in range(3)] == [[3, 4, 2], [3, 4, 2], [2, 1, 3]]
+
+
+def test_manual_assignment_must_use_both_of_two_racks(start_cluster):
+    admin = AdminClient({"bootstrap.servers": start_cluster(5, "--racks=2").bootstrap})
+    with pytest.raises(confluent_kafka.KafkaException, match="over the 2 racks"):
+        admin.create_topics([NewTopic("a", 1, replica_assignment=[[1, 3, 5]])])["a"].result()
+    admin.create_topics([NewTopic("a", 1, replica_assignment=[[1, 3, 2]])])["a"].result()
 
 
 def test_log_directory_lists_sizes_of_replicas(shared_cluster, topic):
