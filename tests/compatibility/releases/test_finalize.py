@@ -85,21 +85,31 @@ def test_rollback_that_races_with_finalize_strands_no_group(start_release, has_p
     cluster.finish_and_verify()
 
 
-# Format 6 compresses all but the 80 random bytes of a value, and those where two values overlap in
-# the generator's random pool.
-@pytest.mark.parametrize("founder, binary, min_ratio, max_ratio", [
-    (RELEASE_1_2, RELEASE_1_2, 1, 1.15), (RELEASE_1_2, VRLOG, 1, 1.15), (VRLOG, VRLOG, 0.6, 1)],
-    ids=["1.2.0", "this-build", "compressed"])
-def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, founder, binary,
-                                                               min_ratio, max_ratio):
-    value_size = 100
+def measure_stored_record_size(start_release, founder, binary, **load_flags):
     cluster = start_release(founder, load_flags={
-        "rate": 2000, "max_batch": 1, "producers": 200, "record_size": value_size})
+        "rate": 2000, "max_batch": 1, "producers": 200, **load_flags})
     if binary != founder:
         cluster.roll_nodes(binary)
     cluster.wait_for_appends(3000)
     record_count = cluster.finish_and_verify()["acknowledged_count"]
     cluster.run_dev("stop", 1)
     paths = cluster.get_data_directory(1).glob("**/segments/*")
-    stored_size = sum(path.stat().st_size for path in paths)
-    assert min_ratio < stored_size / (record_count * value_size) <= max_ratio
+    return sum(path.stat().st_size for path in paths) / record_count
+
+
+# Format 6 may compress all but the 80 random bytes of a value.
+@pytest.mark.parametrize("founder, binary, min_ratio", [
+    (RELEASE_1_2, RELEASE_1_2, 1), (RELEASE_1_2, VRLOG, 1), (VRLOG, VRLOG, 0.6)],
+    ids=["1.2.0", "this-build", "newest-format"])
+def test_compact_segments_add_at_most_15_percent_to_the_values(start_release, founder, binary,
+                                                               min_ratio):
+    value_size = 100
+    stored_size = measure_stored_record_size(start_release, founder, binary, record_size=value_size)
+    assert min_ratio < stored_size / value_size <= 1.15
+
+
+def test_newest_format_stores_json_in_less_than_half_the_space(start_release):
+    compact_size, compressed_size = (
+        measure_stored_record_size(start_release, binary, binary, payload="json")
+        for binary in (RELEASE_1_2, VRLOG))
+    assert 0 < compressed_size < compact_size / 2
