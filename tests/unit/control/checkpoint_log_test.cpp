@@ -63,6 +63,9 @@ TEST_F(CheckpointLog, DamagedRecordsAreRepairedFromAPeer) {
 }
 
 TEST_F(CheckpointLog, ScrubberRewritesDamagedRecordsFromMemory) {
+  // A periodic checkpoint, whose phase is random, would replace the damaged part first.
+  cluster.get_node(2).options.checkpoint_interval = 1000h;
+  restart_second_node();
   damage_first_record();
   world.run_for(5s);
   EXPECT_EQ(get_statistics(2).storage.damaged_file_count, 1);

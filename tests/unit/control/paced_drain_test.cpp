@@ -1,3 +1,4 @@
+#include "node/replica/pacer.h"
 #include "node_cluster.h"
 
 namespace vrlog::control {
@@ -28,11 +29,12 @@ TEST_F(ManyPrimaries, AreHandedOverInBatches) {
     node.node->drain_primaries(5s,
                                [&](const Result<>& result) { is_drained = result.has_value(); });
   });
-  cluster.world.run_for(40ms);
+  const Duration sweep_duration = 600 * node::get_time_per_replica(600);
+  cluster.world.run_for(sweep_duration / 2);
   const std::ptrdiff_t primary_count = count_primaries(2);
   EXPECT_GT(primary_count, 50);
   EXPECT_LT(primary_count, 150);
-  cluster.world.run_for(100ms);
+  cluster.world.run_for((sweep_duration / 2) + 40ms);
   EXPECT_TRUE(is_drained);
 }
 

@@ -19,6 +19,7 @@ struct BalancedLoops {
 
   std::vector<double> get_loads() const {
     std::vector<double> loads;
+    loads.reserve(client_shares.size());
     for (const double share : client_shares) loads.push_back(share * client_load);
     loads[0] += replication_load;
     return loads;
