@@ -81,3 +81,62 @@ machine with three runnable threads for each core. Single runs vary by about 0.1
 
 Release 1.2.4 leaves no witness, so its stop and a start of this release look like a restore. A rebooted process leads nothing
 until it has registered, and a sole control member polls its answers every 100 ms, which probably explains the slower rows.
+
+## The second check: 1.4.0 with several disks
+
+Reading the code suggested every defect. The random campaigns found only the last.
+
+| Sequence | Result | Fix |
+|---|---|---|
+| Take a block image of one of several disks, and serve with that disk at another path. Restore the image at the first path, without a reboot. | The other disks' proofs had kept the generation, so the first path's witness vouched for the image. It acknowledged a record beside a lagging member. | A boot keeps the proofs of all disks or of none. |
+| Kill a boot with changed disks after it has written the node records. Not reproduced. | The next boot would find the discarded proofs intact. | They are cleared before any write. |
+| Restore a sole control member from before its group grew, without a usable metadata file. A copy of a running node can pair that file with the wrong base. | It asked no node, and started views in the old epochs. | It takes the nodes from its own log. |
+| Change `shard_count`, and restore an earlier backup with `cp -a` or `tar`. | The remaining directories made the boot fail. | They are ignored or renamed. |
+
+Seeds 101, 102 and 201 preceded the fixes. Before them, seed 202 met the last defect in round 8. Seeds 103 to 105, 205 and 302 ran
+on a release build of 8578113, and the others on an unoptimized, earlier build with all four fixes.
+
+| Seed | Nodes; members | Settings | Rounds | Acknowledged records | Attestations | Violations |
+|---|---|---|---|---|---|---|
+| 101 | 3; 3 | Default | 30 | 264,548 | 7 | 0 |
+| 102 | 5; 5 | Default | 25 | 269,734 | 6 | 0 |
+| 103 | 3; 3 | Default | 40 | 318,929 | 7 | 0 |
+| 104 | 6; 5 | Default | 35 | 361,859 | 9 | 0 |
+| 105 | 3; 3 | Default, rolled from 1.2.4 | 30 | 245,069 | 7 | 0 |
+| 201 | 3; 3 | Three disks, frequent checkpoints | 25 | 295,109 | 11 | 0 |
+| 202 | 3; 3 | The same | 30 | 325,722 | 10 | 0 |
+| 204 | 5; 5 | The same | 20 | 274,558 | 8 | 0 |
+| 203 | 3; 3 | Three disks, default | 30 | 388,755 | 7 | 0 |
+| 205 | 3; 3 | The same | 35 | 406,363 | 8 | 0 |
+| 301 | 3; 3 | Also 72 records of 9.5 MB. After each round, all nodes lose power and get random shard counts. | 8 | 107,274 | 3 | 0 |
+| 302 | 4; 3 | 1,030 more partitions, so the metadata has a base file | 8 | 107,957 | 4 | 0 |
+
+### On separate machines
+
+Four clusters ran 8578113 on virtual machines of 2 cores. Each had 16 rounds: ten restores from files, three power losses of a
+rack, and three of all racks in turn. A power loss dropped the unsynced writes, and the witness was then deleted by hand. The lagging
+members were without power, paused or cut off from before each backup. No attestation was needed.
+
+| Cluster | Acknowledged records | History | `cluster verify` |
+|---|---|---|---|
+| Five nodes, frequent checkpoints | 256,749 | No violation | Identical |
+| Three nodes, default checkpoints | 269,075 | No violation | Identical |
+| Three nodes with two directories, of which the first is restored | Not counted | **Not checked** | Identical |
+| The same with a random shard count at each boot. One restore failed, as `rsync` was missing. | Not counted | **Not checked** | Identical |
+
+In the last two, the kafka-python consumer did not finish within the harness's 240 s, so the checker never ran, and the histories
+were not kept. librdkafka's connections to the last restored node hung there until its 60 s timeout, and kafka-python's timeout is 305 s.
+The probable cause is that a restore also replaces `client-endpoints`, so the node cannot reset newer connections. That was not confirmed.
+Several recoveries from a restore took about 10 s instead of 1 s, for a reason that was not found.
+
+### Limits that a protocol could remove
+
+These moved out of the table of limits. None was built.
+
+| Restriction | What would remove it |
+|---|---|
+| A member reboots long after another of three failed, and waits. | The two survivors durably promise to join no quorum without each other. |
+| A node that has lost `peer-generations.frame` can accept the original of a cloned disk. | More copies of the file, or no proof of freshness after its loss. |
+| A retry gets its original offset only within five batches or 128 MiB. | A search of the whole log. |
+
+A second flush before each acknowledgement would remove the two limits about damage in the last writes, at [twice the write latency](wal-damage.md).
