@@ -7,7 +7,7 @@ are 65% of the socket roofline at p99 <= 10 ms, and at most 2% more cost than 1.
 
 The figures are single runs of 2 to 8 s on ten cores of a Xeon guest that also ran builds, and other benchmarks on the same disk.
 With 24 partitions the generator had only four cores. Two runs of one binary differed by up to 2.6 times in p99 near saturation.
-Nodes with four cores were not measured.
+[Later runs](#on-an-idle-machine) had the guest to themselves.
 
 ## Rooflines
 
@@ -81,6 +81,44 @@ The last column stops that, which leaves 17 to 24%, and adds `c6bcfeb` but not `
 In the last row the consumer's p99 was 35 ms, against 10. Without pacing, the last build took 1 to 4% more CPU on 24 partitions,
 and its p99 was 13, 17 and 24 ms. It also reaped WAL writes without a second `epoll_wait`. That gained nothing (+5.7% CPU and
 +2.7% p50 against 1.2.4 in one pair), and was dropped.
+
+## On an idle machine
+
+The builds alternated on 20 cores, in runs of 3 to 6 s. The new one includes `24ff1ed`.
+
+| Median (range) of three | 1.2.4 | New |
+|---|---|---|
+| 7,500/s: CPU for each append, us | 154 (151 to 154) | **161** (161 to 170) |
+| p50, ms | 0.32 (0.30 to 0.32) | 0.33 (0.32 to 0.37) |
+| p99, ms | 0.78 (0.73 to 0.79) | 0.75 (0.74 to 2.0) |
+| One partition, 200,000/s: CPU for each append, us | 13.0 (13.0 to 13.1) | **13.6** (13.4 to 13.7) |
+| p50, ms | 3.1 (3.0 to 3.6) | **3.7** (3.7 to 5.7) |
+| p99, ms | 8.8 (8.0 to 10) | **11** (9.7 to 16) |
+| Consumer's p99, ms | 26 (24 to 44) | 18 (17 to 29) |
+| Segment threads of all nodes, % of a core | 13 (13 to 14) | 30 (29 to 31) |
+
+Three earlier pairs at 200,000/s, on ten reserved cores, had a median p99 of 8.8 ms for 1.2.4 and 6.5 for the new build, and a consumer's p99
+of 6.4 and 9.2. Only the CPU and the p50 were worse in all six pairs.
+
+| Appends/s, one sweep | 1.2.4 | New |
+|---|---|---|
+| `one-partition`, p99 <= 10 ms | 224,000 | 114,000 |
+| Closed loop, 1 in flight | 196,000 | 185,000 |
+| 5 in flight | 512,000 | 522,000 |
+| `four-cores`, p99 <= 10 ms (target 1,000,000) | 299,000 to 359,000 (interrupted) | **405,000** |
+| Closed loop, 1 in flight | 300,000 | 437,000 |
+| 5 in flight | 478,000 | 564,000 |
+
+In `four-cores` the generator had eight cores, and the nodes used 7.5 of their twelve at 405,000/s, with a p99 of 3.7 ms. One run at
+423,000/s, with a p99 of 47 ms and a late generator, bounded the bisection.
+
+**Segment layout 3 is the added CPU at high rates.** On a second guest, one partition at 160,000/s took 14.9 us for each append with 1.2.4, 15.3
+with layout 3 and 14.9 without it. Of all samples at 200,000/s, zstd has about 4%, splitting batches into columns 2.2% and the parity 0.3%.
+
+**At 7,500/s no single cause remains.** Of 5.1% more CPU in one profiled pair, the segment and bulk threads account for 1.5 points. The
+rest is in the shard's user space: the packed producer rows for 0.9, witnessing each commit for 0.6, finding replicas and their slots
+for 0.4, and many smaller items. Fast bins made no measurable difference on the second guest (233 and 235 us with them, 227 and 236
+without). Nothing was changed.
 
 ## Allocators
 
