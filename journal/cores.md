@@ -109,6 +109,9 @@ of 6.4 and 9.2. Only the CPU and the p50 were worse in all six pairs.
 | Closed loop, 1 in flight | 300,000 | 437,000 |
 | 5 in flight | 478,000 | 564,000 |
 
+One run at 130,000/s with a p99 of 19 ms bounded the new build's `one-partition` bisection. Three repeats of that rate gave
+3.94, 4 and 4.8 ms, against 4.22, 2.14 and 9.09 for 1.2.4.
+
 In `four-cores` the generator had eight cores, and the nodes used 7.5 of their twelve at 405,000/s, with a p99 of 3.7 ms. One run at
 423,000/s, with a p99 of 47 ms and a late generator, bounded the bisection.
 
