@@ -31,9 +31,13 @@ build_mutant() {
     build_target "$2"
     cp "$copy/build/release/$2" "$copy/unchanged-$2"
   fi
-  patch --quiet --directory "$copy" --strip 1 <"$1"
+  patch --quiet --backup --directory "$copy" --strip 1 <"$1"
   build_target "$2"
-  patch --quiet --directory "$copy" --strip 1 --reverse <"$1"
+  # A reversed patch can match at another line, and every later mutant would then fail.
+  find "$copy/src" -name '*.orig' | while read -r backup; do
+    cp "$backup" "${backup%.orig}"
+    rm "$backup"
+  done
 }
 
 rm -rf "$copy"
