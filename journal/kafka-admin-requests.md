@@ -24,6 +24,19 @@ without an admin certificate. It now also needs a grant of `describe` on the clu
 Kafka lets anyone set credentials on a listener without an authorizer, and clusters get their first user that way. vrlog does so only
 where its admin port is open too.
 
+### Denials and `User:*`
+
+A denial is a grant with a flag, so the same table maps it to ACLs. The rights of every client are stored under the name `User:*`:
+older releases accept `*` as a user name, and that user's rights must not spread in an upgrade. A revert is refused while a denial
+exists, because dropping it would widen access. Without SASL, appends check rights only while `User:*` or `ANONYMOUS` exists.
+
+## Kafka's quota window
+
+Kafka averages a rate over its whole window, about 10 s by default, and throttles for `(rate - quota) / quota` of that window. A new
+client can thus use ten seconds' worth at once, and later pauses for longer than one response costs. vrlog's bucket allows one second's
+worth and pauses for the cost of each response. The long-term rate is the same. Copying the window would allow bursts ten times as
+large beside other clients' appends, so the bucket stays.
+
 ## Other choices
 
 | Question | Choice |
@@ -45,7 +58,7 @@ parts, 19 skipped themselves, and 15 failed.
 |---|---|
 | 0055, 0061, 0103, 0129, 0137 | Transactions |
 | 0011, 0077 | Compaction |
-| 0109, 0115, 0119 | ACLs for `User:*` on a listener without SASL |
+| 0109, 0115, 0119 | ACLs for `User:*` on a listener without SASL. They pass since denials exist. |
 | 0194, 0196 | They wait for a throttle time of 2.5 s. vrlog's token bucket accumulates no excess: in 0194, each 10 KB at 5 KB/s takes 2.05 s. With a quota of 3 KB/s instead, 0196 passes and 0194 fails only on transactions. |
 | 0150 | A timing limit against librdkafka's own mock: 501 ms for 500 |
 | 0045 | Creating 100 topics timed out beside the 1,300 partitions of earlier tests, while a node was drained as slow and the nodes logged 43,000 view changes in 40 s. On optimized nodes the whole test passes, and that part also beside 1,300 partitions. The overload was not analyzed. |
@@ -57,7 +70,7 @@ The parts of 0081 ran separately.
 |---|---|
 | Replica assignments, `compression.type`, a salt of 4 bytes, group settings, CLUSTER_ACTION | Were refused or missing; they pass now. |
 | DeleteGroups just as a static member's session ends | Got `NON_EMPTY_GROUP` until the next tick; it passes now. |
-| CreateAcls | Passes with SASL and existing users. |
-| DescribeAcls, DeleteAcls | Fail: they count 8 ACLs for 2, because the administrator's own wildcard rights match. vrlog has no unlisted superuser. With a filter for one principal, librdkafka lists and deletes its ACLs. |
+| CreateAcls | Passes. |
+| DescribeAcls, DeleteAcls | Pass without SASL. With SASL both fail: they count 8 ACLs for 2, because the administrator's own wildcard rights match. vrlog has no unlisted superuser. With a filter for one principal, librdkafka lists and deletes its ACLs. |
 | AlterConfigs, IncrementalAlterConfigs | Fail: they change a Kerberos setting of one broker. |
 | All others | Pass. |

@@ -34,17 +34,22 @@ Result<Json> change_rights(AdminCall& call) {
   return call_once(call);
 }
 
+std::string format_right(const Json& grant) {
+  return (grant.value("deny", false) ? "deny " : "") + grant.value("right", "");
+}
+
 // The grants are removed also if this fails because another one keeps a right.
 Result<Json> revoke_rights(AdminCall& call) {
   Json user = TRY(change_rights(call));
   const std::string pattern = call.request.value("resource_name", call.request.value("prefix", ""));
   for (const Json& grant : user.at("grants")) {
     if (grant.at("resource") == call.request.at("resource") && grant.contains("prefix") &&
+        grant.value("deny", false) == call.request.value("deny", false) &&
         pattern.starts_with(grant.value("prefix", "")) &&
         std::ranges::count(call.arguments.get_texts("RIGHT"), grant.value("right", "")) != 0) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the grant was removed, but the user keeps {} through the prefix {:?}",
-                        grant.value("right", ""), grant.value("prefix", ""));
+                        format_right(grant), grant.value("prefix", ""));
     }
   }
   return user;
@@ -56,7 +61,7 @@ void print_users(const Json& users) {
     const std::string name = format_value(user.at("name"));
     if (user.at("grants").empty()) rows.push_back({name, "none"});
     for (const Json& grant : user.at("grants")) {
-      rows.push_back({name, grant.at("right"), grant.at("resource"),
+      rows.push_back({name, format_right(grant), grant.at("resource"),
                       format_value(grant.value("resource_name", grant.value("prefix", "") + "*"))});
     }
   }
@@ -77,13 +82,15 @@ Command make_user_command() {
   Option rights = make_list("RIGHT", "read, write, administer, describe or create.");
   rights.is_required = true;
   const std::vector<Parameter> grant{
-      name,
+      {"name", make_positional("NAME", "The user, or 'User:*' for every client.")},
       {"rights", rights},
       {"resource",
        {.name = "--resource", .description = "topic, group or cluster.", .default_value = "topic"}},
       {"resource_name", {"--name", "The rights cover exactly this topic or group."}},
       {"prefix",
-       {"--prefix", "Instead of --name: all names that start with this. '' covers every name."}}};
+       {"--prefix", "Instead of --name: all names that start with this. '' covers every name."}},
+      {"deny",
+       {"--deny", "A denial of the rights, which overrides every grant.", ValueType::kFlag}}};
   // VRLOG_PASSWORD_FILE holds the operator's own password.
   Option password_file = make_password_option();
   password_file.environment_variable.clear();

@@ -1,5 +1,6 @@
 #include "control/metadata_format.h"
 
+#include "base/user_names.h"
 #include "control/mirror_state.h"
 #include "format/encoder.h"
 #include "format/entry_limits.h"
@@ -17,6 +18,11 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
   if (metadata.quotas && !kQuotaVersions.contains(version))
     return "client quotas; delete those that `vrlog quota list` shows";
   for (const auto& [name, user] : metadata.users) {
+    if (!kDenialVersions.contains(version)) {
+      if (std::ranges::any_of(user->grants, &Grant::is_denied))
+        return fmt::format("a denial of user {:?}; revoke it", name);
+      if (name == kWildcardUser) return fmt::format("the rights of {:?}; revoke them", name);
+    }
     if (!kExactGrantVersions.contains(version) &&
         std::ranges::any_of(user->grants, &Grant::is_exact))
       return fmt::format("a right of user {:?} on an exact name; revoke it", name);

@@ -165,6 +165,7 @@ struct ScramVerifier {
 };
 
 inline constexpr format::VersionRange kExactGrantVersions{.min = FormatVersion{4}};
+inline constexpr format::VersionRange kDenialVersions{.min = FormatVersion{5}};
 
 // Allows right on each resource whose name starts with pattern, or equals it if is_exact.
 struct Grant {
@@ -172,6 +173,8 @@ struct Grant {
   std::string pattern;
   Right right = Right::kRead;
   bool is_exact = false;
+  // Denies right instead, whatever other grants allow.
+  bool is_denied = false;
 
   auto operator<=>(const Grant&) const = default;
 
@@ -180,6 +183,7 @@ struct Grant {
     field("prefix", self.pattern);
     field("right", self.right);
     field("is_exact", self.is_exact, kExactGrantVersions);
+    field("is_denied", self.is_denied, kDenialVersions);
   }
 };
 

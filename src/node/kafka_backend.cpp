@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/user_names.h"
 #include "control/cluster_settings.h"
 #include "control/decoy_key.h"
 #include "format/entry_limits.h"
@@ -310,6 +311,11 @@ std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_n
   const control::User* user = view_.metadata->find_user(user_name);
   if (user == nullptr) return std::nullopt;
   return to_kafka_account(*user);
+}
+
+bool KafkaBackend::can_have_anonymous_grants() const {
+  return !view_.metadata->users.empty() && (view_.metadata->find_user(kWildcardUser) != nullptr ||
+                                            view_.metadata->find_user(kAnonymousUser) != nullptr);
 }
 
 std::vector<std::string> KafkaBackend::list_user_names() const {

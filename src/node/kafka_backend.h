@@ -74,6 +74,7 @@ class KafkaBackend final : public kafka::Backend {
   std::vector<std::string> list_user_names() const override;
   void change_user(const kafka::UserChange& change, Function<bool()> is_client_connected,
                    Function<void(Result<>)> on_done) override;
+  bool can_have_anonymous_grants() const override;
   std::optional<kafka::Account> find_account(std::string_view user_name) const override;
   std::string get_decoy_key() const override;
 

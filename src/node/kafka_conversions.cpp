@@ -51,6 +51,9 @@ ControlCall make_control_call(const kafka::UserChange& change) {
   arguments["resource"] = kResourceNames.at(static_cast<std::size_t>(grant.kind));
   arguments[grant.is_exact ? "resource_name" : "prefix"] = grant.pattern;
   arguments["rights"].push_back(kRightNames.at(static_cast<std::size_t>(grant.right)));
+  // Releases before 1.4.0 refuse these arguments.
+  if (grant.is_denied) arguments["deny"] = true;
+  if (change.creates_user) arguments["create_user"] = true;
   return {change.kind == Kind::kGrant ? "user.grant" : "user.revoke", arguments};
 }
 
@@ -115,7 +118,8 @@ kafka::Account to_kafka_account(const control::User& user) {
                          .sha512 = find_verifier(user, control::ScramMechanism::kSha512)};
   for (const control::Grant& grant : user.grants) {
     account.grants.push_back({kKinds.at(static_cast<std::size_t>(grant.resource)), grant.pattern,
-                              kRights.at(static_cast<std::size_t>(grant.right)), grant.is_exact});
+                              kRights.at(static_cast<std::size_t>(grant.right)), grant.is_exact,
+                              grant.is_denied});
   }
   return account;
 }

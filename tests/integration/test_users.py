@@ -74,6 +74,43 @@ def test_exact_grant_opens_no_other_topic(cluster, tmp_path):
     assert "TopicAuthorizationFailed" in produce_line("events-payroll").stderr
 
 
+def test_denial_overrides_a_grant_to_every_user(cluster, tmp_path):
+    def produce_line():
+        return cluster.run_client("produce", "events", "--user=ann", "--password-file",
+                                  tmp_path / "password", input_text="a\n", expected_status=None)
+
+    cluster.create_topic("events", replica_count=1)
+    cluster.run_admin("user", "grant", "User:*", "write", "--name=events")
+    wait_until(lambda: produce_line().returncode == 0, "the grant")
+    result = cluster.run_admin("user", "grant", "ann", "write", "--deny", "--prefix=ev")
+    assert "deny write" in result.stdout
+    wait_until(lambda: "TopicAuthorizationFailed" in produce_line().stderr, "the denial")
+    cluster.run_admin("user", "set", "User:*", "--password-file", tmp_path / "password",
+                      expected_status=1)
+
+
+def test_denial_applies_without_sasl_and_blocks_a_revert(start_cluster):
+    def produce_line(topic):
+        return cluster.run_client("produce", topic, input_text="a\n", expected_status=None)
+
+    cluster = start_cluster(1)
+    cluster.run_admin("upgrade", "revert", "--format-version=5")
+    for topic in ("events", "other"):
+        cluster.create_topic(topic, replica_count=1)
+    denial = ("User:*", "write", "--deny", "--name=events")
+    cluster.run_admin("user", "grant", *denial)
+    wait_until(lambda: "TopicAuthorizationFailed" in produce_line("events").stderr, "the denial")
+    assert produce_line("other").returncode == 0
+    result = cluster.run_admin("upgrade", "revert", "--format-version=4", expected_status=1)
+    assert 'a denial of user "User:*"' in result.stderr
+    cluster.run_admin("user", "revoke", *denial)
+    wait_until(lambda: produce_line("events").returncode == 0, "the revocation")
+    assert cluster.query_admin("user", "list")["users"] == []
+    cluster.run_admin("upgrade", "revert", "--format-version=4")
+    result = cluster.run_admin("user", "grant", *denial, expected_status=1)
+    assert "upgrade finalize" in result.stderr
+
+
 def test_new_user_does_not_get_the_password_of_the_environment(cluster, tmp_path):
     result = cluster.run_admin(
         "user", "set", "bob", expected_status=1, start_new_session=True,

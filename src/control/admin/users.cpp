@@ -2,6 +2,7 @@
 #include <absl/strings/escaping.h>
 
 #include "base/topic_name.h"
+#include "base/user_names.h"
 #include "control/admin/handlers.h"
 #include "control/text.h"
 #include "format/encoder.h"
@@ -70,6 +71,7 @@ Json make_user_json(const std::string& name, const User& user) {
         {{"resource", kResourceNames.at(static_cast<std::size_t>(grant.resource))},
          {grant.is_exact ? "resource_name" : "prefix", grant.pattern},
          {"right", kRightNames.at(static_cast<std::size_t>(grant.right))}});
+    if (grant.is_denied) json["grants"].back()["deny"] = true;
   }
   return json;
 }
@@ -93,6 +95,7 @@ Result<std::vector<Grant>> parse_grants(const Arguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument, "pass resource_name or prefix, not both");
   Grant grant{.pattern = resource_name.value_or(prefix.value_or("")),
               .is_exact = resource_name.has_value()};
+  grant.is_denied = TRY(arguments.get_value("deny", false));
   grant.resource = TRY(
       parse_enum<ResourceKind>(kResourceNames, TRY(arguments.get_value<std::string>("resource"))));
   std::vector<Grant> grants;
@@ -106,12 +109,13 @@ Result<std::vector<Grant>> parse_grants(const Arguments& arguments) {
 }
 
 std::string describe_grant(const Grant& grant) {
-  return fmt::format("{} on {} {} {:?}", kRightNames.at(static_cast<std::size_t>(grant.right)),
+  return fmt::format("{}{} on {} {} {:?}", grant.is_denied ? "a denial of " : "",
+                     kRightNames.at(static_cast<std::size_t>(grant.right)),
                      kResourceNames.at(static_cast<std::size_t>(grant.resource)),
                      grant.is_exact ? "name" : "prefix", grant.pattern);
 }
 
-Result<> check_new_grant(const ClusterView& view, const Grant& grant) {
+Result<> check_new_grant(const ClusterView& view, const std::string& name, const Grant& grant) {
   const auto refuse_grant = [&](std::string_view cause) {
     return make_error(ErrorCode::kInvalidArgument, "cannot grant {}: {}", describe_grant(grant),
                       cause);
@@ -129,10 +133,15 @@ Result<> check_new_grant(const ClusterView& view, const Grant& grant) {
   }
   if (grant.right == Right::kCreate && grant.resource == ResourceKind::kGroup)
     return refuse_grant("only topics are created");
-  if (!view.can_use_format(get_first_version(grant.right))) {
+  if (grant.is_denied && grant.resource == ResourceKind::kCluster && grant.right <= Right::kWrite)
+    return refuse_grant("deny it on the topic or group prefix \"\" instead");
+  const FormatVersion first_version = grant.is_denied || name == kWildcardUser
+                                          ? kDenialVersions.min
+                                          : get_first_version(grant.right);
+  if (!view.can_use_format(first_version)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} needs format version {}; run `vrlog upgrade finalize`",
-                      describe_grant(grant), get_first_version(grant.right));
+                      describe_grant(grant), first_version);
   }
   if (grant.is_exact && !view.can_use_format(kExactGrantVersions.min)) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -153,10 +162,7 @@ tl::unexpected<Error> make_missing_grant_error(const std::string& name, const Us
                     descriptions.empty() ? "none" : join_values(descriptions, ", "));
 }
 
-}  // namespace
-
-Result<Json> set_user(ClusterView& view, const Arguments& arguments) {
-  const std::string name = TRY(arguments.get_value<std::string>("name"));
+Result<> check_user_creation(const ClusterView& view, const std::string& name) {
   if (name.empty() || name.size() > kMaxNameLength ||
       !std::ranges::all_of(name, absl::ascii_isgraph) || name.find(':') != std::string::npos) {
     return make_error(
@@ -169,6 +175,14 @@ Result<Json> set_user(ClusterView& view, const Arguments& arguments) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has the maximum of {} users",
                       kMaxUserCount);
   }
+  return {};
+}
+
+}  // namespace
+
+Result<Json> set_user(ClusterView& view, const Arguments& arguments) {
+  const std::string name = TRY(arguments.get_value<std::string>("name"));
+  TRY(check_user_creation(view, name));
   const Json* verifiers = arguments.find_json("verifiers");
   if (verifiers == nullptr || !verifiers->is_array() || verifiers->empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -199,9 +213,14 @@ Result<Json> delete_user(ClusterView& view, const Arguments& arguments) {
 
 Result<Json> grant_rights(ClusterView& view, const Arguments& arguments) {
   const std::string name = TRY(arguments.get_value<std::string>("name"));
-  User user = TRY(get_user(view, name));
+  const bool creates_user = TRY(arguments.get_value("create_user", false));
+  if (name != kWildcardUser) {
+    if (!creates_user) TRY(get_user(view, name));
+    TRY(check_user_creation(view, name));
+  }
+  User user = get_user(view, name).value_or(User{});
   const std::vector<Grant> grants = TRY(parse_grants(arguments));
-  for (const Grant& grant : grants) TRY(check_new_grant(view, grant));
+  for (const Grant& grant : grants) TRY(check_new_grant(view, name, grant));
   user.grants.insert(grants.begin(), grants.end());
   if (format::get_encoded_size(user.grants, format::kSupportedVersions.max) > kMaxGrantsSize) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -218,6 +237,10 @@ Result<Json> revoke_rights(ClusterView& view, const Arguments& arguments) {
   std::size_t revoked_count = 0;
   for (const Grant& grant : grants) revoked_count += user.grants.erase(grant);
   if (revoked_count == 0) return make_missing_grant_error(name, user, grants.front());
+  if (user.verifiers.empty() && user.grants.empty()) {
+    TRY(delete_user(view, arguments));
+    return make_user_json(name, user);
+  }
   return store_user(view, name, user);
 }
 

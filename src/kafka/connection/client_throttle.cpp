@@ -1,10 +1,10 @@
 #include "kafka/connection/client_throttle.h"
 
+#include "base/user_names.h"
+
 namespace vrlog::kafka {
 namespace {
 
-// Kafka's name for the user of a connection without authentication.
-constexpr const char* kAnonymousUser = "ANONYMOUS";
 // Exceeds the length of every name in a quota.
 constexpr std::size_t kMaxClientIdSize = 256;
 // The thread time that a request takes outside its dispatch, mostly in two system calls.

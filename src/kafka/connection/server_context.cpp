@@ -1,6 +1,7 @@
 #include "kafka/connection/server_context.h"
 
 #include "base/log.h"
+#include "base/user_names.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -62,7 +63,16 @@ const ServerContext::CachedUser& ServerContext::get_user(const std::string& user
   if (std::exchange(cache_generation_, generation) != generation) cached_users_.clear();
   const auto [entry, is_new] = cached_users_.try_emplace(user_name);
   if (is_new) {
-    Account account = backend.find_account(user_name).value_or(Account{});
+    Account account =
+        backend.find_account(options.requires_authentication ? user_name : kAnonymousUser)
+            .value_or(Account{});
+    const Account wildcard = backend.find_account(kWildcardUser).value_or(Account{});
+    account.grants.insert(account.grants.end(), wildcard.grants.begin(), wildcard.grants.end());
+    // A client without SASL has every right that is not denied.
+    if (!options.requires_authentication) {
+      for (const Right right : {Right::kRead, Right::kWrite, Right::kAdminister})
+        account.grants.push_back({.kind = ResourceKind::kCluster, .right = right});
+    }
     entry->second = {std::move(account.grants),
                      {compute_checksum(to_bytes(account.sha256.stored_key)),
                       compute_checksum(to_bytes(account.sha512.stored_key))}};

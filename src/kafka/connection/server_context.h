@@ -51,7 +51,7 @@ class ServerContext {
 
   bool has_right(const std::string& user_name, Right right, ResourceKind kind,
                  std::string_view resource_name) {
-    return !options.requires_authentication ||
+    return (!options.requires_authentication && !backend.can_have_anonymous_grants()) ||
            is_granted(get_user(user_name).grants, right, kind, resource_name);
   }
 

@@ -11,6 +11,8 @@ using namespace protocol;
 
 // Limits the ACLs that the filters of one DeleteAcls request match, as in Kafka.
 constexpr std::size_t kMaxMatchCount = 10'000;
+// From this version, an ACL may precede the credential of its user.
+constexpr FormatVersion kFirstUserCreationVersion{5};
 
 // The changes of one request, and the parts of its response that depend on each.
 class GrantChanges {
@@ -27,7 +29,15 @@ class GrantChanges {
                          std::shared_ptr<typename Request::Response> response) {
     std::vector<UserChange> changes;
     changes.reserve(results_.size());
-    for (const auto& [key, results] : results_) changes.push_back({kind_, key.first, key.second});
+    const bool creates_user =
+        kind_ == UserChange::Kind::kGrant &&
+        call->context.backend.get_format_version() >= kFirstUserCreationVersion;
+    for (const auto& [key, results] : results_) {
+      changes.push_back({.kind = kind_,
+                         .user_name = key.first,
+                         .grant = key.second,
+                         .creates_user = creates_user});
+    }
     apply_user_changes(
         call, Request::kApi.name, std::move(changes),
         [call, response, all_results = std::move(results_)](const std::vector<Outcome>& outcomes) {
@@ -68,20 +78,12 @@ AclTable load_acls(const Backend& backend, const std::vector<AclFilter>& filters
   for (const AclFilter& filter : filters) principals.insert(filter.principal);
   AclTable table;
   for (const std::string& name : backend.list_user_names()) {
+    // No principal denotes only the user with this name.
+    if (name == "*") continue;
     if (principals.contains(std::nullopt) || principals.contains(make_principal(name)))
       table.add_user(backend, name);
   }
   return table;
-}
-
-Outcome check_security_is_enabled(const Call& call) {
-  if (call.context.options.requires_authentication) return {};
-  return {kSecurityDisabled, "rights are not enforced: kafka_security_protocol has no SASL"};
-}
-
-Outcome check_acl_changes(const Call& call, std::string_view operation, std::size_t element_count) {
-  const Outcome outcome = check_security_is_enabled(call);
-  return outcome.error != kNoError ? outcome : check_user_changes(call, operation, element_count);
 }
 
 Outcome check_filter(const AclFilter& filter) {
@@ -95,7 +97,7 @@ Outcome check_filter(const AclFilter& filter) {
 
 Outcome check_description(const Call& call, const AclFilter& filter) {
   if (!call.check_cluster_right(Right::kDescribe)) return {kClusterAuthorizationFailed};
-  for (const Outcome& outcome : {check_security_is_enabled(call), check_filter(filter)}) {
+  for (const Outcome& outcome : {check_anonymous_user_access(call), check_filter(filter)}) {
     if (outcome.error != kNoError) return outcome;
   }
   return check_metadata_is_current(call);
@@ -183,7 +185,7 @@ void handle_request(const CallPointer& call, const DescribeAclsRequest& request)
 void handle_request(const CallPointer& call, const CreateAclsRequest& request) {
   const auto response = std::make_shared<CreateAclsRequest::Response>();
   const Outcome refusal =
-      check_acl_changes(*call, CreateAclsRequest::kApi.name, request.acls.size());
+      check_user_changes(*call, CreateAclsRequest::kApi.name, request.acls.size());
   response->results.assign(request.acls.size(), refusal);
   if (refusal.error != kNoError) return call->send_response<CreateAclsRequest>(*response);
   const std::set<Acl> allowed_acls = collect_allowed_acls(call->context.backend, request.acls);
@@ -202,7 +204,7 @@ void handle_request(const CallPointer& call, const CreateAclsRequest& request) {
 void handle_request(const CallPointer& call, const DeleteAclsRequest& request) {
   const auto response = std::make_shared<DeleteAclsRequest::Response>();
   const Outcome refusal =
-      check_acl_changes(*call, DeleteAclsRequest::kApi.name, request.filters.size());
+      check_user_changes(*call, DeleteAclsRequest::kApi.name, request.filters.size());
   if (refusal.error != kNoError) {
     response->results.assign(request.filters.size(), {refusal});
     return call->send_response<DeleteAclsRequest>(*response);

@@ -68,7 +68,11 @@ bool has_cluster_describe_grant(const Call& call) {
 }
 
 Outcome check_user_change_rights(const Call& call) {
-  if (!call.context.options.requires_authentication) return check_anonymous_user_access(call);
+  if (!call.context.options.requires_authentication) {
+    if (!call.check_cluster_right(Right::kAdminister))
+      return {kClusterAuthorizationFailed, "administer on the cluster is denied"};
+    return check_anonymous_user_access(call);
+  }
   // Whoever changes users can obtain every right, and so must have every right already.
   if (call.check_cluster_right(Right::kAdminister) &&
       call.has_right(Right::kRead, ResourceKind::kTopic, "") &&

@@ -30,6 +30,8 @@ struct Grant {
   std::string pattern;
   Right right = Right::kDescribe;
   bool is_exact = false;
+  // Denies right instead, whatever other grants allow.
+  bool is_denied = false;
 
   // A right on the cluster, other than kDescribe, also applies to its topics and groups.
   bool applies_to(ResourceKind other_kind) const {
@@ -37,7 +39,8 @@ struct Grant {
   }
 
   bool implies_right(Right other_right) const {
-    return right == other_right || (other_right == Right::kDescribe && right != Right::kCreate) ||
+    return right == other_right ||
+           (other_right == Right::kDescribe && right != Right::kCreate && !is_denied) ||
            (other_right == Right::kCreate && right == Right::kAdminister);
   }
 
@@ -52,11 +55,16 @@ struct Account {
 
 inline bool is_granted(const std::vector<Grant>& grants, Right right, ResourceKind kind,
                        std::string_view resource_name) {
-  return std::ranges::any_of(grants, [&](const Grant& grant) {
-    return grant.applies_to(kind) && grant.implies_right(right) &&
-           (grant.is_exact ? resource_name == grant.pattern
-                           : resource_name.starts_with(grant.pattern));
-  });
+  bool is_allowed = false;
+  for (const Grant& grant : grants) {
+    if ((is_allowed && !grant.is_denied) || !grant.applies_to(kind) || !grant.implies_right(right))
+      continue;
+    if (grant.is_exact ? resource_name != grant.pattern : !resource_name.starts_with(grant.pattern))
+      continue;
+    if (grant.is_denied) return false;
+    is_allowed = true;
+  }
+  return is_allowed;
 }
 
 }  // namespace vrlog::kafka

@@ -1,5 +1,6 @@
 #include "kafka/security/acl_mapping.h"
 
+#include "base/user_names.h"
 #include "kafka/protocol/utf8.h"
 
 namespace vrlog::kafka {
@@ -52,7 +53,9 @@ bool contains_all(const std::set<Acl>& acls, const std::vector<Acl>& subset) {
 
 // acl has passed parse_acl_user.
 Grant make_grant(const Acl& acl, Right right) {
-  Grant grant{.kind = *find_resource_kind(acl.resource_type), .right = right};
+  Grant grant{.kind = *find_resource_kind(acl.resource_type),
+              .right = right,
+              .is_denied = acl.permission == kAclDeny};
   const bool is_literal = acl.pattern_type == kAclLiteral;
   if (acl.resource_type == kAclCluster || (is_literal && acl.resource_name == kWildcard))
     return grant;
@@ -63,6 +66,7 @@ Grant make_grant(const Acl& acl, Right right) {
 
 // Returns whether a user with allowed_acls may do what acl allows, although no grant lists it.
 bool is_implied(const Acl& acl, const std::set<Acl>& allowed_acls) {
+  if (acl.permission == kAclDeny) return false;
   if (acl.resource_type == kAclCluster)
     return acl.operation == kAclIdempotentWrite || acl.operation == kAclDescribeConfigs;
   return acl.operation == kAclDescribeConfigs && acl.resource_type == kAclTopic &&
@@ -120,11 +124,12 @@ std::string_view get_operation_name(std::int8_t operation) {
 }  // namespace
 
 std::string make_principal(const std::string& user_name) {
+  if (user_name == kWildcardUser) return user_name;
   return fmt::format("{}{}", kUserPrefix, user_name);
 }
 
 std::string get_user_name(const std::string& principal) {
-  return principal.substr(kUserPrefix.size());
+  return principal == kWildcardUser ? principal : principal.substr(kUserPrefix.size());
 }
 
 std::vector<Acl> list_equivalent_acls(const std::string& user_name, const Grant& grant) {
@@ -135,7 +140,8 @@ std::vector<Acl> list_equivalent_acls(const std::string& user_name, const Grant&
     Acl acl{.resource_type = to_resource_type(kind),
             .resource_name = kind == ResourceKind::kCluster ? kClusterName : kWildcard,
             .principal = make_principal(user_name),
-            .host = kWildcard};
+            .host = kWildcard,
+            .permission = grant.is_denied ? kAclDeny : kAclAllow};
     if (!grant.pattern.empty()) {
       acl.resource_name = grant.pattern;
       acl.pattern_type = grant.is_exact ? kAclLiteral : kAclPrefixed;
@@ -154,6 +160,8 @@ std::vector<Acl> expand_acl(const Acl& acl) {
     for (const std::int8_t operation : list_operations(*kind, right))
       acls.push_back(replace_operation(acl, operation));
   }
+  // No other denial implies that of DESCRIBE.
+  if (acl.permission == kAclDeny) acls.push_back(replace_operation(acl, kAclDescribe));
   return acls;
 }
 
@@ -162,10 +170,11 @@ Result<std::string> parse_acl_user(const Acl& acl) {
     return make_error(ErrorCode::kInvalidArgument, "{}", cause);
   };
   if (!is_valid_utf8(acl)) return refuse_acl("a name is not UTF-8");
-  if (acl.permission != kAclAllow) return refuse_acl("vrlog has only the permission type ALLOW");
+  if (acl.permission != kAclAllow && acl.permission != kAclDeny)
+    return refuse_acl("the permission type must be ALLOW or DENY");
   if (acl.host != kWildcard) return refuse_acl("vrlog cannot limit a right to a host; use \"*\"");
-  if (!acl.principal.starts_with(kUserPrefix) || acl.principal == "User:*")
-    return refuse_acl("the principal must be \"User:\" and the name of one user");
+  if (!acl.principal.starts_with(kUserPrefix))
+    return refuse_acl("the principal must be \"User:\" and a user name or \"*\"");
   if (!find_resource_kind(acl.resource_type))
     return refuse_acl("the resource type must be TOPIC, GROUP or CLUSTER");
   if (acl.pattern_type != kAclLiteral && acl.pattern_type != kAclPrefixed)
@@ -205,10 +214,10 @@ std::string describe_acls(const std::vector<Acl>& acls) {
   constexpr std::array kKindNames{"topic", "group", "cluster"};
   std::string text;
   for (const Acl& acl : acls) {
-    text +=
-        fmt::format("{}{} on {} {}{:?}", text.empty() ? "" : ", ",
-                    get_operation_name(acl.operation), kKindNames.at(acl.resource_type - kAclTopic),
-                    acl.pattern_type == kAclPrefixed ? "prefix " : "", acl.resource_name);
+    text += fmt::format(
+        "{}{}{} on {} {}{:?}", text.empty() ? "" : ", ", acl.permission == kAclDeny ? "DENY " : "",
+        get_operation_name(acl.operation), kKindNames.at(acl.resource_type - kAclTopic),
+        acl.pattern_type == kAclPrefixed ? "prefix " : "", acl.resource_name);
   }
   return text;
 }

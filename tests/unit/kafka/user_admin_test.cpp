@@ -65,9 +65,9 @@ TEST_F(UserAdmin, MapsNamesPrefixesAndWildcardToGrants) {
 
 TEST_F(UserAdmin, RefusesAclsThatNoGrantEquals) {
   std::vector<Acl> acls(8, make_acl(kAclRead));
-  acls[0].permission = kAclDeny;
+  acls[0].permission = kAclAny;
   acls[1].host = "127.0.0.1";
-  acls[2].principal = "User:*";
+  acls[2].principal = "*";
   acls[3].principal = "Group:ann";
   acls[4].resource_type = 5;
   acls[5].pattern_type = kAclMatch;
@@ -102,6 +102,32 @@ TEST_F(UserAdmin, DeletesWhatOperationAllCreated) {
   EXPECT_TRUE(is_granted(grants, Right::kAdminister, ResourceKind::kCluster, ""));
   client.call_broker(DeleteAclsRequest{{make_filter(kAclAll)}});
   EXPECT_EQ(get_grants(), Grants{make_topic_grant(Right::kRead)});
+}
+
+TEST_F(UserAdmin, DenialOverridesGrantOfItsOperationOnly) {
+  Acl denial = make_acl(kAclRead);
+  denial.permission = kAclDeny;
+  EXPECT_EQ(create_acls({make_acl(kAclAll, kAclTopic, "*"), denial}), Errors(2));
+  EXPECT_FALSE(is_granted(grants, Right::kRead, ResourceKind::kTopic, kTopic));
+  EXPECT_TRUE(is_granted(grants, Right::kRead, ResourceKind::kTopic, "other"));
+  EXPECT_TRUE(is_granted(grants, Right::kDescribe, ResourceKind::kTopic, kTopic));
+  EXPECT_EQ(count_acls({.pattern_type = kAclAny, .permission = kAclDeny}), 1);
+  denial.operation = kAclAll;
+  EXPECT_EQ(create_acls({denial}), Errors(1));
+  for (const Right right : {Right::kDescribe, Right::kWrite, Right::kAdminister, Right::kCreate})
+    EXPECT_FALSE(is_granted(grants, right, ResourceKind::kTopic, kTopic));
+  AclFilter filter = make_filter(kAclAll);
+  filter.permission = kAclDeny;
+  client.call_broker(DeleteAclsRequest{{filter}});
+  EXPECT_EQ(count_acls({.pattern_type = kAclAny, .permission = kAclDeny}), 0);
+  EXPECT_TRUE(is_granted(grants, Right::kRead, ResourceKind::kTopic, kTopic));
+}
+
+TEST_F(UserAdmin, RefusesDenialsThatNoRightEnforces) {
+  std::vector<Acl> acls{make_acl(kAclDescribeConfigs), make_acl(kAclDelete),
+                        make_acl(kAclIdempotentWrite, kAclCluster, "kafka-cluster")};
+  for (Acl& acl : acls) acl.permission = kAclDeny;
+  EXPECT_EQ(create_acls(acls), Errors(acls.size(), kInvalidRequest));
 }
 
 TEST_F(UserAdmin, ClusterAclsRevealNoTopic) {

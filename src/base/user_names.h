@@ -1,0 +1,10 @@
+#pragma once
+
+namespace vrlog {
+
+// The grants of this user apply to every client. It cannot log in: no credential's name has ':'.
+inline constexpr const char* kWildcardUser = "User:*";
+// The user of a client without SASL.
+inline constexpr const char* kAnonymousUser = "ANONYMOUS";
+
+}  // namespace vrlog
