@@ -75,6 +75,10 @@ DiskFault Machine::choose_disk_fault(const DiskOperation& operation) {
   const DiskFault fault = disk_hook_ ? disk_hook_(operation) : DiskFault::kNone;
   if (operation.kind == DiskOperationKind::kRead) return fault;
   const bool is_faulty = mutation_count_++ == faulty_mutation_index_;
+  const bool is_silent =
+      injected_fault_ == DiskFault::kLostWrite || injected_fault_ == DiskFault::kMisdirectedWrite;
+  // A silent fault must not turn an operation that disk_hook_ fails into a success.
+  if (is_silent && fault != DiskFault::kNone) return fault;
   return is_faulty && injected_fault_ != DiskFault::kNone ? injected_fault_ : fault;
 }
 
