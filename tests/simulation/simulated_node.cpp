@@ -121,6 +121,20 @@ void SimulatedNode::record_lost_checkpoints(const storage::DataDirectory& direct
   }
 }
 
+// Boots with only volume A, only B, and only A again roll the node back: B has replaced the DiskId
+// of A, and A lists no absent volume, so only a peer can detect it.
+void SimulatedNode::record_booted_volumes(const storage::DataDirectory& directory) {
+  std::set<std::string> paths;
+  for (const std::string& path : options_.list_data_directories()) {
+    if (!volume_failures_.contains(path)) paths.insert(path);
+  }
+  if (paths == booted_paths_) return;
+  has_replaced_disk_id_ =
+      !booted_paths_.empty() && directory.node.volumes.records.size() <= paths.size() &&
+      std::ranges::none_of(paths, [&](const auto& path) { return booted_paths_.contains(path); });
+  booted_paths_ = std::move(paths);
+}
+
 void SimulatedNode::check_witnesses(const storage::DataDirectory& directory) const {
   CHECK(!has_booted_since_power_on_ || !disk_observer_.is_intact() ||
             std::ranges::all_of(directory.shards, &storage::RecoveredShard::is_current),
@@ -155,7 +169,10 @@ void SimulatedNode::boot_process() {
   auto node = node::Node::boot_node(options_, loop_pool_->list_started_loops(), *this);
   if (!process_->is_alive()) return;
   if (node) {
-    if (directory) disk_observer_.observe_boot_end(*directory);
+    if (directory) {
+      disk_observer_.observe_boot_end(*directory);
+      record_booted_volumes(*directory);
+    }
     has_booted_since_power_on_ = true;
     node_ = &process_->own_object(*std::move(node));
   } else if (node.error().code == ErrorCode::kFailedPrecondition) {
@@ -193,7 +210,10 @@ void SimulatedNode::stop_node(const Error& error) {
   // An empty or truncated directory needs space to boot.
   const bool needs_space =
       error.code == ErrorCode::kNoSpace && node_ == nullptr && !disk_observer_.is_intact();
-  CHECK(is_retired_ || is_rollback_refused || needs_space || allowed_errors_.contains(error.code),
+  const bool needs_restart =
+      error.code == ErrorCode::kRestartRequired && std::exchange(has_replaced_disk_id_, false);
+  CHECK(is_retired_ || is_rollback_refused || needs_space || needs_restart ||
+            allowed_errors_.contains(error.code),
         "node={} stopped: {}", get_id(), error.message);
   process_->interrupt_process();
 }

@@ -73,6 +73,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   Result<storage::DataDirectory> inspect_directory();
   void check_witnesses(const storage::DataDirectory& directory) const;
   void record_lost_checkpoints(const storage::DataDirectory& directory);
+  void record_booted_volumes(const storage::DataDirectory& directory);
   void boot_process();
   void accept_clients();
   void release_storage(bool has_successor, Function<void(node::Node&)> on_released);
@@ -95,10 +96,14 @@ class SimulatedNode final : private node::NodeEnvironment {
   FormatVersion old_version_ = get_old_version(options_);
   std::string failing_path_;
   storage::VolumeFailures volume_failures_;
+  // The working data directories of the last completed boot.
+  std::set<std::string> booted_paths_;
   Duration restart_time_{};
   std::set<ErrorCode> allowed_errors_;
   std::set<std::pair<GroupId, format::Member>> checkpoints_lost_at_boot_;
   bool has_booted_since_power_on_ = false;
+  // Allows one stop with kRestartRequired.
+  bool has_replaced_disk_id_ = false;
   bool is_accepting_ = false;
   bool is_stopping_ = false;
   bool is_decommissioning_ = false;

@@ -206,6 +206,27 @@ TEST_F(LostVolume, OtherVolumeDetectsARollbackAcrossAReboot) {
   expect_wait_for_node_2();
 }
 
+// "/disk-1" matches its witness, but lacks the record that the node acknowledged on "/disk-2".
+TEST_F(Volumes, AlternatingBootsAreDetectedAsARollback) {
+  const auto boot_without_volume = [&](const std::string& path) {
+    node.kill_process();
+    inject_errors(path);
+    start_nodes({1});
+  };
+  for (const std::string path : {"/disk-2", "/disk-1"}) {
+    boot_without_volume(path);
+    world.run_for(5s);
+    ASSERT_FALSE(node.exit_error);
+    expect_records("first0");
+  }
+  append_without_node_3();
+  boot_without_volume("/disk-2");
+  start_nodes({3});
+  wait_until([&] { return node.exit_error.has_value(); }, "the exit");
+  EXPECT_THAT(node.exit_error->message, HasSubstr("has lost completed writes"));
+  expect_wait_for_node_2();
+}
+
 TEST_F(Volumes, UndetectedRollbackOfOneFormsNoMajority) {
   const std::string path = find_directory();
   const environment::DiskImage image = files.capture_image();
