@@ -70,3 +70,9 @@ every group at all times would make all nodes unready when one fails. It is requ
 After a rollback, a node's previous build is the newer one, so "the target is the previous build" alone would let a
 paused roll continue (C5). The target must also not be a later release, nor a build that was left during
 this pause. A rollback that was already waiting is paused like any other request.
+
+## Consumer offsets
+
+DeleteGroups at first only logged the offsets, so an undo meant retyping them. The primary now commits them to a hidden group
+before it deletes them. That uses existing entry types, so it works before a finalize. It costs a reserved prefix of group IDs.
+No other design was built, and nothing was timed.
