@@ -8,19 +8,39 @@ import pytest
 from harness.cluster import Cluster, destroy_cluster
 from harness.commands import VRLOG, copy_as_new_build
 from harness.ports import reserve_ports
+from harness.symptoms import SymptomError
 
 
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport():
-    """Turns a skip or an expected failure into a failure, so that every test checks something."""
-    report = (yield).get_result()
+def fail_if_skipped(report):
+    """Turns a skip or a plain xfail into a failure, so that every test checks something."""
     if report.skipped:
         report.outcome = "failed"
-        report.longrepr = f"no test may be skipped or expected to fail: {report.longrepr}"
+        report.longrepr = f"no test may be skipped or marked xfail: {report.longrepr}"
         vars(report).pop("wasxfail", None)
 
 
-pytest_make_collect_report = pytest_runtest_makereport
+def expect_known_bug(report, exception_info, number, is_race=False):
+    """number and is_race are the arguments of the marker known_bug."""
+    if exception_info and exception_info.errisinstance(SymptomError):
+        report.outcome = "skipped"
+        report.wasxfail = f"known bug {number}: {exception_info.value}".splitlines()[0]
+    elif report.passed and not is_race:
+        report.outcome = "failed"
+        report.longrepr = (f"known bug {number} did not show: if it is fixed, remove the marker "
+                           "and its row in README.md")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_make_collect_report():
+    fail_if_skipped((yield).get_result())
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    report = (yield).get_result()
+    fail_if_skipped(report)
+    if call.when == "call" and (marker := item.get_closest_marker("known_bug")):
+        expect_known_bug(report, call.excinfo, *marker.args, **marker.kwargs)
 
 
 @contextlib.contextmanager

@@ -1,0 +1,1 @@
+"""One test module for each numbered bug, and the helpers that only they use."""
