@@ -18,20 +18,28 @@ KAFKA_STORAGE_ERROR = 56
 TIMESTAMP = 1
 
 
+def encode_records(records: list[tuple[bytes | None, bytes]], producer_id: int, sequence: int,
+                   timestamp: int) -> bytes:
+    """Returns one batch. Each of records is a key and a value."""
+    builder = DefaultRecordBatchBuilder(
+        magic=2, compression_type=0, is_transactional=False, producer_id=producer_id,
+        producer_epoch=min(producer_id, 0), base_sequence=sequence, batch_size=1 << 30)
+    for index, (key, value) in enumerate(records):
+        builder.append(index, timestamp, key, value, [])
+    return bytes(builder.build())
+
+
 # kafka-python computes the CRC in Python, which is slow for a large value.
 @functools.lru_cache(1)
 def encode_batch(key: bytes, value: bytes, producer_id: int, sequence: int) -> bytes:
-    builder = DefaultRecordBatchBuilder(
-        magic=2, compression_type=0, is_transactional=False, producer_id=producer_id,
-        producer_epoch=min(producer_id, 0), base_sequence=sequence, batch_size=1 << 20)
-    builder.append(0, TIMESTAMP, key, value, [])
-    return bytes(builder.build())
+    return encode_records([(key, value)], producer_id, sequence, TIMESTAMP)
 
 
 class KafkaConnection:
     def __init__(self, address: str, timeout: float,
-                 tls_context: ssl.SSLContext | None = None) -> None:
-        """With a tls_context, it also authenticates by SASL PLAIN."""
+                 tls_context: ssl.SSLContext | None = None,
+                 user_name: str | None = USER_NAME) -> None:
+        """With a tls_context and a user_name, it also authenticates by SASL PLAIN."""
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -39,13 +47,13 @@ class KafkaConnection:
             self.socket = tls_context.wrap_socket(self.socket, server_hostname=host)
         self.reader = self.socket.makefile("rb")
         self.protocol = KafkaProtocol()
-        if tls_context:
-            self.authenticate_user()
+        if tls_context and user_name:
+            self.authenticate_user(user_name)
 
-    def authenticate_user(self) -> None:
+    def authenticate_user(self, user_name: str) -> None:
         """A node may close the connection, but must never refuse the right password."""
         for request in (SaslHandShakeRequest[1]("PLAIN"),
-                        SaslAuthenticateRequest[0](f"\0{USER_NAME}\0{PASSWORD}".encode())):
+                        SaslAuthenticateRequest[0](f"\0{user_name}\0{PASSWORD}".encode())):
             self.send_request(request)
             response = self.read_response()
             assert response.error_code == 0, f"socket={self.socket} {response=}"
@@ -62,10 +70,16 @@ class KafkaConnection:
         self.socket.sendall(self.protocol.send_bytes())
 
     def read_response(self) -> Any:
-        while content := self.reader.read1(1):
-            if responses := self.protocol.receive_bytes(content):
-                return responses[0][1]
+        size_field = self.reader.read(4)
+        content = size_field + self.reader.read(int.from_bytes(size_field))
+        if responses := self.protocol.receive_bytes(content):
+            return responses[0][1]
         raise ConnectionResetError("the node closed the connection")
+
+    def read_result(self) -> tuple[int, int]:
+        """Returns the error code and the offset of the next Produce response."""
+        _, error, offset, *_ = self.read_response().topics[0][1][0]
+        return error, offset
 
 
 class ProduceConnection(KafkaConnection):
@@ -78,11 +92,6 @@ class ProduceConnection(KafkaConnection):
                     sequence: int = -1) -> None:
         batch = encode_batch(key, value, producer_id, sequence)
         self.send_request(ProduceRequest[7](None, -1, 30_000, [("events", [(0, batch)])]))
-
-    def read_result(self) -> tuple[int, int]:
-        """Returns the error code and the offset of the next response."""
-        _, error, offset, *_ = self.read_response().topics[0][1][0]
-        return error, offset
 
 
 def append_record(cluster: Cluster, node_id: int, value: bytes = b"value") -> int:

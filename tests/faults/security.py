@@ -20,11 +20,16 @@ def get_tls_context(tls_directory: Path) -> ssl.SSLContext | None:
     return create_tls_context(tls_directory / "ca.crt", tls_directory / "admin.crt")
 
 
-def create_user(cluster: Cluster) -> None:
-    """Creates USER_NAME with every right."""
+def set_password(cluster: Cluster, user_name: str) -> None:
+    """Creates user_name with PASSWORD and no right."""
     password_path = cluster.directory / "password"
     password_path.write_text(PASSWORD)
-    cluster.run_admin("user", "set", USER_NAME, "--password-file", password_path)
+    cluster.run_admin("user", "set", user_name, "--password-file", password_path)
+
+
+def create_user(cluster: Cluster) -> None:
+    """Creates USER_NAME with every right."""
+    set_password(cluster, USER_NAME)
     for resource, right in [*itertools.product(["topic", "group"], ["read", "administer"]),
                             ("topic", "write")]:
         cluster.run_admin("user", "grant", USER_NAME, right, "--resource", resource,
