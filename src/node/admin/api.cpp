@@ -41,6 +41,13 @@ std::string encode_json(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+bool is_within_depth(const Json& value, int max_depth) {
+  return max_depth >= 0 &&
+         (!value.is_structured() || std::ranges::all_of(value, [&](const Json& element) {
+           return is_within_depth(element, max_depth - 1);
+         }));
+}
+
 }  // namespace
 
 bool is_read_only_operation(std::string_view operation) {
@@ -57,13 +64,9 @@ HttpRequest encode_admin_request(std::string_view operation, const Json& argumen
 
 Result<Json> decode_admin_arguments(std::string_view body) {
   if (body.empty()) return Json::object();
-  bool is_too_deep = false;
-  const auto limit_depth = [&](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    is_too_deep |= depth > kMaxArgumentDepth;
-    return !is_too_deep;
-  };
-  Json arguments = Json::parse(body, limit_depth, /*allow_exceptions=*/false);
-  if (arguments.is_object() && !is_too_deep) return arguments;
+  // A parser callback would take quadratic time. The parser and the destructor do not recurse.
+  Json arguments = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (arguments.is_object() && is_within_depth(arguments, kMaxArgumentDepth)) return arguments;
   return make_error(ErrorCode::kInvalidArgument,
                     "the request body must be a JSON object with a depth of at most {}",
                     kMaxArgumentDepth);

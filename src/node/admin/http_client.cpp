@@ -66,7 +66,7 @@ class HttpExchange {
     is_connected_ = true;
     stream_.expires_after(timeout_);
     co_await http::async_write(stream, message_, asio::use_awaitable);
-    beast::flat_buffer buffer;
+    beast::flat_buffer buffer(kMaxHttpBufferSize);
     http::response_parser<http::string_body> parser;
     parser.body_limit(UINT32_MAX);
     co_await http::async_read(stream, buffer, parser, asio::use_awaitable);

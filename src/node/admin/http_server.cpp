@@ -56,6 +56,10 @@ HttpResponse describe_read_error(beast::error_code error) {
   if (error == http::error::body_limit) {
     return {413, "text/plain", fmt::format("the request body exceeds {} bytes\n", kMaxBodySize)};
   }
+  if (error == http::error::buffer_overflow) {
+    return {400, "text/plain",
+            fmt::format("a chunk extension or trailer exceeds {} bytes\n", kMaxHttpBufferSize)};
+  }
   return {400, "text/plain", fmt::format("invalid HTTP request: {}\n", error.message())};
 }
 
@@ -202,7 +206,7 @@ class BeastServer final : public HttpServer {
 
   asio::awaitable<void> serve_request(auto& stream, std::shared_ptr<Connection> connection,
                                       std::string certificate_name) {
-    beast::flat_buffer buffer;
+    beast::flat_buffer buffer(kMaxHttpBufferSize);
     http::request_parser<http::string_body> parser;
     parser.body_limit(kMaxBodySize);
     const auto [error, size] = co_await http::async_read(stream, buffer, parser, kAwaitErrorCode);

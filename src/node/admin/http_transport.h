@@ -19,6 +19,10 @@ namespace http = boost::beast::http;
 
 using TlsStream = asio::ssl::stream<beast::tcp_stream&>;
 
+// Bounds the bytes that are read but not parsed. Beast parses a chunk's size line or a trailer only
+// when all of it is buffered, applies no limit to either, and throws on a field above 65,535 bytes.
+constexpr std::size_t kMaxHttpBufferSize = 32U << 10U;
+
 // Verifies the certificate that the other side presents. A server does not require one.
 inline Result<std::shared_ptr<asio::ssl::context>> load_http_tls_context(const TlsFiles& files) {
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls);
