@@ -36,6 +36,9 @@ def consume_in_group(cluster, count):
 
 def fill_node(cluster, version):
     """Uses every stored feature of version, and leaves both checkpoints and WAL entries."""
+    # A release can add two formats, and a new cluster starts at the higher one.
+    if cluster.query_admin("upgrade", "status")["format_floor"] > version:
+        cluster.run_admin("upgrade", "revert", "--format-version", version)
     cluster.create_topic("lines", replica_count=1, config={"retention.ms": -1})
     cluster.run_admin("user", "set", "reader", "--password-file=/dev/stdin", input_text="password")
     cluster.run_admin("user", "grant", "reader", "read", "--prefix=lines")
