@@ -7,6 +7,7 @@ namespace {
 
 constexpr const char* kStateKey = "@mirror.state";
 constexpr const char* kChangeKey = "@mirror.version";
+constexpr const char* kPromotionCountKey = "@mirror.promotions";
 
 }  // namespace
 
@@ -22,7 +23,14 @@ MirrorState load_mirror_state(const TopicSettings& settings) {
                                                                       : MirrorState::kPromoted;
 }
 
+std::uint64_t load_promotion_count(const TopicSettings& settings) {
+  const auto found = settings.find(kPromotionCountKey);
+  return found == settings.end() ? 0 : std::stoull(found->second);
+}
+
 void store_mirror_state(MirrorState state, TopicSettings& settings) {
+  if (state == MirrorState::kPromoted)
+    settings[kPromotionCountKey] = std::to_string(load_promotion_count(settings) + 1);
   settings.erase(kStateKey);
   if (state != MirrorState::kNone) settings[kStateKey] = get_mirror_state_name(state);
 }

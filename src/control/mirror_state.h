@@ -24,6 +24,8 @@ enum class MirrorState : std::uint8_t {
 std::string_view get_mirror_state_name(MirrorState state);
 MirrorState load_mirror_state(const TopicSettings& settings);
 void store_mirror_state(MirrorState state, TopicSettings& settings);
+// While it is unchanged, only mirrors have appended to a target.
+std::uint64_t load_promotion_count(const TopicSettings& settings);
 
 // The metadata version that changed the state, until every running node has confirmed it.
 std::optional<std::uint64_t> load_mirror_change(const TopicSettings& settings);

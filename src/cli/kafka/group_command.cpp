@@ -56,7 +56,7 @@ Result<Json> fetch_lags(KafkaClient& client, const protocol::DescribedGroup& gro
                       {"partition", partition},
                       {"offset", is_committed ? Json(offset) : Json()},
                       {"end_offset", end_offsets.at(partition)},
-                      {"lag", end_offsets.at(partition) - offset}});
+                      {"lag", std::max<std::int64_t>(end_offsets.at(partition) - offset, 0)}});
     }
   }
   return lags;

@@ -16,7 +16,9 @@ struct MirrorContext {
   std::unique_ptr<SourceClient> source;
   TargetCluster target;
   AdminClient admin;
-  MirrorStatus status;
+  MirrorStatus status{options.should_follow ? std::optional(options.sync_interval) : std::nullopt};
+  // By topic, as of the last listing. A target before release 1.5.0 reports none.
+  std::map<std::string, std::optional<std::uint64_t>> promotion_counts;
 };
 
 }  // namespace vrlog::cli

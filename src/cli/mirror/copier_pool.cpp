@@ -8,7 +8,7 @@ Result<> CopierPool::start_copiers(MirrorContext& context, const TargetCluster& 
   for (std::size_t index = 0; const auto& entry : positions)
     shares[index++ % shares.size()].insert(entry);
   for (CopyPositions& share : shares) {
-    TRY(copiers_.emplace_back(context.options, context.status, target, std::move(share))
+    TRY(copiers_.emplace_back(context.options, context.status, anchors_, target, std::move(share))
             .start_reading());
   }
   for (RecordCopier& copier : copiers_)

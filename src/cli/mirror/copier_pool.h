@@ -11,7 +11,7 @@ namespace vrlog::cli {
 // Divides the partitions among up to --threads copiers. Its destructor stops them.
 class CopierPool {
  public:
-  // Copies nothing unless the source continues every partition. target has no connection yet.
+  // target has no connection yet.
   Result<> start_copiers(MirrorContext& context, const TargetCluster& target,
                          const CopyPositions& positions);
   // Returns whether all copiers finish within timeout, or the first error of one.
@@ -20,6 +20,7 @@ class CopierPool {
  private:
   void run_copier(RecordCopier& copier, const std::stop_token& stop);
 
+  AnchorTable anchors_;
   std::list<RecordCopier> copiers_;
   std::mutex mutex_;
   std::condition_variable has_changed_;

@@ -2,20 +2,25 @@
 
 namespace vrlog::cli {
 
-Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics) {
+Result<SourceCommits> GroupSynchronizer::fetch_source_commits(const TopicSizes& topics) {
   constexpr std::size_t kMaxConcurrentRequestCount = 64;
-  ranges_ = TRY(context_.target.list_ranges(topics));
-  if (context_.options.should_renumber) TRY(commit_positions());
-  if (!context_.options.should_copy_groups) return {};
+  SourceCommits commits;
+  if (!context_.options.should_copy_groups) return commits;
   has_omission_ = false;
   const std::vector<std::string> groups = TRY(list_groups());
   for (std::span rest(groups); !rest.empty();) {
     const std::size_t count = std::min(rest.size(), kMaxConcurrentRequestCount);
-    for (const auto& [group, commits] :
-         TRY(context_.source->fetch_commits(rest.first(count), list_partitions(topics))))
-      TRY(sync_group(group, commits));
+    commits.merge(TRY(context_.source->fetch_commits(rest.first(count), list_partitions(topics))));
     rest = rest.subspan(count);
   }
+  return commits;
+}
+
+Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCommits& commits,
+                                        const ProgressMap& progress) {
+  ranges_ = TRY(context_.target.list_ranges(topics));
+  progress_ = progress;
+  for (const auto& [group, group_commits] : commits) TRY(sync_group(group, group_commits));
   if (!has_omission_ || context_.options.should_follow) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the records are copied, but not the offsets of every group; select groups "
@@ -28,9 +33,9 @@ void GroupSynchronizer::report_omission(const std::string& reason) {
 }
 
 Result<std::vector<std::string>> GroupSynchronizer::list_groups() {
-  if (!context_.options.groups.empty()) return context_.options.groups;
-  auto groups = context_.source->list_groups();
-  if (groups) std::erase(*groups, kPositionGroup);
+  Result<std::vector<std::string>> groups = context_.options.groups;
+  if (groups->empty()) groups = context_.source->list_groups();
+  if (groups) std::erase_if(*groups, is_mirror_group);
   if (groups || groups.error().code != ErrorCode::kUnsupportedVersion) return groups;
   report_omission("the source lacks ListGroups, so only a group named by --group is copied");
   return std::vector<std::string>();
@@ -54,23 +59,58 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
         .source = commit, .target = {offset, commit.metadata}, .is_limited = offset == end};
   }
   if (changes.empty()) return {};
-  const GroupCommits current = TRY(context_.target.fetch_commits(group));
-  GroupCommits commits;
-  for (const auto& [id, change] : changes) {
-    // A higher offset that this process has not copied is that of a consumer of the target.
-    if (!current.contains(id) || current.at(id).offset < change.target.offset ||
-        (copied.contains(id) && copied.at(id).target == current.at(id))) {
-      commits[id] = change.target;
-    }
-  }
+  const GroupCommits commits = TRY(select_commits(group, changes));
   if (!TRY(context_.target.commit_offsets(group, commits))) {
     report_omission(
         fmt::format("group {:?} has members on the target, so its offsets are not copied", group));
     return {};
   }
-  for (const auto& [id, change] : changes) copied[id] = change;
-  context_.status.record_group(group);
+  for (const auto& [id, commit] : commits) copied[id] = changes.at(id);
+  if (commits.size() == changes.size()) context_.status.record_group(group);
   return {};
+}
+
+Result<GroupCommits> GroupSynchronizer::select_commits(
+    const std::string& group, const std::map<PartitionId, CopiedCommit>& changes) {
+  const std::string copied_group = make_copied_offsets_group(group);
+  const GroupCommits current = TRY(context_.target.fetch_commits(group));
+  const GroupCommits old_copied_offsets = TRY(context_.target.fetch_commits(copied_group));
+  std::vector<PartitionId> lowered_ids;
+  for (const auto& [id, change] : changes) {
+    if (current.contains(id) && current.at(id).offset > change.target.offset)
+      lowered_ids.push_back(id);
+  }
+  // Another mirror may have copied later records and commits since changes were read.
+  GroupCommits latest;
+  if (!lowered_ids.empty())
+    latest = TRY(context_.source->fetch_commits({&group, 1}, lowered_ids)).at(group);
+  GroupCommits commits;
+  GroupCommits copied_offsets;
+  for (const auto& [id, change] : changes) {
+    const std::int64_t current_offset = current.contains(id) ? current.at(id).offset : -1;
+    const bool is_copied = has_copied_offset(old_copied_offsets, id, current_offset);
+    if (current_offset > change.target.offset) {
+      if (latest[id] != change.source ||
+          (change.is_limited && TRY(context_.target.fetch_end_offset(id)) > change.target.offset)) {
+        if (context_.options.should_follow) continue;
+        return make_error(ErrorCode::kUnavailable,
+                          "the offsets of group {:?} changed during the copy", group);
+      }
+      if (!is_copied) {
+        report_omission(fmt::format(
+            "group {:?} has a higher commit of its own for {} on the target, which it keeps; "
+            "`vrlog group reset` lowers it",
+            group, id.describe_partition()));
+        continue;
+      }
+    }
+    commits[id] = change.target;
+    // The commit may fail, and the current offset is then still a copied one.
+    copied_offsets[id] = encode_copied_offsets(
+        {change.target.offset, is_copied ? current_offset : change.target.offset});
+  }
+  TRY(context_.target.store_mirror_commits(copied_group, copied_offsets));
+  return commits;
 }
 
 Result<std::int64_t> GroupSynchronizer::translate_offset(const PartitionId& id,
@@ -80,28 +120,14 @@ Result<std::int64_t> GroupSynchronizer::translate_offset(const PartitionId& id,
   std::int64_t low = context_.options.should_renumber ? ranges_.at(id).start : high;
   while (low < high) {
     const std::int64_t middle = low + ((high - low) / 2);
-    if (TRY(context_.target.fetch_identity(id, middle)).source_offset < source_offset) {
+    if (TRY(context_.target.fetch_identity(id, middle, progress_.at(id).is_renumbered(middle)))
+            .source_offset < source_offset) {
       low = middle + 1;
     } else {
       high = middle;
     }
   }
   return high;
-}
-
-Result<> GroupSynchronizer::commit_positions() {
-  GroupCommits commits;
-  for (const auto& [id, range] : ranges_) {
-    if (range.start == range.end) continue;
-    const RecordIdentity last = TRY(context_.target.fetch_identity(id, range.end - 1));
-    commits[id] = {range.end, std::to_string(last.source_offset + 1)};
-  }
-  // Repeating the other commits keeps the group from expiring.
-  for (const auto& [id, commit] : TRY(context_.target.fetch_commits(kPositionGroup))) {
-    if (ranges_.contains(id)) commits.emplace(id, commit);
-  }
-  TRY(context_.target.commit_offsets(kPositionGroup, commits));
-  return {};
 }
 
 }  // namespace vrlog::cli

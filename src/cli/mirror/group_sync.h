@@ -1,20 +1,22 @@
 #pragma once
 
 #include "cli/mirror/context.h"
+#include "cli/mirror/copy_progress.h"
 
 namespace vrlog::cli {
 
-// A renumbering mirror commits the end of each partition in this group, with the source's next
-// offset as metadata. That locates the copy in the source once retention has emptied the target.
-inline constexpr const char* kPositionGroup = "vrlog-mirror";
+using SourceCommits = std::map<std::string, GroupCommits>;
 
 // Copies the offsets that consumer groups have committed.
 class GroupSynchronizer {
  public:
   explicit GroupSynchronizer(MirrorContext& context) : context_(context) {}
 
-  // Without --follow, it fails after copying the other groups if it had to omit one.
-  Result<> sync_groups(const TopicSizes& topics);
+  Result<SourceCommits> fetch_source_commits(const TopicSizes& topics);
+  // progress was verified after commits were fetched. Without --follow, it fails after copying the
+  // other groups if it had to omit one.
+  Result<> sync_groups(const TopicSizes& topics, const SourceCommits& commits,
+                       const ProgressMap& progress);
 
  private:
   struct CopiedCommit {
@@ -28,11 +30,15 @@ class GroupSynchronizer {
   Result<> sync_group(const std::string& group, const GroupCommits& source_commits);
   // Returns the target's offset of the first record at or after source_offset, or else its end.
   Result<std::int64_t> translate_offset(const PartitionId& id, std::int64_t source_offset);
-  Result<> commit_positions();
+  // Returns those of changes that may replace the group's current commits in the target, and
+  // records them as copied.
+  Result<GroupCommits> select_commits(const std::string& group,
+                                      const std::map<PartitionId, CopiedCommit>& changes);
   void report_omission(const std::string& reason);
 
   MirrorContext& context_;
   std::map<PartitionId, PartitionRange> ranges_;
+  ProgressMap progress_;
   bool has_omission_ = false;
   // The last commits that this process has copied, by group.
   std::map<std::string, std::map<PartitionId, CopiedCommit>> copied_commits_;

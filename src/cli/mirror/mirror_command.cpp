@@ -32,28 +32,32 @@ class Mirror {
 
  private:
   Result<> run_session() {
-    context_.source = TRY(SourceClient::create_client(context_.options.source_properties));
-    const TopicSizes topics = TRY(topics_.sync_topics(/*is_verified=*/false));
+    Properties properties = context_.options.source_properties;
+    // This client reads no record. Its end offsets include the records behind an open transaction.
+    properties["isolation.level"] = "read_uncommitted";
+    context_.source = TRY(SourceClient::create_client(std::move(properties)));
+    const TopicSizes topics = TRY(topics_.prepare_topics());
     is_finished_ = topics.empty();
     if (is_finished_) return {};
+    promotion_counts_ = context_.promotion_counts;
+    ProgressTracker tracker(context_);
+    const CopyPositions positions = TRY(tracker.find_copy_positions(topics));
+    if (TRY(topics_.sync_topics()) != topics) return {};
     CopierPool copiers;
-    TRY(copiers.start_copiers(context_, unconnected_target_,
-                              TRY(find_copy_positions(context_, topics))));
+    TRY(copiers.start_copiers(context_, unconnected_target_, positions));
     context_.status.set_problem("");
-    if (context_.options.should_follow) return follow_source(copiers, topics);
-    if (TRY(topics_.sync_topics(/*is_verified=*/true)) != topics) return {};
+    if (context_.options.should_follow) return follow_source(copiers, tracker, topics);
     for (bool is_complete = false; !is_complete;)
       is_complete = TRY(copiers.wait_for_completion(1h));
-    TRY(groups_.sync_groups(topics));
-    is_finished_ = true;
+    is_finished_ = TRY(sync_metadata(tracker, topics));
     return {};
   }
 
   // Returns once the set of partitions has changed, or with an error.
-  Result<> follow_source(CopierPool& copiers, const TopicSizes& topics) {
+  Result<> follow_source(CopierPool& copiers, ProgressTracker& tracker, const TopicSizes& topics) {
     has_followed_ = true;
     while (true) {
-      const Result<bool> is_unchanged = sync_metadata(topics);
+      const Result<bool> is_unchanged = sync_metadata(tracker, topics);
       if (is_unchanged && !*is_unchanged) return {};
       context_.status.set_problem(
           is_unchanged ? "" : TRY(describe_transient_error(is_unchanged.error())));
@@ -61,13 +65,17 @@ class Mirror {
     }
   }
 
-  // Returns whether topics are still the partitions to copy.
-  Result<bool> sync_metadata(const TopicSizes& topics) {
-    if (TRY(topics_.sync_topics(/*is_verified=*/true)) != topics) return false;
-    for (const auto& [id, end] :
-         TRY(context_.source->list_offsets(list_partitions(topics), RD_KAFKA_OFFSET_END)))
-      context_.status.record_source_end(id, end);
-    TRY(groups_.sync_groups(topics));
+  // Reads the settings and commits, verifies the source, and only then applies them. Returns
+  // whether topics are still the partitions to copy, and none was promoted during the session.
+  Result<bool> sync_metadata(ProgressTracker& tracker, const TopicSizes& topics) {
+    if (TRY(topics_.prepare_topics()) != topics || context_.promotion_counts != promotion_counts_)
+      return false;
+    const Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
+    TRY(tracker.update_progress(topics));
+    if (TRY(topics_.sync_topics()) != topics) return false;
+    TRY(commits.and_then([&](const SourceCommits& fetched) {
+      return groups_.sync_groups(topics, fetched, tracker.get_progress());
+    }));
     return true;
   }
 
@@ -76,6 +84,8 @@ class Mirror {
   const TargetCluster unconnected_target_ = context_.target;
   TopicSynchronizer topics_{context_};
   GroupSynchronizer groups_{context_};
+  // As of the start of the session.
+  decltype(MirrorContext::promotion_counts) promotion_counts_;
   bool has_followed_ = false;
   bool is_finished_ = false;
 };

@@ -8,19 +8,36 @@
 namespace vrlog::cli {
 namespace {
 
-// librdkafka waits 500 ms after a failed fetch, so a verification follows each interruption.
-constexpr Duration kVerificationInterval = 400ms;
 // For all partitions. It keeps a request below the target's default max_request_size.
 constexpr std::size_t kMaxRoundSize = std::size_t{12} << 20U;
 constexpr std::size_t kPipelinedAppendSize = std::size_t{512} << 10U;
 
 }  // namespace
 
+void AnchorTable::set_anchor(const PartitionId& id, RecordIdentity anchor) {
+  const std::scoped_lock lock(mutex_);
+  anchors_[id] = anchor;
+}
+
+std::map<PartitionId, RecordIdentity> AnchorTable::select_anchors(
+    const SourceChunks& chunks) const {
+  const std::scoped_lock lock(mutex_);
+  std::map<PartitionId, RecordIdentity> selected;
+  for (const auto& [id, chunk] : chunks) {
+    if (chunk.records.empty()) continue;
+    const auto entry = anchors_.lower_bound(anchors_.contains(id) ? id : PartitionId{id.topic, 0});
+    if (entry != anchors_.end() && entry->first.topic == id.topic) selected.insert(*entry);
+    // The first chunk of a partition can itself span two logs.
+    if (!selected.contains(id)) selected[id] = identify_record(chunk.records.front());
+  }
+  return selected;
+}
+
 Result<> RecordCopier::start_reading() {
   verifier_ = TRY(SourceVerifier::create_verifier(options_));
   reader_ = TRY(SourceReader::create_reader(options_.source_properties));
-  TRY(verify_all_anchors());
   for (const auto& [id, position] : positions_) {
+    if (position.anchor) anchors_.set_anchor(id, *position.anchor);
     TRY(reader_->start_partition(id, position.source_offset));
     status_.record_copy(id, position.source_offset, 0);
     status_.record_source_end(id, position.initial_source_end);
@@ -31,18 +48,27 @@ Result<> RecordCopier::start_reading() {
 Result<> RecordCopier::copy_records(const std::stop_token& stop) {
   const auto read_chunks = [this] { return reader_->read_chunks(100ms); };
   std::future<Result<SourceChunks>> next_chunks;
-  while (!stop.stop_requested()) {
-    if (is_complete()) return verify_all_anchors();
+  MonotonicTime progress_time = std::chrono::steady_clock::now();
+  while (!stop.stop_requested() && !is_complete()) {
     SourceChunks chunks = TRY(next_chunks.valid() ? next_chunks.get() : read_chunks());
+    if (chunks.empty()) {
+      if (options_.should_follow ||
+          std::chrono::steady_clock::now() - progress_time < options_.timeout)
+        continue;
+      return make_error(ErrorCode::kTimeout,
+                        "source: the remaining records did not arrive within --timeout; the source "
+                        "is unavailable, or has an open transaction");
+    }
     if (reader_->has_backlog()) next_chunks = std::async(std::launch::async, read_chunks);
     for (const auto& [id, chunk] : chunks) {
       status_.record_source_end(id, reader_->get_high_watermark(id));
       if (!options_.should_renumber) TRY(check_no_gap(id, chunk));
     }
-    TRY(verify_due_anchors(chunks));
+    TRY(verify_chunks(chunks));
     if (chunks.size() == 1 && !options_.should_renumber)
       pipeline_records(chunks.begin()->first, chunks.begin()->second);
     while (!chunks.empty() && !stop.stop_requested()) TRY(append_next_records(chunks));
+    progress_time = std::chrono::steady_clock::now();
   }
   return {};
 }
@@ -64,38 +90,11 @@ Result<> RecordCopier::check_no_gap(const PartitionId& id, const SourceChunk& ch
                     id.describe_partition(), expected, kRenumberAdvice);
 }
 
-Result<> RecordCopier::verify_all_anchors() {
-  std::map<PartitionId, RecordIdentity> anchors;
-  for (const auto& [id, position] : positions_) {
-    if (position.anchor) anchors[id] = *position.anchor;
-  }
-  return verifier_.verify_records(std::move(anchors));
-}
-
-Result<> RecordCopier::verify_due_anchors(const SourceChunks& chunks) {
-  const MonotonicTime now = std::chrono::steady_clock::now();
-  // A partition that has just delivered records has a leader, so it answers at once.
-  const auto get_rank = [&](const CopyPositions::value_type& entry) {
-    return std::tuple(!entry.second.anchor, !chunks.contains(entry.first),
-                      entry.second.verification_time);
-  };
-  std::map<PartitionId, RecordIdentity> anchors;
-  for (const auto& [id, chunk] : chunks) {
-    MonotonicTime& last_time = topic_verification_times_[id.topic];
-    if (now - last_time < kVerificationInterval) continue;
-    last_time = now;
-    auto& [selected_id, position] =
-        *std::ranges::min_element(positions_.lower_bound({id.topic, 0}),
-                                  positions_.upper_bound({id.topic, INT32_MAX}), {}, get_rank);
-    if (position.anchor) anchors[selected_id] = *position.anchor;
-    position.verification_time = now;
-  }
-  TRY(verifier_.verify_records(anchors));
+Result<> RecordCopier::verify_chunks(const SourceChunks& chunks) {
+  TRY(verifier_.verify_records(anchors_.select_anchors(chunks)));
   // The source still has the old anchors, so what was read before this check continues them.
   for (const auto& [id, chunk] : chunks) {
-    std::optional<RecordIdentity>& anchor = positions_.at(id).anchor;
-    if (!chunk.records.empty() && (!anchor || anchors.contains(id)))
-      anchor = identify_record(chunk.records.back());
+    if (!chunk.records.empty()) anchors_.set_anchor(id, identify_record(chunk.records.back()));
   }
   return {};
 }
@@ -183,7 +182,7 @@ Result<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& ids) {
                         "the end of {} in the target fell from offset={} to {}",
                         id.describe_partition(), position.target_end, end);
     }
-    last_records[id] = TRY(target_.fetch_identity(id, end - 1));
+    last_records[id] = TRY(target_.fetch_identity(id, end - 1, options_.should_renumber));
     position.target_end = end;
     position.source_offset = std::max(position.source_offset, last_records[id].source_offset + 1);
   }

@@ -5,18 +5,30 @@
 
 namespace vrlog::cli {
 
+// The last record that was read and verified in each partition. Any thread may use it.
+class AnchorTable {
+ public:
+  void set_anchor(const PartitionId& id, RecordIdentity anchor);
+  // Returns the anchor of each partition of chunks or, if it has none, another one of its topic.
+  std::map<PartitionId, RecordIdentity> select_anchors(const SourceChunks& chunks) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<PartitionId, RecordIdentity> anchors_;
+};
+
 // Copies the records of a fixed set of partitions. Discard it after an error.
 class RecordCopier {
  public:
   // target is a client of its own, so that copy_records can run on another thread.
-  RecordCopier(const MirrorOptions& options, MirrorStatus& status, TargetCluster target,
-               CopyPositions positions)
+  RecordCopier(const MirrorOptions& options, MirrorStatus& status, AnchorTable& anchors,
+               TargetCluster target, CopyPositions positions)
       : options_(options),
         status_(status),
+        anchors_(anchors),
         target_(std::move(target)),
         positions_(std::move(positions)) {}
 
-  // Verifies that the source continues each partition of the target, and starts to read.
   Result<> start_reading();
   // Returns when stop is requested or, unless the mirror follows, at the source's initial ends.
   Result<> copy_records(const std::stop_token& stop);
@@ -24,9 +36,8 @@ class RecordCopier {
  private:
   bool is_complete() const;
   Result<> check_no_gap(const PartitionId& id, const SourceChunk& chunk) const;
-  Result<> verify_all_anchors();
-  // Verifies one anchor of each topic in chunks that has not been verified recently.
-  Result<> verify_due_anchors(const SourceChunks& chunks);
+  // Verifies that chunks were read from the log that was copied so far.
+  Result<> verify_chunks(const SourceChunks& chunks);
   // Sends the records of chunk in overlapping requests, up to the first error. A request can then
   // succeed after its predecessor was refused, which is safe only if offsets are kept.
   void pipeline_records(const PartitionId& id, const SourceChunk& chunk);
@@ -38,11 +49,11 @@ class RecordCopier {
 
   const MirrorOptions& options_;
   MirrorStatus& status_;
+  AnchorTable& anchors_;
   TargetCluster target_;
   CopyPositions positions_;
   std::unique_ptr<SourceReader> reader_;
   SourceVerifier verifier_;
-  std::map<std::string, MonotonicTime> topic_verification_times_;
   // For one partition. It shrinks if the target's WAL is too small for it.
   std::size_t max_append_size_ = std::size_t{4} << 20U;
 };

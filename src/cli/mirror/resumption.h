@@ -1,10 +1,12 @@
 #pragma once
 
 #include "cli/mirror/context.h"
+#include "cli/mirror/copy_progress.h"
+#include "cli/mirror/source_verifier.h"
 
 namespace vrlog::cli {
 
-// How far a partition is copied. It is derived from the target alone: a mirror stores nothing.
+// Where a copier continues a partition.
 struct CopyPosition {
   std::int64_t target_end = 0;
   // The offset of the source from which records are missing in the target.
@@ -13,12 +15,45 @@ struct CopyPosition {
   std::int64_t initial_source_end = 0;
   // A copied record, which the source must still have.
   std::optional<RecordIdentity> anchor;
-  MonotonicTime verification_time;
 };
 
 using CopyPositions = std::map<PartitionId, CopyPosition>;
 
-// Moves each empty partition of the target to the source's start, and finds all positions.
-Result<CopyPositions> find_copy_positions(MirrorContext& context, const TopicSizes& topics);
+// Proves that the source continues every partition of the target, and stores the result there. Only
+// what was read from the source before such a proof may change the target.
+class ProgressTracker {
+ public:
+  explicit ProgressTracker(MirrorContext& context) : context_(context) {}
+
+  // For the start of a session. Also moves each new partition of the target to the source's start.
+  Result<CopyPositions> find_copy_positions(const TopicSizes& topics);
+  // Repeats the proof, after find_copy_positions with the same topics. Copiers may be running.
+  Result<> update_progress(const TopicSizes& topics);
+  const ProgressMap& get_progress() const { return progress_; }
+
+ private:
+  Result<> fetch_ranges(const TopicSizes& topics);
+  // With uses_source_progress, a source that was itself copied from the target can be the proof.
+  Result<ProgressMap> resume_partitions(const TopicSizes& topics, bool uses_source_progress);
+  // Returns the progress of the partitions that the source copied from the target, up to their
+  // current ends, as seen from the target.
+  Result<ProgressMap> fetch_source_progress();
+  // Returns whether only mirrors have changed the partition since progress was stored.
+  Result<bool> is_current(const PartitionId& id, const CopyProgress& progress);
+  // For a partition without a current progress.
+  Result<CopyProgress> create_progress(const PartitionId& id) const;
+  // Moves progress to the ends of the target, and compares its old and new anchors with the source.
+  Result<ProgressMap> advance_progress(ProgressMap progress);
+  Result<> verify_anchors(const std::map<PartitionId, RecordIdentity>& anchors);
+  Result<> check_source_start(const PartitionId& id, const CopyProgress& progress) const;
+  Result<> store_progress();
+
+  MirrorContext& context_;
+  std::optional<SourceVerifier> verifier_;
+  ProgressMap progress_;
+  std::map<PartitionId, PartitionRange> target_ranges_;
+  OffsetMap source_starts_;
+  OffsetMap source_ends_;
+};
 
 }  // namespace vrlog::cli

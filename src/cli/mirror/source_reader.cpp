@@ -109,6 +109,18 @@ void SourceReader::handle_message(const rd_kafka_message_t& message) {
   while (rdkafka::rd_kafka_header_get_all(headers, record.headers.size(), &name, &value, &size) ==
          RD_KAFKA_RESP_ERR_NO_ERROR) {
     record.headers.push_back({*copy_bytes(name, std::strlen(name)), copy_bytes(value, size)});
+    // librdkafka reports no size of a key, but compares it in a search by key.
+    const auto equal_key_count = std::ranges::count(record.headers, record.headers.back().key,
+                                                    &partition::RecordHeader::key);
+    if (rdkafka::rd_kafka_header_get(headers, equal_key_count - 1, name, &value, &size) !=
+        RD_KAFKA_RESP_ERR_NO_ERROR) {
+      result_ =
+          make_error(ErrorCode::kFailedPrecondition,
+                     "{}: the record at offset={} cannot be copied, because librdkafka cannot "
+                     "read a header key that contains U+0000",
+                     get_id().describe_partition(), message.offset);
+      return;
+    }
   }
 }
 

@@ -1,18 +1,15 @@
 #include "cli/mirror/source_verifier.h"
 
 namespace vrlog::cli {
-namespace {
 
 tl::unexpected<Error> make_divergence_error(const PartitionId& id, const std::string& evidence) {
   return make_error(
       ErrorCode::kFailedPrecondition,
       "{} has diverged: {}. The source was recreated or truncated, or the target has "
       "records of its own. To copy the topic anew, run `vrlog topic delete {}` on the "
-      "target",
-      id.describe_partition(), evidence, id.topic);
+      "target; `vrlog topic undelete {} --as NAME` then keeps its records",
+      id.describe_partition(), evidence, id.topic, id.topic);
 }
-
-}  // namespace
 
 Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& options) {
   Properties properties = options.source_properties;

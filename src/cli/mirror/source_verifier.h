@@ -5,6 +5,7 @@
 
 namespace vrlog::cli {
 
+tl::unexpected<Error> make_divergence_error(const PartitionId& id, const std::string& evidence);
 // Fails if more is copied than the source has.
 Result<> check_source_end(const PartitionId& id, std::int64_t copied_end, std::int64_t source_end);
 

@@ -19,6 +19,12 @@ void MirrorStatus::record_source_end(const PartitionId& id, std::int64_t end_off
   source_end = std::max(source_end, end_offset);
 }
 
+void MirrorStatus::record_source_ends(const OffsetMap& end_offsets) {
+  for (const auto& [id, end_offset] : end_offsets) record_source_end(id, end_offset);
+  const std::scoped_lock lock(mutex_);
+  source_ends_time_ = std::chrono::steady_clock::now();
+}
+
 void MirrorStatus::record_group(const std::string& group) {
   const std::scoped_lock lock(mutex_);
   groups_.insert(group);
@@ -44,7 +50,13 @@ std::uint64_t MirrorStatus::get_copied_record_count() const {
   return copied_record_count_;
 }
 
+std::int64_t MirrorStatus::get_position(const PartitionId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return partitions_.at(id).position;
+}
+
 Json MirrorStatus::make_report() const {
+  constexpr Duration kMaxSyncDuration = 10s;
   const std::scoped_lock lock(mutex_);
   std::map<std::string, std::int64_t> topic_lags;
   std::int64_t total_lag = 0;
@@ -53,12 +65,16 @@ Json MirrorStatus::make_report() const {
     topic_lags[id.topic] += lag;
     total_lag += lag;
   }
+  std::string problem = problem_;
+  const Duration age = std::chrono::steady_clock::now() - source_ends_time_;
+  if (problem.empty() && sync_interval_ && age > *sync_interval_ + kMaxSyncDuration)
+    problem = fmt::format("the source and the target were last compared {} s ago", age / 1s);
   // The source's end may be outdated while there is a problem.
   return {{"copied_record_count", copied_record_count_},
           {"group_count", groups_.size()},
-          {"lag", problem_.empty() ? Json(total_lag) : Json()},
-          {"topic_lags", problem_.empty() ? Json(topic_lags) : Json()},
-          {"problem", problem_.empty() ? Json() : Json(problem_)}};
+          {"lag", problem.empty() ? Json(total_lag) : Json()},
+          {"topic_lags", problem.empty() ? Json(topic_lags) : Json()},
+          {"problem", problem.empty() ? Json() : Json(problem)}};
 }
 
 void MirrorStatus::show_progress(const std::stop_token& stop, bool is_json) const {

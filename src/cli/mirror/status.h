@@ -4,6 +4,7 @@
 #include <set>
 #include <stop_token>
 
+#include "base/time.h"
 #include "cli/mirror/partition_id.h"
 #include "cli/output.h"
 
@@ -12,9 +13,14 @@ namespace vrlog::cli {
 // The progress of a mirror. Any thread may use it.
 class MirrorStatus {
  public:
+  // A mirror that follows calls record_source_ends every sync_interval.
+  explicit MirrorStatus(std::optional<Duration> sync_interval) : sync_interval_(sync_interval) {}
+
   // position is the offset of the source below which the target has every record.
   void record_copy(const PartitionId& id, std::int64_t position, std::size_t record_count);
   void record_source_end(const PartitionId& id, std::int64_t end_offset);
+  // For all partitions. The lag is unknown while the last call is overdue.
+  void record_source_ends(const OffsetMap& end_offsets);
   void record_group(const std::string& group);
   void remove_topic(const std::string& topic);
   // An empty string means that there is none.
@@ -23,6 +29,7 @@ class MirrorStatus {
   void print_notice(const std::string& text);
 
   std::uint64_t get_copied_record_count() const;
+  std::int64_t get_position(const PartitionId& id) const;
   Json make_report() const;
   // Shows the progress every second until stop is requested: as a line of JSON on standard output
   // if is_json, and otherwise on standard error.
@@ -34,7 +41,9 @@ class MirrorStatus {
     std::int64_t source_end = 0;
   };
 
+  const std::optional<Duration> sync_interval_;
   mutable std::mutex mutex_;
+  MonotonicTime source_ends_time_;
   std::map<PartitionId, PartitionProgress> partitions_;
   std::uint64_t copied_record_count_ = 0;
   std::set<std::string> groups_;

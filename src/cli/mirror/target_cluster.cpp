@@ -19,7 +19,6 @@ Result<TargetCluster> TargetCluster::create_client(const Arguments& arguments) {
   cluster.client_ = TRY(KafkaClient::create_client(arguments));
   for (const std::string& topic : arguments.get_texts("--topic"))
     cluster.client_.expect_topic(topic);
-  cluster.is_renumbered_ = arguments.is_enabled("--renumber");
   return cluster;
 }
 
@@ -53,7 +52,8 @@ Result<std::int64_t> TargetCluster::fetch_end_offset(const PartitionId& id) {
   return client_.find_end_offset(id.topic, id.index);
 }
 
-Result<RecordIdentity> TargetCluster::fetch_identity(const PartitionId& id, std::int64_t offset) {
+Result<RecordIdentity> TargetCluster::fetch_identity(const PartitionId& id, std::int64_t offset,
+                                                     bool is_renumbered) {
   const protocol::FetchRequest request{
       .max_wait_ms = 1000,
       .max_bytes = 1,
@@ -68,7 +68,7 @@ Result<RecordIdentity> TargetCluster::fetch_identity(const PartitionId& id, std:
     TRY(check_kafka_error(result.error, id.describe_partition()));
     return partition::for_each_record(result.records, [&](const partition::Record& record) {
       if (record.offset.value != offset) return;
-      identity = is_renumbered_ ? identify_renumbered_record(record) : identify_record(record);
+      identity = is_renumbered ? identify_renumbered_record(record) : identify_record(record);
     });
   }));
   if (identity) return *identity;
@@ -146,6 +146,14 @@ Result<bool> TargetCluster::commit_offsets(const std::string& group, const Group
     return has_members ? protocol::kNoError : error;
   }));
   return !has_members;
+}
+
+Result<> TargetCluster::store_mirror_commits(const std::string& group,
+                                             const GroupCommits& commits) {
+  if (TRY(commit_offsets(group, commits))) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "group {:?} of the target holds the mirror's progress; stop its consumers",
+                    group);
 }
 
 }  // namespace vrlog::cli

@@ -28,7 +28,8 @@ class TargetCluster {
   Result<std::map<PartitionId, PartitionRange>> list_ranges(const TopicSizes& topics);
   Result<std::int64_t> fetch_end_offset(const PartitionId& id);
   // Returns kUnavailable if the partition does not hold offset.
-  Result<RecordIdentity> fetch_identity(const PartitionId& id, std::int64_t offset);
+  Result<RecordIdentity> fetch_identity(const PartitionId& id, std::int64_t offset,
+                                        bool is_renumbered);
   // Sends mirrored records (partition/mirrored_batches.h). No result has a retriable error.
   Result<AppendResults> append_records(std::map<PartitionId, Buffer> records);
 
@@ -39,10 +40,11 @@ class TargetCluster {
   Result<GroupCommits> fetch_commits(const std::string& group);
   // Returns false if the group has members.
   Result<bool> commit_offsets(const std::string& group, const GroupCommits& commits);
+  // For a group of the mirror's own, which must have no members.
+  Result<> store_mirror_commits(const std::string& group, const GroupCommits& commits);
 
  private:
   KafkaClient client_;
-  bool is_renumbered_ = false;
 };
 
 }  // namespace vrlog::cli

@@ -9,25 +9,41 @@ constexpr const char* kMinInSyncKey = "min.insync.replicas";
 
 }  // namespace
 
-Result<TopicSizes> TopicSynchronizer::sync_topics(bool is_verified) {
-  std::map<std::string, Json> targets = TRY(list_targets());
+Result<TopicSizes> TopicSynchronizer::prepare_topics() {
+  targets_ = TRY(list_targets());
   // No topic is created unless the source can serve all of them.
-  TopicSizes sizes;
-  std::map<std::string, Properties> settings;
+  source_sizes_.clear();
   for (const std::string& name : names_) {
-    sizes[name] = TRY(context_.source->fetch_partition_count(name));
-    settings[name] = TRY(fetch_settings(name));
+    source_sizes_[name] = TRY(context_.source->fetch_partition_count(name));
+    source_settings_[name] = TRY(fetch_settings(name));
   }
   if (known_targets_.empty()) TRY(check_cluster_ids());
-  for (const auto& [name, partition_count] : sizes) {
-    if (!targets.contains(name))
-      targets[name] = TRY(create_target(name, partition_count, settings.at(name)));
-    if (targets.at(name).value("mirror_state", "") != "target") TRY(adopt_topic(targets.at(name)));
+  TopicSizes target_sizes;
+  for (const auto& [name, partition_count] : source_sizes_) {
+    if (!targets_.contains(name))
+      targets_[name] = TRY(create_target(name, partition_count, source_settings_.at(name)));
+    const Json& target = targets_.at(name);
+    if (target.value("mirror_state", "") != "target") TRY(adopt_topic(target));
     known_targets_.insert(name);
-    TRY(alter_target(targets.at(name), partition_count,
-                     is_verified ? settings.at(name) : Properties()));
+    std::optional<std::uint64_t>& promotion_count = context_.promotion_counts[name];
+    promotion_count.reset();
+    if (target.contains("promotion_count"))
+      target.at("promotion_count").get_to(promotion_count.emplace());
+    target_sizes[name] = target.at("partition_count");
+    if (target_sizes.at(name) <= partition_count) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "topic {:?} has partition_count={} in the source and {} in the target: it was "
+        "recreated, or is another topic",
+        name, partition_count, target_sizes.at(name));
   }
-  return sizes;
+  return target_sizes;
+}
+
+Result<TopicSizes> TopicSynchronizer::sync_topics() {
+  for (const auto& [name, partition_count] : source_sizes_)
+    TRY(alter_target(targets_.at(name), partition_count, source_settings_.at(name)));
+  return source_sizes_;
 }
 
 Result<std::map<std::string, Json>> TopicSynchronizer::list_targets() {
@@ -133,13 +149,6 @@ Result<> TopicSynchronizer::alter_target(const Json& topic, std::int32_t partiti
                                          Properties settings) {
   const std::string name = topic.at("name");
   const std::int32_t target_count = topic.at("partition_count");
-  if (target_count > partition_count) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "topic {:?} has partition_count={} in the source and {} in the target: it was "
-        "recreated, or is another topic",
-        name, partition_count, target_count);
-  }
   if (settings.contains(kMinInSyncKey)) {
     const int majority_size = (topic.at("replica_count").get<int>() / 2) + 1;
     settings[kMinInSyncKey] =

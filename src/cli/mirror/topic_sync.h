@@ -9,10 +9,12 @@ class TopicSynchronizer {
  public:
   explicit TopicSynchronizer(MirrorContext& context) : context_(context) {}
 
-  // Returns the topics that are still to be copied, which excludes the promoted ones. The settings
-  // of an existing topic change only if is_verified, which means that the source continues its
-  // records.
-  Result<TopicSizes> sync_topics(bool is_verified);
+  // Reads the source's topics, and creates those that the target lacks. Returns the target's sizes
+  // of the topics that are still to be copied, which excludes the promoted ones.
+  Result<TopicSizes> prepare_topics();
+  // Applies what prepare_topics has read, so the source must be verified between the two calls.
+  // Returns the resulting sizes.
+  Result<TopicSizes> sync_topics();
 
  private:
   // Stops copying the promoted topics, and returns the other topics of the target by name.
@@ -27,6 +29,10 @@ class TopicSynchronizer {
 
   MirrorContext& context_;
   std::set<std::string> names_ = context_.options.topics;
+  // What prepare_topics has read, by topic.
+  std::map<std::string, Json> targets_;
+  TopicSizes source_sizes_;
+  std::map<std::string, Properties> source_settings_;
   // The topics that this process has seen as mirror targets.
   std::set<std::string> known_targets_;
 };

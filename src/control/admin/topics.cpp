@@ -161,6 +161,7 @@ Json make_topic_json(const ClusterView& view, const TopicDefinition& topic,
             {"format_version", topic.format_version},
             {"stored_bytes", stored_size},
             {"mirror_state", get_mirror_state_name(load_mirror_state(topic.settings))},
+            {"promotion_count", load_promotion_count(topic.settings)},
             {"config", settings}};
   if (load_deletion(topic.settings)) {
     json["deleted_name"] = topic.name;

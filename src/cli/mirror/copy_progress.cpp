@@ -1,0 +1,97 @@
+#include "cli/mirror/copy_progress.h"
+
+#include "base/checksum.h"
+#include "cli/output.h"
+
+namespace vrlog::cli {
+namespace {
+
+constexpr std::string_view kCopiedOffsetsPrefix = "vrlog-mirror.commits.";
+
+Commit make_commit(const Json& metadata) {
+  // No partition passes it, so the group never has a lag. A double holds it exactly.
+  constexpr std::int64_t kOffset = (std::int64_t{1} << 53U) - 1;
+  return {kOffset, metadata.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
+void visit_fields(auto& progress, auto visit_field) {
+  visit_field("source_cluster_id", progress.source_cluster_id);
+  visit_field("promotion_count", progress.promotion_count);
+  visit_field("first_source_offset", progress.first_source_offset);
+  visit_field("target_end", progress.target_end);
+  visit_field("source_offset", progress.source_offset);
+  visit_field("first_renumbered_offset", progress.first_renumbered_offset);
+}
+
+// Throws Json::exception.
+CopyProgress parse_progress(const Commit& commit) {
+  const Json json = Json::parse(commit.metadata);
+  // Release 1.4.0 stores only this, and only with --renumber.
+  if (json.is_number_unsigned())
+    return {.target_end = commit.offset, .source_offset = json, .first_renumbered_offset = 0};
+  CopyProgress progress;
+  visit_fields(progress, [&](const char* key, auto& value) {
+    if constexpr (!requires { value.emplace(); }) {
+      json.at(key).get_to(value);
+    } else if (json.contains(key)) {
+      json.at(key).get_to(value.emplace());
+    }
+  });
+  if (json.contains("anchor"))
+    progress.anchor = {json["anchor"].at(0), Checksum{json["anchor"].at(1).get<std::uint64_t>()}};
+  return progress;
+}
+
+}  // namespace
+
+GroupCommits encode_progress(const ProgressMap& progress) {
+  GroupCommits commits;
+  for (const auto& [id, entry] : progress) {
+    Json json;
+    visit_fields(entry, [&](const char* key, const auto& value) {
+      if constexpr (!requires { value.has_value(); }) {
+        json[key] = value;
+      } else if (value) {
+        json[key] = *value;
+      }
+    });
+    if (entry.anchor) json["anchor"] = {entry.anchor->source_offset, entry.anchor->checksum.value};
+    commits[id] = make_commit(json);
+  }
+  return commits;
+}
+
+ProgressMap decode_progress(const GroupCommits& commits) {
+  ProgressMap progress;
+  for (const auto& [id, commit] : commits) {
+    try {
+      progress.emplace(id, parse_progress(commit));
+    } catch (const Json::exception&) {
+      continue;
+    }
+  }
+  return progress;
+}
+
+std::string make_copied_offsets_group(std::string_view group) {
+  // A checksum keeps the name within the size limit of a group ID.
+  return fmt::format("{}{:016x}", kCopiedOffsetsPrefix, compute_checksum(to_bytes(group)).value);
+}
+
+Commit encode_copied_offsets(const std::vector<std::int64_t>& offsets) {
+  return make_commit(offsets);
+}
+
+bool has_copied_offset(const GroupCommits& copied_offsets, const PartitionId& id,
+                       std::int64_t offset) {
+  if (!copied_offsets.contains(id)) return false;
+  const Json offsets =
+      Json::parse(copied_offsets.at(id).metadata, nullptr, /*allow_exceptions=*/false);
+  return offsets.is_array() && std::find(offsets.begin(), offsets.end(), offset) != offsets.end();
+}
+
+bool is_mirror_group(std::string_view group) {
+  return group == kPositionGroup || group.starts_with(kCopiedOffsetsPrefix);
+}
+
+}  // namespace vrlog::cli

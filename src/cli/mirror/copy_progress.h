@@ -1,0 +1,48 @@
+#pragma once
+
+#include "cli/mirror/partition_id.h"
+#include "cli/mirror/record_identity.h"
+
+// What a mirror stores in the target. It is the metadata of commits in groups of its own, so it is
+// replicated, and it ends with its topic.
+namespace vrlog::cli {
+
+// Holds the CopyProgress of each partition. It is also the prefix of the mirror's other groups.
+inline constexpr const char* kPositionGroup = "vrlog-mirror";
+
+// How far a partition was a verified copy of its source.
+struct CopyProgress {
+  // Absent in the progress of release 1.4.0.
+  std::optional<std::string> source_cluster_id;
+  // How often the topic had been promoted. Absent if the target does not report it.
+  std::optional<std::uint64_t> promotion_count;
+  // The source's records below this offset were never copied.
+  std::int64_t first_source_offset = 0;
+  std::int64_t target_end = 0;
+  // The source's offset that corresponds to target_end.
+  std::int64_t source_offset = 0;
+  // The target's records from this offset on end with the mirror's own kSourceOffsetHeader.
+  std::optional<std::int64_t> first_renumbered_offset;
+  // The last record that was compared. It stands for that record once the target has deleted it.
+  std::optional<RecordIdentity> anchor;
+
+  bool is_renumbered(std::int64_t offset) const {
+    return offset >= first_renumbered_offset.value_or(INT64_MAX);
+  }
+};
+
+using ProgressMap = std::map<PartitionId, CopyProgress>;
+
+GroupCommits encode_progress(const ProgressMap& progress);
+// Omits the commits that are no CopyProgress.
+ProgressMap decode_progress(const GroupCommits& commits);
+
+// Returns the group that holds the offsets that a mirror has committed for group.
+std::string make_copied_offsets_group(std::string_view group);
+Commit encode_copied_offsets(const std::vector<std::int64_t>& offsets);
+bool has_copied_offset(const GroupCommits& copied_offsets, const PartitionId& id,
+                       std::int64_t offset);
+
+bool is_mirror_group(std::string_view group);
+
+}  // namespace vrlog::cli

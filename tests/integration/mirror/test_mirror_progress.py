@@ -1,0 +1,213 @@
+"""A mirror changes the target only for a verified source, and status 0 means a complete copy."""
+
+import pytest
+from kafka import KafkaProducer
+from kafka.protocol.offset import OffsetRequest
+
+from compatibility.releases.release_binaries import get_binary
+from harness.commands import run_command, wait_until
+from harness.mock_kafka import EARLIEST_TIMESTAMP, MockLog
+from mirroring import (API_VERSION, TOPIC, Follower, commit_offsets, get_refusal, make_lines,
+                       make_mirror_command, read_commits, read_values, run_mirror)
+
+
+def create_log(values):
+    (log := MockLog()).append_values(values)
+    return log
+
+
+def delete_records(cluster, end_offset):
+    cluster.run_client("partition", "delete-records", TOPIC, 0, "--before", end_offset)
+
+
+def run_released_mirror(source, target, *arguments):
+    run_command(get_binary("1.4.0"), *make_mirror_command(source, target, *arguments)[1:])
+
+
+def replace_handler(kafka, old_handler, new_handler):
+    [request_type] = [key for key, handler in kafka.handlers.items() if handler == old_handler]
+    kafka.handlers[request_type] = new_handler
+
+
+def withhold_records(kafka, first_offset):
+    """A fetch from first_offset or later gets no record and no error."""
+    def fetch_batches(request):
+        response = kafka.fetch_batches(request)
+        if request.topics[0][1][0][1] < first_offset:
+            return response
+        return 0, [(TOPIC, [(0, 0, first_offset, first_offset, [], b"")])]
+
+    replace_handler(kafka, kafka.fetch_batches, fetch_batches)
+
+
+@pytest.mark.parametrize("new_count", [1, 3])
+def test_recreated_source_changes_nothing_in_backup(kafka, target, new_count):
+    """Bug 135. The copier notices nothing, as when it has not reconnected yet."""
+    kafka.topics[TOPIC] = [create_log([b"old"] * 3)]
+    kafka.commits = {"billing": {0: 3}}
+    withhold_records(kafka, 3)
+    with Follower(kafka, target) as follower:
+        wait_until(lambda: read_commits(target, "billing") == {0: 3}, "the commit")
+        kafka.topics[TOPIC] = [create_log([b"new"] * new_count)]
+        kafka.settings = {"retention.ms": "1"}
+        kafka.commits = {"billing": {0: 1}}
+        assert "has diverged" in follower.wait_for_exit(1)
+    kafka.topics[TOPIC].append(MockLog())
+    assert "has diverged" in get_refusal(kafka, target)
+    topic = target.query_admin("topic", "describe", TOPIC)
+    assert (topic["config"], topic["partition_count"]) == ({}, 1)
+    assert read_commits(target, "billing") == {0: 3}
+
+
+def test_source_that_is_replaced_right_after_an_append_adds_no_record(kafka, target):
+    """Bug 220. The replacement follows the append of offset 3 within milliseconds."""
+    kafka.topics[TOPIC] = [log := create_log([b"old"] * 3)]
+    with Follower(kafka, target, "--skip-groups") as follower:
+        follower.wait_for_report(lambda report: report["copied_record_count"] == 3)
+        log.append_values([b"old"])
+        target.consume_lines(TOPIC, "--follow", "--count=4")
+        kafka.topics[TOPIC] = [create_log([b"new"] * 9)]
+        assert "has diverged" in follower.wait_for_exit(1)
+    assert read_values(target) == list(enumerate([b"old"] * 4))
+
+
+@pytest.mark.parametrize("uncopied_count", [0, 2])
+@pytest.mark.parametrize("emptied_side", ["active", "standby"])
+def test_failback_without_common_record_needs_stored_progress(source, target, emptied_side,
+                                                              uncopied_count):
+    """Bug 136."""
+    active, standby = source, target
+    active.create_topic(TOPIC, 1, 1)
+    active.produce_lines(TOPIC, make_lines("first", 10))
+    run_mirror(active, standby)
+    active.produce_lines(TOPIC, make_lines("uncopied", uncopied_count))
+    standby.run_admin("topic", "promote", TOPIC)
+    standby.produce_lines(TOPIC, make_lines("second", 10))
+    delete_records(active if emptied_side == "active" else standby, 10 + uncopied_count)
+    active.run_admin("topic", "demote", TOPIC)
+    if uncopied_count:
+        assert "has diverged" in get_refusal(standby, active)
+    else:
+        run_mirror(standby, active)
+        assert active.consume_lines(TOPIC, "--from", 10) == make_lines("second", 10)
+
+
+def test_stored_progress_covers_later_appends_only_until_a_promotion(kafka, target):
+    kafka.topics[TOPIC] = [log := create_log([b"a"])]
+    run_mirror(kafka, target)
+    # Like a mirror that is killed after an append, 1.4.0 leaves the stored progress behind.
+    log.append_values([b"b"])
+    run_released_mirror(kafka, target)
+    delete_records(target, 2)
+    log.append_values([b"c"])
+    run_mirror(kafka, target)
+    assert read_values(target) == [(2, b"c")]
+
+    target.run_admin("topic", "promote", TOPIC)
+    target.produce_lines(TOPIC, ["own"])
+    delete_records(target, 4)
+    target.run_admin("topic", "demote", TOPIC)
+    log.append_values([b"d", b"e"])
+    assert "has diverged" in get_refusal(kafka, target)
+
+
+@pytest.mark.parametrize("run_first_mirror", [run_mirror, run_released_mirror])
+def test_refuses_expired_records_after_emptied_partition(kafka, start_cluster, run_first_mirror):
+    """Bug 216."""
+    target = start_cluster(1)
+    kafka.topics[TOPIC] = [log := create_log([b"a"])]
+    run_first_mirror(kafka, target, "--config=retention.ms=1000", "--config=segment.ms=1000")
+    wait_until(lambda: not target.consume_lines(TOPIC), "the expiry of the copy")
+    log.start_offset = 5
+    assert "deleted offsets [1, 5) before they were copied" in get_refusal(kafka, target)
+
+
+def test_new_process_copies_lowered_commit_and_reports_kept_one(kafka, target):
+    """Bug 217."""
+    kafka.topics[TOPIC] = [create_log([b"value"] * 10)]
+    for offset in (8, 2):
+        kafka.commits = {"billing": {0: offset}}
+        run_mirror(kafka, target)
+        assert read_commits(target, "billing") == {0: offset}
+    commit_offsets(target, "billing", {0: 5})
+    assert "higher commit of its own" in get_refusal(kafka, target)
+    assert read_commits(target, "billing") == {0: 5}
+
+
+def test_refuses_records_that_were_restored_below_the_copy(kafka, target):
+    """Bug 218."""
+    kafka.topics[TOPIC] = [log := create_log([b"value"] * 10)]
+    log.start_offset = 9
+    run_mirror(kafka, target)
+    log.start_offset = 0
+    assert "offsets [0, 9) below the start of the copy" in get_refusal(kafka, target)
+
+
+def test_refuses_header_key_that_it_cannot_read(source, target):
+    """Bug 219."""
+    source.create_topic(TOPIC, 1, 1)
+    producer = KafkaProducer(bootstrap_servers=source.bootstrap, api_version=API_VERSION)
+    producer.send(TOPIC, b"value", headers=[("trace\0id", b"1"), ("trace", b"2")]).get(60)
+    producer.close()
+    assert "contains U+0000" in get_refusal(source, target)
+    assert not read_values(target)
+
+
+def test_renumbering_continues_after_a_restore_from_the_copy(source, target):
+    """Bug 240. The restored records carry the header of the first copy."""
+    active, standby = source, target
+    active.create_topic(TOPIC, 1, 1)
+    active.produce_lines(TOPIC, ["deleted", "a", "b"])
+    delete_records(active, 1)
+    run_mirror(active, standby, "--renumber")
+    assert "needs that option" in get_refusal(active, standby)
+    active.run_admin("topic", "delete", TOPIC, "--purge")
+    run_mirror(standby, active)
+    run_mirror(standby, active, "--renumber")
+    active.run_admin("topic", "promote", TOPIC)
+    active.produce_lines(TOPIC, ["c"])
+    commit_offsets(active, "billing", {0: 1})
+    run_mirror(active, standby, "--renumber")
+    assert read_values(standby) == list(enumerate([b"a", b"b", b"c"]))
+    assert read_commits(standby, "billing") == {0: 1}
+
+
+@pytest.mark.parametrize("arguments, is_emptied",
+                         [([], False), (["--renumber"], False), (["--renumber"], True)])
+def test_continues_target_of_release_1_4(kafka, target, arguments, is_emptied):
+    kafka.topics[TOPIC] = [log := MockLog(100)]
+    log.append_values([b"a"])
+    run_released_mirror(kafka, target, *arguments)
+    if is_emptied:
+        delete_records(target, 1)
+    log.append_values([b"b"])
+    run_mirror(kafka, target, *arguments)
+    assert target.consume_lines(TOPIC) == (["b"] if is_emptied else ["a", "b"])
+
+
+def test_lag_is_unknown_while_target_partition_is_unavailable(kafka, start_cluster):
+    """Bug 239."""
+    target = start_cluster(3)
+    kafka.topics[TOPIC] = [create_log([b"a"])]
+    with Follower(kafka, target, "--replicas=1", "--timeout=5m") as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        target.run_dev("kill", *target.list_members(TOPIC)[0])
+        follower.wait_for_report(lambda report: report["lag"] is None and report["problem"])
+
+
+@pytest.mark.parametrize("has_open_transaction", [False, True])
+def test_run_fails_when_remaining_records_do_not_arrive(kafka, target, has_open_transaction):
+    """Bug 447. An open transaction also hides the later records from a read_committed end."""
+    def list_stable_offsets(request):
+        [(_, [(_, timestamp)])] = request.topics
+        offset = 0 if timestamp == EARLIEST_TIMESTAMP else 1 if request.isolation_level else 2
+        return 0, [(TOPIC, [(0, 0, -1, offset)])]
+
+    kafka.topics[TOPIC] = [log := create_log([b"a"])]
+    log.batches.append((2, b""))
+    withhold_records(kafka, 1)
+    if has_open_transaction:
+        del kafka.handlers[OffsetRequest[1]]
+        kafka.handlers[OffsetRequest[2]] = list_stable_offsets
+    assert "did not arrive within --timeout" in get_refusal(kafka, target, "--timeout=4s")
+    assert read_values(target) == [(0, b"a")]
