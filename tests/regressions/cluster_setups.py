@@ -1,0 +1,23 @@
+"""Clusters that several tests start from. Each function takes the fixture start_fault_cluster."""
+
+from faults.security import USER_NAME
+from faults.test_forks import fork_history, wait_for_fork_report
+
+
+def start_secure_node(start_fault_cluster):
+    """One node with TLS and SASL. The default user of connect_client has every right."""
+    cluster = start_fault_cluster(1, 1, 1, is_secure=True)
+    cluster.run_admin("user", "grant", USER_NAME, "administer", "describe", "read", "write",
+                      "--resource", "cluster", "--prefix", "")
+    return cluster
+
+
+def start_forked_cluster(start_fault_cluster):
+    """Node 2's replica of events/0 has stopped at a fork, with test_forks.SHARED and LOST."""
+    cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
+                                  boot_wait="200ms")
+    fork_history(cluster, "stop")
+    cluster.start_node(2)
+    wait_for_fork_report(cluster)
+    cluster.run_admin("cluster", "recover-metadata", node_id=2)
+    return cluster

@@ -1,0 +1,6 @@
+"""Sets the format version of a cluster."""
+
+
+def revert_to_format(cluster, format_version):
+    while cluster.query_admin("upgrade", "status")["format_level"] > format_version:
+        cluster.run_admin("upgrade", "revert")

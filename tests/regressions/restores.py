@@ -1,0 +1,44 @@
+"""The steps of docs/control-plane.md after a restore from file backups."""
+
+import contextlib
+
+from faults.test_restored_groups import wait_for_status_text
+from harness.commands import wait_until
+from harness.reboot import clear_machine_memory
+
+
+def restore_nodes(cluster, node_ids, backups):
+    """Starts node_ids on the results of back_up_nodes."""
+    cluster.run_dev("kill", *node_ids)
+    clear_machine_memory(cluster, node_ids)
+    for backup in backups:
+        backup.restore_data()
+    cluster.start_nodes(node_ids)
+
+
+def confirm_restores(cluster, node_ids):
+    for node_id in node_ids:
+        cluster.run_admin("node", "confirm-restore", node_id=node_id)
+
+
+def wait_for_cluster_status(cluster, **expected):
+    """Asks node 1, and accepts errors meanwhile."""
+    wait_until(lambda: expected.items() <= cluster.call_node(1, "cluster.status").items(),
+               f"cluster status {expected}")
+
+
+@contextlib.contextmanager
+def fork_metadata(cluster, backups):
+    """Restores the control nodes 1 to 3, and runs the block while node 4 is down.
+
+    Node 4 then returns with the lost metadata, which `cluster recover-metadata` merges.
+    """
+    cluster.run_dev("stop", 4)
+    restore_nodes(cluster, [1, 2, 3], backups)
+    confirm_restores(cluster, [1, 2, 3])
+    wait_for_cluster_status(cluster, has_control_quorum=True, live_node_count=3)
+    yield
+    cluster.start_node(4)
+    wait_for_status_text(cluster, "cluster recover-metadata")
+    cluster.run_admin("cluster", "recover-metadata", node_id=4)
+    cluster.wait_until_recovered()

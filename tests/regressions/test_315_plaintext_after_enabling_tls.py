@@ -1,0 +1,29 @@
+"""A `node upgrade` that turns on TLS closes the connections without it."""
+
+import contextlib
+
+import pytest
+from kafka.protocol.metadata import MetadataRequest
+
+from faults.produce_connection import KafkaConnection
+from faults.security import USER_NAME
+from harness.commands import VRLOG
+from harness.symptoms import check_symptom
+from harness.upgrade import upgrade_node
+from regressions.node_config import set_node_setting
+
+
+@pytest.mark.known_bug(315)
+def test_plaintext_connection_ends_with_takeover(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, is_secure=True,
+                                  kafka_security_protocol="SASL_PLAINTEXT")
+    response = None
+    with KafkaConnection(cluster.get_kafka_address(1), timeout=120) as connection:
+        connection.authenticate_user(USER_NAME)
+        set_node_setting(cluster, 1, "kafka_security_protocol", "SASL_SSL")
+        upgrade_node(cluster, 1, VRLOG)
+        with contextlib.suppress(ConnectionError):
+            connection.send_request(MetadataRequest[1](["events"]))
+            response = connection.read_response()
+    with check_symptom():
+        assert response is None
