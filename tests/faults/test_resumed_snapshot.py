@@ -19,8 +19,12 @@ HEARTBEAT_BUNDLE_TYPE = 0x0705
 
 
 @contextlib.contextmanager
-def record_connections(listen_port, target_port):
-    """Forwards connections, and yields a list of the bytes that each client has sent."""
+def record_connections(listen_port, target_port, inspect_traffic=lambda *_: None):
+    """Forwards connections, and yields a list of the bytes that each client has sent.
+
+    inspect_traffic(recording, is_reply) precedes each write, and can close the connection instead
+    with a ConnectionError.
+    """
     recordings = []
 
     class Forwarder(socketserver.BaseRequestHandler):
@@ -33,9 +37,11 @@ def record_connections(listen_port, target_port):
                         if not (content := source.recv(1 << 16)):
                             return
                         if source is target:
+                            inspect_traffic(recording, True)
                             self.request.sendall(content)
                         else:
                             recording.extend(content)
+                            inspect_traffic(recording, False)
                             target.sendall(content)
 
     class Server(socketserver.ThreadingTCPServer):

@@ -21,3 +21,12 @@ def start_forked_cluster(start_fault_cluster):
     wait_for_fork_report(cluster)
     cluster.run_admin("cluster", "recover-metadata", node_id=2)
     return cluster
+
+
+def start_with_separate_control_node(start_fault_cluster):
+    """Node 1 is the control group, and nodes 2 to 4 have events/0, in a private network."""
+    cluster = start_fault_cluster(4, 1, has_private_network=True)
+    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1", "--force")
+    cluster.run_admin("partition", "move", "events", 0, "--nodes", "2,3,4")
+    cluster.wait_until_recovered()
+    return cluster
