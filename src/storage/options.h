@@ -26,6 +26,13 @@ struct StorageOptions {
   std::size_t min_carrying_replica_count = 128;
   // An idle shard declares its last write durable after one to two times this delay.
   Duration marker_delay = 50ms;
+  // While a write or a group waits for WAL space, entries that stay unapplied for this long are
+  // stalled.
+  Duration stall_timeout = 200ms;
+  // Moves every stalled entry to an overflow file, even from an empty ring. It only adds writes;
+  // the simulator sets it because its entries are too small to fill a ring. See
+  // journal/bug-421-wal-deadlock.md.
+  bool should_always_overflow = false;
   // The disk is full while fewer bytes than this are available.
   std::uint64_t min_available_bytes = 256 << 20;
   // Each shard allocates a file of this size, and shrinks it when the disk becomes full.

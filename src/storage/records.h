@@ -18,6 +18,20 @@ using WalPosition = std::uint64_t;
 inline constexpr std::size_t kMaxLostHeadCount = 6;
 inline constexpr std::size_t kMaxReportedDamageCount = 32;
 
+// Returns false, and changes nothing, if that would exceed kMaxLostHeadCount.
+inline bool add_lost_head(std::vector<format::LostEntry>& heads, const format::LostEntry& head) {
+  const auto same_view =
+      std::ranges::find(heads, head.prepared_in, &format::LostEntry::prepared_in);
+  if (same_view != heads.end()) {
+    // The entries of one view form one chain, so the highest head implies the others.
+    *same_view = std::max(*same_view, head);
+    return true;
+  }
+  if (heads.size() >= kMaxLostHeadCount) return false;
+  heads.push_back(head);
+  return true;
+}
+
 inline constexpr FormatVersion kFirstVolumeVersion{5};
 // It keeps a NodeRecord within one slot.
 inline constexpr std::size_t kMaxVolumeCount = 24;

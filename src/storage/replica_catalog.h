@@ -32,7 +32,7 @@ class ReplicaCatalog {
     CHECK(slot != nullptr, "group={} has no replica in {}", group, context_.path);
     return *slot;
   }
-  // Only boot, a purge and closing may visit all of them.
+  // Only boot, a purge, WalOverflow and closing may visit all of them.
   std::map<GroupId, ReplicaSlot>& get_slots() { return slots_; }
   std::size_t get_slot_count() const { return slots_.size(); }
   // The oldest WAL position of the retired replicas whose records are still valid.

@@ -36,6 +36,7 @@ struct LiveReplica {
   format::DurableState durable;
   WalIndex index;
   WalSequence last_sequence = 0;
+  format::EntryId last_applied;
   // The next pass of the WalReclaimer visits the replica.
   bool is_tracked = false;
   bool is_directory_synced = false;

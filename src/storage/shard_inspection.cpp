@@ -24,17 +24,8 @@ void mark_head_unknown(ReplicaImage& replica, bool may_be_torn = false) {
 }
 
 void add_lost_head(ReplicaImage& replica, const format::LostEntry& head) {
-  std::vector<format::LostEntry>& heads = replica.record->state.damage.lost_heads;
-  const auto same_view =
-      std::ranges::find(heads, head.prepared_in, &format::LostEntry::prepared_in);
-  if (same_view != heads.end()) {
-    // The entries of one view form one chain, so the highest head implies the others.
-    *same_view = std::max(*same_view, head);
-  } else if (heads.size() < kMaxLostHeadCount) {
-    heads.push_back(head);
-  } else {
+  if (!storage::add_lost_head(replica.record->state.damage.lost_heads, head))
     mark_head_unknown(replica);
-  }
   replica.is_changed = true;
 }
 
@@ -60,10 +51,8 @@ class ShardInspector {
     for (auto& [group, replica] : image_.replicas) {
       if (!replica.is_removed) shard_.replicas.push_back(TRY(read_replica(group, replica)));
     }
-    for (const ScannedEntry& scanned : image_.scan.entries) {
-      std::ranges::lower_bound(shard_.replicas, scanned.entry.group, {}, &RecoveredReplica::group)
-          ->entries.push_back(scanned.entry);
-    }
+    TRY(read_overflow_files());
+    for (const ScannedEntry& scanned : image_.scan.entries) add_entry(scanned.entry);
     shard_.wal_position = image_.scan.head + image_.record.wal.discarded_size;
     return {};
   }
@@ -146,15 +135,34 @@ class ShardInspector {
     return position >= found->second.record->first_wal_position ? &found->second : nullptr;
   }
 
-  Result<> read_wal() {
-    // Waits for the writes of a process that has died. The scan reports a file that does not open.
-    if (image_.lock)
-      (void)disk_.open_file(get_wal_path(image_.path), {.is_writable = true, .is_direct = true});
+  WalScanOptions make_scan_options() {
     WalScanOptions options{get_wal_path(image_.path), image_.record.wal, get_versions()};
     options.is_needed = [this](const ScannedEntry& scanned) {
       const ReplicaImage* replica = find_replica(scanned.entry.group, scanned.position);
       return replica != nullptr && scanned.entry.op > replica->record->state.checkpoint.entry.op;
     };
+    return options;
+  }
+
+  void add_entry(const format::Entry& entry) {
+    std::ranges::lower_bound(shard_.replicas, entry.group, {}, &RecoveredReplica::group)
+        ->entries.push_back(entry);
+  }
+
+  Result<> read_overflow_files() {
+    image_.overflow_files = TRY(scan_overflow_files(disk_, image_.path, make_scan_options()));
+    for (const ScannedOverflowFile& file : image_.overflow_files) {
+      if (file.is_damaged) add_finding(fmt::format("the overflow file {} is damaged", file.name));
+      for (const format::Entry& entry : file.entries) add_entry(entry);
+    }
+    return {};
+  }
+
+  Result<> read_wal() {
+    // Waits for the writes of a process that has died. The scan reports a file that does not open.
+    if (image_.lock)
+      (void)disk_.open_file(get_wal_path(image_.path), {.is_writable = true, .is_direct = true});
+    WalScanOptions options = make_scan_options();
     WalRecord& wal = options.record;
     for (const auto& [group, replica] : image_.replicas) {
       if (!replica.record) continue;

@@ -12,7 +12,8 @@ class ShardListener {
   // Every entry up to and including sequence is durable.
   virtual void handle_entries_durable(WalSequence sequence) = 0;
   // The group's applied entries occupy WAL space that is needed soon. The host must write a
-  // checkpoint and then a state that names it. Not repeated until a newer checkpoint is durable.
+  // checkpoint and then a state that names it. Not repeated until a newer checkpoint is durable,
+  // except once a second for entries in overflow files.
   virtual void handle_checkpoint_needed(GroupId group) = 0;
   virtual void handle_disk_full_changed(bool is_full) = 0;
   // is_backlogged returned true for group, and may now return false.

@@ -3,7 +3,7 @@
 #include "storage/checkpoint_log_file.h"
 #include "storage/data_directory.h"
 #include "storage/record_table.h"
-#include "storage/wal_scanner.h"
+#include "storage/wal_overflow_file.h"
 
 namespace vrlog::storage {
 
@@ -42,6 +42,7 @@ struct ShardImage {
 
   LogFiles log_files;
   WalScan scan;
+  std::vector<ScannedOverflowFile> overflow_files;
   std::shared_ptr<io::File> wal_file;
   // The tail is unknown, so the ring is formatted again.
   bool needs_new_wal = false;

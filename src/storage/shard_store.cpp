@@ -24,6 +24,12 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
                       checkpoints_.get_log().schedule_compaction();
                     }}),
       reclaimer_(context_, catalog_, [this](ReplicaSlot& slot) { adopt_checkpoint(slot); }),
+      overflow_(context_, catalog_,
+                {.rewrite_state =
+                     [this](ReplicaSlot& slot, Task on_durable) {
+                       submit_state(slot, slot.live->submitted.state, std::move(on_durable));
+                     },
+                 .on_checked = [this] { handle_overflow_checked(); }}),
       checkpoints_(
           context_, std::move(image->log_files),
           [this] { return reclaimer_.can_batch_checkpoints(); },
@@ -32,6 +38,7 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
           }),
       max_entry_size_(context_.wal.get_max_entry_size()) {
   context_.record_version(checkpoints_.get_log().get_newest_version());
+  overflow_.open_files(image->overflow_files);
   for (const ScannedEntry& scanned : image->scan.entries) {
     ReplicaSlot& slot = catalog_.get_live_slot(scanned.entry.group);
     reclaimer_.track_replica(slot, context_.wal.get_tail());
@@ -110,6 +117,7 @@ void ShardStore::submit_state(ReplicaSlot& slot, format::DurableState state, Tas
   if (state.checkpoint.entry.op < record.state.checkpoint.entry.op) {
     state.checkpoint = record.state.checkpoint;
   }
+  if (slot.live->index.has_unapplied_overflow()) record_overflow_head(*slot.live, state);
   record.state = state;
   context_.record_version(state.format_version);
   record.durable_wal_position = context_.wal.get_durable_position();
@@ -182,6 +190,7 @@ bool ShardStore::has_carried_records(GroupId group) const {
 void ShardStore::mark_applied(const format::Entry& entry) {
   ReplicaSlot& slot = catalog_.get_live_slot(entry.group);
   slot.live->index.mark_applied(entry.op, entry.prepared_in);
+  slot.live->last_applied = entry.get_id();
   commit_hints_.set_hint(slot.index, entry.get_id());
   if (reclaimer_.is_awaited()) reclaimer_.schedule_reclaim();
   notify_backlog_cleared();
@@ -190,25 +199,57 @@ void ShardStore::mark_applied(const format::Entry& entry) {
 bool ShardStore::is_backlogged(GroupId group) {
   constexpr std::uint64_t kMaxQueuedSize = 4 << 20;
   const std::uint64_t soft_limit = context_.record.wal.size / 8;
-  bool is_backlogged = context_.wal.is_full() ||
-                       context_.wal.get_queued_size() > std::min(soft_limit, kMaxQueuedSize);
-  if (!is_backlogged && context_.unapplied_size > soft_limit) {
-    // Unapplied entries can only be rewritten, never freed. Groups that hold more than their share
-    // wait first, so that a stalled group does not stop the others.
-    const ReplicaSlot* slot = catalog_.find_live_slot(group);
-    is_backlogged = slot == nullptr || context_.unapplied_size > 3 * soft_limit ||
-                    slot->live->index.get_unapplied_size() > soft_limit / catalog_.get_slot_count();
-  }
+  const bool is_backlogged =
+      context_.wal.is_full() ||
+      context_.wal.get_queued_size() > std::min(soft_limit, kMaxQueuedSize) ||
+      exceeds_unapplied_limit(group);
   if (is_backlogged) backlogged_groups_.insert(group);
   return is_backlogged;
 }
 
+// Unapplied entries can only be rewritten, never freed. Groups that hold more than their share wait
+// first, so that a stalled group does not stop the others.
+bool ShardStore::exceeds_unapplied_limit(GroupId group) {
+  const std::uint64_t soft_limit = context_.record.wal.size / 8;
+  if (context_.unapplied_size <= soft_limit && !overflow_.has_files()) return false;
+  ReplicaSlot* slot = catalog_.find_live_slot(group);
+  if (slot == nullptr) return true;
+  WalIndex& index = slot->live->index;
+  index.drop_abandoned_entries(slot->live->durable.log_view);
+  if (context_.unapplied_size > 3 * soft_limit) {
+    overflow_.request_space();
+    return true;
+  }
+  // The group that has just freed space does not take it again before the waiting ones.
+  if (is_notification_due_ && context_.unapplied_size > 2 * soft_limit) return true;
+  return index.has_unapplied_overflow() ||
+         (context_.unapplied_size > soft_limit &&
+          index.get_unapplied_size() > soft_limit / catalog_.get_slot_count());
+}
+
+void ShardStore::handle_overflow_checked() {
+  reclaimer_.schedule_reclaim();
+  if (context_.wal.is_full()) overflow_.request_space();
+  notify_backlog_cleared();
+}
+
 void ShardStore::notify_backlog_cleared() {
-  if (backlogged_groups_.empty() || context_.wal.is_full()) return;
-  context_.loop.defer_task(
-      lifetime_.guard_callback([this, groups = std::exchange(backlogged_groups_, {})] {
-        for (const GroupId group : groups) context_.listener.handle_backlog_cleared(group);
-      }));
+  if (backlogged_groups_.empty() || context_.wal.is_full() ||
+      std::exchange(is_notification_due_, true))
+    return;
+  context_.loop.defer_task(lifetime_.guard_callback([this] { resume_backlogged_groups(); }));
+}
+
+void ShardStore::resume_backlogged_groups() {
+  is_notification_due_ = false;
+  // The group whose last append is the oldest goes first.
+  std::vector<std::pair<WalSequence, GroupId>> groups;
+  for (const GroupId group : std::exchange(backlogged_groups_, {})) {
+    const ReplicaSlot* slot = catalog_.find_live_slot(group);
+    groups.emplace_back(slot != nullptr ? slot->live->last_sequence : 0, group);
+  }
+  std::ranges::sort(groups);
+  for (const auto& [sequence, group] : groups) context_.listener.handle_backlog_cleared(group);
 }
 
 void ShardStore::set_format_level(FormatVersion level) {
@@ -270,7 +311,7 @@ Result<> ShardStore::check_format_versions(FormatVersion level) {
     return make_error(ErrorCode::kFailedPrecondition, "group={} has a {} above format version={}",
                       group, item, level);
   }
-  if (context_.wal.has_version_outside({.max = level})) {
+  if (has_version_outside({.max = level})) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "an entry above format version={} was appended during the purge", level);
   }
@@ -286,6 +327,7 @@ void ShardStore::handle_wal_progress() {
   if (waiting_states_.empty()) context_.records.end_delay();
   context_.run_waiting_tasks();
   reclaimer_.handle_wal_progress();
+  if (context_.wal.is_full() || context_.options.should_always_overflow) overflow_.request_space();
   notify_backlog_cleared();
   continue_closing();
   if (std::exchange(notified_sequence_, sequence) < sequence) {
@@ -324,6 +366,7 @@ void ShardStore::continue_closing() {
 void ShardStore::wait_for_file_work(Task on_done) {
   std::vector<FileQueue*> queues = catalog_.list_file_queues();
   std::ranges::copy(checkpoints_.get_log().list_file_queues(), std::back_inserter(queues));
+  queues.push_back(&overflow_.get_file_queue());
   std::ranges::for_each(queues, &FileQueue::cancel_work);
   const auto running = std::ranges::find_if(queues, &FileQueue::is_running);
   if (running == queues.end()) return on_done();

@@ -3,6 +3,7 @@
 #include "storage/checkpoint_store.h"
 #include "storage/commit_hints.h"
 #include "storage/data_directory.h"
+#include "storage/wal_overflow.h"
 #include "storage/wal_reclaimer.h"
 
 namespace vrlog::storage {
@@ -66,7 +67,7 @@ class ShardStore {
   // If not, the replica's directory holds the durable checkpoint and all of its records.
   bool is_checkpoint_in_log(GroupId group) const;
   // The host has applied entry, so a checkpoint would cover it. Until then the store holds each
-  // entry in memory and rewrites it at the head when the ring needs its space.
+  // entry in memory, and rewrites it at the head or in an overflow file when its space is needed.
   void mark_applied(const format::Entry& entry);
   // Returns an entry that is committed if the group's log contains it. See CommitHints.
   format::EntryId get_commit_hint(GroupId group) const {
@@ -118,7 +119,7 @@ class ShardStore {
   FormatVersion get_newest_version() const { return context_.newest_version; }
   // Whether boot would read a WAL summary or entry below version. A purge clears those too.
   bool has_writes_below(FormatVersion version) const {
-    return context_.wal.has_version_outside({.min = version});
+    return has_version_outside({.min = version});
   }
 
   // Completes the started writes and records a clean stop, which shortens the next boot. Later
@@ -136,8 +137,14 @@ class ShardStore {
   void adopt_checkpoint(ReplicaSlot& slot);
   void purge_checkpoint_log(FormatVersion level, Function<void(Result<>)> on_done);
   Result<> check_format_versions(FormatVersion level);
+  bool has_version_outside(format::VersionRange range) const {
+    return context_.wal.has_version_outside(range) || overflow_.has_version_outside(range);
+  }
+  bool exceeds_unapplied_limit(GroupId group);
+  void handle_overflow_checked();
   void handle_wal_progress();
   void notify_backlog_cleared();
+  void resume_backlogged_groups();
   void continue_closing();
   void wait_for_file_work(Task on_done);
   void repair_wal(WalPosition damaged_position);
@@ -146,6 +153,7 @@ class ShardStore {
   StoreContext context_;
   ReplicaCatalog catalog_;
   WalReclaimer reclaimer_;
+  WalOverflow overflow_;
   CheckpointStore checkpoints_;
   CommitHints commit_hints_{context_.loop, context_.path};
   std::size_t max_entry_size_;
@@ -157,6 +165,7 @@ class ShardStore {
   std::multimap<WalSequence, Task> waiting_states_;
   WalSequence notified_sequence_ = 0;
   std::set<GroupId> backlogged_groups_;
+  bool is_notification_due_ = false;
   Task on_closed_;
   Lifetime lifetime_;
 };

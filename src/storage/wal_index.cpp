@@ -5,7 +5,8 @@
 namespace vrlog::storage {
 
 WalEntry make_wal_entry(const format::Entry& entry, WalPosition position) {
-  return {entry.group, entry.prepared_in, entry.get_id(), entry.version, entry.frame, position};
+  return {entry.group, entry.prepared_in, entry.get_id(), entry.version,
+          entry.frame, position,          entry.parent};
 }
 
 WalIndex::WalIndex(Op checkpoint, std::uint64_t granularity, std::uint64_t& total_unapplied_size)
@@ -27,12 +28,11 @@ void WalIndex::add_entry(WalEntry entry) {
   if (!unapplied_.empty() && entry.id <= unapplied_.back().id) {
     next = std::ranges::lower_bound(unapplied_, entry.id, {}, &WalEntry::id);
     if (next->id == entry.id) {
-      next->position = entry.position;
+      if (entry.is_in_ring()) set_position(*next, entry.position);
       return;
     }
   }
-  unapplied_size_ += entry.frame.size();
-  total_unapplied_size_ += entry.frame.size();
+  add_size(entry);
   if (next == unapplied_.end()) {
     unapplied_.push_back(std::move(entry));
   } else {
@@ -53,6 +53,7 @@ void WalIndex::advance_checkpoint(Op op) {
   checkpoint_ = std::max(checkpoint_, op);
   mark_applied(op, {});
   std::erase_if(spans_, [&](const AppliedSpan& span) { return span.last_op <= op; });
+  std::erase_if(applied_overflow_, [&](const WalEntry& entry) { return entry.id.op <= op; });
 }
 
 void WalIndex::drop_abandoned_entries(format::EpochView log_view) {
@@ -64,6 +65,34 @@ void WalIndex::drop_abandoned_entries(format::EpochView log_view) {
     subtract_size(entry);
     return true;
   });
+}
+
+void WalIndex::set_overflow_file(format::EntryId id, OverflowFile file) {
+  WalEntry* entry = find_entry(id);
+  if (entry != nullptr && !std::exchange(entry->overflow_file, std::move(file)))
+    ++unapplied_overflow_count_;
+}
+
+void WalIndex::release_ring_space(format::EntryId id) {
+  WalEntry* entry = find_entry(id);
+  if (entry != nullptr && entry->overflow_file) set_position(*entry, kNoWalPosition);
+}
+
+const WalEntry* WalIndex::find_unapplied_entry(format::EntryId id) const {
+  const auto found = std::ranges::lower_bound(unapplied_, id, {}, &WalEntry::id);
+  return found != unapplied_.end() && found->id == id ? &*found : nullptr;
+}
+
+WalEntry* WalIndex::find_entry(format::EntryId id) {
+  return const_cast<WalEntry*>(find_unapplied_entry(id));
+}
+
+bool WalIndex::has_overflow_version_outside(format::VersionRange range) const {
+  const auto is_outside = [&](const WalEntry& entry) {
+    return entry.overflow_file && !range.contains(entry.version);
+  };
+  return std::ranges::any_of(unapplied_, is_outside) ||
+         std::ranges::any_of(applied_overflow_, is_outside);
 }
 
 WalPosition WalIndex::get_oldest_applied_position() const {
@@ -78,6 +107,8 @@ WalPosition WalIndex::get_oldest_position() const {
 
 void WalIndex::add_applied_entry(const WalEntry& entry) {
   if (entry.id.op <= checkpoint_) return;
+  if (entry.overflow_file) applied_overflow_.emplace_back(entry).frame = {};
+  if (!entry.is_in_ring()) return;
   const Op last_op = spans_.empty() ? entry.id.op : std::max(entry.id.op, spans_.back().last_op);
   while (!spans_.empty() && spans_.back().position > entry.position) spans_.pop_back();
   if (spans_.empty() || entry.position - spans_.back().position >= granularity_) {
@@ -86,9 +117,22 @@ void WalIndex::add_applied_entry(const WalEntry& entry) {
   spans_.back().last_op = last_op;
 }
 
+void WalIndex::set_position(WalEntry& entry, WalPosition position) {
+  subtract_size(entry);
+  entry.position = position;
+  add_size(entry);
+}
+
+void WalIndex::add_size(const WalEntry& entry) {
+  unapplied_size_ += entry.get_ring_size();
+  total_unapplied_size_ += entry.get_ring_size();
+  if (entry.overflow_file) ++unapplied_overflow_count_;
+}
+
 void WalIndex::subtract_size(const WalEntry& entry) {
-  unapplied_size_ -= entry.frame.size();
-  total_unapplied_size_ -= entry.frame.size();
+  unapplied_size_ -= entry.get_ring_size();
+  total_unapplied_size_ -= entry.get_ring_size();
+  if (entry.overflow_file) --unapplied_overflow_count_;
 }
 
 }  // namespace vrlog::storage

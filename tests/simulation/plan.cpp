@@ -76,6 +76,10 @@ Plan generate_plan(std::uint64_t seed, Random& random) {
   plan.network.reset_probability = choose_value(random, {0.0, 0.0, 0.002});
   plan.node = generate_node_options(plan.profile, random);
   plan.changes_shard_counts = seed % 3 != 1;
+  if (seed % 8 == 2) {
+    plan.node.storage.should_always_overflow = true;
+    plan.node.storage.stall_timeout = seed % 16 == 2 ? 1ms : 30ms;
+  }
   if (seed % 3 == 0) {
     plan.node.data_directories = {"/disk-1", "/disk-2"};
     if (random.generate_bool(0.3)) plan.node.data_directories.emplace_back("/disk-3");

@@ -63,10 +63,12 @@ void TestHost::remove_replica(GroupId group) {
 
 void TestHost::append_entry(GroupId group, std::size_t body_size) {
   std::vector<format::Entry>& log = expected_[group].log;
+  const Checksum parent =
+      should_link_entries && !log.empty() ? log.back().checksum : Checksum{loop_.generate_random()};
   log.push_back(
       format::make_entry({.group = group,
                           .op = Op{log.size() + 1},
-                          .parent = Checksum{loop_.generate_random()},
+                          .parent = parent,
                           .body = Buffer::copy_from(to_bytes(std::string(body_size, 'x')))},
                          version));
   pending_entries_.push_back({store_.append_entry(log.back()), group, log.back().op});

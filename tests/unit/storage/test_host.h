@@ -40,6 +40,8 @@ class TestHost final : public ShardListener {
 
   // The version of new entries, states and checkpoints.
   FormatVersion version = format::kFormat1;
+  // New entries name their predecessor's checksum as parent, and not a random one.
+  bool should_link_entries = false;
   std::optional<Error> fatal_error;
   std::set<GroupId> resumed_groups;
 

@@ -1,0 +1,143 @@
+#include "test_node.h"
+
+namespace vrlog::storage {
+namespace {
+
+using environment::DiskFault;
+
+// Groups 1 to kStalledGroupCount stall. One entry of each exceeds the ring.
+constexpr std::uint32_t kStalledGroupCount = 12;
+constexpr std::size_t kLargeBodySize = 12'000;
+
+class OverflowNode : public TestNode {
+ public:
+  OverflowNode() {
+    create_groups(kStalledGroupCount + 1);
+    host->should_link_entries = true;
+    append_large_entries([&](GroupId group) {
+      wait_until_idle();
+      host->apply_entries(group);
+    });
+  }
+
+  void append_large_entries(const Function<void(GroupId) const>& on_appended = [](GroupId) {}) {
+    for (std::uint32_t index = 1; index <= kStalledGroupCount; ++index) {
+      host->append_entry(make_group(index), kLargeBodySize);
+      on_appended(make_group(index));
+    }
+    wait_until_idle();
+  }
+
+  void apply_all_entries() {
+    for (const auto& [group, replica] : expected) host->apply_entries(group);
+  }
+
+  std::vector<std::string> list_overflow_files() {
+    std::vector<std::string> paths = get_files().list_files();
+    std::erase_if(paths, [](const std::string& path) {
+      return !path.starts_with("/data/shard-0/overflow-");
+    });
+    return paths;
+  }
+};
+
+class WalOverflowTest : public testing::Test, public OverflowNode {};
+
+TEST_F(WalOverflowTest, StalledEntriesOfSeveralRingsBlockNoWriteAndNoViewChange) {
+  for (int round = 0; round < 3; ++round)
+    append_large_entries([&](GroupId group) { host->advance_view(group); });
+  restart_node();
+  verify_promises(directory.shards[0], expected, false);
+  EXPECT_THAT(get_recovered_ops(1), testing::IsSupersetOf({2, 3, 4}));
+}
+
+TEST_F(WalOverflowTest, StalledGroupsStayBackloggedAndOthersResume) {
+  ShardStore& store = host->get_store();
+  for (std::uint32_t index = 1; !store.is_backlogged(make_group(0)); ++index)
+    write_entries({index}, kLargeBodySize);
+  world.run_for(300ms);
+  EXPECT_THAT(host->resumed_groups, testing::Contains(make_group(0)));
+  EXPECT_FALSE(store.is_backlogged(make_group(0)));
+  EXPECT_TRUE(store.is_backlogged(make_group(1)));
+  host->apply_entries(make_group(1));
+  EXPECT_FALSE(store.is_backlogged(make_group(1)));
+}
+
+TEST_F(WalOverflowTest, FreedSpaceGoesToTheWaitingGroupAndNeedsNoFile) {
+  ShardStore& store = host->get_store();
+  for (std::uint32_t index = 1; !store.is_backlogged(make_group(0)); ++index)
+    write_entries({index}, kLargeBodySize);
+  host->apply_entries(make_group(1));
+  EXPECT_TRUE(store.is_backlogged(make_group(1)));
+  world.run_for(1ms);
+  EXPECT_FALSE(store.is_backlogged(make_group(0)));
+  apply_all_entries();
+  world.run_for(500ms);
+  EXPECT_THAT(list_overflow_files(), testing::IsEmpty());
+}
+
+TEST_F(WalOverflowTest, FileOfAnEarlierBootIsDeletedAfterTheCheckpoints) {
+  append_large_entries();
+  restart_node();
+  world.run_for(5s);
+  EXPECT_THAT(list_overflow_files(), testing::Not(testing::IsEmpty()));
+  apply_all_entries();
+  world.run_for(5s);
+  EXPECT_THAT(list_overflow_files(), testing::IsEmpty());
+  restart_node();
+  verify_promises(directory.shards[0], expected, false);
+}
+
+// A release before 1.5.0 finds the same.
+TEST_F(WalOverflowTest, RecordNamesTheEntriesOfAMissingFile) {
+  append_large_entries();
+  machine.kill_processes();
+  io::Disk& disk = machine.start_process().get_loop().get_disk();
+  for (const std::string& path : list_overflow_files()) ASSERT_TRUE(disk.remove_path(path));
+  ASSERT_TRUE(boot_node());
+  EXPECT_THAT(get_recovered_ops(1), testing::Not(testing::Contains(2)));
+  EXPECT_EQ(get_recovered(1).state.value().log_head, expected[make_group(1)].log[1].get_id());
+}
+
+TEST_F(WalOverflowTest, UnreadableFileStaysUntilItsGroupsHaveAppliedTheirLogs) {
+  append_large_entries();
+  const std::string path = list_overflow_files().at(0);
+  get_files().mark_unreadable(path, 0);
+  restart_node();
+  EXPECT_THAT(directory.findings, testing::Contains(testing::HasSubstr("overflow file")));
+  world.run_for(5s);
+  EXPECT_THAT(list_overflow_files(), testing::Contains(path));
+  apply_all_entries();
+  world.run_for(5s);
+  EXPECT_THAT(list_overflow_files(), testing::IsEmpty());
+}
+
+TEST_F(WalOverflowTest, ReplacedReplicaInheritsNoEntry) {
+  append_large_entries();
+  ASSERT_THAT(list_overflow_files(), testing::Not(testing::IsEmpty()));
+  host->create_replica(make_group(1));
+  wait_until_idle();
+  restart_node();
+  EXPECT_THAT(get_recovered_ops(1), testing::IsEmpty());
+  verify_promises(directory.shards[0], expected, false);
+}
+
+TEST(WalOverflow, KeepsPromisesAfterPowerLossAtEveryMutation) {
+  bool has_crashed = true;
+  for (std::uint64_t count = 0; has_crashed && !HasFailure(); ++count) {
+    SCOPED_TRACE(fmt::format("mutation_count={}", count));
+    OverflowNode node;
+    node.machine.get_options().power_loss_mode = environment::PowerLossMode::kTearSectors;
+    node.machine.inject_fault_after(count, DiskFault::kPowerLoss);
+    node.append_large_entries();
+    if (node.process->is_alive()) node.apply_all_entries();
+    node.world.run_for(3s);
+    has_crashed = !node.process->is_alive();
+    node.machine.inject_fault_after(0, DiskFault::kNone);
+    node.restart_node();
+    verify_promises(node.directory.shards[0], node.expected, false);
+  }
+}
+
+}  // namespace
+}  // namespace vrlog::storage
