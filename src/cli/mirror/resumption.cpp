@@ -102,7 +102,8 @@ Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
   if (uses_source_progress) resumed = TRY(fetch_source_progress());
   const std::string cluster_id = context_.source->get_cluster_id();
   for (const auto& [id, progress] : stored) {
-    if (progress.source_cluster_id.value_or(cluster_id) == cluster_id &&
+    if (target_ranges_.contains(id) &&
+        progress.source_cluster_id.value_or(cluster_id) == cluster_id &&
         TRY(is_current(id, progress)))
       resumed.emplace(id, progress);
   }

@@ -185,6 +185,15 @@ def test_continues_target_of_release_1_4(kafka, target, arguments, is_emptied):
     assert target.consume_lines(TOPIC) == (["b"] if is_emptied else ["a", "b"])
 
 
+def test_mirrors_of_different_topics_share_a_target(kafka, target):
+    kafka.topics = {topic: [create_log([b"a"])] for topic in (TOPIC, "other")}
+    kafka.commits = {"billing": {0: 1}}
+    run_mirror(kafka, target, "--topic=other")
+    kafka.topics[TOPIC][0].append_values([b"b"])
+    run_mirror(kafka, target)
+    assert target.consume_lines(TOPIC) == ["a", "b"]
+
+
 def test_lag_is_unknown_while_target_partition_is_unavailable(kafka, start_cluster):
     """Bug 239."""
     target = start_cluster(3)
