@@ -1,21 +1,16 @@
 #include "control/policy/cluster_view.h"
 
 #include "base/log.h"
+#include "control/metadata_format.h"
+#include "control/policy/delta_parts.h"
 #include "control/text.h"
 #include "format/encoder.h"
 
 namespace vrlog::control {
 
 void ClusterView::change_metadata(MetadataDelta delta) {
-  // With this limit a delta fits the largest entry of a small WAL.
-  constexpr std::size_t kMaxAssignmentCount = 64;
-  std::map<GroupId, Assignment> assignments = std::exchange(delta.assignments, {});
-  do {
-    while (!assignments.empty() && delta.assignments.size() < kMaxAssignmentCount) {
-      delta.assignments.insert(assignments.extract(assignments.begin()));
-    }
-    append_delta(std::exchange(delta, {}));
-  } while (!assignments.empty());
+  for (MetadataDelta& part : split_delta(metadata_, std::move(delta)))
+    append_delta(std::move(part));
 }
 
 std::vector<MetadataDelta> ClusterView::take_changes(std::size_t max_size) {
@@ -30,6 +25,8 @@ std::vector<MetadataDelta> ClusterView::take_changes(std::size_t max_size) {
 
 void ClusterView::append_delta(MetadataDelta delta) {
   delta.version = metadata_.version + 1;
+  // The later parts of a revert have records that were copied before its first part.
+  if (!delta.cluster_id) clear_newer_fields(delta, metadata_.get_format_version());
   const Result<> result = metadata_.apply_delta(delta);
   CHECK(result, "{}", result.error().message);
   if (!delta.assignments.empty() || !delta.deleted_topics.empty()) groups_by_node_.clear();
@@ -41,6 +38,8 @@ void ClusterView::append_delta(MetadataDelta delta) {
       return true;
     });
   }
+  // A primary of 1.4.0 would send the first part as it is, at the lower format version.
+  clear_newer_fields(delta, metadata_.get_format_version());
   changes_.push_back(std::move(delta));
 }
 

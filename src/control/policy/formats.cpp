@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/metadata_format.h"
+#include "control/policy/delta_parts.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -18,9 +19,13 @@ void change_formats(ClusterView& view, const FormatState& formats,
                     std::vector<TopicDefinition> topics = {}) {
   log_info("event=formats_changed level={} floor={} topic_count={}", formats.level, formats.floor,
            topics.size());
-  MetadataDelta delta{.formats = formats, .topics = std::move(topics)};
-  delta.formats->change_version = view.get_metadata().version + 1;
-  view.change_metadata(std::move(delta));
+  // Each prefix of the parts is a state that changes of single topics also produce. In particular,
+  // no topic is raised while the finalize can still be cancelled.
+  for (MetadataDelta& part : split_delta(view.get_metadata(), {.topics = std::move(topics)})) {
+    part.formats = formats;
+    part.formats->change_version = view.get_metadata().version + 1;
+    view.change_metadata(std::move(part));
+  }
 }
 
 // Brings the versions of the selected topics, and the cluster's level if all are, into range.
@@ -202,6 +207,13 @@ Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
   FormatState formats = view.get_metadata().formats;
   if (get_active_versions(view.get_metadata(), topics).min >= version)
     return find_unfinished_step(view, topics);
+  if (const std::size_t limit = get_max_delta_size(view.get_metadata()) / sizeof(TopicId);
+      topics.size() > limit) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the count={} of topics exceeds the limit={} of the node with the smallest "
+                      "wal_size; finalize fewer at a time",
+                      topics.size(), limit);
+  }
   if (!formats.pending_finalize) {
     const std::vector<std::string> blockers = list_finalize_blockers(view, version);
     if (!blockers.empty()) {

@@ -1,5 +1,7 @@
 #include "control/primary/state_machine.h"
 
+#include "control/metadata_format.h"
+
 namespace vrlog::control {
 namespace {
 
@@ -57,6 +59,8 @@ Result<> ControlState::apply_command(Command command) {
     TRY(metadata_.apply_delta(delta, copies));
     if (metadata_.get_format_version() < previous_format)
       last_unreverted_version_ = delta.version - 1;
+    // The delta of a revert is itself sent at the lower format version.
+    clear_newer_fields(delta, metadata_.get_format_version());
     history_record_count_ += count_records(delta);
     history_.push_back(std::move(delta));
   }

@@ -13,6 +13,9 @@ void query_partition(const Call& call, GroupId partition, FencingToken token, Qu
                      auto on_response) {
   using Response = typename Query::Response;
   const FormatVersion version = call.context.backend.get_format_version();
+  // A revert can have lowered the version since the Call started.
+  if (!format::type_exists_in<Query>(version))
+    return on_response(Response{.error = protocol::kUnsupportedVersion});
   vsr::Request request{
       .version = version,
       .is_ordered = std::same_as<Query, CommitQuery>,

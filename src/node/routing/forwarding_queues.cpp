@@ -62,7 +62,12 @@ void ForwardingQueues::send_replies(net::ConnectionId connection,
 bool ForwardingQueues::flush_queue(NodeId node, std::deque<RoutedRequest>& queue) const {
   while (!queue.empty() &&
          peers_.network.get_queued_size(node, net::Lane::kRequest) < kMaxQueuedSize) {
-    peers_.send_message(node, net::Lane::kRequest, ForwardedRequests{take_frame(queue)});
+    ForwardedRequests forwarded{take_frame(queue)};
+    // A revert can have lowered the level since the requests were queued.
+    if (peers_.format_level < kFirstDeadlineVersion) {
+      for (RoutedRequest& routed : forwarded.requests) routed.deadline_ms = 0;
+    }
+    peers_.send_message(node, net::Lane::kRequest, forwarded);
   }
   return queue.empty();
 }

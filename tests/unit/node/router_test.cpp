@@ -181,6 +181,17 @@ TEST_F(Forwarding, LargeAppendsKeepTheirOrderAndOverflowNoQueue) {
   EXPECT_EQ(cluster.nodes[0].network->get_statistics().queue_overflow_count, 0);
 }
 
+TEST_F(Forwarding, RequestThatWasQueuedWithADeadlineIsSentAfterARevert) {
+  RoutingNode& sender = cluster.nodes[0];
+  sender.peers.format_level = kFirstDeadlineVersion;
+  sender.exchange.send_request(
+      NodeId{2},
+      {.group = kGroup, .token = primary.admission.get_location().token, .deadline_ms = INT64_MAX});
+  sender.peers.format_level = kFirstDeadlineVersion - 1;
+  cluster.world.run_for(50ms);
+  EXPECT_EQ(primary.admission.get_requests().size(), 1);
+}
+
 TEST_F(Forwarding, DisconnectionDiscardsWaitingRequests) {
   submit_large_appends();
   cluster.world.run_for(1ms);
