@@ -28,8 +28,11 @@ class TlsSession {
   void encrypt_output(std::span<const Bytes> pieces, BufferBuilder& records);
   // Whether encrypt_output may produce records without any pieces.
   bool has_output() const;
-  bool can_export() const { return sending_ && !has_output() && !has_ended(); }
+  // The exported state does not record an orderly close.
+  bool can_export() const { return sending_ && !has_output() && !has_failed(); }
   bool has_ended() const { return !status_; }
+  // Whether the session has ended in another way than by an orderly close.
+  bool has_failed() const { return has_ended() && status_.error().code != ErrorCode::kUnavailable; }
   // Makes the next encrypt_output the last one. It ends with close_notify, or with the alert for
   // the error of decrypt_input.
   void request_close() { should_close_ = true; }

@@ -1,5 +1,7 @@
 #include "node/process/connection_transfer.h"
 
+#include <sys/socket.h>
+
 #include <thread>
 
 #include "base/log.h"
@@ -18,11 +20,13 @@ struct RetainingHandler final : io::StreamHandler {
 };
 
 // Returns false, and leaves connection unchanged, during its TLS handshake. It skips a connection
-// whose TLS session has ended.
+// whose TLS session has failed.
 Result<bool> send_connection(Channel& channel, const ExportedConnection& connection) {
   auto& socket = dynamic_cast<io::LinuxSocket&>(*connection.socket);
-  if (socket.tls && socket.tls->has_ended()) return true;
-  if (socket.tls && !socket.tls->can_export()) return false;
+  if (socket.tls && !socket.tls->can_export()) return socket.tls->has_ended();
+  // The successor handles the input that preceded close_notify, and then reads the end of the
+  // stream.
+  if (socket.tls && socket.tls->has_ended()) ::shutdown(socket.descriptor.get(), SHUT_RD);
   BufferBuilder output;
   for (const Buffer& buffer : socket.output) output.append(buffer);
   ConnectionState state{.unconsumed_input = socket.input.finish(),

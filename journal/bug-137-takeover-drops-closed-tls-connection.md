@@ -1,0 +1,10 @@
+# Bug 137: a takeover discards a closed TLS client's buffered records
+
+- **Found by** the `access` tester.
+- **Symptom:** A throttled producer with `acks=0` sent 100 records and exited. After `node upgrade`, 38 or 39 were stored.
+- **Cause:** The predecessor skipped a connection whose `close_notify` it had read, with the decrypted requests still in its
+  buffer.
+- **Fix:** It passes on such a connection like an open one, after `shutdown(SHUT_RD)`. The successor handles the buffered input
+  and then reads the end of the stream. A flag in the message would have needed a new format.
+- **Test:** `tests/regressions/test_137_takeover_of_closed_tls_connection.py`.
+- **Cost:** None known.
