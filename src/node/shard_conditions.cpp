@@ -42,7 +42,8 @@ std::string check_caught_up(Shard& shard) {
   if (shard.get_view().metadata->cluster_id == ClusterId{}) return "the node has joined no cluster";
   const auto problem = shard.get_replicas()->find_problem([&](GroupId group) {
     const control::Topic* topic = shard.get_view().metadata->find_topic(group.topic);
-    if (topic != nullptr && topic->config.deletion) return false;
+    if (topic != nullptr && topic->config.deletion && topic->config.deletion->is_purged())
+      return false;
     // A learner can copy for hours, and no majority depends on it.
     const HostedReplica* replica = shard.get_replicas()->find_replica(group);
     return replica == nullptr || replica->get_protocol().get_role() != vsr::Role::kLearner;

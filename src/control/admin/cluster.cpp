@@ -147,7 +147,8 @@ void add_group_status(const ClusterView& view, std::size_t max_groups, Json& sta
   std::size_t group_count = 0;
   std::size_t moving_count = 0;
   view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
-    if (view.get_metadata().find_topic(group.topic)->config.deletion) return;
+    const auto& deletion = view.get_metadata().find_topic(group.topic)->config.deletion;
+    if (deletion && deletion->is_purged()) return;
     ++group_count;
     if (assignment.is_sealed) return;
     if (assignment.is_moving()) ++moving_count;

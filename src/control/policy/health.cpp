@@ -67,8 +67,9 @@ NodeProblems list_node_problems(const ClusterView& view, NodeId node) {
 
 bool is_in_service(const ClusterMetadata& metadata, GroupId group) {
   const Assignment* assignment = metadata.find_assignment(group);
-  return assignment != nullptr && !assignment->is_sealed &&
-         !metadata.find_topic(group.topic)->config.deletion;
+  if (assignment == nullptr || assignment->is_sealed) return false;
+  const std::optional<TopicDeletion>& deletion = metadata.find_topic(group.topic)->config.deletion;
+  return !deletion || !deletion->is_purged();
 }
 
 bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node) {

@@ -22,7 +22,8 @@ constexpr GroupId get_problem_key(NodeProblem problem) {
 // Returns what node has reported, unless it is down.
 NodeProblems list_node_problems(const ClusterView& view, NodeId node);
 
-// Returns whether group exists and accepts appends: it is not sealed, nor is its topic deleted.
+// Returns whether group counts for health, readiness and permits: it exists, and is neither sealed
+// nor purged. The records of a deleted topic are needed for as long as it can be restored.
 bool is_in_service(const ClusterMetadata& metadata, GroupId group);
 
 // Returns whether the primary lists node as in sync and node itself is up and agrees.

@@ -142,8 +142,9 @@ TEST_P(TopicDeletionTest, CutOffPrimaryIsFencedBeforeTheNameIsReused) {
 TEST_P(TopicDeletionTest, ForcedPurgeFreesTheNameOfALostTopic) {
   for (const int node : {4, 5, 6}) cluster.get_node(node).kill_process();
   cluster.call_admin(1, "topic.delete", events);
-  EXPECT_EQ(cluster.call_admin(1, "cluster.status").at("unhealthy_group_count"), 0);
+  EXPECT_EQ(cluster.call_admin(1, "cluster.status").at("unhealthy_group_count"), 1);
   cluster.call_admin(1, "topic.delete", {{"name", "events"}, {"purge", true}, {"force", true}});
+  EXPECT_EQ(cluster.call_admin(1, "cluster.status").at("unhealthy_group_count"), 0);
   cluster.call_admin(1, "topic.create", events);
   EXPECT_EQ(append_record(1), 0);
 }
