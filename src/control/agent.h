@@ -2,6 +2,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include <functional>
+
 #include "control/metadata.h"
 #include "control/options.h"
 #include "control/reports.h"
@@ -11,6 +13,14 @@
 namespace vrlog::control {
 
 inline constexpr const char* kRequiredVersionKey = "required_version";
+
+// Returns whether the client of an admin operation can still be waiting for the response.
+using ClientCheck = std::function<bool()>;
+
+// The answer to a change that was not started, because its ClientCheck returned false.
+inline tl::unexpected<Error> make_closed_client_error() {
+  return make_error(ErrorCode::kUnavailable, "the client has closed its side of the connection");
+}
 
 // The names of the Agent's node-wide files.
 inline constexpr std::string_view kMetadataFileName = "metadata";
@@ -35,8 +45,12 @@ class AgentHost {
   // Versions increase. Every change to an assignment that includes or included this node is durable
   // here before it is published, so no later boot sees an older assignment of a local replica.
   virtual void publish_metadata(std::shared_ptr<const ClusterMetadata> metadata) = 0;
-  // The control primary has just confirmed that the published topic settings are the latest.
+  // Runs on_done once no thread serves clients from metadata that an earlier call has replaced.
+  virtual void wait_until_applied(Task on_done) { on_done(); }
+  // The control primary has just confirmed that the published topics and users are the latest.
   virtual void confirm_topic_settings() {}
+  // A control primary is reachable, but its release cannot confirm the metadata of this process.
+  virtual void expect_metadata() {}
   // Each element replaces the leader table's entry for its group.
   virtual void publish_leaders(std::vector<LeaderInfo> changes) = 0;
   // Replaces the set of nodes that the control primary considers down. It is empty while no control
@@ -135,11 +149,16 @@ class Agent {
 
   // Runs a control operation of docs/admin-api.md; kNotFound for any other name. A change is
   // published on this node before on_done runs, which is never inside the call.
-  virtual void call_admin(const std::string& operation, const nlohmann::json& arguments,
-                          AdminCallback on_done) = 0;
-  // Like call_admin, unless the topic or user may have changed after base_version. The operation
-  // then does not run, and its result has only kRequiredVersionKey, the base_version for another
-  // attempt.
+  void call_admin(const std::string& operation, const nlohmann::json& arguments,
+                  AdminCallback on_done) {
+    call_admin_for_client(operation, arguments, [] { return true; }, std::move(on_done));
+  }
+  // Like call_admin. It undoes no change that is made after is_client_connected has become false.
+  virtual void call_admin_for_client(const std::string& operation, const nlohmann::json& arguments,
+                                     ClientCheck is_client_connected, AdminCallback on_done) = 0;
+  // Like call_admin, unless the operation's subject may have changed after base_version. The
+  // operation then does not run, and its result has only kRequiredVersionKey, the base_version for
+  // another attempt.
   virtual void call_admin_at_version(const std::string& operation, const nlohmann::json& arguments,
                                      MetadataVersion base_version, AdminCallback on_done) = 0;
   // Calls AgentHost::attest_disk on node, which may be this one. It needs no control quorum.
@@ -149,8 +168,15 @@ class Agent {
                             Function<void(Result<std::string>)> on_done) = 0;
 
   // The node leaves its data directory to a successor process. The Agent writes no more files and
-  // sends no more heartbeats or reports. call_admin keeps working.
+  // sends no more heartbeats or reports. call_admin keeps working, and later metadata is published
+  // without being durable, so no replica may act on it.
   virtual void stop_reporting() = 0;
+  // The successor is about to get the clients. Runs on_done once it has the published metadata, or
+  // has failed to confirm that. Each later change is also published there before it is reported.
+  // Before stop_reporting, it only runs on_done.
+  virtual void sync_successor(Task on_done) = 0;
+  // While a predecessor still has clients, changes are reported late, by at most session_timeout.
+  virtual void set_has_predecessor(bool has_predecessor) = 0;
 };
 
 }  // namespace vrlog::control

@@ -77,6 +77,8 @@ class Stream {
   // Whether the peer's close or reset has reached this machine, even behind unread input. It costs
   // a system call.
   virtual bool has_peer_closed() const = 0;
+  // Whether input has reached this machine that the handler has not seen. It costs a system call.
+  virtual bool has_unread_input() const { return false; }
 
   // Whether the stream still waits for the address of its host. The resolver limits that time.
   virtual bool is_resolving() const { return false; }

@@ -118,7 +118,7 @@ struct DirectoryUsage {
 };
 
 enum class MetadataState : std::uint8_t {
-  // The node has just booted, and expects the latest metadata shortly.
+  // The node expects the latest metadata shortly, as after a boot, or a successor that has it.
   kLoading,
   // The node has no contact with the control group, so it may not know every topic.
   kUnconfirmed,
@@ -181,6 +181,8 @@ class Backend {
   // Returns the partition count of kConsumerGroupTopic, which never changes. While the topic does
   // not exist, it returns 0 and starts to create it.
   virtual std::uint32_t get_coordinator_partition_count() = 0;
+  // Whether this node has just resumed, and found that another leads one of its coordinators.
+  virtual bool has_lost_coordinator_in_pause() const { return false; }
 
   // Reports a producer ID that the cluster has never issued.
   virtual void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) = 0;
@@ -192,7 +194,8 @@ class Backend {
 
   // Null if there is no quota. Each change replaces the table. Called for each request.
   virtual const std::shared_ptr<const QuotaTable>& get_quotas() const = 0;
-  virtual void change_quota(const QuotaChange& change, Function<void(Result<>)> on_done) = 0;
+  virtual void change_quota(const QuotaChange& change, Function<bool()> is_client_connected,
+                            Function<void(Result<>)> on_done) = 0;
 
   virtual std::vector<std::string> list_user_names() const = 0;
   // Reports kNotFound for a missing user, grant or verifier. Otherwise like change_topic.

@@ -5,15 +5,20 @@
 namespace vrlog::node {
 namespace {
 
-bool awaits_confirmation(const control::Topic& topic, NodeId node) {
+bool has_replica(const control::Topic* topic, NodeId node) {
+  return topic != nullptr && std::ranges::any_of(topic->partitions, [&](const auto& assignment) {
+           return assignment->includes_node(node);
+         });
+}
+
+bool awaits_confirmation(const control::ClusterMetadata& metadata, const control::Topic& topic,
+                         NodeId node) {
   if (topic.config.has_mirror_change) return true;
   const std::optional<control::TopicDeletion>& deletion = topic.config.deletion;
   if (!deletion) return false;
   if (deletion->fenced_nodes.contains(node)) return true;
   return !deletion->has_stopped &&
-         std::ranges::any_of(topic.partitions, [&](const auto& assignment) {
-           return assignment->includes_node(node);
-         });
+         (has_replica(&topic, node) || has_replica(metadata.find_topic(kConsumerGroupTopic), node));
 }
 
 }  // namespace
@@ -22,8 +27,8 @@ void DeletionConfirmer::confirm_deletions(control::Agent& agent) {
   if (is_call_pending_) return;
   const std::shared_ptr<const control::ClusterMetadata> metadata = agent.get_metadata();
   if (std::exchange(checked_version_, metadata->version) != metadata->version) {
-    is_awaited_ = std::ranges::any_of(metadata->topics, [this](const auto& entry) {
-      return awaits_confirmation(*entry.second, node_id_);
+    is_awaited_ = std::ranges::any_of(metadata->topics, [&](const auto& entry) {
+      return awaits_confirmation(*metadata, *entry.second, node_id_);
     });
   }
   if (!is_awaited_) return;

@@ -16,7 +16,8 @@ namespace {
 // group is silent, so that leaders are looked up again.
 constexpr Duration kMetadataCacheLifetime = 200ms;
 
-// How long after a boot Metadata requests wait for the control group.
+// How long after a boot or a pause Metadata requests, and all that need a right, wait for the
+// control group.
 constexpr Duration kMetadataLoadTimeout = 1s;
 // Long enough for a view change and for the report of its result.
 constexpr Duration kResetLifetime = 2s;
@@ -52,11 +53,14 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
   }
 }
 
+void KafkaBackend::expect_metadata() { load_start_time_ = loop_.get_monotonic_time(); }
+
 kafka::MetadataState KafkaBackend::get_metadata_state() const {
   using enum kafka::MetadataState;
   const MonotonicTime now = loop_.get_monotonic_time();
-  if (confirmation_deadline_) return now < *confirmation_deadline_ ? kCurrent : kUnconfirmed;
-  return now < boot_time_ + kMetadataLoadTimeout ? kLoading : kUnconfirmed;
+  if (now < confirmation_deadline_) return kCurrent;
+  return now < std::max(load_start_time_, get_resume_time_()) + kMetadataLoadTimeout ? kLoading
+                                                                                     : kUnconfirmed;
 }
 
 void KafkaBackend::sync_metadata(Function<void(bool)> on_done) {
@@ -249,6 +253,18 @@ std::uint32_t KafkaBackend::get_coordinator_partition_count() {
   return 0;
 }
 
+void KafkaBackend::record_leader_change(const control::LeaderInfo& change) {
+  if (change.group.topic != kConsumerGroupTopic || change.leader == options_.node_id) return;
+  const control::LeaderInfo* previous = view_.find_leader(change.group);
+  if (previous != nullptr && previous->leader == options_.node_id)
+    coordinator_loss_time_ = loop_.get_monotonic_time();
+}
+
+bool KafkaBackend::has_lost_coordinator_in_pause() const {
+  return loop_.get_monotonic_time() <
+         std::min(coordinator_loss_time_, get_resume_time_()) + kResetLifetime;
+}
+
 void KafkaBackend::allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) {
   node_.call_agent(
       [reply = bind_to_loop(loop_, std::move(on_done))](control::Agent& agent) mutable {
@@ -277,9 +293,7 @@ void KafkaBackend::change_user(const kafka::UserChange& change,
 void KafkaBackend::send_change(const ControlCall& call, control::MetadataVersion base_version,
                                Function<bool()> is_client_connected,
                                control::Agent::AdminCallback on_done) {
-  if (!is_client_connected()) {
-    return on_done(make_error(ErrorCode::kUnavailable, "the client has closed its connection"));
-  }
+  if (!is_client_connected()) return on_done(control::make_closed_client_error());
   auto reply = bind_to_loop(
       loop_, [this, call, is_client_connected = std::move(is_client_connected),
               on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
@@ -296,15 +310,13 @@ void KafkaBackend::send_change(const ControlCall& call, control::MetadataVersion
 }
 
 void KafkaBackend::change_quota(const kafka::QuotaChange& change,
+                                Function<bool()> is_client_connected,
                                 Function<void(Result<>)> on_done) {
-  auto reply = bind_to_loop(
-      loop_, [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
-        on_done(result.map([](const nlohmann::json& /*quota*/) {}));
-      });
-  node_.call_agent([arguments = make_quota_arguments(change),
-                    reply = std::move(reply)](control::Agent& agent) mutable {
-    agent.call_admin("quota.set", arguments, std::move(reply));
-  });
+  send_change({"quota.set", make_quota_arguments(change)}, view_.metadata->version,
+              std::move(is_client_connected),
+              [on_done = std::move(on_done)](const Result<nlohmann::json>& result) mutable {
+                on_done(result.map([](const nlohmann::json& /*quota*/) {}));
+              });
 }
 
 std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_name) const {

@@ -14,12 +14,14 @@ struct ControlCall;
 class KafkaBackend final : public kafka::Backend {
  public:
   KafkaBackend(const NodeOptions& options, io::EventLoop& loop, const ClusterView& view,
-               NodeServices& node, Function<void(Task)> peer_check)
+               NodeServices& node, Function<void(Task)> peer_check,
+               std::function<MonotonicTime()> get_resume_time = &MonotonicTime::min)
       : options_(options),
         loop_(loop),
         view_(view),
         node_(node),
-        peer_check_(std::move(peer_check)) {}
+        peer_check_(std::move(peer_check)),
+        get_resume_time_(std::move(get_resume_time)) {}
 
   // Follows each change of the view's metadata. No batch may exceed max_command_size once packed.
   void index_topics(std::size_t max_command_size);
@@ -28,8 +30,12 @@ class KafkaBackend final : public kafka::Backend {
 
   // The control group has confirmed the metadata, which counts as current until deadline.
   void confirm_metadata(MonotonicTime deadline) { confirmation_deadline_ = deadline; }
+  // Unconfirmed metadata counts as kLoading for a short time from now.
+  void expect_metadata();
+  // Precedes each change of the view's leaders.
+  void record_leader_change(const control::LeaderInfo& change);
   void copy_state(const KafkaBackend& source) {
-    boot_time_ = source.boot_time_;
+    load_start_time_ = source.load_start_time_;
     confirmation_deadline_ = source.confirmation_deadline_;
     is_redirecting_ = source.is_redirecting_;
   }
@@ -64,13 +70,15 @@ class KafkaBackend final : public kafka::Backend {
     node_.announce_bootstrap_client(client);
   }
   std::uint32_t get_coordinator_partition_count() override;
+  bool has_lost_coordinator_in_pause() const override;
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
                     Function<void(Result<kafka::ChangedTopic>)> on_done) override;
   const std::shared_ptr<const QuotaTable>& get_quotas() const override {
     return view_.metadata->quotas;
   }
-  void change_quota(const kafka::QuotaChange& change, Function<void(Result<>)> on_done) override;
+  void change_quota(const kafka::QuotaChange& change, Function<bool()> is_client_connected,
+                    Function<void(Result<>)> on_done) override;
   std::vector<std::string> list_user_names() const override;
   void change_user(const kafka::UserChange& change, Function<bool()> is_client_connected,
                    Function<void(Result<>)> on_done) override;
@@ -93,14 +101,17 @@ class KafkaBackend final : public kafka::Backend {
   const ClusterView& view_;
   NodeServices& node_;
   Function<void(Task)> peer_check_;
+  // Returns when the shard last resumed after a pause.
+  std::function<MonotonicTime()> get_resume_time_;
+  MonotonicTime coordinator_loss_time_ = MonotonicTime::min();
   std::map<TopicId, kafka::TopicInfo> topics_;
   // The keys are the names in topics_.
   absl::flat_hash_map<std::string_view, const kafka::TopicInfo*> topics_by_name_;
   // The groups whose leaders the agent is about to be asked to refresh.
   std::vector<GroupId> described_groups_;
-  MonotonicTime boot_time_ = loop_.get_monotonic_time();
+  MonotonicTime load_start_time_ = loop_.get_monotonic_time();
   std::optional<MonotonicTime> confirmation_deadline_;
-  mutable MonotonicTime cache_check_time_ = boot_time_;
+  mutable MonotonicTime cache_check_time_ = load_start_time_;
   mutable std::uint64_t cache_expiry_count_ = 0;
   bool is_redirecting_ = false;
   bool has_recompressing_topic_ = false;

@@ -135,6 +135,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   Result<> start_accepting_clients() override {
+    expect_metadata();
     client_listener_ = TRY(loop_.get_network().listen_on(
         options_.kafka_listen_address, io::StreamKind::kClient,
         [this](std::unique_ptr<io::Socket> socket) {
@@ -145,8 +146,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     return {};
   }
 
-  void call_admin(const std::string& operation, const nlohmann::json& arguments,
-                  AdminCallback on_done) override {
+  void call_admin_for_client(const std::string& operation, const nlohmann::json& arguments,
+                             control::ClientCheck is_client_connected,
+                             AdminCallback on_done) override {
     if (operation == "node.status") {
       readiness_->check_readiness(
           *agent_, [this, on_done = std::move(on_done)](Readiness readiness) mutable {
@@ -155,7 +157,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
           });
     } else if (operation == "topic.alter") {
       alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
-                  std::move(on_done));
+                  std::move(is_client_connected), std::move(on_done));
     } else if (operation == "partition.undelete_records") {
       undelete_records(shards_, arguments, std::move(on_done));
     } else if (operation == "node.confirm_restore") {
@@ -165,7 +167,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     } else if (operation == "node.resolve_forks") {
       resolve_forks(shards_, options_.node_id, std::move(on_done));
     } else if (operation == "partition.seal") {
-      seal_partition(get_shard(0).get_caller(), *agent_, arguments, std::move(on_done));
+      seal_partition(get_shard(0).get_caller(), *agent_, arguments, std::move(is_client_connected),
+                     std::move(on_done));
     } else if (operation == "partition.seal_replicas") {
       seal_replicas(get_shard(0).get_caller(), *agent_->get_metadata(), arguments,
                     std::move(on_done));
@@ -177,7 +180,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       read_replica(get_shard(0).get_caller(), *agent_->get_metadata(), arguments,
                    std::move(on_done));
     } else {
-      agent_->call_admin(operation, arguments, std::move(on_done));
+      agent_->call_admin_for_client(operation, arguments, std::move(is_client_connected),
+                                    std::move(on_done));
     }
   }
 
@@ -241,6 +245,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     shards_.post_to_all(&start_final_checkpoints);
     auto release = [this, on_released = std::move(on_released)](const Result<>& /*saved*/) mutable {
       agent_->stop_reporting();
+      is_releasing_ = true;
       all_shards_.run_on_all(std::mem_fn(&Shard::release_storage),
                              [this, on_released = std::move(on_released)]() mutable {
                                levels_.reset();
@@ -264,7 +269,9 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard.get_server().export_connections(pass_connection, std::move(on_shard_done));
     };
     distributor_->stop_moving([this, export_shard, on_done = std::move(on_done)]() mutable {
-      all_shards_.run_on_all(export_shard, std::move(on_done));
+      agent_->sync_successor([this, export_shard, on_done = std::move(on_done)]() mutable {
+        all_shards_.run_on_all(export_shard, std::move(on_done));
+      });
     });
   }
 
@@ -273,6 +280,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard.get_server().import_connection(std::move(connection.socket), connection.session);
     });
   }
+
+  void set_importing(bool is_importing) override { agent_->set_has_predecessor(is_importing); }
 
   void wait_until_caught_up(Duration timeout, Function<void(Result<>)> on_done) override {
     waiter_.wait_until(check_caught_up, timeout, std::move(on_done));
@@ -423,9 +432,14 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void publish_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) override {
     all_shards_.post_to_all([metadata](Shard& shard) { shard.apply_metadata(metadata); });
-    if (!levels_) return;
+    if (!levels_ || is_releasing_) return;
     levels_->poll_shards(std::move(metadata));
     deletion_confirmer_.confirm_deletions(*agent_);
+  }
+
+  void wait_until_applied(Task on_done) override {
+    // A shard runs its tasks in order, but reads its sockets first.
+    all_shards_.run_on_all([](Shard&, Task on_shard_done) { on_shard_done(); }, std::move(on_done));
   }
 
   void confirm_topic_settings() override {
@@ -435,6 +449,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       if (const ShardReplicas* replicas = shard.get_replicas())
         replicas->for_each_set([=](auto& set) { set.get_context().settings_deadline = deadline; });
     });
+  }
+
+  void expect_metadata() override {
+    all_shards_.post_to_all([](Shard& shard) { shard.get_backend().expect_metadata(); });
   }
 
   void publish_leaders(std::vector<control::LeaderInfo> changes) override {
@@ -512,6 +530,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::optional<HealthMonitor> health_monitor_;
   std::optional<LoadSurvey> load_survey_;
   bool is_drain_requested_ = false;
+  // The metadata that the agent publishes from now on is not durable.
+  bool is_releasing_ = false;
   bool is_rolled_back_ = false;
 };
 

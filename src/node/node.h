@@ -63,8 +63,14 @@ class Node {
   virtual Result<> start_accepting_clients() = 0;
 
   // Runs an operation of docs/admin-api.md.
-  virtual void call_admin(const std::string& operation, const nlohmann::json& arguments,
-                          AdminCallback on_done) = 0;
+  void call_admin(const std::string& operation, const nlohmann::json& arguments,
+                  AdminCallback on_done) {
+    call_admin_for_client(operation, arguments, [] { return true; }, std::move(on_done));
+  }
+  // The same. It undoes no change that is made after is_client_connected has become false.
+  virtual void call_admin_for_client(const std::string& operation, const nlohmann::json& arguments,
+                                     std::function<bool()> is_client_connected,
+                                     AdminCallback on_done) = 0;
 
   virtual void collect_statistics(Function<void(NodeStatistics)> on_done) = 0;
   virtual void collect_usage(Function<void(NodeUsage)> on_done) = 0;
@@ -96,6 +102,8 @@ class Node {
   virtual void export_connections(Function<void(ExportedConnection)> on_connection,
                                   Task on_done) = 0;
   virtual void import_connection(ExportedConnection connection) = 0;
+  // Set while both this process and its predecessor have client connections.
+  virtual void set_importing(bool is_importing) = 0;
 
   // Completes once every replica votes and is caught up. kTimeout names one that is not, and why.
   virtual void wait_until_caught_up(Duration timeout, Function<void(Result<>)> on_done) = 0;

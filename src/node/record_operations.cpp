@@ -108,7 +108,8 @@ Result<Json> make_undelete_response(const vsr::Reply& reply) {
 }  // namespace
 
 void alter_topic(const ShardSet& shards, control::Agent& agent, Duration record_deletion_delay,
-                 const Json& arguments, control::Agent::AdminCallback on_done) {
+                 const Json& arguments, control::ClientCheck is_client_connected,
+                 control::Agent::AdminCallback on_done) {
   const std::shared_ptr<const control::ClusterMetadata> metadata =
       shards.shards.front()->get_view().metadata;
   const control::Topic* topic = nullptr;
@@ -116,17 +117,20 @@ void alter_topic(const ShardSet& shards, control::Agent& agent, Duration record_
     topic = metadata->find_topic(arguments.at("name").get<std::string>());
   std::optional<PreviewRetentionRequest> request;
   if (topic != nullptr) request = make_preview_request(*topic, arguments.at("config"));
-  if (!request) return agent.call_admin("topic.alter", arguments, std::move(on_done));
+  if (!request)
+    return agent.call_admin_for_client("topic.alter", arguments, is_client_connected,
+                                       std::move(on_done));
   if (arguments.value("force", Json()) != Json(true))
     request->delay_ms = record_deletion_delay / 1ms;
   // The preview comes first, because a forced change deletes at once.
-  auto on_preview = [&agent, arguments, on_done = std::move(on_done)](Json preview) mutable {
-    agent.call_admin("topic.alter", arguments,
-                     [preview = std::move(preview),
-                      on_done = std::move(on_done)](Result<Json> response) mutable {
-                       if (response) (*response)["expiring"] = std::move(preview);
-                       on_done(std::move(response));
-                     });
+  auto on_preview = [&agent, arguments, is_client_connected,
+                     on_done = std::move(on_done)](Json preview) mutable {
+    agent.call_admin_for_client("topic.alter", arguments, is_client_connected,
+                                [preview = std::move(preview),
+                                 on_done = std::move(on_done)](Result<Json> response) mutable {
+                                  if (response) (*response)["expiring"] = std::move(preview);
+                                  on_done(std::move(response));
+                                });
   };
   preview_retention(shards, *topic, *request, std::move(on_preview));
 }

@@ -101,6 +101,7 @@ void seal_replicas(ReplicaCaller& caller, const control::ClusterMetadata& metada
 }
 
 void seal_partition(ReplicaCaller& caller, control::Agent& agent, const Json& arguments,
+                    control::ClientCheck is_client_connected,
                     Function<void(Result<Json>)> on_done) {
   auto on_committed = [&caller, &agent,
                        on_done = std::move(on_done)](Result<Json> partition) mutable {
@@ -112,7 +113,8 @@ void seal_partition(ReplicaCaller& caller, control::Agent& agent, const Json& ar
           on_done(std::move(response));
         });
   };
-  agent.call_admin("partition.seal", arguments, std::move(on_committed));
+  agent.call_admin_for_client("partition.seal", arguments, std::move(is_client_connected),
+                              std::move(on_committed));
 }
 
 }  // namespace vrlog::node

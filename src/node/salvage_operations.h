@@ -17,6 +17,7 @@ void seal_replicas(ReplicaCaller& caller, const control::ClusterMetadata& metada
 
 // Runs `partition.seal`: the control operation of that name, and then seal_replicas.
 void seal_partition(ReplicaCaller& caller, control::Agent& agent, const nlohmann::json& arguments,
+                    control::ClientCheck is_client_connected,
                     Function<void(Result<nlohmann::json>)> on_done);
 
 // Returns the data partition that the members topic and partition of arguments name.

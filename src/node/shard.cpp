@@ -31,7 +31,8 @@ Shard::Shard(const NodeOptions& options, const net::PeerIdentity& identity,
                .exchange = exchange_,
                .list_candidates = std::bind_front(&Shard::list_candidates, this)}),
       caller_(identity, loop, peers_, std::bind_front(&Shard::call_local_replica, this)),
-      backend_(options, loop, view_, node, std::bind_front(&Shard::check_peers, this)),
+      backend_(options, loop, view_, node, std::bind_front(&Shard::check_peers, this),
+               std::bind_front(&Router::get_resume_time, &router_)),
       server_(kafka::create_server(options.kafka, loop, router_, backend_)) {}
 
 Result<> Shard::open_storage(const std::vector<ShardVolume>& volumes) {
@@ -110,7 +111,7 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
     router_.remove_routes(
         [this](GroupId group) { return view_.metadata->is_topic_deleted(group.topic); });
   }
-  if (!storage_) return;
+  if (!storage_ || is_released_) return;
   const std::size_t regular_size = std::min(max_command_size, format::kMaxRegularCommandSize);
   storage_->replicas.for_each_set([=](ReplicaSet& set) { set.set_max_command_size(regular_size); });
   storage_->replicas.apply_metadata(view_.metadata);
@@ -130,6 +131,7 @@ void Shard::copy_published_state(Shard& source) {
 void Shard::apply_leaders(const std::vector<control::LeaderInfo>& changes) {
   ++view_.generation;
   for (const control::LeaderInfo& change : changes) {
+    backend_.record_leader_change(change);
     view_.leaders[change.group] = change;
     router_.handle_primary_hint(change.group, change.leader);
   }

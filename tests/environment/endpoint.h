@@ -27,6 +27,7 @@ class Endpoint {
   // As on Linux, a socket is writable while at least half of its window is free.
   bool poll_writable();
   void set_input_paused(bool is_paused);
+  bool has_unread_input() const { return unread_size_ > 0; }
 
   // Sends what the window admits, followed by the end of the stream.
   void close_endpoint();

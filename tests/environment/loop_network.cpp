@@ -26,6 +26,7 @@ class SimulatedStream final : public io::Stream {
   bool poll_writable() override { return get_endpoint().poll_writable(); }
   void set_input_paused(bool is_paused) override { get_endpoint().set_input_paused(is_paused); }
   bool has_peer_closed() const override { return !get_endpoint().is_open(); }
+  bool has_unread_input() const override { return get_endpoint().has_unread_input(); }
   io::Address get_remote_address() const override { return get_endpoint().get_peer().address; }
 
   std::size_t measure_undelivered_size() const override {

@@ -2,17 +2,13 @@
 
 import contextlib
 
-import pytest
-
 from faults.network import add_reverse_links, drop_packets, make_links
 from faults.node_client import make_batch
-from harness.symptoms import check_symptom
 from regressions.restores import wait_for_cluster_status
 
 UNKNOWN_TOPIC_OR_PARTITION = 3
 
 
-@pytest.mark.known_bug(210)
 def test_cut_off_node_does_not_call_new_topic_unknown(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(4, 1, rack_count=3, has_private_network=True)
     error = None
@@ -21,5 +17,4 @@ def test_cut_off_node_does_not_call_new_topic_unknown(start_fault_cluster, conne
         cluster.run_admin("topic", "create", "new", node_id=1)
         with contextlib.suppress(ConnectionError):
             error, _ = connect_client(cluster, 4).append_batch(make_batch([b"value"]), "new")
-    with check_symptom():
-        assert error != UNKNOWN_TOPIC_OR_PARTITION
+    assert error != UNKNOWN_TOPIC_OR_PARTITION

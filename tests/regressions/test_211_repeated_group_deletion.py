@@ -2,18 +2,15 @@
 
 import threading
 
-import pytest
 from kafka.protocol.admin import DeleteGroupsRequest
 
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 from regressions.peer_proxy import proxy_peer_port
 
 GROUP = "deleted-group"
 GROUP_ID_NOT_FOUND = 69
 
 
-@pytest.mark.known_bug(211, is_race=True)
 def test_lost_reply_is_not_reported_as_missing_group(start_fault_cluster, connect_client):
     def drop_reply(recording, is_reply):
         if is_reply and GROUP.encode() in recording and deletion_event.is_set():
@@ -29,8 +26,7 @@ def test_lost_reply_is_not_reported_as_missing_group(start_fault_cluster, connec
         wait_for_preferred_primaries(cluster)
         deletion_event.set()
         [(_, error)] = client.call_api(DeleteGroupsRequest[0]([GROUP])).results
-    with check_symptom():
-        assert error != GROUP_ID_NOT_FOUND
+    assert error != GROUP_ID_NOT_FOUND
 
 
 def wait_for_preferred_primaries(cluster):

@@ -3,15 +3,12 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from kafka.protocol.admin import ApiVersionRequest, ListGroupsRequest
 
 from faults.node_client import NodeClient
 from faults.node_faults import pause_nodes
-from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(227, is_race=True)
 def test_listing_during_pause_is_complete_or_fails(start_fault_cluster, connect_client):
     def list_groups(node_id):
         with NodeClient(cluster, node_id) as client:
@@ -27,5 +24,4 @@ def test_listing_during_pause_is_complete_or_fails(start_fault_cluster, connect_
         calls = executor.map(list_groups, cluster.node_ids)
         time.sleep(2)
     responses = list(calls)
-    with check_symptom():
-        assert any(response.error_code or response.groups for response in responses)
+    assert any(response.error_code or response.groups for response in responses)

@@ -27,7 +27,6 @@ ClusterOperationsRequest = define_request(
     {"metadata": MetadataResponse[5].SCHEMA, "cluster_operations": Int32})
 
 
-@pytest.mark.known_bug(241, is_race=True)
 def test_abandoned_quota_change_spares_later_one(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, rack_count=3)
     change = ("producer_byte_rate", int.from_bytes(struct.pack(">d", 1000)), False)
@@ -39,8 +38,7 @@ def test_abandoned_quota_change_spares_later_one(start_fault_cluster):
         cluster.call_node(1, "quota.set", client_id="bulk", limits={"producer_byte_rate": 1e9})
     time.sleep(2)
     quotas = cluster.query_admin("quota", "list")["quotas"]
-    with check_symptom():
-        assert 1000 not in [quota["limits"]["producer_byte_rate"] for quota in quotas]
+    assert 1000 not in [quota["limits"]["producer_byte_rate"] for quota in quotas]
 
 
 @pytest.mark.known_bug(241)

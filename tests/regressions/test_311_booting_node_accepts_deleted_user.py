@@ -4,12 +4,10 @@ import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from kafka.protocol.admin import SaslAuthenticateRequest, SaslHandShakeRequest
 
 from faults.node_client import NodeClient
 from faults.security import PASSWORD, USER_NAME, set_password
-from harness.symptoms import check_symptom
 
 
 def try_login(cluster, stop_event):
@@ -22,7 +20,6 @@ def try_login(cluster, stop_event):
     return False
 
 
-@pytest.mark.known_bug(311, is_race=True)
 def test_first_login_after_boot_is_refused(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, is_secure=True)
     for _ in range(4):
@@ -37,5 +34,4 @@ def test_first_login_after_boot_is_refused(start_fault_cluster):
             cluster.start_node(3)
             cluster.wait_until_recovered()
         is_accepted = login.result()
-        with check_symptom():
-            assert not is_accepted
+        assert not is_accepted

@@ -3,16 +3,13 @@
 import contextlib
 import time
 
-import pytest
 from kafka.protocol.admin import DeleteTopicsRequest
 
 from faults.node_faults import pause_nodes
 from faults.security import USER_NAME
-from harness.symptoms import check_symptom
 from regressions.restores import wait_for_cluster_status
 
 
-@pytest.mark.known_bug(312, is_race=True)
 def test_deleted_user_cannot_delete_topic(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(4, 1, rack_count=3, is_secure=True)
     cluster.call_node(4, "cluster.sync_metadata")
@@ -25,5 +22,4 @@ def test_deleted_user_cannot_delete_topic(start_fault_cluster, connect_client):
     with contextlib.suppress(OSError):
         client.read_response()
     names = [topic["name"] for topic in cluster.query_admin("topic", "list")["topics"]]
-    with check_symptom():
-        assert names == ["events"]
+    assert names == ["events"]

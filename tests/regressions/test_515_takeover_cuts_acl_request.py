@@ -2,17 +2,14 @@
 
 import contextlib
 
-import pytest
 from kafka.protocol.admin import CreateAclsRequest
 
 from harness.commands import VRLOG, wait_until
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 
 TOPIC, LITERAL, ALL_OPERATIONS, ALLOW = 2, 3, 2, 3
 
 
-@pytest.mark.known_bug(515, is_race=True)
 def test_long_create_acls_is_answered(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=1)
     client = connect_client(cluster, 3)
@@ -24,5 +21,4 @@ def test_long_create_acls_is_answered(start_fault_cluster, connect_client):
     response = None
     with contextlib.suppress(ConnectionError):
         response = client.read_response()
-    with check_symptom():
-        assert response is not None
+    assert response is not None

@@ -58,7 +58,8 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"upgrade.abort", abort_upgrade, kIdempotent, ""},
     {"upgrade.status", get_upgrade_status, kRead, ""},
     {"upgrade.finalize", finalize_upgrade, kIdempotent, "topics format_version"},
-    {"upgrade.revert", revert_upgrade, kIdempotent, "topics format_version"},
+    // Without format_version, a repetition goes back one more version.
+    {"upgrade.revert", revert_upgrade, kNonIdempotent, "topics format_version"},
     {"user.set", set_user, kIdempotent, "name verifiers keep_other_verifiers"},
     {"user.delete_verifier", delete_verifier, kNonIdempotent, "name mechanism"},
     {"user.delete", delete_user, kNonIdempotent, "name"},
@@ -87,15 +88,36 @@ bool is_read_operation(std::string_view name) {
   return operation && operation->kind == kRead;
 }
 
-std::optional<ChangeSubject> find_change_subject(std::string_view name,
-                                                 const std::string& arguments_json) {
+std::vector<ChangeSubject> list_change_subjects(std::string_view name,
+                                                const std::string& arguments_json) {
   const Result<Json> json = parse_json(arguments_json);
-  if (is_read_operation(name) || !json) return std::nullopt;
-  if (name == "cluster.alter") return serialize_json(kControlTopicName);
-  if (json->contains("name")) return serialize_json(json->at("name"));
-  if (json->contains("rack") && json->at("rack").is_string()) return RackName{json->at("rack")};
-  if (!json->contains("node_id") || !json->at("node_id").is_number_unsigned()) return std::nullopt;
-  return NodeId{json->at("node_id").get<std::uint32_t>()};
+  if (is_read_operation(name) || !json || !json->is_object() || name == "rebalance.plan" ||
+      name == "rebalance.status")
+    return {};
+  const auto get_argument = [&](const char* key) { return json->value(key, Json()); };
+  const std::string_view family = name.substr(0, name.find('.'));
+  if (family == "upgrade" || family == "rebalance") return {std::string(family)};
+  if (family == "user") return {"user " + serialize_json(get_argument("name"))};
+  if (family == "quota")
+    return {"quota " + serialize_json(get_argument("user")) +
+            serialize_json(get_argument("client_id"))};
+  if (name == "cluster.alter" || name == "cluster.set_control_nodes")
+    return {fmt::format("topic {}", kControlTopicName)};
+  if (const Json rack = get_argument("rack"); rack.is_string()) return {RackName{rack}};
+  if (const Json node = get_argument("node_id"); node.is_number_unsigned())
+    return {NodeId{node.get<std::uint32_t>()}};
+  std::vector<ChangeSubject> topics;
+  for (const char* key : {"name", "new_name", "topic"}) {
+    if (const Json topic = get_argument(key); topic.is_string())
+      topics.emplace_back(fmt::format("topic {}", get_original_name(topic.get<std::string>())));
+  }
+  return topics;
+}
+
+std::vector<std::string_view> list_operation_names() {
+  std::vector<std::string_view> names;
+  std::ranges::transform(kOperations, std::back_inserter(names), &Operation::name);
+  return names;
 }
 
 Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments) {

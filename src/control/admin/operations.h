@@ -25,11 +25,14 @@ struct RackName {
   auto operator<=>(const RackName&) const = default;
 };
 
-// The name of a topic or user, a node or a rack.
+// A topic, user, quota or cluster-wide process, a node or a rack.
 using ChangeSubject = std::variant<std::string, NodeId, RackName>;
 
-std::optional<ChangeSubject> find_change_subject(std::string_view name,
-                                                 const std::string& arguments_json);
+// Returns what the operation can change. Two operations that can undo each other share a subject.
+std::vector<ChangeSubject> list_change_subjects(std::string_view name,
+                                                const std::string& arguments_json);
+
+std::vector<std::string_view> list_operation_names();
 
 // Checks the name of the operation and those of its arguments.
 Result<OperationKind> validate_operation(std::string_view name, const nlohmann::json& arguments);

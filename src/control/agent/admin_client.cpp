@@ -13,8 +13,7 @@ constexpr std::size_t kMaxSurveyedNodeCount = 64;
 }  // namespace
 
 void AdminClient::call_operation(const std::string& name, const nlohmann::json& arguments,
-                                 std::optional<MetadataVersion> base_version,
-                                 Agent::AdminCallback on_done) {
+                                 Precondition precondition, Agent::AdminCallback on_done) {
   const Result<OperationKind> kind = validate_operation(name, arguments);
   if (!kind) {
     on_done(tl::make_unexpected(kind.error()));
@@ -25,16 +24,29 @@ void AdminClient::call_operation(const std::string& name, const nlohmann::json& 
   const Duration change_timeout =
       std::max(options.session_timeout, options.admin_timeout - session_.get_outage_duration());
   const std::uint64_t call_id = ++last_call_id_;
+  const auto* fixed_version = std::get_if<MetadataVersion>(&precondition);
+  const MetadataVersion base_version =
+      fixed_version != nullptr ? *fixed_version : cache_.get_latest().version;
   calls_[call_id] = {
-      .request = {.operation = name,
-                  .arguments_json = serialize_json(arguments),
-                  .base_version = base_version.value_or(cache_.get_latest().version)},
+      .request = {.operation = name, .arguments_json = serialize_json(arguments)},
       .kind = *kind,
-      .has_fixed_version = base_version.has_value(),
+      .precondition = std::move(precondition),
       .deadline = context_.get_time() +
                   (*kind == OperationKind::kRead ? options.session_timeout : change_timeout),
       .on_done = std::move(on_done),
       .timer = context_.loop.create_timer([this, call_id] { continue_call(call_id); })};
+  start_at_version(call_id, base_version);
+}
+
+// base_version precedes the check, so whatever the client changes after it has abandoned the call
+// has a higher version.
+void AdminClient::start_at_version(std::uint64_t call_id, MetadataVersion base_version) {
+  PendingCall& call = calls_.at(call_id);
+  const auto* is_client_connected = std::get_if<ClientCheck>(&call.precondition);
+  if (call.kind != OperationKind::kRead && is_client_connected != nullptr &&
+      !(*is_client_connected)())
+    return finish_call(call_id, make_closed_client_error());
+  call.request.base_version = base_version;
   continue_call(call_id);
 }
 
@@ -72,52 +84,64 @@ void AdminClient::continue_call(std::uint64_t call_id) {
                    "the control group has no quorum: node {} reaches no primary among nodes {}",
                    context_.get_node_id(), join_values(nodes, ", ")));
   } else if (const NodeId primary =
-                 context_.is_stopped ? discovery_.choose_control_node() : session_.get_primary();
+                 context_.is_stopped ? follower_.get_primary() : session_.get_primary();
              primary == NodeId{}) {
     call.timer->start_timer(kRetryDelay);
   } else {
-    const Duration timeout = call.kind == OperationKind::kNonIdempotent
-                                 ? context_.options.control.admin_timeout
-                                 : std::min(remaining, session_timeout);
+    // A shorter timeout for the last attempt of a change would make its refusal an unknown outcome.
+    Duration timeout = session_timeout;
+    if (call.kind == OperationKind::kRead) timeout = std::min(remaining, timeout);
+    if (call.kind == OperationKind::kNonIdempotent)
+      timeout = context_.options.control.admin_timeout;
     context_.transport.call_node<AdminReply>(
-        primary, call.request, timeout, [this, call_id, primary](const Result<AdminReply>& reply) {
-          handle_reply(call_id, primary, reply);
-        });
+        primary, call.request, timeout,
+        [this, call_id](const Result<AdminReply>& reply) { handle_reply(call_id, reply); });
   }
 }
 
-void AdminClient::handle_reply(std::uint64_t call_id, NodeId primary,
-                               const Result<AdminReply>& reply) {
+void AdminClient::handle_reply(std::uint64_t call_id, const Result<AdminReply>& reply) {
   PendingCall& call = calls_.at(call_id);
-  if (reply && reply->is_outdated && call.has_fixed_version) {
-    finish_call(call_id, serialize_json({{kRequiredVersionKey, reply->version.value}}));
-  } else if (reply && reply->is_outdated) {
-    call.request.base_version = reply->version;
-    continue_call(call_id);
-  } else if (reply && (context_.is_stopped || call.kind == OperationKind::kRead)) {
-    if (context_.is_stopped) discovery_.learn_contacts({.primary = primary});
-    finish_call(call_id, reply->result_json);
-  } else if (reply) {
-    call.result_json = reply->result_json;
-    call.timer->start_timer(context_.options.control.session_timeout);
-    cache_.expedite_version(reply->version);
-    cache_.wait_for_version(reply->version, [this, call_id] {
-      if (calls_.contains(call_id)) continue_call(call_id);
-    });
-  } else if (reply.error().code == ErrorCode::kTimeout &&
-             call.kind == OperationKind::kNonIdempotent) {
-    finish_call(
-        call_id,
-        make_error(ErrorCode::kTimeout,
-                   "the outcome of {} is unknown, and the control group may have no quorum: {}",
-                   call.request.operation, reply.error().message));
-  } else if (reply.error().code == ErrorCode::kTimeout ||
-             reply.error().code == ErrorCode::kUnavailable) {
-    if (reply.error().code == ErrorCode::kUnavailable) call.refusal = reply.error();
+  if (!reply) {
+    const ErrorCode code = reply.error().code;
+    call.has_unknown_outcome |= code == ErrorCode::kTimeout && call.kind != OperationKind::kRead;
+    if (code == ErrorCode::kUnavailable) {
+      call.refusal = reply.error();
+    } else if (code != ErrorCode::kTimeout || call.kind == OperationKind::kNonIdempotent) {
+      return finish_call(call_id, tl::make_unexpected(reply.error()));
+    }
+    follower_.renew_subscription();
     call.timer->start_timer(kRetryDelay);
+  } else if (reply->is_outdated && call.has_unknown_outcome) {
+    // A newer base version could repeat the change after another one has replaced it.
+    finish_call(call_id, make_error(ErrorCode::kTimeout,
+                                    "its reply was lost, and a later change may have followed it"));
+  } else if (reply->is_outdated && std::holds_alternative<MetadataVersion>(call.precondition)) {
+    finish_call(call_id, serialize_json({{kRequiredVersionKey, reply->version.value}}));
+  } else if (reply->is_outdated) {
+    start_at_version(call_id, reply->version);
+  } else if (call.kind == OperationKind::kRead) {
+    finish_call(call_id, reply->result_json);
   } else {
-    finish_call(call_id, tl::make_unexpected(reply.error()));
+    call.result_json = reply->result_json;
+    wait_for_publication(call_id, reply->version);
   }
+}
+
+void AdminClient::wait_for_publication(std::uint64_t call_id, MetadataVersion version) {
+  calls_.at(call_id).timer->start_timer(context_.options.control.session_timeout);
+  if (version > cache_.get_latest().version) follower_.renew_subscription();
+  cache_.expedite_version(version);
+  Task finish = [this, call_id] {
+    if (calls_.contains(call_id)) continue_call(call_id);
+  };
+  // Only the calling shard needs the version of this operation.
+  if (calls_.at(call_id).request.operation == "cluster.sync_metadata")
+    return cache_.wait_for_version(version, std::move(finish));
+  cache_.wait_for_version(version, [this, version, finish = std::move(finish)]() mutable {
+    context_.host.wait_until_applied([this, version, finish = std::move(finish)]() mutable {
+      follower_.wait_for_other_process(version, std::move(finish));
+    });
+  });
 }
 
 void AdminClient::answer_locally(std::uint64_t call_id) {
@@ -154,7 +178,14 @@ void AdminClient::answer_locally(std::uint64_t call_id) {
 }
 
 void AdminClient::finish_call(std::uint64_t call_id, const Result<std::string>& result_json) {
-  calls_.extract(call_id).mapped().on_done(result_json.and_then(parse_json));
+  auto entry = calls_.extract(call_id);
+  PendingCall& call = entry.mapped();
+  if (result_json || !call.has_unknown_outcome)
+    return call.on_done(result_json.and_then(parse_json));
+  call.on_done(
+      make_error(ErrorCode::kTimeout,
+                 "the outcome of {} is unknown, and the control group may have no quorum: {}",
+                 call.request.operation, result_json.error().message));
 }
 
 }  // namespace vrlog::control

@@ -120,15 +120,15 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
                [this](const Result<nlohmann::json>&) { is_creating_consumer_topic_ = false; });
   }
 
-  void call_admin(const std::string& operation, const nlohmann::json& arguments,
-                  AdminCallback on_done) override {
+  void call_admin_for_client(const std::string& operation, const nlohmann::json& arguments,
+                             ClientCheck is_client_connected, AdminCallback on_done) override {
     if (operation == "cluster.init") {
       founding_.initialize_cluster(arguments, make_posting_callback(std::move(on_done)));
     } else if (operation == "cluster.recover_metadata") {
       offer_metadata(context_, cache_.get_latest(), discovery_.make_contacts({}), arguments,
                      make_posting_callback(std::move(on_done)));
     } else {
-      admin_.call_operation(operation, arguments, std::nullopt,
+      admin_.call_operation(operation, arguments, std::move(is_client_connected),
                             make_posting_callback(std::move(on_done)));
     }
   }
@@ -160,9 +160,15 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void stop_reporting() override {
     context_.is_stopped = true;
+    context_.has_released_storage = true;
     transport_.disable_loopback();
-    discovery_.learn_contacts({.primary = session_.get_primary()});
+    follower_.start_following(session_.get_primary());
   }
+
+  void set_has_predecessor(bool has_predecessor) override {
+    follower_.set_has_predecessor(has_predecessor);
+  }
+  void sync_successor(Task on_done) override { follower_.sync_successor(std::move(on_done)); }
 
  private:
   AdminCallback make_posting_callback(AdminCallback on_done) {
@@ -245,12 +251,14 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void handle_message(Sender sender, const Update& update) {
     session_.handle_update(sender.node, update);
+    follower_.handle_update(update);
   }
   void handle_message(Sender sender, const SessionStart& start) {
     session_.handle_start(sender.node, start);
   }
   void handle_message(Sender sender, const SessionEnd& end) {
     session_.handle_end(sender.node, end);
+    follower_.renew_subscription();
   }
   void handle_message(Sender sender, CallReply reply) {
     transport_.handle_reply(sender.node, std::move(reply));
@@ -267,20 +275,20 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       return;
     }
     std::visit(
-        [&](const auto& request) { this->handle_call(sender.node, request, std::move(on_reply)); },
+        [&](const auto& request) { this->handle_call(sender, request, std::move(on_reply)); },
         call.body);
   }
 
-  void handle_call(NodeId /*caller*/, const DiscoverRequest& request, ReplyCallback on_reply) {
+  void handle_call(Sender /*caller*/, const DiscoverRequest& request, ReplyCallback on_reply) {
     on_reply(discovery_.handle_discover(request, session_.get_primary()));
   }
 
-  void handle_call(NodeId caller, const ReserveRequest& request, ReplyCallback on_reply) {
-    const Result<> result = founding_.handle_reserve(caller, request);
+  void handle_call(Sender caller, const ReserveRequest& request, ReplyCallback on_reply) {
+    const Result<> result = founding_.handle_reserve(caller.node, request);
     on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
   }
 
-  void handle_call(NodeId /*caller*/, const FoundRequest& request, ReplyCallback on_reply) {
+  void handle_call(Sender /*caller*/, const FoundRequest& request, ReplyCallback on_reply) {
     if (request.snapshot.version <= MetadataVersion{1}) {
       founding_.handle_found(request, std::move(on_reply));
     } else if (is_primary()) {
@@ -290,14 +298,14 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
     }
   }
 
-  void handle_call(NodeId /*caller*/, const ReportRequest& /*request*/, ReplyCallback on_reply) {
+  void handle_call(Sender /*caller*/, const ReportRequest& /*request*/, ReplyCallback on_reply) {
     ReportSet reports = session_.make_full_report();
     if (is_primary() && primary_->get_history_guard().is_behind())
       reports.replica_problems[kControlGroup] = primary_->get_history_guard().describe_problem();
     on_reply(std::move(reports));
   }
 
-  void handle_call(NodeId caller, const AdminRequest& request, ReplyCallback on_reply) {
+  void handle_call(Sender caller, const AdminRequest& request, ReplyCallback on_reply) {
     if (request.operation == kAttestationOperation) {
       context_.host.attest_disk([on_reply = std::move(on_reply)](const Result<>& result) mutable {
         on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
@@ -308,8 +316,17 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       context_.host.report_load(*nodes, [on_reply = std::move(on_reply)](std::string text) mutable {
         on_reply(AdminReply{.result_json = std::move(text)});
       });
+    } else if (request.operation == MetadataFollower::kWaitOperation) {
+      cache_.expedite_version(request.base_version);
+      cache_.wait_for_version(
+          request.base_version, [this, on_reply = std::move(on_reply)]() mutable {
+            context_.host.wait_until_applied(
+                [on_reply = std::move(on_reply)]() mutable { on_reply(Acknowledgement{}); });
+          });
+    } else if (is_primary() && request.operation == MetadataFollower::kSubscribeOperation) {
+      on_reply(primary_->add_subscriber(caller, request.base_version));
     } else if (is_primary()) {
-      primary_->handle_admin(caller, request, std::move(on_reply));
+      primary_->handle_admin(caller.node, request, std::move(on_reply));
     } else {
       on_reply(Failure{FailureCode::kUnavailable, "the node is not the control primary"});
     }
@@ -325,7 +342,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   Founding founding_{context_, cache_, discovery_};
   LeaderTracker leaders_{context_, cache_};
   Session session_{context_, cache_, discovery_, leaders_};
-  AdminClient admin_{context_, cache_, discovery_, session_};
+  MetadataFollower follower_{context_, cache_, discovery_};
+  AdminClient admin_{context_, cache_, discovery_, session_, follower_};
   bool is_creating_consumer_topic_ = false;
   // Present while the local replica of the control group leads.
   std::optional<Primary::Dependencies> dependencies_;

@@ -15,6 +15,8 @@ struct AgentContext {
   AgentStatistics statistics;
   // Set by Agent::stop_reporting and by a refusal.
   bool is_stopped = false;
+  // Set by Agent::stop_reporting: metadata is published without a write.
+  bool has_released_storage = false;
   // False while the CloneCheck runs.
   bool may_register = true;
 

@@ -53,7 +53,7 @@ Result<> MetadataCache::apply_deltas(const std::vector<MetadataDelta>& deltas) {
     is_write_urgent_ |= is_urgent || (is_write_required_ && !delta.nodes.empty());
     TRY(latest_.apply_delta(delta, copies));
     writer_->record_delta(delta);
-    if (!delta.topics.empty()) topics_version_ = delta.version;
+    if (!delta.topics.empty() || !delta.users.empty()) topics_version_ = delta.version;
     ++(delta.cluster_id ? context_.statistics.snapshot_count : context_.statistics.delta_count);
   }
   flush_changes();
@@ -68,12 +68,25 @@ void MetadataCache::wait_for_version(MetadataVersion version, Task task) {
   }
 }
 
+void MetadataCache::confirm_latest() {
+  confirmation_end_time_ = context_.get_time() + context_.options.control.heartbeat_interval;
+  report_confirmation();
+}
+
+void MetadataCache::report_confirmation() {
+  if (published_->version >= topics_version_ &&
+      context_.get_time() < std::exchange(confirmation_end_time_, MonotonicTime::min()))
+    context_.host.confirm_topic_settings();
+}
+
 void MetadataCache::expedite_version(MetadataVersion version) {
   awaited_version_ = std::max(awaited_version_, version);
   if (is_write_required_) flush_changes();
 }
 
 void MetadataCache::flush_changes() {
+  if (context_.has_released_storage && latest_.version > published_->version)
+    publish_metadata(std::make_shared<const ClusterMetadata>(latest_));
   if (is_writing_ || context_.is_stopped) return;
   if (is_write_required_) {
     const MonotonicTime now = context_.get_time();
@@ -148,6 +161,7 @@ void MetadataCache::publish_metadata(std::shared_ptr<const ClusterMetadata> meta
   published_ = std::move(metadata);
   update_message_version();
   context_.host.publish_metadata(published_);
+  report_confirmation();
   while (!waiters_.empty() && waiters_.begin()->first <= published_->version) {
     waiters_.extract(waiters_.begin()).mapped()();
   }

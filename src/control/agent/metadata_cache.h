@@ -14,7 +14,6 @@ class MetadataCache {
   // Includes changes that are not published yet.
   const ClusterMetadata& get_latest() const { return latest_; }
   const std::shared_ptr<const ClusterMetadata>& get_published() const { return published_; }
-  bool has_published_topic_settings() const { return published_->version >= topics_version_; }
   // Not empty once the node has joined, even if it has lost its copy of the metadata.
   ClusterId get_cluster_id() const;
 
@@ -22,6 +21,8 @@ class MetadataCache {
   Result<> apply_deltas(const std::vector<MetadataDelta>& deltas);
   // Runs task once version is published, possibly inside the call.
   void wait_for_version(MetadataVersion version, Task task);
+  // The control primary has no later version. The host is told once it has the topics and users.
+  void confirm_latest();
   // Makes no pause between writes until version is published.
   void expedite_version(MetadataVersion version);
   // Writes or publishes whatever is outstanding.
@@ -34,6 +35,7 @@ class MetadataCache {
   void store_cluster_id(std::shared_ptr<const ClusterMetadata> metadata);
   void finish_write(std::shared_ptr<const ClusterMetadata> metadata);
   void publish_metadata(std::shared_ptr<const ClusterMetadata> metadata);
+  void report_confirmation();
   void update_message_version();
 
   AgentContext& context_;
@@ -41,8 +43,10 @@ class MetadataCache {
   std::shared_ptr<const ClusterMetadata> published_;
   MetadataVersion written_version_;
   MetadataVersion awaited_version_;
-  // The version of the last delta that changed the settings of a topic.
+  // The version of the last delta that changed a topic or a user.
   MetadataVersion topics_version_;
+  // A confirmation that waits for a write expires at this time.
+  MonotonicTime confirmation_end_time_ = MonotonicTime::min();
   // latest_ has a change that must be durable before it is published.
   bool is_write_required_ = false;
   // That write does not wait for next_write_time_.

@@ -111,9 +111,9 @@ void Session::handle_update(NodeId sender, const Update& update) {
     publish_down_nodes(*update.down_nodes);
     slow_nodes_ = update.slow_nodes;
   }
-  if (now >= backlog_end_time_) confirmation_end_time_ = now + options.session_timeout;
-  if (now >= backlog_end_time_ && cache_.has_published_topic_settings())
-    context_.host.confirm_topic_settings();
+  if (now < backlog_end_time_) return;
+  confirmation_end_time_ = now + options.session_timeout;
+  cache_.confirm_latest();
 }
 
 void Session::handle_end(NodeId sender, const SessionEnd& end) {

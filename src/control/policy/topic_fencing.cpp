@@ -9,15 +9,18 @@ bool has_applied_deletion(const ClusterView& view, NodeId node, const TopicDelet
          MetadataVersion{deletion.version};
 }
 
+bool is_silent(const ClusterView& view, NodeId node, const DeletionTimer& timer) {
+  return view.is_down(node) ||
+         view.topic_timers.run_time - timer.start_time > view.options.session_timeout;
+}
+
 std::set<NodeId> choose_fenced_nodes(const ClusterView& view, const Topic& topic,
                                      const DeletionTimer& timer) {
   const TopicDeletion& deletion = *topic.config.deletion;
   std::set<NodeId> nodes = deletion.fenced_nodes;
   if (!deletion.has_stopped) {
-    const bool is_overdue =
-        view.topic_timers.run_time - timer.start_time > view.options.session_timeout;
     const auto add_if_silent = [&](NodeId node) {
-      if (is_overdue || view.is_down(node)) nodes.insert(node);
+      if (is_silent(view, node, timer)) nodes.insert(node);
     };
     for (const auto& assignment : topic.partitions) {
       std::ranges::for_each(assignment->target_nodes, add_if_silent);
@@ -46,6 +49,24 @@ bool are_groups_fenced(const ClusterView& view, const Topic& topic, MetadataVers
   });
 }
 
+// A coordinator refuses the commits of a topic once it knows of the deletion. A silent member is
+// not awaited if its partition has a primary that knows.
+bool are_coordinators_informed(const ClusterView& view, const TopicDeletion& deletion,
+                               const DeletionTimer& timer) {
+  const Topic* offsets = view.get_metadata().find_topic(kConsumerGroupTopic);
+  for (std::uint32_t index = 0; offsets != nullptr && index < offsets->partitions.size(); ++index) {
+    const GroupObservation* report = view.find_serving_report({kConsumerGroupTopic, index});
+    const bool is_primary_informed =
+        report != nullptr && has_applied_deletion(view, report->leader, deletion);
+    for (const format::Member& member : offsets->partitions[index]->membership.members) {
+      if (!has_applied_deletion(view, member.node, deletion) &&
+          !(is_primary_informed && is_silent(view, member.node, timer)))
+        return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 std::vector<NodeId> list_unconfirmed_nodes(const ClusterView& view, const TopicDeletion& deletion) {
@@ -69,8 +90,9 @@ TopicDeletion advance_fencing(const ClusterView& view, const Topic& topic, Delet
     // A fenced primary serves reads until it notices that it has no majority.
     const Duration now = view.topic_timers.run_time;
     timer.fence_time = timer.fence_time.value_or(now);
-    deletion.has_stopped =
-        deletion.fenced_nodes.empty() || now - *timer.fence_time >= view.options.session_timeout;
+    deletion.has_stopped = (deletion.fenced_nodes.empty() ||
+                            now - *timer.fence_time >= view.options.session_timeout) &&
+                           are_coordinators_informed(view, deletion, timer);
     return deletion;
   }
   // A release before 1.3.0 neither refuses nor fences. It gets no request once no node has the

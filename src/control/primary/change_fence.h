@@ -2,42 +2,33 @@
 
 #include <map>
 
+#include "base/checksum.h"
 #include "control/admin/operations.h"
+#include "control/messages.h"
 
 namespace vrlog::control {
 
-// Remembers when each topic, user, node or rack was last changed, so that the control primary can
-// refuse a request that was sent before that change.
+// Remembers when each ChangeSubject was last changed, so that the control primary can refuse a
+// request that was sent before that change.
 class ChangeFence {
  public:
   // Anything may have changed up to min_version.
   explicit ChangeFence(MetadataVersion min_version) : min_version_(min_version) {}
 
-  bool has_changed_since(const ClusterMetadata& metadata, const ChangeSubject& subject,
-                         MetadataVersion base_version) const {
-    // A request about a node does not apply to a process that registered later.
-    const auto* node_id = std::get_if<NodeId>(&subject);
-    const NodeInfo* node = node_id != nullptr ? metadata.find_node(*node_id) : nullptr;
-    if (node != nullptr && base_version < node->registration_version) return true;
-    if (const auto* rack = std::get_if<RackName>(&subject)) {
-      for (const auto& [id, member] : metadata.nodes) {
-        if (member->rack == rack->value && base_version < member->registration_version) return true;
-      }
-    }
-    const auto found = versions_.find(subject);
-    return base_version < (found == versions_.end() ? min_version_ : found->second);
-  }
-
-  void record_change(const ChangeSubject& subject, MetadataVersion version) {
-    versions_[subject] = version;
-    if (versions_.size() > kMaxSubjectCount) *this = ChangeFence(version);
-  }
+  // Returns whether another request may have changed a subject after request.base_version.
+  bool is_outdated(const ClusterMetadata& metadata, const AdminRequest& request) const;
+  // request has just changed metadata.
+  void record_change(const ClusterMetadata& metadata, const AdminRequest& request);
 
  private:
-  static constexpr std::size_t kMaxSubjectCount = 50'000;
+  struct Change {
+    MetadataVersion version;
+    // Recognizes the repetition of the request after a lost reply.
+    Checksum request_checksum;
+  };
 
   MetadataVersion min_version_;
-  std::map<ChangeSubject, MetadataVersion> versions_;
+  std::map<ChangeSubject, Change> changes_;
 };
 
 }  // namespace vrlog::control

@@ -49,7 +49,8 @@ Primary::Primary(const Dependencies& dependencies, const ClusterMetadata& local_
 Primary::~Primary() {
   log_info("event=control_primary_stopped");
   end_all_sessions();
-  for (vsr::ProposalCallback& on_outcome : commit_waiters_) on_outcome(vsr::Outcome::kNotExecuted);
+  for (vsr::ProposalCallback& on_outcome : commit_waiters_)
+    on_outcome(is_partly_proposed_ ? vsr::Outcome::kUnknown : vsr::Outcome::kNotExecuted);
 }
 
 bool Primary::has_quorum() const {
@@ -104,18 +105,17 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
     return;
   }
   const MetadataVersion old_version = view_.get_metadata().version;
-  const auto subject = find_change_subject(request.operation, request.arguments_json);
-  if (subject &&
-      change_fence_.has_changed_since(view_.get_metadata(), *subject, request.base_version)) {
+  if (change_fence_.is_outdated(view_.get_metadata(), request)) {
     return finish_admin(AdminReply{.version = old_version, .is_outdated = true}, 0,
                         std::move(on_reply));
   }
   const Result<std::string> result =
       run_operation(view_, request.operation, request.arguments_json);
   const MetadataVersion version = view_.get_metadata().version;
-  if (subject && version != old_version) change_fence_.record_change(*subject, version);
-  if (version != old_version)
+  if (version != old_version) {
+    change_fence_.record_change(view_.get_metadata(), request);
     log_info("event=admin_change operation={:?} metadata_version={}", request.operation, version);
+  }
   finish_admin(make_admin_reply(result), version - old_version, std::move(on_reply));
   // A node that polls for a permit can wait for the next broadcast.
   if (version != old_version || !request.operation.starts_with("permit.")) {
@@ -223,6 +223,7 @@ void Primary::propose_changes() {
   // The waiters go with the entry that holds the last of their changes.
   std::vector<vsr::ProposalCallback> waiters;
   if (!view_.has_changes()) waiters.swap(commit_waiters_);
+  const bool is_split = std::exchange(is_partly_proposed_, view_.has_changes());
   auto record_deltas = lifetime_.guard_callback(
       [this, deltas = command.deltas] { broadcasts_.record_deltas(deltas); });
   auto continue_proposing = lifetime_.guard_callback([this] {
@@ -230,10 +231,11 @@ void Primary::propose_changes() {
     schedule_broadcast();
     schedule_proposal();
   });
-  auto on_outcome = [waiters = std::move(waiters), has_command,
+  auto on_outcome = [waiters = std::move(waiters), has_command, is_split,
                      record_deltas = std::move(record_deltas),
                      continue_proposing](vsr::Outcome outcome) mutable {
     record_deltas();
+    if (is_split && outcome == vsr::Outcome::kNotExecuted) outcome = vsr::Outcome::kUnknown;
     for (vsr::ProposalCallback& waiter : waiters) waiter(outcome);
     // Later deltas depend on a command, so none may follow one that failed. The view is ending.
     if (!has_command || outcome == vsr::Outcome::kCompleted) continue_proposing();

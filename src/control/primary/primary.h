@@ -44,6 +44,8 @@ class Primary {
   // Returns false if sender has no such session.
   bool handle_heartbeat(Sender sender, const Heartbeat& heartbeat);
   void handle_admin(NodeId caller, const AdminRequest& request, Function<void(ReplyBody)> on_reply);
+  // Sends a predecessor the deltas after version, and each broadcast until its connection closes.
+  ReplyBody add_subscriber(Sender sender, MetadataVersion version);
   void handle_connection_closed(net::ConnectionId connection);
   void handle_tick();
 
@@ -108,6 +110,8 @@ class Primary {
   bool is_branch_pending_ = false;
 
   std::vector<vsr::ProposalCallback> commit_waiters_;
+  // Some of the changes that commit_waiters_ wait for are in an entry that has been proposed.
+  bool is_partly_proposed_ = false;
   bool is_proposal_scheduled_ = false;
   MonotonicTime next_proposal_time_ = MonotonicTime::min();
   std::unique_ptr<io::Timer> proposal_timer_ = loop_.create_timer([this] { propose_changes(); });
@@ -120,6 +124,7 @@ class Primary {
   std::map<NodeId, Session> sessions_;
   std::map<net::ConnectionId, NodeId> nodes_by_connection_;
   std::map<NodeId, Contender> contenders_;
+  std::map<net::ConnectionId, Sender> subscribers_;
 
   std::map<NodeId, WalWitness> witnesses_;
   std::map<NodeId, WalWitness> witnesses_to_propose_;

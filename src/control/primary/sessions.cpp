@@ -159,7 +159,19 @@ void Primary::add_liveness(Update& update) const {
     update.slow_nodes = slow_nodes_;
 }
 
+ReplyBody Primary::add_subscriber(Sender sender, MetadataVersion version) {
+  if (history_guard_.is_behind())
+    return Failure{FailureCode::kUnavailable, history_guard_.describe_problem()};
+  subscribers_[sender.connection] = sender;
+  const ClusterMetadata& metadata = state_.get_metadata();
+  transport_.send_encoded_reply(
+      sender.connection, transport_.encode_frame(Update{.deltas = state_.list_deltas(version)},
+                                                 metadata.get_format_version()));
+  return AdminReply{.version = metadata.version};
+}
+
 void Primary::handle_connection_closed(net::ConnectionId connection) {
+  subscribers_.erase(connection);
   const auto found = nodes_by_connection_.find(connection);
   if (found == nodes_by_connection_.end()) return;
   refresh_view();
@@ -208,6 +220,8 @@ void Primary::end_all_sessions() {
     transport_.send_reply({node, session.connection}, SessionEnd{.session_id = session.id});
   }
   nodes_by_connection_.clear();
+  for (const auto& [connection, sender] : std::exchange(subscribers_, {}))
+    transport_.send_reply(sender, SessionEnd{});
 }
 
 void Primary::schedule_broadcast() {
@@ -278,6 +292,8 @@ void Primary::broadcast_update() {
     session.pending_frames.push_back(frame);
     if (!should_piggyback) send_pending_frames(session);
   }
+  for (const auto& [connection, sender] : subscribers_)
+    transport_.send_encoded_reply(connection, frame);
   // Changes accumulate until this broadcast has been sent.
   sends_.enqueue_send([this]() -> std::size_t {
     broadcast_time_ = MonotonicTime::max();

@@ -183,6 +183,12 @@ bool LinuxStream::has_peer_closed() const {
   return state_ == State::kFailed || state_ == State::kClosed || ::poll(&request, 1, 0) > 0;
 }
 
+bool LinuxStream::has_unread_input() const {
+  int size = 0;
+  ::ioctl(socket_.descriptor.get(), SIOCINQ, &size);
+  return size > 0;
+}
+
 Duration LinuxStream::get_handshake_delay() const {
   if (handshake_step_ != HandshakeStep::kRunning) return handshake_delay_;
   return handshake_delay_ + (network_.loop_.get_monotonic_time() - handshake_step_start_);

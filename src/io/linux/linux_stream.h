@@ -25,6 +25,7 @@ class LinuxStream final : public Stream, public EventTarget {
   bool poll_writable() override;
   void set_input_paused(bool is_paused) override;
   bool has_peer_closed() const override;
+  bool has_unread_input() const override;
   bool is_resolving() const override { return resolution_timer_ != nullptr; }
   Duration get_handshake_delay() const override;
   Address get_remote_address() const override { return remote_address_; }

@@ -1,6 +1,7 @@
 #include "kafka/connection/call.h"
 
 #include "kafka/connection/connection.h"
+#include "kafka/protocol/requests.h"
 
 namespace vrlog::kafka {
 
@@ -24,6 +25,18 @@ bool Call::check_cluster_right(Right right) const {
   if (has_right(right, ResourceKind::kCluster, "")) return true;
   ++context.statistics.denied_access_count;
   return false;
+}
+
+protocol::KafkaError Call::get_stale_error() const {
+  using namespace protocol;
+  const auto is_one_of = [this](const auto&... apis) {
+    return ((frame.api_key == apis.key) || ...);
+  };
+  if (is_one_of(FetchRequest::kApi, ListOffsetsRequest::kApi, OffsetForLeaderEpochRequest::kApi))
+    return kNotLeaderOrFollower;
+  if (is_one_of(OffsetCommitRequest::kApi, OffsetDeleteRequest::kApi))
+    return kCoordinatorLoadInProgress;
+  return is_one_of(MetadataRequest::kApi) ? kLeaderNotAvailable : kRequestTimedOut;
 }
 
 void Call::start_timer(Duration delay, Task task) {

@@ -27,8 +27,17 @@ class Call {
   }
   // Counts a denial.
   bool check_cluster_right(Right right) const;
+  // Whether right permits changes, and a revocation of it may not have reached this node.
+  bool is_right_unconfirmed(Right right) const {
+    return has_stale_metadata && context.has_access_control() &&
+           (right == Right::kAdminister || right == Right::kCreate);
+  }
   TopicAccess access_topic(Right right, const auto& name_or_uuid) const {
-    return context.access_topic(user_name, right, name_or_uuid);
+    if (is_right_unconfirmed(right)) return {.error = get_stale_error()};
+    return context.access_topic(user_name, right, name_or_uuid,
+                                {.backend = has_synced_metadata ? nullptr : &context.backend,
+                                 .is_stale = has_stale_metadata,
+                                 .stale_error = get_stale_error()});
   }
 
   // Counts size bytes against the shard's output budget while this Call is active.
@@ -79,8 +88,13 @@ class Call {
   bool is_repeatable = false;
   // Set by wait_for_current_metadata: a topic that this node does not know may exist.
   bool has_stale_metadata = false;
+  // Set by wait_for_current_metadata if it succeeds.
+  bool has_synced_metadata = false;
+  // Since when a takeover has been waiting for the response.
+  std::optional<MonotonicTime> export_start_time;
 
  private:
+  protocol::KafkaError get_stale_error() const;
   void record_fetched_bytes(const std::vector<Buffer>& body);
 
   Connection* connection_;

@@ -40,6 +40,8 @@ Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner
   hints_.set_owners(context, session_);
   if (state.fetch_session) get_fetch_waits().get_session() = std::move(state.fetch_session);
   if (!is_authenticated()) schedule_timeout_check();
+  for (const auto& [partition, token] : session_.fencing_tokens)
+    arrival_versions_[partition] = token.latest_version;
   if (session_.unanswered_request.empty()) return;
   dispatch_frame(std::exchange(session_.unanswered_request, {}));
   update_state();
@@ -52,6 +54,13 @@ Connection::~Connection() {
 FetchWaits& Connection::get_fetch_waits() {
   if (!fetch_waits_) fetch_waits_ = std::make_unique<FetchWaits>(context_.router);
   return *fetch_waits_;
+}
+
+void Connection::advance_arrival_version(std::uint32_t partition) {
+  const CoordinatorVersion latest = session_.fencing_tokens.at(partition).latest_version;
+  CoordinatorVersion& version = arrival_versions_[partition];
+  if (version != latest && buffered_input_size_ == 0 && !stream_->has_unread_input())
+    version = latest;
 }
 
 bool Connection::is_authenticated() const {
@@ -69,7 +78,8 @@ bool Connection::can_dispatch() const {
   if (is_removal_scheduled_ || (!on_detached_.expired() && pipeline_.has_pending_appends()))
     return false;
   return !call_ && !pipeline_.is_validating() && !is_exporting_ && !is_awaiting_room_ &&
-         !pipeline_.is_waiting_for_admission() && !(throttle_ && throttle_->is_throttled()) &&
+         !is_awaiting_metadata_ && !pipeline_.is_waiting_for_admission() &&
+         !(throttle_ && throttle_->is_throttled()) &&
          stream_->get_queued_output_size() + pipeline_.get_unsent_size() <= kMaxUnsentOutputSize;
 }
 
@@ -90,6 +100,7 @@ std::size_t Connection::handle_input(Bytes input) {
 }
 
 std::size_t Connection::dispatch_frames(Bytes input) {
+  check_access_metadata();
   std::size_t position = 0;
   while (position < input.size() && can_dispatch()) {
     const Bytes remainder = input.subspan(position);
@@ -217,6 +228,16 @@ void Connection::update_state() {
   incomplete_since_ = context_.loop.get_monotonic_time();
 }
 
+void Connection::check_access_metadata() {
+  is_awaiting_metadata_ = context_.has_access_control() &&
+                          context_.backend.get_metadata_state() == MetadataState::kLoading;
+  if (is_awaiting_metadata_) schedule_input_retry();
+}
+
+void Connection::schedule_input_retry() {
+  if (!std::exchange(is_input_retry_scheduled_, true)) owner_.schedule_input_retry(id_);
+}
+
 bool Connection::has_input_budget() {
   const ServerOptions& options = context_.options;
   bool has_budget = context_.statistics.pending_append_size <= options.input_budget ||
@@ -228,9 +249,9 @@ bool Connection::has_input_budget() {
     has_budget = context_.reserved_input_size < options.max_request_size;
     if (has_budget) context_.reserved_input_size += reserved_input_size_ = incomplete_frame_size_;
   }
-  if (!has_budget && !std::exchange(is_input_retry_scheduled_, true)) {
+  if (!has_budget) {
     hit_probe<"kafka.input_budget_exhausted">();
-    owner_.schedule_input_retry(id_);
+    schedule_input_retry();
   }
   return has_budget;
 }
@@ -246,6 +267,7 @@ std::size_t Connection::get_read_limit() const {
 
 void Connection::retry_input() {
   is_input_retry_scheduled_ = false;
+  if (is_awaiting_metadata_) check_access_metadata();
   update_state();
 }
 
@@ -366,6 +388,7 @@ void Connection::close_stream() {
 
 void Connection::start_export() {
   is_exporting_ = true;
+  if (call_) call_->export_start_time = context_.loop.get_monotonic_time();
   if (pipeline_.is_validating()) session_.unanswered_request = pipeline_.cancel_validation();
   if (call_ && call_->is_repeatable) {
     hit_probe<"kafka.waiting_request_exported">();

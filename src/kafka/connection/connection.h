@@ -57,6 +57,13 @@ class Connection final : public io::StreamHandler {
   io::Address get_remote_address() const { return stream_->get_remote_address(); }
   bool has_peer_closed() const { return stream_->has_peer_closed(); }
   Session& get_session() { return session_; }
+  // Returns a version that the coordinator partition had assigned before the current request began
+  // to arrive, or the lowest version.
+  CoordinatorVersion get_arrival_version(std::uint32_t partition) {
+    return arrival_versions_[partition];
+  }
+  // Raises that version to the partition's FencingToken, unless the next request has arrived.
+  void advance_arrival_version(std::uint32_t partition);
   FetchWaits& get_fetch_waits();
   ClientHints& get_hints() { return hints_; }
   // Null until the cluster has a quota.
@@ -107,6 +114,9 @@ class Connection final : public io::StreamHandler {
   Result<> start_request(Buffer bytes);
   void apply_quotas(std::string_view client_id);
   void resume_after_throttle();
+  // Makes the input wait while the node expects newer users and grants.
+  void check_access_metadata();
+  void schedule_input_retry();
   bool has_input_budget();
   void set_buffered_input_size(std::size_t size);
   void release_input_reservation();
@@ -130,6 +140,7 @@ class Connection final : public io::StreamHandler {
   std::unique_ptr<FetchWaits> fetch_waits_;
   std::unique_ptr<ClientThrottle> throttle_;
   ClientIdentityPointer identity_;
+  std::map<std::uint32_t, CoordinatorVersion> arrival_versions_;
   std::weak_ptr<Server::DetachCallback> on_detached_;
 
   // This connection's parts of the shard's gauges.
@@ -150,6 +161,7 @@ class Connection final : public io::StreamHandler {
   bool has_new_output_ = false;
   // A Call ended while the output budget was low, and the socket has had no room since then.
   bool is_awaiting_room_ = false;
+  bool is_awaiting_metadata_ = false;
   bool is_dispatching_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;

@@ -20,13 +20,16 @@ Broker to_protocol_broker(const BrokerInfo& broker) {
 }
 
 TopicAccess ServerContext::access_topic(const std::string& user_name, Right right,
-                                        std::string_view topic_name) {
+                                        std::string_view topic_name, TopicAccess access) {
   if (!has_right(user_name, right, ResourceKind::kTopic, topic_name)) {
     ++statistics.denied_access_count;
     return {.error = kTopicAuthorizationFailed};
   }
-  const TopicInfo* topic = backend.find_topic(topic_name);
-  return {topic, topic != nullptr ? kNoError : kUnknownTopicOrPartition};
+  access.topic = backend.find_topic(topic_name);
+  if (access.topic != nullptr) return access;
+  access.error = is_valid_topic_name(topic_name) ? access.deny_existence(kUnknownTopicOrPartition)
+                                                 : kUnknownTopicOrPartition;
+  return access;
 }
 
 KafkaError ServerContext::check_serving(const TopicAccess& access, std::int32_t index) {
@@ -37,6 +40,7 @@ KafkaError ServerContext::check_serving(const TopicAccess& access, std::int32_t 
 
 std::optional<LeaderHint> ServerContext::add_leader_hint(GroupId group,
                                                          std::vector<Broker>& endpoints) {
+  if (group.topic == TopicId{}) return std::nullopt;
   const PartitionInfo partition = backend.describe_partition(group);
   const std::optional<BrokerInfo> leader = backend.find_broker(partition.leader);
   if (!leader || leader->node == options.node_id) return std::nullopt;
@@ -51,11 +55,12 @@ Uuid ServerContext::make_topic_uuid(TopicId id) const {
   return {.high = backend.get_cluster_id().value, .low = id.value};
 }
 
-TopicAccess ServerContext::access_topic(const std::string& user_name, Right right, Uuid uuid) {
+TopicAccess ServerContext::access_topic(const std::string& user_name, Right right, Uuid uuid,
+                                        TopicAccess access) {
   const TopicId id(static_cast<std::uint32_t>(uuid.low));
   const TopicInfo* topic = make_topic_uuid(id) == uuid ? backend.find_topic_by_id(id) : nullptr;
-  if (topic == nullptr) return {.error = kUnknownTopicId};
-  return access_topic(user_name, right, topic->name);
+  if (topic == nullptr) return {.error = access.deny_existence(kUnknownTopicId)};
+  return access_topic(user_name, right, topic->name, access);
 }
 
 const ServerContext::CachedUser& ServerContext::get_user(const std::string& user_name) {

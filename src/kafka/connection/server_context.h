@@ -22,12 +22,26 @@ namespace vrlog::kafka {
 struct TopicAccess {
   const TopicInfo* topic = nullptr;
   protocol::KafkaError error;
+  // Unless it is null, its metadata may be too old to show that something does not exist.
+  const Backend* backend = nullptr;
+  // The metadata is known to be too old for that.
+  bool is_stale = false;
+  // A retriable error that the request's clients expect.
+  protocol::KafkaError stale_error = protocol::kNotLeaderOrFollower;
+
+  // Returns unknown_error, or stale_error if the topic or partition may exist after all.
+  protocol::KafkaError deny_existence(protocol::KafkaError unknown_error) const {
+    return is_stale ||
+                   (backend != nullptr && backend->get_metadata_state() != MetadataState::kCurrent)
+               ? stale_error
+               : unknown_error;
+  }
 
   protocol::KafkaError check_partition(std::int32_t index) const {
     if (topic == nullptr) return error;
     return static_cast<std::uint32_t>(index) < topic->partition_count
                ? protocol::kNoError
-               : protocol::kUnknownTopicOrPartition;
+               : deny_existence(protocol::kUnknownTopicOrPartition);
   }
 
   // Returns error, or one that clients do not retry if no topic can have name.
@@ -49,9 +63,14 @@ class ServerContext {
                 vsr::RequestRouter& request_router, Backend& node_backend)
       : options(server_options), loop(event_loop), router(request_router), backend(node_backend) {}
 
+  // If false, every client has every right.
+  bool has_access_control() const {
+    return options.requires_authentication || backend.can_have_anonymous_grants();
+  }
+
   bool has_right(const std::string& user_name, Right right, ResourceKind kind,
                  std::string_view resource_name) {
-    return (!options.requires_authentication && !backend.can_have_anonymous_grants()) ||
+    return !has_access_control() ||
            is_granted(get_user(user_name).grants, right, kind, resource_name);
   }
 
@@ -61,8 +80,14 @@ class ServerContext {
   }
 
   // A user without the right does not learn whether the topic exists.
-  TopicAccess access_topic(const std::string& user_name, Right right, std::string_view topic_name);
-  TopicAccess access_topic(const std::string& user_name, Right right, protocol::Uuid uuid);
+  TopicAccess access_topic(const std::string& user_name, Right right, std::string_view topic_name) {
+    return access_topic(user_name, right, topic_name, {.backend = &backend});
+  }
+  // These fill in the topic and the error of access.
+  TopicAccess access_topic(const std::string& user_name, Right right, std::string_view topic_name,
+                           TopicAccess access);
+  TopicAccess access_topic(const std::string& user_name, Right right, protocol::Uuid uuid,
+                           TopicAccess access);
   // Like check_partition, and also fails if the client is to use another node.
   protocol::KafkaError check_serving(const TopicAccess& access, std::int32_t index);
   // If the client is to use another node for group, returns it and adds it to endpoints (KIP-951).

@@ -30,10 +30,10 @@ constexpr std::size_t kMaxTimeoutChangeCount = 64;
 class Coordinator final : public vsr::StateMachine {
  public:
   Coordinator(const io::Clock& clock, vsr::StateMachineHost& host,
-              Function<bool(TopicId)> is_topic_deleted, std::size_t max_size)
+              Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size)
       : clock_(clock, 1s),
         host_(host),
-        is_topic_deleted_(std::move(is_topic_deleted)),
+        get_topic_status_(std::move(get_topic_status)),
         max_size_(max_size) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
@@ -167,7 +167,9 @@ class Coordinator final : public vsr::StateMachine {
 
   void record_elapsed_hour() {
     deleted_topics_ = state_.list_topics();
-    std::erase_if(deleted_topics_, [this](TopicId topic) { return !is_topic_deleted_(topic); });
+    std::erase_if(deleted_topics_, [this](TopicId topic) {
+      return get_topic_status_(topic) != TopicStatus::kRemoved;
+    });
     HourElapsed change{kOffsetRetentionHours};
     if (host_.get_format_version() < OffsetsDeleted::kFirstVersion) {
       change.deleted_topics = std::exchange(deleted_topics_, {});
@@ -277,32 +279,84 @@ class Coordinator final : public vsr::StateMachine {
     KafkaError error = check_creation(query.group_id);
     if (error == kNoError) error = get_group(query.group_id).admit_commit(query);
     if (error != kNoError) return error;
-    return fence_.is_superseded(query) ? kSupersededConnection : kNoError;
+    if (fence_.is_superseded(query)) return kSupersededConnection;
+    return list_deleted_topics(query.offsets).empty() ? kNoError : kDeletedTopicId;
+  }
+
+  std::vector<TopicId> list_deleted_topics(const OffsetMap& offsets) {
+    std::vector<TopicId> topics;
+    for (auto next = offsets.begin(); next != offsets.end();
+         next = offsets.upper_bound({next->first.topic, UINT32_MAX})) {
+      if (get_topic_status_(next->first.topic) != TopicStatus::kLive)
+        topics.push_back(next->first.topic);
+    }
+    return topics;
+  }
+
+  // arrival is the origin that query had on the network.
+  bool has_unproven_order(const CommitQuery& query, const CommitOrigin& arrival) const {
+    if (arrival.connection_version == CoordinatorVersion{} ||
+        !fence_.has_concurrent_commit(query, arrival.version))
+      return false;
+    // Nothing precedes the first request of a connection. A member that has reconnected and
+    // continues forward gets no error for it.
+    if (arrival.version != CoordinatorVersion{}) return true;
+    OffsetMap latest = find_latest_offsets(query.group_id).value_or(OffsetMap{});
+    return std::ranges::any_of(query.offsets, [&](const auto& entry) {
+      return entry.second.offset < latest[entry.first].offset;
+    });
   }
 
   void handle_query(CommitQuery& query, Requester& requester) {
+    const CommitOrigin arrival = query.origin;
     query.origin = {fence_.assign_version(), requester.token.connection_version};
     if (!query.member_id.empty()) {
       query.origin.member_checksum =
           compute_checksum(to_bytes(query.member_id), Checksum(query.generation));
     }
-    const KafkaError error = admit_commit(query, requester.version);
+    KafkaError error = admit_commit(query, requester.version);
+    if (error == kNoError && has_unproven_order(query, arrival)) error = kUnprovenOrder;
     replies_.add_response(requester, VersionResponse{error, query.origin.version});
     if (error != kNoError || query.offsets.empty()) return;
-    set_origins(query.group_id, query.offsets, query.origin);
+    record_proposed_offsets(query.group_id, query.offsets, query.origin, /*is_deletion=*/false);
     changes_.emplace_back(OffsetsCommitted{query.group_id, std::move(query.offsets), query.origin});
   }
 
-  void set_origins(const std::string& group_id, const OffsetMap& offsets, CommitOrigin origin) {
+  void record_proposed_offsets(const std::string& group_id, const OffsetMap& offsets,
+                               CommitOrigin origin, bool is_deletion) {
     ActiveGroup& group = groups_.at(group_id);
-    for (const auto& [partition, offset] : offsets) group.origins[partition] = origin;
+    if (!has_unapplied_change(group_id)) group.proposed_offsets.clear();
+    for (const auto& [partition, offset] : offsets) {
+      group.origins[partition] = origin;
+      group.proposed_offsets[partition] = is_deletion ? std::nullopt : std::optional(offset);
+    }
     group.last_proposal = proposal_count_ + 1;
+  }
+
+  // Returns the offsets that the next change will be applied to, or nothing for an unknown group.
+  std::optional<OffsetMap> find_latest_offsets(const std::string& group_id) const {
+    const GroupContent* stored = state_.find_group(group_id);
+    std::optional offsets = stored != nullptr ? std::optional(stored->offsets) : std::nullopt;
+    if (!has_unapplied_change(group_id)) return offsets;
+    if (!offsets) offsets.emplace();
+    for (const auto& [partition, offset] : groups_.at(group_id).proposed_offsets) {
+      if (offset) {
+        (*offsets)[partition] = *offset;
+      } else {
+        offsets->erase(partition);
+      }
+    }
+    return offsets;
   }
 
   void handle_query(OffsetsQuery& query, Requester& requester) {
     replies_.add_read(std::move(requester), [this, query = std::move(query)] {
       const GroupContent* group = state_.find_group(query.group_id);
-      return group == nullptr ? OffsetsResponse{} : OffsetsResponse{.offsets = group->offsets};
+      if (group == nullptr) return OffsetsResponse{};
+      OffsetsResponse response{.offsets = group->offsets};
+      for (const TopicId topic : list_deleted_topics(group->offsets))
+        response.offsets.try_emplace(make_deletion_marker(topic));
+      return response;
     });
   }
 
@@ -316,14 +370,15 @@ class Coordinator final : public vsr::StateMachine {
     ActiveGroup& group = get_group(query.group_id);
     // A session may have expired since the last tick.
     group.check_timeouts();
+    const std::optional<OffsetMap> offsets = find_latest_offsets(query.group_id);
     if (!group.get_record().members.empty()) {
       response.error = kNonEmptyGroup;
-    } else if (state_.find_group(query.group_id) == nullptr) {
+    } else if (!offsets) {
       response.error = kGroupIdNotFound;
     } else {
       // An unrecorded change must not recreate the group after its deletion.
       record_group_change(query.group_id, group);
-      prepare_deletion(query.group_id, state_.find_group(query.group_id)->offsets);
+      prepare_deletion(query.group_id, *offsets);
       changes_.emplace_back(GroupDeleted{query.group_id});
     }
     replies_.add_response(requester, response);
@@ -331,7 +386,7 @@ class Coordinator final : public vsr::StateMachine {
 
   void handle_query(const DeleteOffsetsQuery& query, Requester& requester) {
     OffsetDeletion deletion = plan_offset_deletion(query, get_group(query.group_id).get_record(),
-                                                   state_.find_group(query.group_id));
+                                                   find_latest_offsets(query.group_id));
     if (!deletion.offsets.empty()) {
       for (const OffsetMap& part : prepare_deletion(query.group_id, deletion.offsets)) {
         const auto partitions = std::views::keys(part);
@@ -349,7 +404,7 @@ class Coordinator final : public vsr::StateMachine {
   // them in parts that fit in a change.
   std::vector<OffsetMap> prepare_deletion(const std::string& group_id, const OffsetMap& offsets) {
     log_deleted_offsets(group_id, offsets);
-    set_origins(group_id, offsets, {fence_.record_deletion()});
+    record_proposed_offsets(group_id, offsets, {fence_.record_deletion()}, /*is_deletion=*/true);
     std::vector<OffsetMap> parts = split_offsets(offsets, get_max_part_size());
     if (state_.get_content_size() < max_size_ / 2 &&
         state_.get_deleted_copy_count() < kMaxGroupCount) {
@@ -431,7 +486,7 @@ class Coordinator final : public vsr::StateMachine {
   // A jump of the clock or a pause of the process expires no offsets and no members.
   io::RunningClock clock_;
   vsr::StateMachineHost& host_;
-  Function<bool(TopicId)> is_topic_deleted_;
+  Function<TopicStatus(TopicId)> get_topic_status_;
   const std::size_t max_size_;
   CoordinatorState state_;
 
@@ -461,11 +516,10 @@ class Coordinator final : public vsr::StateMachine {
 
 }  // namespace
 
-std::unique_ptr<vsr::StateMachine> create_coordinator(const io::Clock& clock,
-                                                      vsr::StateMachineHost& host,
-                                                      Function<bool(TopicId)> is_topic_deleted,
-                                                      std::size_t max_size) {
-  return std::make_unique<Coordinator>(clock, host, std::move(is_topic_deleted), max_size);
+std::unique_ptr<vsr::StateMachine> create_coordinator(
+    const io::Clock& clock, vsr::StateMachineHost& host,
+    Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size) {
+  return std::make_unique<Coordinator>(clock, host, std::move(get_topic_status), max_size);
 }
 
 }  // namespace vrlog::kafka

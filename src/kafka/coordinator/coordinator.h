@@ -10,12 +10,14 @@ namespace vrlog::kafka {
 // Well below the size of the largest snapshot.
 inline constexpr std::size_t kMaxCoordinatorSize = std::size_t{1} << 30U;
 
+// What the coordinator's node knows of a topic. An ID that is newer than its metadata is kLive.
+enum class TopicStatus : std::uint8_t { kLive, kDeleted, kRemoved };
+
 // Returns the state machine of one partition of kConsumerGroupTopic: the members, generations and
 // committed offsets of the consumer groups that hash to it. clock and host must outlive it. Once
 // the state has max_size bytes, it admits no further groups or partitions.
-std::unique_ptr<vsr::StateMachine> create_coordinator(const io::Clock& clock,
-                                                      vsr::StateMachineHost& host,
-                                                      Function<bool(TopicId)> is_topic_deleted,
-                                                      std::size_t max_size = kMaxCoordinatorSize);
+std::unique_ptr<vsr::StateMachine> create_coordinator(
+    const io::Clock& clock, vsr::StateMachineHost& host,
+    Function<TopicStatus(TopicId)> get_topic_status, std::size_t max_size = kMaxCoordinatorSize);
 
 }  // namespace vrlog::kafka

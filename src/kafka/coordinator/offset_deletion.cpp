@@ -6,8 +6,8 @@
 namespace vrlog::kafka {
 
 OffsetDeletion plan_offset_deletion(const DeleteOffsetsQuery& query, const GroupRecord& record,
-                                    const GroupContent* stored) {
-  if (stored == nullptr) return {{.error = protocol::kGroupIdNotFound}};
+                                    const std::optional<OffsetMap>& offsets) {
+  if (!offsets) return {{.error = protocol::kGroupIdNotFound}};
   if (!record.members.empty() && record.protocol_type != "consumer")
     return {{.error = protocol::kNonEmptyGroup}};
   const auto subscribed_topics = record.list_subscribed_topics();
@@ -18,8 +18,8 @@ OffsetDeletion plan_offset_deletion(const DeleteOffsetsQuery& query, const Group
       continue;
     }
     for (const GroupId partition : partitions) {
-      const auto offset = stored->offsets.find(partition);
-      if (offset != stored->offsets.end()) deletion.offsets.insert(*offset);
+      const auto offset = offsets->find(partition);
+      if (offset != offsets->end()) deletion.offsets.insert(*offset);
     }
   }
   return deletion;

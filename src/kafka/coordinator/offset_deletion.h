@@ -11,9 +11,9 @@ struct OffsetDeletion {
   OffsetMap offsets;
 };
 
-// record has the group's current members. stored is null if the group does not exist.
+// record has the group's current members. offsets has no value if the group does not exist.
 OffsetDeletion plan_offset_deletion(const DeleteOffsetsQuery& query, const GroupRecord& record,
-                                    const GroupContent* stored);
+                                    const std::optional<OffsetMap>& offsets);
 
 // Each part exceeds an encoded size of max_size by at most one offset.
 std::vector<OffsetMap> split_offsets(const OffsetMap& offsets, std::size_t max_size);

@@ -11,6 +11,12 @@ inline constexpr protocol::KafkaError kOutdatedToken = protocol::kCoordinatorLoa
 // The commit was not executed, because its member has committed on a newer connection. This error
 // never reaches a client.
 inline constexpr protocol::KafkaError kSupersededConnection = protocol::kFencedLeaderEpoch;
+// The commit was not executed, because its member may have sent it before a commit that arrived on
+// another connection. The client gets kCoordinatorLoadInProgress, and retries on its connection.
+inline constexpr protocol::KafkaError kUnprovenOrder = protocol::kUnknownLeaderEpoch;
+// The commit was not executed, because it has the ID of a deleted topic. A release before 1.5
+// passes this error to the client, which retries.
+inline constexpr protocol::KafkaError kDeletedTopicId = protocol::kRequestTimedOut;
 
 struct JoinQuery : protocol::JoinGroupRequest {
   std::string client_id;
@@ -46,6 +52,8 @@ struct VersionQuery {
   static void visit_fields(auto& /*self*/, auto& /*field*/) {}
 };
 
+// In a query, origin.connection_version is that of the token, and origin.version is a version that
+// was assigned before the request arrived. A release before 1.5 leaves origin empty.
 struct CommitQuery : OffsetsCommitted {
   using Response = VersionResponse;
 
@@ -61,6 +69,10 @@ struct CommitQuery : OffsetsCommitted {
     field("instance_id", self.instance_id);
   }
 };
+
+// The key of an additional offset in an OffsetsResponse that has offsets of the deleted topic. It
+// names no user topic, so the receiver, of any release, first brings its metadata up to date.
+constexpr GroupId make_deletion_marker(TopicId topic) { return {kConsumerGroupTopic, topic.value}; }
 
 struct OffsetsResponse {
   protocol::KafkaError error;

@@ -79,4 +79,15 @@ bool QueryFence::is_superseded(const CommitQuery& query) const {
                     });
 }
 
+bool QueryFence::has_concurrent_commit(const CommitQuery& query,
+                                       CoordinatorVersion arrival_version) const {
+  if (query.member_id.empty()) return false;
+  return has_origin(query.group_id, std::views::keys(query.offsets),
+                    [&](const CommitOrigin& origin) {
+                      return origin.member_checksum == query.origin.member_checksum &&
+                             origin.connection_version != query.origin.connection_version &&
+                             origin.version > arrival_version;
+                    });
+}
+
 }  // namespace vrlog::kafka

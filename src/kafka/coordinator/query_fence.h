@@ -14,6 +14,8 @@ struct ActiveGroup : ConsumerGroup {
   std::uint64_t last_proposal = 0;
   // Replaces entries of GroupContent::origins, which lacks the unapplied changes.
   OriginMap origins;
+  // The offsets that changes up to last_proposal have set or, with no value, deleted.
+  std::map<GroupId, std::optional<CommittedOffset>> proposed_offsets;
   // When the coordinator next checks its timeouts.
   MonotonicTime check_time;
 };
@@ -46,6 +48,9 @@ class QueryFence {
   // Returns whether the member has committed one of the offsets on a newer connection. This also
   // fences a connection whose node cannot see that the client has left it.
   bool is_superseded(const CommitQuery& query) const;
+  // Returns whether the member has committed one of the offsets on another connection after
+  // arrival_version, so that the client may have sent query first.
+  bool has_concurrent_commit(const CommitQuery& query, CoordinatorVersion arrival_version) const;
 
  private:
   // Returns the origins of a group's offsets, the newer map first.

@@ -8,9 +8,14 @@
 // query's Response, or one that has only an error.
 namespace vrlog::kafka {
 
+// A second execution of these would have another effect or another response.
+using UnrepeatableQueries =
+    boost::mp11::mp_list<CommitQuery, DeleteQuery, DeleteOffsetsQuery, protocol::LeaveGroupRequest>;
+
+// With arrival, the query fails if an interruption of this node may have delayed it.
 template <typename Query>
 void query_partition(const Call& call, GroupId partition, FencingToken token, Query query,
-                     auto on_response) {
+                     auto on_response, std::optional<vsr::Arrival> arrival = {}) {
   using Response = typename Query::Response;
   const FormatVersion version = call.context.backend.get_format_version();
   // A revert can have lowered the version since the Call started.
@@ -18,16 +23,17 @@ void query_partition(const Call& call, GroupId partition, FencingToken token, Qu
     return on_response(Response{.error = protocol::kUnsupportedVersion});
   vsr::Request request{
       .version = version,
-      .is_ordered = std::same_as<Query, CommitQuery>,
+      .is_ordered = boost::mp11::mp_contains<UnrepeatableQueries, Query>::value,
       .body = format::encode_value(CoordinatorRequest{token, std::move(query)}, version)};
-  call.context.router.submit_request(
-      partition, std::move(request),
-      [version, on_response = std::move(on_response)](const vsr::Reply& reply) mutable {
-        Result<Response> response = format::decode_value<Response>(reply.body, version);
-        on_response(reply.outcome == vsr::Outcome::kCompleted && response
-                        ? *std::move(response)
-                        : Response{.error = protocol::kNotCoordinator});
-      });
+  auto on_reply = [version, on_response = std::move(on_response)](const vsr::Reply& reply) mutable {
+    Result<Response> response = format::decode_value<Response>(reply.body, version);
+    on_response(reply.outcome == vsr::Outcome::kCompleted && response
+                    ? *std::move(response)
+                    : Response{.error = protocol::kNotCoordinator});
+  };
+  vsr::RequestRouter& router = call.context.router;
+  if (!arrival) return router.submit_request(partition, std::move(request), std::move(on_reply));
+  router.submit_unsequenced_request(partition, std::move(request), *arrival, std::move(on_reply));
 }
 
 // A query that carries its connection's FencingToken. While the coordinator finds the token
@@ -48,8 +54,18 @@ class FencedQuery : public std::enable_shared_from_this<FencedQuery<Query>> {
   void send_query() {
     const auto token = get_tokens().find(partition_.partition);
     if (token == get_tokens().end()) return request_version();
+    std::optional<vsr::Arrival> arrival;
+    if constexpr (std::same_as<Query, CommitQuery>) {
+      Connection& connection = call_->get_connection();
+      query_.origin = {connection.get_arrival_version(partition_.partition),
+                       token->second.connection_version};
+      // The coordinator cannot order a member's first requests on a connection.
+      if (!query_.member_id.empty() && query_.origin.version == CoordinatorVersion{})
+        arrival = {connection.get_accept_time(), start_time_};
+    }
     query_partition(*call_, partition_, token->second, query_,
-                    std::bind_front(&FencedQuery::handle_response, this->shared_from_this()));
+                    std::bind_front(&FencedQuery::handle_response, this->shared_from_this()),
+                    arrival);
   }
 
  private:
@@ -87,7 +103,9 @@ class FencedQuery : public std::enable_shared_from_this<FencedQuery<Query>> {
             "the member has committed offsets on a newer connection");
         response.error = protocol::kNotCoordinator;
       }
+      if (response.error == kUnprovenOrder) response.error = protocol::kCoordinatorLoadInProgress;
     }
+    call_->get_connection().advance_arrival_version(partition_.partition);
     on_response_(std::move(response));
   }
 
@@ -95,6 +113,7 @@ class FencedQuery : public std::enable_shared_from_this<FencedQuery<Query>> {
   GroupId partition_;
   Query query_;
   Function<void(Response)> on_response_;
+  MonotonicTime start_time_ = call_->context.get_coarse_time();
   int attempt_count_ = 0;
 };
 

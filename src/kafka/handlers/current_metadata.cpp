@@ -12,6 +12,7 @@ void wait_for_current_metadata(const CallPointer& call, Duration timeout, Task o
       [call, is_repeatable, on_done = std::move(on_done)](bool is_current) mutable {
         call->is_repeatable = is_repeatable;
         call->has_stale_metadata = !is_current;
+        call->has_synced_metadata = is_current;
         on_done();
       });
   // Only the timer owns finish, so a slow control group retains no request.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/topic_settings.h"
 
@@ -95,6 +96,11 @@ ConfigList list_broker_configs(const Call& call, const std::string& name) {
 }
 
 ConfigList list_configs(const Call& call, const ResourceQuery& query) {
+  // Only a node without contact with the control group describes its last settings.
+  const bool can_exist = query.resource_type != kTopicResource || is_valid_topic_name(query.name);
+  if (can_exist && call.has_stale_metadata &&
+      call.context.backend.get_metadata_state() != MetadataState::kUnconfirmed)
+    return tl::unexpected(check_metadata_is_current(call));
   if (query.resource_type == kTopicResource) return list_topic_configs(call, query.name);
   if (query.resource_type == kBrokerResource) return list_broker_configs(call, query.name);
   if (query.resource_type == kGroupResource) {

@@ -11,6 +11,8 @@ using namespace protocol;
 
 // The limit for requests that carry no records.
 constexpr std::size_t kMaxCallSize = std::size_t{4} << 20U;
+// Long enough for a failover of the control group.
+constexpr Duration kAdminSyncTimeout = 4s;
 
 using UnauthenticatedRequests =
     boost::mp11::mp_list<ApiVersionsRequest, SaslHandshakeRequest, SaslAuthenticateRequest>;
@@ -24,12 +26,17 @@ using AdminRequests =
                          AlterUserScramCredentialsRequest>;
 using PartitionRequests = boost::mp11::mp_list<ListOffsetsRequest, OffsetForLeaderEpochRequest,
                                                OffsetCommitRequest, OffsetDeleteRequest>;
+// Their handlers take only the user's rights from it.
+using OtherChanges = boost::mp11::mp_list<CreateTopicsRequest, AlterClientQuotasRequest,
+                                          DeleteGroupsRequest, OffsetDeleteRequest>;
 
 // Metadata and OffsetFetch decide in their handlers. Clients retry Produce and Fetch.
 template <typename Request>
-bool needs_current_metadata(const Backend& backend, const Request& request) {
+bool needs_current_metadata(const ServerContext& context, const Request& request) {
+  if (boost::mp11::mp_contains<OtherChanges, Request>::value && context.has_access_control())
+    return true;
   if constexpr (boost::mp11::mp_contains<PartitionRequests, Request>::value) {
-    return names_missing_partition(backend, request.topics);
+    return names_missing_partition(context.backend, request.topics);
   }
   return boost::mp11::mp_contains<AdminRequests, Request>::value;
 }
@@ -61,10 +68,12 @@ Result<> dispatch_request(const CallPointer& call) {
       if (const ClientThrottle* throttle = call->get_connection().get_throttle())
         request.max_bytes = throttle->limit_fetch_size(request.max_bytes);
     }
-    if (needs_current_metadata(call->context.backend, request)) {
-      wait_for_current_metadata(call, kMetadataSyncTimeout, [call, request = std::move(request)] {
-        handle_request(call, request);
-      });
+    if (needs_current_metadata(call->context, request)) {
+      const Duration timeout = boost::mp11::mp_contains<PartitionRequests, Request>::value
+                                   ? kMetadataSyncTimeout
+                                   : kAdminSyncTimeout;
+      wait_for_current_metadata(
+          call, timeout, [call, request = std::move(request)] { handle_request(call, request); });
     } else {
       handle_request(call, request);
     }

@@ -22,6 +22,8 @@ constexpr std::size_t kMaxOffsetMetadataSize = 4096;
 constexpr std::size_t kMaxGroupIdSize = 1024;
 constexpr Duration kCreationPollInterval = 20ms;
 constexpr int kMaxCreationPollCount = 250;
+// A coordinator learns of a restored topic within milliseconds.
+constexpr int kMaxCommitAttemptCount = 25;
 constexpr std::int8_t kGroupKeyType = 0;
 constexpr std::int8_t kTransactionKeyType = 1;
 
@@ -35,6 +37,7 @@ tl::expected<GroupId, KafkaError> locate_group(const Call& call, Right right,
     ++call.context.statistics.denied_access_count;
     return tl::unexpected(kGroupAuthorizationFailed);
   }
+  if (call.is_right_unconfirmed(right)) return tl::unexpected(kCoordinatorLoadInProgress);
   if (group_id.size() > kMaxGroupIdSize) return tl::unexpected(kInvalidGroupId);
   const std::uint32_t partition_count = call.context.backend.get_coordinator_partition_count();
   if (partition_count == 0) return tl::unexpected(kCoordinatorNotAvailable);
@@ -148,9 +151,12 @@ TopicList<std::int32_t> list_visible_partitions(const Call& call, const OffsetMa
 OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t>& topics,
                                   const OffsetsResponse& committed) {
   OffsetFetchResponse response{.error = committed.error};
-  // Denying the offset of a topic that may exist would make the consumer skip or replay records.
+  // Denying the offset of a topic that may exist, or returning that of its predecessor, would make
+  // the consumer skip or replay records.
   if (call.has_stale_metadata && std::ranges::any_of(topics, [&](const auto& topic) {
-        return is_missing_topic(call.context.backend, topic.name);
+        const TopicInfo* known = call.context.backend.find_topic(topic.name);
+        return known != nullptr ? committed.offsets.contains(make_deletion_marker(known->id))
+                                : is_valid_topic_name(topic.name);
       })) {
     response.error = kCoordinatorLoadInProgress;
   }
@@ -163,7 +169,7 @@ OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t
     for (const std::int32_t index : topic.partitions) {
       CommittedOffset offset;
       if (const auto found = committed.offsets.find(access.get_group(index));
-          found != committed.offsets.end()) {
+          found != committed.offsets.end() && response.error == kNoError) {
         if (!answered_partitions.insert(found->first).second) continue;
         offset = found->second;
       }
@@ -176,18 +182,71 @@ OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t
   return response;
 }
 
+bool has_unknown_live_topic(const Call& call, const OffsetMap& offsets) {
+  return std::ranges::any_of(offsets, [&](const auto& entry) {
+    const TopicId topic = entry.first.topic;
+    return topic >= kFirstUserTopic && call.context.backend.find_topic_by_id(topic) == nullptr &&
+           !offsets.contains(make_deletion_marker(topic));
+  });
+}
+
 void send_offsets(const CallPointer& call, const std::optional<TopicList<std::int32_t>>& topics,
                   OffsetsResponse committed) {
   const bool knows_all_topics = std::ranges::all_of(committed.offsets, [&](const auto& entry) {
     return call->context.backend.find_topic_by_id(entry.first.topic) != nullptr;
   });
-  auto send = [call, topics, committed = std::move(committed)] {
+  auto send = [call, topics, committed = std::move(committed)]() mutable {
+    if (call->has_stale_metadata && !topics && has_unknown_live_topic(*call, committed.offsets))
+      committed.error = kCoordinatorLoadInProgress;
     call->send_response<OffsetFetchRequest>(build_offsets(
         *call, topics ? *topics : list_visible_partitions(*call, committed.offsets), committed));
   };
   if (knows_all_topics) return send();
   // The unknown topic was deleted, or this node's metadata is behind.
   wait_for_current_metadata(call, kMetadataSyncTimeout, std::move(send));
+}
+
+void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request, int attempt_count);
+
+// Either this node or the coordinator has missed a change of one of the topics.
+void repeat_commit(const CallPointer& call, int attempt_count) {
+  wait_for_current_metadata(call, kMetadataSyncTimeout, [=] {
+    OffsetCommitRequest request;
+    CHECK(decode_request(call->frame, request));
+    commit_offsets(call, request, attempt_count + 1);
+  });
+}
+
+void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request,
+                    int attempt_count) {
+  CommitQuery query{{request.group_id}, request.generation, request.member_id, request.instance_id};
+  OffsetCommitResponse response;
+  for (const auto& topic : request.topics) {
+    const TopicAccess access = call->access_topic(Right::kRead, topic.name);
+    response.topics.push_back({topic.name});
+    for (const OffsetCommitPartition& commit : topic.partitions) {
+      KafkaError error = access.check_partition(commit.index);
+      if (error == kNoError && commit.metadata.size() > kMaxOffsetMetadataSize) {
+        error = kOffsetMetadataTooLarge;
+      }
+      response.topics.back().partitions.push_back({commit.index, error});
+      if (error != kNoError) continue;
+      query.offsets[access.get_group(commit.index)] = {commit.offset, commit.leader_epoch,
+                                                       commit.metadata};
+    }
+  }
+  auto on_response = [=, response = std::move(response)](VersionResponse result) mutable {
+    if (result.error == kDeletedTopicId && attempt_count < kMaxCommitAttemptCount)
+      return call->start_timer(kCreationPollInterval, [=] { repeat_commit(call, attempt_count); });
+    for (auto& topic : response.topics) {
+      for (PartitionError& partition : topic.partitions) {
+        if (partition.error == kNoError || result.error == kGroupAuthorizationFailed)
+          partition.error = result.error;
+      }
+    }
+    call->send_response<OffsetCommitRequest>(response);
+  };
+  query_group(call, Right::kRead, std::move(query), std::move(on_response));
 }
 
 void send_deleted_offsets(const CallPointer& call, const ChangeLog& log,
@@ -255,33 +314,7 @@ void handle_request(const CallPointer& call, const LeaveGroupRequest& request) {
 }
 
 void handle_request(const CallPointer& call, const OffsetCommitRequest& request) {
-  CommitQuery query{{request.group_id}, request.generation, request.member_id, request.instance_id};
-  OffsetCommitResponse response;
-  for (const auto& topic : request.topics) {
-    const TopicAccess access = call->access_topic(Right::kRead, topic.name);
-    response.topics.push_back({topic.name});
-    for (const OffsetCommitPartition& commit : topic.partitions) {
-      KafkaError error = access.check_partition(commit.index);
-      if (error == kNoError && commit.metadata.size() > kMaxOffsetMetadataSize) {
-        error = kOffsetMetadataTooLarge;
-      }
-      response.topics.back().partitions.push_back({commit.index, error});
-      if (error != kNoError) continue;
-      query.offsets[access.get_group(commit.index)] = {commit.offset, commit.leader_epoch,
-                                                       commit.metadata};
-    }
-  }
-  query_group(call, Right::kRead, std::move(query),
-              [call, response = std::move(response)](VersionResponse result) mutable {
-                for (auto& topic : response.topics) {
-                  for (PartitionError& partition : topic.partitions) {
-                    if (partition.error == kNoError || result.error == kGroupAuthorizationFailed) {
-                      partition.error = result.error;
-                    }
-                  }
-                }
-                call->send_response<OffsetCommitRequest>(response);
-              });
+  commit_offsets(call, request, 1);
 }
 
 void handle_request(const CallPointer& call, const OffsetFetchRequest& request) {
@@ -329,6 +362,8 @@ void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
   const ListGroupsRequest query{.states = request.states};
   Backend& backend = call->context.backend;
   const auto response = std::make_shared<PartialResponse<ListGroupsRequest>>(call);
+  // The new leader may have answered the same client before it led.
+  if (backend.has_lost_coordinator_in_pause()) response->message.error = kCoordinatorLoadInProgress;
   for (std::uint32_t index = 0; index < backend.get_coordinator_partition_count(); ++index) {
     const GroupId partition{kConsumerGroupTopic, index};
     const NodeId leader = backend.describe_partition(partition).leader;

@@ -134,6 +134,8 @@ void handle_request(const CallPointer& call, const AlterClientQuotasRequest& req
       result.error = kClusterAuthorizationFailed;
       if (call->context.admit_refusal_line())
         log.log_change(describe_alteration(alteration), result.error);
+    } else if (call->is_right_unconfirmed(Right::kAdminister)) {
+      result.error = kRequestTimedOut;
     } else if (!change) {
       set_error(result, change.error());
     } else if (entity_counts[change->entity] > 1 || entity_counts.size() > kMaxAlterationCount) {
@@ -143,8 +145,9 @@ void handle_request(const CallPointer& call, const AlterClientQuotasRequest& req
       change->is_dry_run = request.is_dry_run;
       response->start_part();
       call->context.backend.change_quota(
-          *change, [response, &result, log, subject = describe_alteration(alteration),
-                    is_dry_run = request.is_dry_run](const Result<>& outcome) {
+          *change, [call] { return call->is_client_connected(); },
+          [response, &result, log, subject = describe_alteration(alteration),
+           is_dry_run = request.is_dry_run](const Result<>& outcome) {
             if (!outcome) set_error(result, outcome.error());
             if (!is_dry_run) log.log_change(subject, result.error);
             response->finish_part();

@@ -2,6 +2,7 @@
 
 #include "base/topic_name.h"
 #include "kafka/handlers/change_log.h"
+#include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/topic_settings.h"
 
@@ -66,7 +67,8 @@ ChangePlan plan_creation(const NewTopic& topic) {
 
 ChangePlan plan_change(const Call& call, const NewTopic& topic) {
   const TopicAccess access = call.access_topic(Right::kCreate, topic.name);
-  if (access.error == kTopicAuthorizationFailed) return refuse_access(access, topic.name);
+  if (access.error == kTopicAuthorizationFailed || call.is_right_unconfirmed(Right::kCreate))
+    return refuse_access(access, topic.name);
   ChangePlan change = plan_creation(topic);
   if (change || access.topic == nullptr) return change;
   // Applications that create their topics at each start accept only this error.
@@ -142,6 +144,8 @@ ChangePlan plan_reset(const Call& call, std::int8_t resource_type, const std::st
   } else if (resource_type == kBrokerResource && name.empty()) {
     if (!call.check_cluster_right(Right::kAdminister))
       return tl::unexpected(Outcome{kClusterAuthorizationFailed});
+    if (call.is_right_unconfirmed(Right::kAdminister))
+      return tl::unexpected(check_metadata_is_current(call));
     change.kind = TopicChange::Kind::kAlterCluster;
     settings = call.context.backend.list_cluster_settings();
   } else {

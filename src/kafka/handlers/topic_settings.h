@@ -19,6 +19,7 @@ inline std::string describe_access_error(protocol::KafkaError error, const std::
   if (error == protocol::kInvalidTopic) {
     return "a topic name has 1 to 249 characters of [a-zA-Z0-9._-]";
   }
+  if (error == protocol::kRequestTimedOut) return "this node has no contact with the control group";
   return error == protocol::kTopicAuthorizationFailed
              ? fmt::format("the user lacks a right on topic={:?}", name)
              : fmt::format("topic={:?} does not exist", name);

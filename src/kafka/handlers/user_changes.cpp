@@ -11,6 +11,8 @@ using namespace protocol;
 
 constexpr std::size_t kMaxChangeCount = 1000;
 constexpr std::size_t kMaxLoggedSize = 2048;
+// With the last change, this stays below the time for which a takeover waits for a connection.
+constexpr Duration kMaxExportDelay = 4s;
 
 struct ChangeSequence {
   CallPointer call;
@@ -48,11 +50,20 @@ Outcome make_outcome(const UserChange& change, const Result<>& result) {
 }
 
 void apply_next_change(const std::shared_ptr<ChangeSequence>& sequence) {
+  Call& call = *sequence->call;
+  if (call.export_start_time &&
+      call.context.loop.get_monotonic_time() - *call.export_start_time > kMaxExportDelay) {
+    // The successor can repeat grants, but would answer differently for what is already deleted.
+    call.is_repeatable = sequence->changes.front().kind == UserChange::Kind::kGrant;
+    if (call.is_repeatable) return call.get_connection().start_export();
+    sequence->outcomes.resize(sequence->changes.size(),
+                              {kRequestTimedOut, "the node is being upgraded; repeat the request"});
+  }
   if (sequence->outcomes.size() == sequence->changes.size())
     return sequence->on_done(std::move(sequence->outcomes));
   const UserChange& change = sequence->changes[sequence->outcomes.size()];
   sequence->call->context.backend.change_user(
-      change, [call = sequence->call] { return call->is_client_connected(); },
+      change, [sequence] { return sequence->call->is_client_connected(); },
       [sequence, &change](const Result<>& result) {
         sequence->outcomes.push_back(make_outcome(change, result));
         sequence->log.log_change(describe_change(change), sequence->outcomes.back().error);

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/log.h"
+#include "control/agent.h"
 #include "node/admin/access.h"
 #include "node/admin/api.h"
 #include "node/admin/metrics.h"
@@ -103,8 +104,9 @@ class HttpAdminServer final : public AdminServer {
     if (!is_read_only && request.method != "POST")
       return make_error(ErrorCode::kPermissionDenied, "{:?} needs the method POST", operation);
     const Json arguments = TRY(decode_admin_arguments(request.body));
-    if (!is_read_only) respond = audit_request(request, operation, arguments, std::move(respond));
-    return call_operation(operation, arguments, respond);
+    if (is_read_only) return call_operation(operation, arguments, [] { return true; }, respond);
+    respond = audit_request(request, operation, arguments, std::move(respond));
+    return call_operation(operation, arguments, request.is_client_connected, respond);
   }
 
   Result<> serve_metrics(Responder& respond) {
@@ -130,12 +132,16 @@ class HttpAdminServer final : public AdminServer {
     return {};
   }
 
-  Result<> call_operation(const std::string& operation, const Json& arguments, Responder& respond) {
+  Result<> call_operation(const std::string& operation, const Json& arguments,
+                          const control::ClientCheck& is_client_connected, Responder& respond) {
     return post_to_node(respond, [=](Node& node, Responder responder) {
-      node.call_admin(operation, arguments,
-                      [=, responder = std::move(responder)](const Result<Json>& result) mutable {
-                        responder(encode_admin_result(result));
-                      });
+      if (!is_client_connected())
+        return responder(encode_admin_result(control::make_closed_client_error()));
+      node.call_admin_for_client(
+          operation, arguments, is_client_connected,
+          [=, responder = std::move(responder)](const Result<Json>& result) mutable {
+            responder(encode_admin_result(result));
+          });
     });
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -28,6 +29,8 @@ struct HttpRequest {
   // The common name of the client's verified certificate, or empty.
   std::string certificate_name;
   io::Address client_address;
+  // False once the client's close has reached this machine. Any thread may call it, at any time.
+  std::function<bool()> is_client_connected;
 };
 
 struct HttpResponse {

@@ -1,7 +1,9 @@
 #include <fcntl.h>
+#include <poll.h>
 
 #include <array>
 #include <list>
+#include <mutex>
 #include <thread>
 
 #include "base/log.h"
@@ -62,6 +64,33 @@ HttpResponse describe_read_error(beast::error_code error) {
   }
   return {400, "text/plain", fmt::format("invalid HTTP request: {}\n", error.message())};
 }
+
+// Lets other threads poll a socket for as long as this object exists.
+class ClientMonitor {
+ public:
+  explicit ClientMonitor(int descriptor) { state_->descriptor = descriptor; }
+  ClientMonitor(const ClientMonitor&) = delete;
+  ~ClientMonitor() {
+    const std::lock_guard lock(state_->mutex);
+    state_->descriptor = -1;
+  }
+
+  std::function<bool()> make_client_check() const {
+    return [state = state_] {
+      const std::lock_guard lock(state->mutex);
+      pollfd request{.fd = state->descriptor, .events = POLLRDHUP};
+      return state->descriptor >= 0 && ::poll(&request, 1, 0) <= 0;
+    };
+  }
+
+ private:
+  struct State {
+    std::mutex mutex;
+    int descriptor = -1;
+  };
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
 
 class BeastServer final : public HttpServer {
  public:
@@ -146,7 +175,8 @@ class BeastServer final : public HttpServer {
 
     std::weak_ptr<asio::io_context> context;
     std::weak_ptr<Connection> connection;
-    HttpResponse response{503, "text/plain", "the node abandoned the request\n"};
+    HttpResponse response{504, "text/plain",
+                          "the node abandoned the request; its outcome is unknown\n"};
   };
 
   asio::awaitable<void> accept_connections() {
@@ -214,8 +244,11 @@ class BeastServer final : public HttpServer {
       connection->response = describe_read_error(error);
     } else {
       connection->has_request = true;
-      handler_(convert_request(parser.release(), std::move(certificate_name), connection->client),
-               make_responder(connection));
+      const ClientMonitor monitor(connection->stream.socket().native_handle());
+      HttpRequest request =
+          convert_request(parser.release(), std::move(certificate_name), connection->client);
+      request.is_client_connected = monitor.make_client_check();
+      handler_(request, make_responder(connection));
       co_await connection->response_signal.async_wait(kAwaitErrorCode);
     }
     connection->stream.expires_after(kResponseTimeout);

@@ -58,12 +58,14 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   const Duration warm_up_timeout = request.must_catch_up ? kHealthyWarmUpTimeout : kWarmUpTimeout;
   bool is_caught_up = runtime.wait_until_caught_up(warm_up_timeout).has_value();
   TRY(runtime.prepare_forwarding());
+  runtime.post_call([](Node& node) { node.set_importing(true); });
   TRY(runtime.start_accepting_clients());
   runtime.get_listeners().close_unused_listeners();
   publish_process_id(runtime.get_config());
   if (const Result<> result = take_connections(process, predecessor); !result) {
     log_warning("event=predecessor_lost reason={:?}", result.error().message);
   }
+  runtime.post_call([](Node& node) { node.set_importing(false); });
 
   // The predecessor enforces the timeout. It sends nothing more, so input means that it has ended.
   while (request.must_catch_up && !is_caught_up &&

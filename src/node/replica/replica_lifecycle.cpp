@@ -19,6 +19,13 @@ bool is_topic_purged(const control::ClusterMetadata& metadata, TopicId id) {
          topic->format_version >= kFirstPurgingVersion;
 }
 
+kafka::TopicStatus get_topic_status(const control::ClusterMetadata& metadata, TopicId id) {
+  using enum kafka::TopicStatus;
+  if (metadata.is_topic_deleted(id)) return kRemoved;
+  const control::Topic* topic = metadata.find_topic(id);
+  return topic != nullptr && topic->config.deletion ? kDeleted : kLive;
+}
+
 // Returns the later of the commit points in the machine's memory and on the disk.
 format::EntryId choose_known_commit(const storage::RecoveredReplica& replica,
                                     format::EntryId hint) {
@@ -76,7 +83,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
     if (group == kControlGroup) return dependencies_.node.get_agent().create_state_machine(host);
     if (group.topic == kConsumerGroupTopic) {
       return kafka::create_coordinator(context_.loop, host, [this](TopicId topic) {
-        return metadata_ && metadata_->is_topic_deleted(topic);
+        return metadata_ ? get_topic_status(*metadata_, topic) : kafka::TopicStatus::kLive;
       });
     }
     // A quiescent replica gets one tick in a third of this time.
@@ -209,7 +216,13 @@ void ReplicaSet::replace_unusable_replica(GroupId group, NodeId primary) {
   std::unique_ptr<UnusableSegments>& segments = slots_.at(group).unusable_segments;
   if (!segments)
     segments = std::make_unique<UnusableSegments>(context_, segment_cache_, group, on_verdict);
-  segments->compare_records(primary);
+  // A primary that has lost its majority together with this member serves for failure_timeout.
+  const bool is_member = metadata_->find_assignment(group)->membership.find_member(
+                             context_.options.node_id) != nullptr;
+  const Duration serving_duration =
+      context_.loop.get_monotonic_time() - segments->get_creation_time();
+  if (!is_member || serving_duration > 2 * context_.options.replica.failure_timeout)
+    segments->compare_records(primary);
 }
 
 constexpr int kRemovalTimeoutCount = 6;

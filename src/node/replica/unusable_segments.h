@@ -17,6 +17,7 @@ class UnusableSegments final : storage::SegmentListener {
   UnusableSegments(ReplicaContext& context, storage::SegmentCache& cache, GroupId group,
                    Function<void(Verdict)> on_verdict);
 
+  MonotonicTime get_creation_time() const { return creation_time_; }
   // Starts a pass over the unverified offsets, unless one is running.
   void compare_records(NodeId primary);
   // Answers the calls of a RecordRepair.
@@ -43,6 +44,7 @@ class UnusableSegments final : storage::SegmentListener {
   ReplicaContext& context_;
   storage::SegmentCache& cache_;
   GroupId group_;
+  MonotonicTime creation_time_ = context_.loop.get_monotonic_time();
   Function<void(Verdict)> on_verdict_;
   std::unique_ptr<io::DiskQueue> queue_;
   std::unique_ptr<storage::SegmentLog> segments_;

@@ -25,12 +25,15 @@ InterruptionMonitor::InterruptionMonitor(io::EventLoop& loop, LivenessChecker& l
 void InterruptionMonitor::detect_pause() {
   const MonotonicTime now = loop_.get_monotonic_time();
   const MonotonicTime previous_time = std::exchange(check_time_, now).value_or(now);
-  if (now - previous_time > max_delay_) record_interruption({previous_time, now});
+  if (now - previous_time <= max_delay_) return;
+  resume_time_ = now;
+  record_interruption({previous_time, now});
 }
 
 void InterruptionMonitor::copy_history(InterruptionMonitor& source) {
   source.detect_pause();
   check_time_ = source.check_time_;
+  resume_time_ = source.resume_time_;
   last_interruption_ = source.last_interruption_;
   backlog_ = source.backlog_;
 }

@@ -20,6 +20,12 @@ class InterruptionMonitor {
   // The longest delay that is no interruption.
   Duration get_max_delay() const { return max_delay_; }
 
+  // Returns when the event loop last resumed after a pause.
+  MonotonicTime get_resume_time() {
+    detect_pause();
+    return resume_time_;
+  }
+
   // Adopts the pauses and isolations that source has seen.
   void copy_history(InterruptionMonitor& source);
   // No peer has been heard for failure_timeout. Repeat the call for as long as that is true.
@@ -58,6 +64,7 @@ class InterruptionMonitor {
   Duration max_delay_;
   // Absent until the event loop runs.
   std::optional<MonotonicTime> check_time_;
+  MonotonicTime resume_time_ = MonotonicTime::min();
   Period last_interruption_;
   // A request that arrives in this period may have been sent during an interruption.
   Period backlog_;

@@ -22,6 +22,7 @@ class Router final : public vsr::RequestRouter {
   // Fails the requests to each deleted group, and frees its route.
   void remove_routes(Function<bool(GroupId)> is_deleted);
   void record_isolation() { interruptions_.record_isolation(); }
+  MonotonicTime get_resume_time() { return interruptions_.get_resume_time(); }
   void copy_interruptions(Router& source) { interruptions_.copy_history(source.interruptions_); }
   // A client has come from another event loop, whose routes may have known earlier primaries.
   void record_moved_client() { context_.has_moved_clients = true; }

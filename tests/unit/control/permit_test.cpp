@@ -83,16 +83,17 @@ TEST(Permits, DelayedRequestsApplyToNoLaterProcessOrPermit) {
   const ClusterMetadata& metadata = cluster.get_metadata();
   ChangeFence fence(metadata.version);
   const auto is_outdated = [&](const char* operation, int node, MetadataVersion base_version) {
-    const auto subject = find_change_subject(operation, Json{{"node_id", node}}.dump());
-    return subject && fence.has_changed_since(metadata, *subject, base_version);
+    return fence.is_outdated(metadata, {operation, Json{{"node_id", node}}.dump(), base_version});
   };
   const MetadataVersion predecessor_version = metadata.version;
   cluster.start_node(1, "new");
   EXPECT_TRUE(is_outdated("permit.request", 1, predecessor_version));
   EXPECT_FALSE(is_outdated("permit.request", 2, predecessor_version));
   EXPECT_FALSE(is_outdated("permit.release", 1, metadata.version));
-  fence.record_change(NodeId{1}, metadata.version + 1);
-  EXPECT_TRUE(is_outdated("permit.release", 1, metadata.version));
+  const MetadataVersion successor_version = metadata.version;
+  cluster.start_node(2, "new");
+  fence.record_change(metadata, {"node.drain", Json{{"node_id", 1}}.dump(), successor_version});
+  EXPECT_TRUE(is_outdated("permit.release", 1, successor_version));
 }
 
 TEST(Permits, ExpireIfTheNodeNeverRestartsUnlessItIsDrained) {

@@ -1,4 +1,7 @@
+#include "format/encoder.h"
 #include "group_fixture.h"
+#include "kafka/coordinator/deleted_offsets.h"
+#include "kafka/coordinator/queries.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -59,6 +62,41 @@ TEST_P(DelayedQuery, CommitOfOpenConnectionKeepsLaterCommitOfItsMember) {
   EXPECT_EQ(first.receive_commit_error(), kNotCoordinator);
   EXPECT_TRUE(first.wait_until_closed());
   EXPECT_EQ(second.fetch_offset().offset, 29);
+}
+
+TEST_P(DelayedQuery, FirstCommitsOfAConnectionLowerAnOffsetOnlyWhenRepeated) {
+  first.join_group();
+  EXPECT_EQ(first.commit_offset(29), kNoError);
+  deliver_query();
+  second.request = first.request;
+  second.joined = first.joined;
+  second.send_request(HeartbeatRequest{kGroupId, first.joined.generation, first.request.member_id});
+  for (const int offset : {27, 28}) second.send_request(second.make_commit(offset));
+  EXPECT_EQ(second.receive_response<HeartbeatRequest>().error, kNoError);
+  EXPECT_EQ(second.receive_commit_error(), kCoordinatorLoadInProgress);
+  EXPECT_EQ(second.receive_commit_error(), kCoordinatorLoadInProgress);
+  EXPECT_EQ(outsider.fetch_offset().offset, 29);
+  EXPECT_EQ(second.commit_offset(28), kNoError);
+  EXPECT_EQ(outsider.fetch_offset().offset, 28);
+}
+
+TEST_P(DelayedQuery, DeletionCopiesACommitThatIsNotApplied) {
+  EXPECT_EQ(first.commit_offset(10), kNoError);
+  delay_request(first, first.make_commit(20));
+  const CoordinatorVersion latest{LeaderEpoch{INT32_MAX}};
+  router.held_groups = {{kConsumerGroupTopic, 0}};
+  router.submit_request(
+      {kConsumerGroupTopic, 0},
+      {.body = format::encode_value(CoordinatorRequest{{latest, latest}, DeleteQuery{kGroupId}},
+                                    format::kFormat1)},
+      [](const vsr::Reply&) {});
+  ASSERT_TRUE(world.run_until([this] { return router.held_requests.size() == 2; }));
+  router.held_groups.clear();
+  deliver_query();
+  EXPECT_EQ(first.receive_commit_error(), kNoError);
+  EXPECT_EQ(describe_group().state, "Dead");
+  const OffsetFetchRequest copy{make_deleted_copy_id(kGroupId), {{{kTopic, {0}}}}};
+  EXPECT_EQ(get_first_partition(outsider.call_broker(copy)).offset, 20);
 }
 
 TEST_P(DelayedQuery, CommitOfWaitingClientFollowsCommitOfAnotherClient) {

@@ -105,7 +105,8 @@ class FakeBackend : public Backend {
   }
 
   const std::shared_ptr<const QuotaTable>& get_quotas() const override { return quotas; }
-  void change_quota(const QuotaChange& change, Function<void(Result<>)> on_done) override {
+  void change_quota(const QuotaChange& change, Function<bool()> /*is_client_connected*/,
+                    Function<void(Result<>)> on_done) override {
     quota_changes.push_back(change);
     on_done({});
   }

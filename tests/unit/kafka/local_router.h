@@ -102,7 +102,10 @@ class LocalRouter : public vsr::RequestRouter {
 
   std::unique_ptr<vsr::StateMachine> make_coordinator(Replica& replica) {
     return create_coordinator(
-        loop_, replica.host, [this](TopicId topic) { return deleted_topics.contains(topic); },
+        loop_, replica.host,
+        [this](TopicId topic) {
+          return deleted_topics.contains(topic) ? TopicStatus::kRemoved : TopicStatus::kLive;
+        },
         max_coordinator_size);
   }
 

@@ -1,0 +1,18 @@
+# Bug 103: a lagging node uses the offsets of a recreated topic's predecessor
+
+- **Found by** the `groups` tester.
+- **Symptom:** After a pause of 0.3 s, a node returned the offset of the deleted topic, and acknowledged a commit that was absent
+  afterwards.
+- **Cause:** A node waited for current metadata only if a name was unknown. It resolved a reused name to the old ID, which the
+  coordinator accepted.
+- **Fix:** The coordinator refuses a commit for an ID that it knows as deleted, and adds a marker to an offset response that has
+  one. The node then catches up and resolves the name again, or gives a retriable error. The coordinator's own node can be the one
+  that lags, so a name is free only once the members of the coordinator partitions have confirmed the deletion, or are silent
+  beside a primary that has. Two other designs were rejected by reasoning. A barrier before each commit would make commits need a
+  control quorum. Omitting the offsets of deleted topics would hide them just after an undelete. No format changes: a node of
+  release 1.4.0 takes the marker for an unknown topic, and catches up.
+- **Test:** `tests/regressions/test_103_recreated_topic_offsets.py`.
+- **Cost:** Reusing a name waits for `session_timeout` beside a silent coordinator member, and for as long as a coordinator
+  partition with such a member has no primary (`--purge --force` ends that wait).
+- **What remains:** A member that stays cut off from the control group and becomes the coordinator afterwards accepts the old ID
+  from another such node, or from itself (bug 119).

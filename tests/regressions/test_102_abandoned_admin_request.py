@@ -1,0 +1,16 @@
+"""An admin command that has timed out on a paused node does not run when the node resumes."""
+
+from faults.node_faults import pause_nodes
+from harness.commands import wait_until
+
+
+def test_abandoned_purge_spares_recreated_topic(start_fault_cluster):
+    cluster = start_fault_cluster(4, 1)
+    with pause_nodes(cluster, [4]):
+        cluster.run_admin("topic", "delete", "events", "--purge", "--timeout=300ms", node_id=4,
+                          expected_status=1)
+        cluster.run_admin("topic", "delete", "events", "--purge", node_id=1)
+        topic_id = cluster.query_admin("topic", "create", "events", node_id=1)["topic_id"]
+    wait_until(lambda: 'event=admin_response operation="topic.delete"' in cluster.read_log(4),
+               "the end of the abandoned request")
+    assert cluster.call_node(1, "topic.describe", name="events").get("topic_id") == topic_id

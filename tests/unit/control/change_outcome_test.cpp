@@ -1,0 +1,172 @@
+#include <absl/strings/str_replace.h>
+
+#include "control/admin/operations.h"
+#include "node_cluster.h"
+
+namespace vrlog::control {
+namespace {
+
+struct Call {
+  std::string operation;
+  std::string arguments = "{}";
+};
+
+struct Change {
+  Call call;
+  // A later change that call must not undo.
+  Call later_call;
+  std::vector<Call> setup_calls;
+};
+
+void PrintTo(const Change& change, std::ostream* stream) { *stream << change.call.operation; }
+
+std::vector<Change> list_changes() {
+  const std::string events = R"({"name":"events"})";
+  const std::string node = R"({"node_id":4})";
+  const std::string rack = R"({"rack":"rack-3"})";
+  const std::string right = R"({"name":"app","resource":"topic","rights":["read"]})";
+  const std::string key = std::string(43, 'A') + "=";
+  const Call alter{"topic.alter", R"({"name":"events","config":{"segment.ms":"5000"}})"};
+  const Call set_user{"user.set", fmt::format(R"({{"name":"app","verifiers":[{{"salt":"{0}",
+      "mechanism":"SCRAM-SHA-256","iteration_count":4096,"stored_key":"{0}","server_key":"{0}"}}]}})",
+                                              key)};
+  const Call grant{"user.grant", right};
+  const Call set_quota{"quota.set", R"({"user":"app","limits":{"producer_byte_rate":1000}})"};
+  const Call delete_quota{"quota.delete", R"({"user":"app"})"};
+  const Call request_permit{"permit.request", R"({"node_id":4,"build_id":"new"})"};
+  const Call start_rebalance{"rebalance.start"};
+  return {
+      {{"cluster.alter", R"({"config":{"num.partitions":"2"}})"},
+       {"cluster.alter", R"({"config":{"num.partitions":"3"}})"}},
+      {{"cluster.set_control_nodes", R"({"control_nodes":[1,2,4]})"},
+       {"cluster.set_control_nodes", R"({"control_nodes":[1,3,4]})"}},
+      {{"topic.create", R"({"name":"new"})"}, {"topic.create", R"({"name":"new","partitions":2})"}},
+      {alter, {"topic.alter", R"({"name":"events","config":{"segment.ms":"6000"}})"}},
+      {{"topic.delete", events}, alter},
+      {{"topic.undelete", events},
+       {"topic.delete", R"({"name":"@deleted:events:16","purge":true})"},
+       {{"topic.delete", events}}},
+      {{"topic.demote", events}, alter},
+      {{"topic.promote", events}, alter, {{"topic.demote", events}}},
+      {{"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
+       {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}},
+      {{"partition.seal", R"({"topic":"events","partition":0,"force":true})"}, alter},
+      {start_rebalance, {"rebalance.start", R"({"bytes_per_second":0})"}},
+      {{"rebalance.pause"}, {"rebalance.start", R"({"bytes_per_second":0})"}, {start_rebalance}},
+      {{"node.drain", node}, {"rack.drain", rack}},
+      {{"node.undrain", node}, {"rack.decommission", rack}, {{"node.drain", node}}},
+      {{"node.decommission", node}, {"rack.undrain", rack}, {{"node.drain", node}}},
+      {{"rack.drain", rack}, {"node.drain", node}},
+      {{"rack.undrain", rack}, {"node.decommission", node}, {{"node.drain", node}}},
+      {{"rack.decommission", rack}, {"node.undrain", node}, {{"node.drain", node}}},
+      {request_permit, {"node.drain", node}},
+      {{"permit.release", node}, {"node.drain", node}, {request_permit}},
+      {{"upgrade.pause"}, {"upgrade.abort"}},
+      {{"upgrade.resume"}, {"upgrade.abort"}, {{"upgrade.pause"}}},
+      {{"upgrade.abort"}, {"upgrade.pause"}},
+      {{"upgrade.finalize"}, {"upgrade.revert"}},
+      {{"upgrade.revert"}, {"upgrade.finalize"}},
+      {set_user, {"user.delete", R"({"name":"app"})"}, {set_user}},
+      {{"user.delete_verifier", R"({"name":"app","mechanism":"SCRAM-SHA-256"})"},
+       grant,
+       {set_user}},
+      {{"user.delete", R"({"name":"app"})"}, grant, {set_user}},
+      {grant, {"user.revoke", right}, {set_user, grant}},
+      {{"user.revoke", right}, set_user, {set_user, grant}},
+      {set_quota, delete_quota, {set_quota}},
+      {delete_quota,
+       {"quota.set", R"({"user":"app","limits":{"consumer_byte_rate":9}})"},
+       {set_quota}},
+  };
+}
+
+TEST(ChangeTable, HasEveryChangingOperation) {
+  // These undo no other change.
+  std::set<std::string, std::less<>> names{
+      "cluster.sync_metadata", "topic.confirm_deletions", "topic.create_consumer_offsets",
+      "rebalance.plan",        "rebalance.status",        "rack.confirm_loss"};
+  for (const Change& change : list_changes()) names.insert(change.call.operation);
+  for (const std::string_view name : list_operation_names())
+    EXPECT_NE(is_read_operation(name), names.contains(name)) << name;
+}
+
+// Nodes 1 to 3 are the control group, and node 1 is its primary. The client calls node 5.
+class ChangeOutcome : public testing::TestWithParam<Change> {
+ protected:
+  ChangeOutcome() {
+    cluster.call_admin(1, "cluster.init", {{"control_nodes", {1, 2, 3}}, {"format_version", 5}});
+    cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 5}, {"control_primary", 1}});
+    cluster.call_admin(1, "topic.create", {{"name", "events"}, {"partitions", 5}});
+    cluster.wait_until_healthy();
+    cluster.world.run_for(5s);
+    for (const Call& call : GetParam().setup_calls)
+      cluster.call_admin(5, call.operation, Json::parse(call.arguments));
+  }
+
+  void set_link_blocked(int source, int destination) {
+    cluster.world.get_fabric().set_link_blocked(cluster.get_node(source).machine,
+                                                cluster.get_node(destination).machine, true);
+  }
+
+  void start_call() {
+    const Call& call = GetParam().call;
+    cluster.get_node(5).node->call_admin_for_client(
+        call.operation, Json::parse(call.arguments), [this] { return is_client_connected; },
+        [this](Result<Json> result) { response = std::move(result); });
+  }
+
+  void wait_for_response() {
+    CHECK(cluster.world.run_until([this] { return response.has_value(); }, 30s));
+  }
+
+  void expect_done_or_unknown() {
+    wait_for_response();
+    EXPECT_TRUE(*response || response->error().code == ErrorCode::kTimeout)
+        << response->error().message;
+  }
+
+  void abandon_call() {
+    is_client_connected = false;
+    const Call& call = GetParam().later_call;
+    cluster.call_admin(2, call.operation, Json::parse(call.arguments));
+  }
+
+  void expect_not_done() {
+    wait_for_response();
+    ASSERT_FALSE(*response);
+    EXPECT_EQ(response->error().message, "the client has closed its side of the connection");
+  }
+
+  bool is_client_connected = true;
+  std::optional<Result<Json>> response;
+  NodeCluster cluster{5, 5};
+};
+
+INSTANTIATE_TEST_SUITE_P(, ChangeOutcome, testing::ValuesIn(list_changes()), [](const auto& entry) {
+  return absl::StrReplaceAll(entry.param.call.operation, {{".", "_"}});
+});
+
+TEST_P(ChangeOutcome, IsNotRefusedAfterALostReply) {
+  set_link_blocked(1, 5);
+  start_call();
+  expect_done_or_unknown();
+}
+
+TEST_P(ChangeOutcome, IsNotRefusedAfterAChangeOfPrimary) {
+  for (const int backup : {2, 3}) set_link_blocked(backup, 1);
+  start_call();
+  cluster.world.run_for(100ms);
+  cluster.get_node(1).kill_process();
+  expect_done_or_unknown();
+}
+
+TEST_P(ChangeOutcome, UndoesNoLaterChangeAfterAPauseOfItsNode) {
+  start_call();
+  cluster.get_node(5).process->set_paused(true);
+  abandon_call();
+  cluster.get_node(5).process->set_paused(false);
+  expect_not_done();
+}
+
+}  // namespace
+}  // namespace vrlog::control
