@@ -8,6 +8,7 @@ import re
 import resource
 import select
 import signal
+import select
 import socket
 import struct
 import time
@@ -132,8 +133,14 @@ def test_decompression_blocks_no_other_client(start_capped_node):
 def test_connections_beyond_the_limit_are_closed(start_capped_node):
     cluster = start_capped_node(max_connection_count=50)
     with open_connections(cluster, 500) as connections:
-        for connection in connections[50:]:
+        # Which connections stay depends on the order in which the node's threads adopt them.
+        def list_closed():
+            return select.select(connections, [], [], 0)[0]
+
+        wait_until(lambda: len(list_closed()) >= 450, "450 closed connections")
+        for connection in list_closed():
             expect_close(connection)
+        assert len(list_closed()) == 450
         assert read_metrics(cluster.admin)["vrlog_client_connections"] == 50
     expect_service(cluster)
 
