@@ -1,6 +1,7 @@
 #include <openssl/rand.h>
 
 #include "base/buffer.h"
+#include "base/user_names.h"
 #include "cli/admin_command.h"
 #include "cli/commands.h"
 #include "cli/password.h"
@@ -38,19 +39,59 @@ std::string format_right(const Json& grant) {
   return (grant.value("deny", false) ? "deny " : "") + grant.value("right", "");
 }
 
+kafka::Grant parse_grant(const Json& grant, const std::string& right) {
+  using enum kafka::Right;
+  using enum kafka::ResourceKind;
+  const std::map<std::string, kafka::ResourceKind> kinds{
+      {"topic", kTopic}, {"group", kGroup}, {"cluster", kCluster}};
+  const std::map<std::string, kafka::Right> rights{{"describe", kDescribe},
+                                                   {"read", kRead},
+                                                   {"write", kWrite},
+                                                   {"administer", kAdminister},
+                                                   {"create", kCreate}};
+  return {.kind = kinds.at(grant.at("resource")),
+          .pattern = grant.value("resource_name", grant.value("prefix", "")),
+          .right = rights.at(right),
+          .is_exact = grant.contains("resource_name"),
+          .is_denied = grant.value("deny", false)};
+}
+
+// Returns whether grant allows or denies all that other does.
+bool includes_grant(const kafka::Grant& grant, const kafka::Grant& other) {
+  return grant.is_denied == other.is_denied && grant.applies_to(other.kind) &&
+         grant.implies_right(other.right) &&
+         (grant.is_exact ? other.is_exact && other.pattern == grant.pattern
+                         : other.pattern.starts_with(grant.pattern));
+}
+
+// Fails if a grant of holder includes one that the request has revoked.
+Result<> check_revocation(const AdminCall& call, const Json& holder) {
+  for (const std::string& right : call.arguments.get_texts("RIGHT")) {
+    for (const Json& json : holder.at("grants")) {
+      const kafka::Grant grant = parse_grant(json, json.at("right"));
+      if (!includes_grant(grant, parse_grant(call.request, right))) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the grant was removed, but the user keeps {} through the {} {:?} of "
+                        "resource={}, granted to {:?}",
+                        format_right(json), grant.is_exact ? "name" : "prefix", grant.pattern,
+                        json.value("resource", ""), holder.value("name", ""));
+    }
+  }
+  return {};
+}
+
 // The grants are removed also if this fails because another one keeps a right.
 Result<Json> revoke_rights(AdminCall& call) {
   Json user = TRY(change_rights(call));
-  const std::string pattern = call.request.value("resource_name", call.request.value("prefix", ""));
-  for (const Json& grant : user.at("grants")) {
-    if (grant.at("resource") == call.request.at("resource") && grant.contains("prefix") &&
-        grant.value("deny", false) == call.request.value("deny", false) &&
-        pattern.starts_with(grant.value("prefix", "")) &&
-        std::ranges::count(call.arguments.get_texts("RIGHT"), grant.value("right", "")) != 0) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the grant was removed, but the user keeps {} through the prefix {:?}",
-                        format_right(grant), grant.value("prefix", ""));
-    }
+  TRY(check_revocation(call, user));
+  const Result<Json> list = call.client.call_operation("user.list");
+  if (!list) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the grant was removed, but the grants of {:?} could not be checked: {}",
+                      kWildcardUser, list.error().message);
+  }
+  for (const Json& holder : list->at("users")) {
+    if (holder.value("name", "") == kWildcardUser) TRY(check_revocation(call, holder));
   }
   return user;
 }

@@ -51,7 +51,7 @@ def test_lines_are_returned_unchanged(shared_cluster):
 
 
 def test_produce_reports_how_many_lines_precede_a_failure(shared_cluster):
-    shared_cluster.create_topic("limit")
+    shared_cluster.create_topic("limit", config={"max.message.bytes": 1_000_000})
     result = shared_cluster.run_client("produce", "limit", input_text="a\n" + "x" * 1_000_001,
                                        expected_status=1)
     assert "line 2 exceeds" in result.stderr and "the first 1 lines" in result.stderr

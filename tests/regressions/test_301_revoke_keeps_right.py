@@ -7,7 +7,6 @@ from harness.symptoms import check_symptom
 from regressions.cluster_setups import start_secure_node
 
 
-@pytest.mark.known_bug(301)
 @pytest.mark.parametrize("prefix_grant", [
     ("User:*", "read", "--prefix", "eve"),
     ("analyst", "read", "--resource", "cluster", "--prefix", "")], ids=["all_users", "cluster"])

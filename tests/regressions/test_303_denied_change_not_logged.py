@@ -49,7 +49,6 @@ def test_denied_offset_deletion_is_not_logged_as_ok(start_fault_cluster, connect
         assert any("result=ok" not in line for line in lines)
 
 
-@pytest.mark.known_bug(303)
 def test_denied_automatic_creation_is_logged(start_fault_cluster, connect_client):
     cluster = start_secure_node(start_fault_cluster)
     set_password(cluster, "limited")

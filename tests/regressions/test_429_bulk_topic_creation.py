@@ -1,12 +1,10 @@
 """One CreateTopics request with many topics does not depose the control primaries."""
 
-import pytest
 from kafka.protocol.admin import CreateTopicsRequest
 
 from regressions.bulk_requests import check_control_primary_stays
 
 
-@pytest.mark.known_bug(429, is_race=True)
 def test_bulk_creation_keeps_control_primary(cluster, connect_client):
     topics = [(f"topic-{index}", 1, 3, [], []) for index in range(3000)]
     check_control_primary_stays(cluster, connect_client(cluster, 2),

@@ -2,15 +2,12 @@
 
 import subprocess
 
-import pytest
-
 from faults.data_loss import REFUSED_STATUS
 from harness.commands import VRLOG, run_command, wait_until
 from harness.symptoms import check_symptom
 from regressions.cluster_setups import start_secure_node
 
 
-@pytest.mark.known_bug(445)
 def test_boot_refuses_encrypted_key_without_prompt(start_fault_cluster, tmp_path):
     cluster = start_secure_node(start_fault_cluster)
     cluster.run_dev("kill", 1)

@@ -1,12 +1,9 @@
 """The time of node.attest_disk is at most linear in the number of node IDs."""
 
-import pytest
-
 from harness.symptoms import check_symptom
 from regressions.node_usage import get_cpu_seconds
 
 
-@pytest.mark.known_bug(446)
 def test_many_unknown_node_ids_are_refused_quickly(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1)
     initial_seconds = get_cpu_seconds(cluster, 1)

@@ -1,6 +1,5 @@
 """CreateTopics refuses a setting that is named twice."""
 
-import pytest
 from kafka.protocol.admin import CreateTopicsRequest
 
 from harness.symptoms import check_symptom
@@ -8,7 +7,6 @@ from harness.symptoms import check_symptom
 INVALID_REQUEST = 42
 
 
-@pytest.mark.known_bug(505)
 def test_repeated_setting_is_refused(start_cluster, connect_client):
     settings = [("retention.ms", "-1"), ("retention.ms", "1000")]
     request = CreateTopicsRequest[0]([("events", 1, 1, [], settings)], 30_000)

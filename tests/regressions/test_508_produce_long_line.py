@@ -1,11 +1,8 @@
 """`vrlog produce` appends any line that fits in the topic's max.message.bytes."""
 
-import pytest
-
 from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(508)
 def test_line_of_2_mb_is_appended(start_cluster):
     cluster = start_cluster(1, wal_size="32MiB")
     cluster.create_topic("events", 1, 1, {"max.message.bytes": "3MiB"})

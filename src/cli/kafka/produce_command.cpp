@@ -8,7 +8,6 @@
 namespace vrlog::cli {
 namespace {
 
-constexpr std::size_t kMaxLineSize = 1'000'000;
 constexpr std::size_t kReadSize = 64 << 10;
 // A longer line gets a batch of its own.
 constexpr std::size_t kMaxBatchSize = 256 << 10;
@@ -58,7 +57,8 @@ class LineProducer {
 
   Result<> start_session() {
     partition_count_ = TRY(client_.get_partition_count(topic_));
-    max_batch_size_ = std::min(kMaxBatchSize, TRY(client_.get_max_batch_size(topic_)));
+    max_line_size_ = TRY(client_.get_max_batch_size(topic_));
+    max_batch_size_ = std::min(kMaxBatchSize, max_line_size_);
     if (arguments_.has_value("--partition")) {
       fixed_partition_ = TRY(client_.resolve_position(topic_, arguments_, "0")).begin()->first;
     }
@@ -72,10 +72,10 @@ class LineProducer {
       std::string_view text = input;
       while (!text.empty()) {
         const std::string_view line = text.substr(0, text.find('\n'));
-        if (line.size() > kMaxLineSize) {
+        if (line.size() > max_line_size_) {
           TRY(flush_records());
           return make_error(ErrorCode::kInvalidArgument, "line {} exceeds the limit of {} bytes",
-                            acknowledged_count_ + 1, kMaxLineSize);
+                            acknowledged_count_ + 1, max_line_size_);
         }
         if (is_open && line.size() == text.size()) break;
         TRY(add_line(line));
@@ -139,6 +139,7 @@ class LineProducer {
   std::string key_separator_ = arguments_.get_text("--key-separator");
   std::optional<std::int32_t> fixed_partition_;
   std::int32_t partition_count_ = 0;
+  std::size_t max_line_size_ = 0;
   std::size_t max_batch_size_ = 0;
   Producer producer_{client_, topic_};
   PartitionRecords pending_records_;

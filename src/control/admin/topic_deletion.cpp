@@ -6,9 +6,11 @@
 namespace vrlog::control {
 namespace {
 
-// Returns the topic of that name, or else all deleted topics that had it.
+// Returns the topic of that name, or else the deleted one with topic_id, or else all deleted topics
+// that had the name.
 Result<std::vector<std::shared_ptr<const Topic>>> select_topics(const ClusterView& view,
                                                                 const std::string& name,
+                                                                std::optional<TopicId> topic_id,
                                                                 bool includes_deleted) {
   const Result<std::shared_ptr<const Topic>> topic = get_topic(view, name);
   std::vector topics = list_deleted_topics(view.get_metadata(), name);
@@ -21,10 +23,22 @@ Result<std::vector<std::shared_ptr<const Topic>>> select_topics(const ClusterVie
         name, topics.front()->name);
   }
   if (topics.empty()) return tl::unexpected(topic.error());
-  if (includes_deleted) return topics;
-  return make_error(ErrorCode::kNotFound,
-                    "topic {:?} does not exist: it is already deleted; use purge to free its space",
-                    name);
+  if (!includes_deleted) {
+    return make_error(
+        ErrorCode::kNotFound,
+        "topic {:?} does not exist: it is already deleted; use purge to free its space", name);
+  }
+  for (const auto& deleted : topics) {
+    if (deleted->id == topic_id) return std::vector{deleted};
+  }
+  for (const auto& older : std::span(topics).subspan(1)) {
+    if (topic_id || older->config.deletion->is_purged()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name={:?} is ambiguous with purge: several deleted topics had it. Name one "
+                      "of them, such as {} or {}",
+                      name, topics.front()->name, older->name);
+  }
+  return topics;
 }
 
 Result<> check_new_name(const ClusterView& view, const Topic& topic, const std::string& new_name,
@@ -52,11 +66,12 @@ Result<Json> delete_topic(ClusterView& view, const Arguments& arguments) {
   const bool is_forced = TRY(arguments.get_value("force", false));
   if (is_forced && !should_purge)
     return make_error(ErrorCode::kInvalidArgument, "force applies only together with purge");
+  const auto id = TRY(arguments.find_value<TopicId>("topic_id"));
   const auto topics =
-      TRY(select_topics(view, TRY(arguments.get_value<std::string>("name")), should_purge));
+      TRY(select_topics(view, TRY(arguments.get_value<std::string>("name")), id, should_purge));
   const Topic& newest = *topics.front();
-  if (const TopicId id = TRY(arguments.get_value("topic_id", newest.id)); id != newest.id)
-    return make_error(ErrorCode::kNotFound, "topic_id={} is not that of topic {:?}", id,
+  if (id && id != newest.id)
+    return make_error(ErrorCode::kNotFound, "topic_id={} is not that of topic {:?}", *id,
                       newest.name);
   if (newest.is_internal()) {
     return make_error(ErrorCode::kInvalidArgument, "the internal topic {:?} cannot be deleted",

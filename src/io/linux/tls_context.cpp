@@ -83,8 +83,10 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load_context(const TlsFiles& fil
   if (!files.certificate_file.empty()) {
     TRY(check_loaded(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()),
                      "certificate", files.certificate_file));
+    // OpenSSL's default callback waits for a passphrase on the terminal or standard input.
+    SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
     TRY(check_loaded(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
-                     "key", files.key_file));
+                     "unencrypted key", files.key_file));
     TRY(check_loaded(SSL_CTX_check_private_key(context), "key", files.key_file));
     build_missing_chain(*context);
   }

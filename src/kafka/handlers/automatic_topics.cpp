@@ -56,9 +56,10 @@ void create_missing_topics(const CallPointer& call, const MetadataRequest& reque
   call->start_timer(kMetadataSyncTimeout, [call, wait] { finish_wait(*call, *wait); });
   std::set<std::string>& pending_names = call->context.pending_topic_creations;
   for (const MetadataRequestTopic& query : *request.topics) {
-    if (!is_missing_topic(call->context.backend, query.name) ||
-        !call->has_right(Right::kDescribe, ResourceKind::kTopic, query.name) ||
+    if (!is_missing_topic(call->context.backend, query.name)) continue;
+    if (!call->has_right(Right::kDescribe, ResourceKind::kTopic, query.name) ||
         !call->has_right(Right::kCreate, ResourceKind::kTopic, query.name)) {
+      log_denied_change(*call, "AutoCreateTopic", query.name, kTopicAuthorizationFailed);
       continue;
     }
     if (pending_names.size() < kMaxPendingCreationCount &&

@@ -1,3 +1,4 @@
+#include <deque>
 #include <set>
 
 #include "base/topic_name.h"
@@ -25,6 +26,10 @@ tl::unexpected<Outcome> refuse_access(const TopicAccess& access, const std::stri
 
 tl::unexpected<Outcome> refuse_null_value(KafkaError error, const std::string& key) {
   return refuse_change(error, fmt::format("key={:?} has a null value", key));
+}
+
+tl::unexpected<Outcome> refuse_repeated_key(const std::string& key) {
+  return refuse_change(kInvalidRequest, fmt::format("key={:?} is repeated", key));
 }
 
 ChangePlan add_assignments(const NewTopic& topic, TopicChange change) {
@@ -60,7 +65,8 @@ ChangePlan plan_creation(const NewTopic& topic) {
   if (topic.replica_count > 0) change.replica_count = topic.replica_count;
   for (const ConfigValue& config : topic.configs) {
     if (!config.value) return refuse_null_value(kInvalidConfig, config.name);
-    change.settings[config.name] = config.value;
+    if (!change.settings.emplace(config.name, config.value).second)
+      return refuse_repeated_key(config.name);
   }
   return topic.assignments.empty() ? change : add_assignments(topic, change);
 }
@@ -165,9 +171,7 @@ ChangePlan plan_change(const Call& call, const ResourceChange<Config>& resource)
   if constexpr (!std::same_as<Config, ConfigValue>) change->settings.clear();
   std::set<std::string_view> keys;
   for (const Config& config : resource.configs) {
-    if (!keys.insert(config.name).second) {
-      return refuse_change(kInvalidRequest, fmt::format("key={:?} is repeated", config.name));
-    }
+    if (!keys.insert(config.name).second) return refuse_repeated_key(config.name);
     if (auto added = add_setting(config, change->settings); !added) {
       return tl::unexpected(added.error());
     }
@@ -187,6 +191,11 @@ ResourceKey get_resource(const Element& element) {
   } else {
     return {kTopicResource, element.name, {}};
   }
+}
+
+std::string describe_resource(const ResourceKey& resource) {
+  const auto& [type, name, id] = resource;
+  return id == Uuid{} ? name : fmt::format("id:{:016x}{:016x}", id.high, id.low);
 }
 
 std::string describe_change(const TopicChange& change) {
@@ -233,6 +242,63 @@ void submit_change(const CallPointer& call, const TopicChange& change, auto& res
       });
 }
 
+// Submits the changes of one request, a few at a time. The control primary runs the calls that it
+// has received without a pause, and its peers depose it if that takes too long.
+template <typename Request>
+class ChangeQueue : public std::enable_shared_from_this<ChangeQueue<Request>> {
+ public:
+  ChangeQueue(CallPointer call, std::shared_ptr<PartialResponse<Request>> response)
+      : call_(std::move(call)), response_(std::move(response)) {}
+
+  // The outcome is stored in the result that is now the response's last.
+  void add_change(TopicChange change) {
+    response_->start_part();
+    changes_.emplace_back(std::move(change), response_->message.results.size() - 1);
+  }
+
+  void submit_changes() {
+    // A change can finish inside submit_change.
+    if (std::exchange(is_submitting_, true)) return;
+    while (!changes_.empty() && submitted_cost_ < kMaxSubmittedCost && call_->is_active()) {
+      const auto [change, index] = std::move(changes_.front());
+      changes_.pop_front();
+      const std::size_t cost = kBaseCost + change.partition_count.value_or(0);
+      submitted_cost_ += cost;
+      submit_change<Request>(
+          call_, change, response_->message.results[index],
+          std::bind_front(&ChangeQueue::finish_change, this->shared_from_this(), index, cost));
+    }
+    is_submitting_ = false;
+  }
+
+ private:
+  // The cost of a change is kBaseCost plus the number of partitions to place.
+  static constexpr std::size_t kBaseCost = 100;
+  static constexpr std::size_t kMaxSubmittedCost = 2000;
+
+  void finish_change(std::size_t index, std::size_t cost) {
+    submitted_cost_ -= cost;
+    auto& results = response_->message.results;
+    // Without a control quorum, each further change would wait for its own timeout.
+    if (results[index].error == kRequestTimedOut) {
+      for (const auto& [change, skipped_index] : std::exchange(changes_, {})) {
+        results[skipped_index].error = kRequestTimedOut;
+        results[skipped_index].error_message =
+            "not attempted, because another change of the request timed out";
+        response_->finish_part();
+      }
+    }
+    response_->finish_part();
+    submit_changes();
+  }
+
+  CallPointer call_;
+  std::shared_ptr<PartialResponse<Request>> response_;
+  std::deque<std::pair<TopicChange, std::size_t>> changes_;
+  std::size_t submitted_cost_ = 0;
+  bool is_submitting_ = false;
+};
+
 // Makes the change that each element of a request asks for, and answers when all have finished.
 // A resource that the request repeats gets one error and no change.
 template <typename Request>
@@ -240,6 +306,7 @@ void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_ru
   std::map<ResourceKey, int> element_counts;
   for (const auto& element : elements) ++element_counts[get_resource(element)];
   const auto response = std::make_shared<PartialResponse<Request>>(call);
+  const auto queue = std::make_shared<ChangeQueue<Request>>(call, response);
   // Callbacks refer to the elements, so the vector must not grow.
   response->message.results.reserve(elements.size());
   for (const auto& element : elements) {
@@ -261,14 +328,14 @@ void apply_changes(const CallPointer& call, const auto& elements, bool is_dry_ru
       result.error = change.error().error;
       result.error_message = change.error().error_message;
       if (!is_dry_run)
-        log_denied_change(*call, Request::kApi.name, std::get<std::string>(get_resource(element)),
+        log_denied_change(*call, Request::kApi.name, describe_resource(get_resource(element)),
                           result.error);
       continue;
     }
     change->is_dry_run = is_dry_run;
-    response->start_part();
-    submit_change<Request>(call, *change, result, [response] { response->finish_part(); });
+    queue->add_change(std::move(*change));
   }
+  queue->submit_changes();
   response->finish_part();
 }
 

@@ -92,7 +92,7 @@ Result<HttpResponse> send_http_request(const io::Address& address,
                                        const std::optional<TlsFiles>& tls,
                                        const HttpRequest& request, Duration timeout) {
   std::shared_ptr<asio::ssl::context> tls_context;
-  if (tls) tls_context = TRY(load_http_tls_context(*tls));
+  if (tls) tls_context = TRY(load_http_tls_context(*tls, /*can_prompt_for_passphrase=*/true));
   return HttpExchange(address, request, timeout).run_exchange(tls_context.get());
 }
 

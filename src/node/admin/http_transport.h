@@ -24,13 +24,16 @@ using TlsStream = asio::ssl::stream<beast::tcp_stream&>;
 constexpr std::size_t kMaxHttpBufferSize = 32U << 10U;
 
 // Verifies the certificate that the other side presents. A server does not require one.
-inline Result<std::shared_ptr<asio::ssl::context>> load_http_tls_context(const TlsFiles& files) {
+inline Result<std::shared_ptr<asio::ssl::context>> load_http_tls_context(
+    const TlsFiles& files, bool can_prompt_for_passphrase = false) {
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   // Without session resumption, every connection is verified against the current CA file.
   SSL_CTX_set_session_cache_mode(context->native_handle(), SSL_SESS_CACHE_OFF);
   context->set_options(SSL_OP_NO_TICKET);
   context->set_verify_mode(asio::ssl::verify_peer);
+  if (!can_prompt_for_passphrase)
+    context->set_password_callback([](std::size_t, auto) { return std::string(); });
   std::string path;
   try {
     context->load_verify_file(path = files.ca_file);

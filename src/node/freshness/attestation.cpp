@@ -10,7 +10,12 @@ namespace {
 
 Result<std::vector<NodeId>> parse_node_ids(const nlohmann::json& json) {
   const auto arguments = TRY(control::Arguments::parse_object(json, "node_ids"));
-  return arguments.get_value<std::vector<NodeId>>("node_ids");
+  // Each node that cannot be reached costs one pass over all pending calls.
+  constexpr std::size_t kMaxNodeCount = 2000;
+  std::vector<NodeId> nodes = TRY(arguments.get_value<std::vector<NodeId>>("node_ids"));
+  if (nodes.size() <= kMaxNodeCount) return nodes;
+  return make_error(ErrorCode::kInvalidArgument, "node_ids has {} elements; the limit is {}",
+                    nodes.size(), kMaxNodeCount);
 }
 
 Result<> check_attestable(Shard& shard) {
