@@ -8,7 +8,6 @@ import re
 import resource
 import select
 import signal
-import select
 import socket
 import struct
 import time
