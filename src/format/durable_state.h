@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "format/entry.h"
@@ -36,6 +37,11 @@ struct LostEntry {
   }
 };
 
+// An element of LogDamage::lost_heads that stands for completed writes of unknown content. No log
+// has its view, so a release that does not know it ignores it.
+inline constexpr LostEntry kUnknownLostWrites{
+    .prepared_in = {.epoch = MembershipEpoch{UINT32_MAX}, .view = View{UINT32_MAX}}};
+
 // What a replica may have forgotten. Storage adds what boot finds, and makes it durable before it
 // overwrites the evidence. Only the protocol clears it, once the replica is repaired.
 struct LogDamage {
@@ -45,6 +51,11 @@ struct LogDamage {
   bool is_head_unknown = false;
   // The disk may be an old copy, so views as well as entries may be missing.
   bool is_restored = false;
+
+  // If false, only a write that a power loss can have torn is known to make the head unknown.
+  bool has_unknown_lost_writes() const {
+    return std::ranges::count(lost_heads, kUnknownLostWrites) > 0;
+  }
 
   bool operator==(const LogDamage&) const = default;
 

@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/time.h"
 
 // Blocking file operations. Call them during boot or from a job on a DiskQueue, never from a
 // running event loop. Errors name the path, and are kNotFound, kAlreadyExists, kNoSpace (bytes,
@@ -98,6 +99,8 @@ class Disk {
   // Changes no byte on disk. Returns kUnavailable if the lock is held.
   virtual Result<std::unique_ptr<DirectoryLock>> lock_directory(const std::string& path) = 0;
   virtual Result<DiskSpace> get_space(const std::string& path) = 0;
+  // Blocks between two attempts of an operation. Simulated time stands still during a disk job.
+  virtual void wait_before_retry(Duration /*delay*/) {}
 };
 
 }  // namespace vrlog::io

@@ -144,7 +144,8 @@ void CheckpointLog::compact_files() {
 void CheckpointLog::delete_unused_files() {
   std::vector<std::uint64_t> numbers;
   for (const auto& [number, file] : files_) {
-    if (file->live_size == 0 && is_closed(number)) numbers.push_back(number);
+    if (file->live_size > 0 || !is_closed(number)) continue;
+    if (!file->is_retained || is_being_purged(number, *file)) numbers.push_back(number);
   }
   if (numbers.empty()) return;
   is_deleting_files_ = true;
@@ -168,8 +169,8 @@ std::optional<std::uint64_t> CheckpointLog::select_compacted_file() const {
   std::uint64_t total_size = 0;
   std::uint64_t total_live_size = 0;
   for (const auto& [number, file] : files_) {
-    if (file->live_size == 0 || !is_closed(number)) continue;
-    if (!purges_.empty() && purges_.front().covers_file(number, *file)) return number;
+    if (!file->has_movable_part() || !is_closed(number)) continue;
+    if (is_being_purged(number, *file)) return number;
     // A short file counts as a whole one, which bounds the number of files.
     const std::uint64_t size = std::max(file->size, get_min_file_size());
     total_size += size;
@@ -206,7 +207,7 @@ void CheckpointLog::read_parts(std::uint64_t number, FileReader read_bytes,
   std::vector<PartLocation> locations;
   for (const std::weak_ptr<LogPart>& weak_part : file->parts) {
     const SharedPart part = weak_part.lock();
-    if (!part || part->file != file) continue;
+    if (!part || part->file != file || part->is_damaged) continue;
     parts.push_back(weak_part);
     locations.push_back({part->position, part->checksum});
   }
@@ -231,8 +232,7 @@ void CheckpointLog::read_parts(std::uint64_t number, FileReader read_bytes,
             intact_parts.push_back({std::move(part), *std::move(content)});
           } else {
             ++damaged_count;
-            part->is_damaged = true;
-            part->leave_file();
+            part->is_damaged = file->has_damage = true;
           }
         }
         if (damaged_count > 0) {
@@ -250,7 +250,7 @@ void CheckpointLog::scrub_next_file(Function<void(std::size_t)> on_done) {
   if (end == files_.begin() || context_.is_stopped()) return on_done(0);
   const auto& [number, file] = *std::prev(end);
   scrub_end_number_ = number;
-  read_parts(number, &read_file_from_device,
+  read_parts(number, &read_file_for_scrub,
              [size = std::max(file->size, io::kBlockSize), on_done = std::move(on_done)](
                  const Result<std::vector<QueuedPart>>& /*parts*/) mutable { on_done(size); });
 }
@@ -264,7 +264,7 @@ void CheckpointLog::purge_newer_files(FormatVersion level, Task on_done) {
 
 void CheckpointLog::finish_purges() {
   const auto is_covered = [this](const LogFiles::value_type& item) {
-    return purges_.front().covers_file(item.first, *item.second);
+    return is_being_purged(item.first, *item.second);
   };
   if (purges_.empty() || std::ranges::any_of(files_, is_covered)) return;
   hit_probe<"storage.checkpoint_log_purged">();

@@ -56,6 +56,9 @@ class CheckpointLog {
   bool is_closed(std::uint64_t number) const {
     return number < active_number_ && (batch_.empty() || number != batch_number_);
   }
+  bool is_being_purged(std::uint64_t number, const LogFile& file) const {
+    return !purges_.empty() && purges_.front().covers_file(number, file);
+  }
   void compact_files();
   void finish_purges();
   std::optional<std::uint64_t> select_compacted_file() const;

@@ -22,6 +22,14 @@ void assign_part_location(const SharedPart& part, const std::shared_ptr<LogFile>
   file->parts.emplace_back(part);
 }
 
+bool LogFile::has_movable_part() const {
+  if (!has_damage) return live_size > 0;
+  return std::ranges::any_of(parts, [this](const std::weak_ptr<LogPart>& weak_part) {
+    const SharedPart part = weak_part.lock();
+    return part && part->file.get() == this && !part->is_damaged;
+  });
+}
+
 bool StoredCheckpoint::has_damaged_part() const {
   return (root && root->is_damaged) || std::ranges::any_of(links, &LogPart::is_damaged) ||
          std::ranges::any_of(runs, &LogPart::is_damaged, &StoredRun::part);
@@ -51,7 +59,7 @@ Result<std::vector<std::uint64_t>> list_log_files(io::Disk& disk, const std::str
 
 Result<Buffer> read_log_file(io::Disk& disk, const std::string& path) {
   Result<Buffer> bytes = read_file(disk, path);
-  return bytes || !is_damage(bytes.error()) ? bytes : read_file_from_device(disk, path);
+  return bytes ? bytes : read_file_for_scrub(disk, path);
 }
 
 Result<> append_to_log_file(io::Disk& disk, const std::string& shard_path, std::uint64_t number,

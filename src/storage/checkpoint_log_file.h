@@ -16,8 +16,15 @@ struct LogFile {
   // The sum of the frame sizes of the parts that are in use.
   std::uint64_t live_size = 0;
   FormatVersion newest_version;
+  // Boot could not read all of it, and missed a part. A later boot may find that part here.
+  bool is_retained = false;
+  // A part has been marked as damaged.
+  bool has_damage = false;
   // Includes parts that have been released or moved.
   std::vector<std::weak_ptr<LogPart>> parts;
+
+  // Whether a part in use is not known to be damaged.
+  bool has_movable_part() const;
 };
 
 // By file number.
@@ -38,8 +45,9 @@ struct LogPart {
   GroupId group;
   Checksum checksum;
   FormatVersion version;
+  // A read did not deliver the frame. It may be the last copy, so it still keeps its file.
   bool is_damaged = false;
-  // Null until the frame is durable, and after damage.
+  // Null until the frame is durable, and if boot did not find it.
   std::shared_ptr<LogFile> file;
   std::uint64_t position = 0;
   std::uint64_t frame_size = 0;
@@ -79,7 +87,7 @@ std::string get_log_file_path(const std::string& shard_path, std::uint64_t numbe
 
 // Returns the file numbers in increasing order.
 Result<std::vector<std::uint64_t>> list_log_files(io::Disk& disk, const std::string& shard_path);
-// Reads through the page cache. A missing file is empty, and an unreadable block is all zeros.
+// Like read_file_for_scrub, but tries the page cache first. Use it only for parts that are durable.
 Result<Buffer> read_log_file(io::Disk& disk, const std::string& path);
 // Writes bytes at position, which is the end of the durable bytes, and makes them and the file's
 // name durable. It can be repeated after kNoSpace.

@@ -5,12 +5,13 @@
 namespace vrlog::storage {
 
 Result<> CheckpointLogScan::read_files(io::Disk& disk, const std::string& shard_path,
-                                       format::VersionRange versions) {
+                                       format::VersionRange versions, ReadErrors& errors) {
   const std::vector<std::uint64_t> numbers = TRY(list_log_files(disk, shard_path));
   for (const std::uint64_t number : numbers) {
     const std::string path = get_log_file_path(shard_path, number);
-    const Buffer bytes = TRY(read_log_file(disk, path));
+    const Buffer bytes = TRY(read_file_from_device(disk, path, errors));
     scan_file(bytes, number, path, versions);
+    if (errors.find_error(path) != nullptr) unreadable_files_.push_back(files_.at(number));
   }
   return {};
 }
@@ -66,7 +67,12 @@ SharedPart CheckpointLogScan::retain_part(GroupId group, const ScannedPart& scan
   return part;
 }
 
+void CheckpointLogScan::retain_unreadable_files() const {
+  for (const std::shared_ptr<LogFile>& file : unreadable_files_) file->is_retained = true;
+}
+
 std::vector<SharedPart> CheckpointLogScan::retain_all_parts(GroupId group) const {
+  retain_unreadable_files();
   std::vector<SharedPart> retained;
   if (const auto parts = parts_.find(group); parts != parts_.end()) {
     for (const ScannedPart& part : parts->second) retained.push_back(retain_part(group, part));
@@ -99,6 +105,7 @@ Result<RecoveredCheckpoint> CheckpointLogScan::open_checkpoint(GroupId group,
       part = retain_part(group, *run);
     } else {
       hit_probe<"storage.record_run_lost">();
+      retain_unreadable_files();
       part = std::make_shared<LogPart>(group, reference.checksum, opened.version);
       part->is_damaged = true;
     }

@@ -10,7 +10,8 @@ namespace vrlog::storage {
 class CheckpointLogScan {
  public:
   // Blocks, and changes no byte.
-  Result<> read_files(io::Disk& disk, const std::string& shard_path, format::VersionRange versions);
+  Result<> read_files(io::Disk& disk, const std::string& shard_path, format::VersionRange versions,
+                      ReadErrors& errors);
 
   const LogFiles& get_files() const { return files_; }
   // The refusal for an intact frame of an unreadable version, which may be a missing part.
@@ -21,6 +22,7 @@ class CheckpointLogScan {
   // Fills in the parts of stored.id. A missing root or link is kCorruption. A missing run is
   // returned without batches.
   Result<RecoveredCheckpoint> open_checkpoint(GroupId group, StoredCheckpoint& stored) const;
+  // Also retains the files that may hold an unreadable part of group.
   std::vector<SharedPart> retain_all_parts(GroupId group) const;
 
  private:
@@ -38,8 +40,10 @@ class CheckpointLogScan {
   const ScannedPart* find_part(GroupId group, Checksum checksum) const;
   Result<const ScannedPart*> get_part(GroupId group, Checksum checksum) const;
   SharedPart retain_part(GroupId group, const ScannedPart& scanned) const;
+  void retain_unreadable_files() const;
 
   LogFiles files_;
+  std::vector<std::shared_ptr<LogFile>> unreadable_files_;
   // In log order.
   absl::flat_hash_map<GroupId, std::vector<ScannedPart>> parts_;
   std::optional<Error> version_error_;

@@ -56,7 +56,7 @@ Result<std::vector<std::string>> lock_and_list(io::Disk& disk, DataDirectory& di
                       "data_directory={} is in use by another process; stop that process first",
                       path);
   }
-  return make_error(ErrorCode::kRefused,
+  return make_error(names.error().code == ErrorCode::kIo ? ErrorCode::kIo : ErrorCode::kRefused,
                     "data_directory={} cannot be read: {}; check its volume and permissions", path,
                     names.error().message);
 }
@@ -92,11 +92,11 @@ Result<> check_node_record(const NodeRecord& node, const DirectoryOptions& optio
   return {};
 }
 
-Result<> read_node_table(io::Disk& disk, DataDirectory& directory) {
+Result<> read_node_table(io::Disk& disk, DataDirectory& directory, ReadErrors& errors) {
   const DirectoryOptions& options = directory.options;
   // Older versions are decoded so that check_node_record can give the next step.
   const std::vector<OpenedSlot> slots =
-      TRY(directory.node_table->read_slots(disk, {.max = options.support.versions.max}));
+      TRY(directory.node_table->read_slots(disk, {.max = options.support.versions.max}, errors));
   const auto& content = slots[0].content ? slots[0].content : slots[0].unconfirmed_content;
   if (!content || !std::holds_alternative<NodeRecord>(*content)) {
     return make_error(ErrorCode::kRefused,
@@ -115,11 +115,12 @@ Result<> read_node_table(io::Disk& disk, DataDirectory& directory) {
   return check_node_record(directory.node, options);
 }
 
-Result<> read_node_file(io::Disk& disk, DataDirectory& directory, const std::string& file_name) {
+Result<> read_node_file(io::Disk& disk, DataDirectory& directory, const std::string& file_name,
+                        ReadErrors& errors) {
   const std::string path = directory.options.path + '/' + file_name;
   const Result<format::Frame> frame =
-      read_frame_file(disk, path, directory.options.support.versions);
-  if (!frame && !is_damage(frame.error())) {
+      read_frame_from_device(disk, path, directory.options.support.versions, errors);
+  if (!frame && frame.error().code != ErrorCode::kCorruption) {
     return tl::make_unexpected(frame.error());
   }
   const Result<NodeFile> file = frame.and_then(format::decode_frame<NodeFile>);
@@ -165,7 +166,8 @@ Result<> check_shard_groups(const RecoveredShard& shard, std::uint32_t shard_ind
   return {};
 }
 
-Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& options) {
+Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& options,
+                                     ReadErrors& errors) {
   TRY(check_options(options));
   DataDirectory directory;
   directory.options = options;
@@ -175,7 +177,7 @@ Result<DataDirectory> open_directory(io::Disk& disk, const DirectoryOptions& opt
                        std::ranges::none_of(names, is_storage_name);
   if (directory.is_empty) return directory;
 
-  TRY(read_node_table(disk, directory));
+  TRY(read_node_table(disk, directory, errors));
   return directory;
 }
 
@@ -239,7 +241,8 @@ bool is_storage_name(std::string_view name) {
 
 Result<std::optional<NodeRecord>> read_node_record(io::Disk& disk, DirectoryOptions options) {
   options.should_lock = false;
-  const DataDirectory directory = TRY(open_directory(disk, options));
+  ReadErrors errors;
+  const DataDirectory directory = TRY(open_directory(disk, options, errors));
   if (directory.is_empty) return std::nullopt;
   return directory.node;
 }
@@ -250,8 +253,9 @@ std::optional<std::uint64_t> find_wal_size(io::Disk& disk, const DirectoryOption
   directory.options = options;
   directory.node = node;
   for (std::uint32_t index = 0; index < node.shard_count; ++index) {
-    const auto slots =
-        make_empty_shard(directory, index).image->table->read_slots(disk, options.support.versions);
+    ReadErrors errors;
+    const auto slots = make_empty_shard(directory, index)
+                           .image->table->read_slots(disk, options.support.versions, errors);
     if (!slots || !slots->front().content) continue;
     if (const auto* record = std::get_if<ShardRecord>(&*slots->front().content))
       return record->wal.size;
@@ -260,11 +264,13 @@ std::optional<std::uint64_t> find_wal_size(io::Disk& disk, const DirectoryOption
 }
 
 Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& options) {
-  DataDirectory directory = TRY(open_directory(disk, options));
+  ReadErrors errors;
+  DataDirectory directory = TRY(open_directory(disk, options, errors));
   if (directory.is_empty) return directory;
   for (const std::string& name : TRY(disk.list_directory(options.path))) {
-    if (name.ends_with(kNodeFileSuffix)) TRY(read_node_file(disk, directory, name));
+    if (name.ends_with(kNodeFileSuffix)) TRY(read_node_file(disk, directory, name, errors));
   }
+  TRY(errors.confirm_bad_blocks(disk));
   if (directory.node.next_shard_count != 0) {
     TRY(check_staged_shards(disk, directory));
     directory.findings.push_back(

@@ -6,6 +6,17 @@
 #include "storage/aligned_buffer.h"
 
 namespace vrlog::storage {
+namespace {
+
+Result<format::Frame> parse_file_frame(const Result<Buffer>& content, const std::string& path,
+                                       format::VersionRange readable_versions) {
+  Result<format::Frame> frame = content.and_then(
+      [&](const Buffer& bytes) { return format::parse_frame(bytes, readable_versions); });
+  if (!frame) return make_error(frame.error().code, "file={}: {}", path, frame.error().message);
+  return frame;
+}
+
+}  // namespace
 
 std::string get_shard_path(const std::string& data_path, std::uint32_t shard_index) {
   return fmt::format("{}/shard-{}", data_path, shard_index);
@@ -41,16 +52,30 @@ Result<std::unique_ptr<io::File>> open_direct_reader(io::Disk& disk, const std::
   return file;
 }
 
-void read_blocks(io::File* file, std::uint64_t position, MutableBytes output) {
-  const Result<std::size_t> size = file == nullptr ? 0 : file->read_at(position, output);
-  if (!size && output.size() > io::kBlockSize) {
-    hit_probe<"storage.read_error_isolated">();
-    for (std::size_t start = 0; start < output.size(); start += io::kBlockSize) {
-      read_blocks(file, position + start, output.subspan(start, io::kBlockSize));
-    }
-    return;
+Result<> read_blocks(io::File* file, const std::string& path, std::uint64_t position,
+                     MutableBytes output, ReadErrors& errors) {
+  constexpr std::size_t kMaxBadBlockCount = 32;
+  const auto read_range = [&](std::size_t start, std::size_t size) {
+    const MutableBytes range = output.subspan(start, size);
+    Result<std::size_t> count = file == nullptr ? 0 : file->read_at(position + start, range);
+    std::ranges::fill(range.subspan(count.value_or(0)), count ? 0 : kUnreadableByte);
+    return count;
+  };
+  if (const Result<std::size_t> count = read_range(0, output.size())) {
+    errors.record_read(path, position, count);
+    return {};
   }
-  std::ranges::fill(output.subspan(size.value_or(0)), 0);
+  hit_probe<"storage.read_error_isolated">();
+  for (std::size_t start = 0; start < output.size(); start += io::kBlockSize) {
+    const Result<std::size_t> count = read_range(start, io::kBlockSize);
+    errors.record_read(path, position + start, count);
+    if (!count && errors.get_block_count() > kMaxBadBlockCount) {
+      return make_error(ErrorCode::kIo,
+                        "{}; more than {} blocks are unreadable; replace the disk if that persists",
+                        count.error().message, kMaxBadBlockCount);
+    }
+  }
+  return {};
 }
 
 Result<Buffer> read_file(io::Disk& disk, const std::string& path) {
@@ -63,7 +88,7 @@ Result<Buffer> read_file(io::Disk& disk, const std::string& path) {
   return content.finish();
 }
 
-Result<Buffer> read_file_from_device(io::Disk& disk, const std::string& path) {
+Result<Buffer> read_file_from_device(io::Disk& disk, const std::string& path, ReadErrors& errors) {
   // A WAL write waits in the device for the reads before it.
   constexpr std::size_t kStepSize = 128 << 10;
   const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, path));
@@ -71,9 +96,15 @@ Result<Buffer> read_file_from_device(io::Disk& disk, const std::string& path) {
   const AlignedBuffer content((size + io::kBlockSize - 1) / io::kBlockSize * io::kBlockSize);
   for (std::size_t position = 0; position < size; position += kStepSize) {
     const MutableBytes rest = content.get_bytes().subspan(position);
-    read_blocks(file.get(), position, rest.first(std::min(rest.size(), kStepSize)));
+    TRY(read_blocks(file.get(), path, position, rest.first(std::min(rest.size(), kStepSize)),
+                    errors));
   }
   return content.share_prefix(size);
+}
+
+Result<Buffer> read_file_for_scrub(io::Disk& disk, const std::string& path) {
+  ReadErrors errors;
+  return read_file_from_device(disk, path, errors);
 }
 
 Result<std::vector<std::string>> list_names(io::Disk& disk, const std::string& directory) {
@@ -84,11 +115,18 @@ Result<std::vector<std::string>> list_names(io::Disk& disk, const std::string& d
 
 Result<format::Frame> read_frame_file(io::Disk& disk, const std::string& path,
                                       format::VersionRange readable_versions) {
-  Result<format::Frame> frame = read_file(disk, path).and_then([&](const Buffer& bytes) {
-    return format::parse_frame(bytes, readable_versions);
-  });
-  if (!frame) return make_error(frame.error().code, "file={}: {}", path, frame.error().message);
-  return frame;
+  return parse_file_frame(read_file(disk, path), path, readable_versions);
+}
+
+Result<format::Frame> read_frame_from_device(io::Disk& disk, const std::string& path,
+                                             format::VersionRange readable_versions,
+                                             ReadErrors& errors) {
+  const Buffer content = TRY(read_file_from_device(disk, path, errors));
+  if (const Error* error = errors.find_error(path))
+    return make_error(ErrorCode::kCorruption, "{}", error->message);
+  if (content.empty())
+    return make_error(ErrorCode::kCorruption, "file={} is missing or empty", path);
+  return parse_file_frame(content, path, readable_versions);
 }
 
 Result<> replace_file(io::Disk& disk, const std::string& directory, const std::string& name,

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "io/disk.h"
+#include "storage/read_errors.h"
 #include "storage/records.h"
 
 // The names in a data directory, and blocking file operations on them.
@@ -25,23 +26,27 @@ std::optional<GroupId> parse_replica_name(const std::string& name);
 
 // Opens a file for direct reads. Returns null if it is missing.
 Result<std::unique_ptr<io::File>> open_direct_reader(io::Disk& disk, const std::string& path);
-// Fills output, with zeros for each block that is unreadable or beyond the end. file may be null.
-void read_blocks(io::File* file, std::uint64_t position, MutableBytes output);
-
-// Whether the error of a read means that the data is gone, and not that this process cannot use it.
-inline bool is_damage(const Error& error) {
-  return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kNotFound ||
-         error.code == ErrorCode::kIo;
-}
+// Fills output from file, which is at path and may be null. Bytes beyond its end are zeros. An
+// unreadable block is added to errors and filled with kUnreadableByte. Returns kIo once errors has
+// more blocks than a usable device has bad ones.
+Result<> read_blocks(io::File* file, const std::string& path, std::uint64_t position,
+                     MutableBytes output, ReadErrors& errors);
 
 Result<Buffer> read_file(io::Disk& disk, const std::string& path);
-// Bypasses the page cache. A missing file is empty, and an unreadable block is all zeros.
-Result<Buffer> read_file_from_device(io::Disk& disk, const std::string& path);
+// Like read_blocks, for a whole file. A missing file is empty. It bypasses the page cache, which
+// keeps the pages of a failed sync although the device lacks them.
+Result<Buffer> read_file_from_device(io::Disk& disk, const std::string& path, ReadErrors& errors);
+// The same for a caller that only writes another copy of what it finds unreadable.
+Result<Buffer> read_file_for_scrub(io::Disk& disk, const std::string& path);
 // A missing directory is empty.
 Result<std::vector<std::string>> list_names(io::Disk& disk, const std::string& directory);
 // Reads the first frame of a file. The error names path.
 Result<format::Frame> read_frame_file(io::Disk& disk, const std::string& path,
                                       format::VersionRange readable_versions);
+// The same with read_file_from_device. A missing or unreadable frame is kCorruption.
+Result<format::Frame> read_frame_from_device(io::Disk& disk, const std::string& path,
+                                             format::VersionRange readable_versions,
+                                             ReadErrors& errors);
 // After a crash, the file has either its previous content or all of bytes.
 Result<> replace_file(io::Disk& disk, const std::string& directory, const std::string& name,
                       Bytes bytes);

@@ -112,7 +112,7 @@ void NodeStore::scrub_files() {
       [directory = options_.path, frames = frames_](io::Disk& disk) -> Result<> {
         for (const auto& [name, frame] : frames) {
           const std::string path = fmt::format("{}/{}", directory, name);
-          if (read_file_from_device(disk, path).value_or(frame) == frame) continue;
+          if (read_file_for_scrub(disk, path).value_or(frame) == frame) continue;
           log_warning("event=file_damaged path={:?}", path);
           TRY(replace_node_file(disk, directory, name, frame));
         }

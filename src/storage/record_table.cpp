@@ -10,14 +10,14 @@ constexpr std::uint64_t kMaxTableSize = 64 << 20;
 // Writing this many unchanged blocks between two changed ones is faster than a second write.
 constexpr std::uint32_t kMaxMergedGap = 32;
 
-Result<Buffer> read_copy(io::Disk& disk, const std::string& path) {
+Result<Buffer> read_copy(io::Disk& disk, const std::string& path, ReadErrors& errors) {
   const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, path));
   if (!file) return Buffer{};
   const std::size_t size =
       std::min(TRY(file->get_size()), kMaxTableSize) / io::kBlockSize * io::kBlockSize;
   if (size == 0) return Buffer{};
   const AlignedBuffer content(size);
-  read_blocks(file.get(), 0, content.get_bytes());
+  TRY(read_blocks(file.get(), path, 0, content.get_bytes(), errors));
   return content.share_prefix(size);
 }
 
@@ -29,7 +29,7 @@ Result<Buffer> reopen_and_read_copy(io::Disk& disk, TableScrub::Copy& copy) {
     copy.file = TRY(disk.open_file(copy.path, kDirectWriteOptions));
     TRY(disk.sync_directory(copy.path.substr(0, copy.path.rfind('/'))));
   }
-  return read_file_from_device(disk, copy.path);
+  return read_file_for_scrub(disk, copy.path);
 }
 
 }  // namespace
@@ -85,18 +85,38 @@ std::string RecordTable::get_copy_path(std::size_t copy) const {
 }
 
 Result<std::vector<OpenedSlot>> RecordTable::read_slots(io::Disk& disk,
-                                                        format::VersionRange versions) {
+                                                        format::VersionRange versions,
+                                                        ReadErrors& errors) {
   std::array<Buffer, kCopyCount> files;
   std::size_t size = 0;
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
-    files[copy] = TRY(read_copy(disk, get_copy_path(copy)));
+    files[copy] = TRY(read_copy(disk, get_copy_path(copy), errors));
     size = std::max(size, files[copy].size());
   }
   std::vector<OpenedSlot> slots(std::max(size, io::kBlockSize) / kSlotSize);
   for (std::uint32_t index = 0; index < slots.size(); ++index) {
-    slots[index] = choose_copy(TRY(decode_copies(files, index, versions)), index);
+    const SlotCopies copies = TRY(decode_copies(files, index, versions));
+    slots[index] = choose_copy(copies, index);
+    // Any pair has every completed write, so only a slot without one needs an unreadable copy.
+    if (!slots[index].content) TRY(check_slot_is_lost(copies, index, errors));
   }
   return slots;
+}
+
+Result<> RecordTable::check_slot_is_lost(const SlotCopies& copies, std::uint32_t index,
+                                         const ReadErrors& errors) const {
+  const Error* error = nullptr;
+  std::size_t possible_count = 0;
+  for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
+    const Error* own_error =
+        errors.find_error(get_copy_path(copy), index * kSlotSize, (index + 1) * kSlotSize);
+    if (own_error != nullptr) error = own_error;
+    if (own_error != nullptr || copies[copy]) ++possible_count;
+  }
+  if (error == nullptr || possible_count < 2) return {};
+  return make_error(ErrorCode::kIo,
+                    "{}; slot={} has no two readable copies; replace the disk if that persists",
+                    error->message, index);
 }
 
 Result<RecordTable::SlotCopies> RecordTable::decode_copies(

@@ -63,8 +63,9 @@ class RecordTable {
       : prefix_(std::move(prefix)), table_id_(table_id), witness_(std::move(witness)) {}
 
   // Reads all copies and changes no byte. Fails if any intact copy has an unreadable version, or if
-  // the files belong to another table.
-  Result<std::vector<OpenedSlot>> read_slots(io::Disk& disk, format::VersionRange versions);
+  // the files belong to another table. Returns kIo if a slot needs an unreadable copy for a pair.
+  Result<std::vector<OpenedSlot>> read_slots(io::Disk& disk, format::VersionRange versions,
+                                             ReadErrors& errors);
   // The number of copies in which read_slots found a damaged slot.
   std::size_t count_damaged_copies() const;
   // Makes repair_copies remove the slots from slot_count onwards, which an interrupted growth left.
@@ -111,6 +112,8 @@ class RecordTable {
   std::string get_copy_path(std::size_t copy) const;
   Result<SlotCopies> decode_copies(const std::array<Buffer, kCopyCount>& files, std::uint32_t index,
                                    format::VersionRange versions) const;
+  Result<> check_slot_is_lost(const SlotCopies& copies, std::uint32_t index,
+                              const ReadErrors& errors) const;
   OpenedSlot choose_copy(const SlotCopies& copies, std::uint32_t index);
   RecordBatch encode_batch(std::map<std::uint32_t, StagedSlot> slots);
   std::vector<RecordBatch::Range> copy_ranges(const std::set<std::uint32_t>& blocks) const;

@@ -57,7 +57,7 @@ Buffer read_checkpoint_annex(io::Disk& disk, const std::string& replica_path,
 
 Result<bool> is_checkpoint_intact(io::Disk& disk, const std::string& replica_path,
                                   const format::CheckpointId& id) {
-  Buffer bytes = TRY(read_file_from_device(disk, replica_path + '/' + get_checkpoint_name(id)));
+  Buffer bytes = TRY(read_file_for_scrub(disk, replica_path + '/' + get_checkpoint_name(id)));
   do {
     const Result<format::Frame> frame = format::parse_frame(bytes, {});
     const Result<CheckpointFile> file = frame.and_then(format::decode_frame<CheckpointFile>);

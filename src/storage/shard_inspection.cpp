@@ -23,9 +23,20 @@ void mark_head_unknown(ReplicaImage& replica, bool may_be_torn = false) {
   replica.is_only_torn = may_be_torn && (was_known || replica.is_only_torn);
 }
 
+// The replica has lost writes of unknown content. Unless they may be torn, they had completed.
+void add_unknown_loss(ReplicaImage& replica, bool may_be_torn = false) {
+  mark_head_unknown(replica, may_be_torn);
+  format::LogDamage& damage = replica.record->state.damage;
+  if (may_be_torn || damage.has_unknown_lost_writes()) return;
+  if (damage.lost_heads.size() >= kMaxLostHeadCount)
+    damage.lost_heads.erase(std::ranges::min_element(damage.lost_heads));
+  damage.lost_heads.push_back(format::kUnknownLostWrites);
+  replica.is_changed = true;
+}
+
 void add_lost_head(ReplicaImage& replica, const format::LostEntry& head) {
   if (!storage::add_lost_head(replica.record->state.damage.lost_heads, head))
-    mark_head_unknown(replica);
+    add_unknown_loss(replica);
   replica.is_changed = true;
 }
 
@@ -46,7 +57,7 @@ class ShardInspector {
         if (replica.record) mark_head_unknown(replica);
       }
     }
-    TRY(log_scan_.read_files(disk_, image_.path, get_versions()));
+    TRY(log_scan_.read_files(disk_, image_.path, get_versions(), read_errors_));
     image_.log_files = log_scan_.get_files();
     for (auto& [group, replica] : image_.replicas) {
       if (!replica.is_removed) shard_.replicas.push_back(TRY(read_replica(group, replica)));
@@ -54,7 +65,7 @@ class ShardInspector {
     TRY(read_overflow_files());
     for (const ScannedEntry& scanned : image_.scan.entries) add_entry(scanned.entry);
     shard_.wal_position = image_.scan.head + image_.record.wal.discarded_size;
-    return {};
+    return read_errors_.confirm_bad_blocks(disk_);
   }
 
  private:
@@ -71,7 +82,8 @@ class ShardInspector {
   }
 
   Result<> read_records() {
-    std::vector<OpenedSlot> slots = TRY(image_.table->read_slots(disk_, get_versions()));
+    std::vector<OpenedSlot> slots =
+        TRY(image_.table->read_slots(disk_, get_versions(), read_errors_));
     const auto* record = slots[0].content ? std::get_if<ShardRecord>(&*slots[0].content) : nullptr;
     image_.needs_new_wal = record == nullptr || !is_valid_shard_record(*record);
     if (image_.needs_new_wal) {
@@ -150,7 +162,8 @@ class ShardInspector {
   }
 
   Result<> read_overflow_files() {
-    image_.overflow_files = TRY(scan_overflow_files(disk_, image_.path, make_scan_options()));
+    image_.overflow_files =
+        TRY(scan_overflow_files(disk_, image_.path, make_scan_options(), read_errors_));
     for (const ScannedOverflowFile& file : image_.overflow_files) {
       if (file.is_damaged) add_finding(fmt::format("the overflow file {} is damaged", file.name));
       for (const format::Entry& entry : file.entries) add_entry(entry);
@@ -170,7 +183,7 @@ class ShardInspector {
     }
     const bool is_in_range =
         wal.durable_position - wal.tail <= wal.size && wal.durable_position % io::kBlockSize == 0;
-    if (is_in_range) image_.scan = TRY(scan_wal(disk_, options));
+    if (is_in_range) image_.scan = TRY(scan_wal(disk_, options, read_errors_));
     if (!is_in_range || image_.scan.is_tail_overwritten) {
       add_finding(fmt::format("the WAL has overwritten the recorded tail={}", wal.tail));
       image_.needs_new_wal = true;
@@ -207,9 +220,16 @@ class ShardInspector {
       if (std::ranges::count(reported_before, write.fingerprint) == 0) apply_loss(write, true);
     }
     if (const std::optional<DamagedWrite>& writes = image_.scan.undecidable_writes) {
-      image_.record.wal.discarded_size += writes->range.end - writes->range.start;
       apply_loss(*writes, false);
+      image_.record.wal.discarded_size += writes->range.end - writes->range.start;
     }
+  }
+
+  bool may_have_been_in_flight(WalRange range) const {
+    const WalRecord& wal = image_.record.wal;
+    return range.end - range.start <= WalGeometry{.size = wal.size}.get_max_write_size() &&
+           range.start + wal.discarded_size >=
+               image_.table->get_witness().get_completed_wal_position(image_.directory_id);
   }
 
   void apply_loss(const DamagedWrite& write, bool is_declared_durable) {
@@ -217,14 +237,12 @@ class ShardInspector {
                             write.range.start, write.range.end,
                             is_declared_durable ? "damaged" : "torn or damaged",
                             write.lost_heads ? "known" : "unknown"));
-    const bool may_be_torn = !is_declared_durable &&
-                             write.range.end - write.range.start <=
-                                 WalGeometry{.size = image_.record.wal.size}.get_max_write_size();
+    const bool may_be_torn = !is_declared_durable && may_have_been_in_flight(write.range);
     if (!write.lost_heads) {
       hit_probe<"storage.wal_damage_of_unknown_extent">();
       for (auto& [group, replica] : image_.replicas) {
         if (find_replica(group, write.range.end - 1) != nullptr)
-          mark_head_unknown(replica, may_be_torn);
+          add_unknown_loss(replica, may_be_torn);
       }
       return;
     }
@@ -238,7 +256,7 @@ class ShardInspector {
         add_lost_head(*replica, head.entry);
       } else {
         hit_probe<"storage.wal_undecidable_tail">();
-        mark_head_unknown(*replica, may_be_torn);
+        add_unknown_loss(*replica, may_be_torn);
       }
     }
   }
@@ -274,7 +292,7 @@ class ShardInspector {
       replica.is_directory_synced = replica.has_directories && replica.checkpoint.needs_directory();
       report_damaged_runs(group, *checkpoint);
       recovered.checkpoint = *std::move(checkpoint);
-    } else if (!is_damage(checkpoint.error())) {
+    } else if (checkpoint.error().code != ErrorCode::kCorruption) {
       return tl::make_unexpected(checkpoint.error());
     } else if (const std::optional<Error>& error = log_scan_.get_version_error()) {
       return tl::make_unexpected(*error);
@@ -301,7 +319,8 @@ class ShardInspector {
 
   Result<RecoveredCheckpoint> read_checkpoint(const std::string& path, GroupId group,
                                               const format::CheckpointId& id) {
-    const format::Frame frame = TRY(read_frame_file(disk_, path, get_versions()));
+    const format::Frame frame =
+        TRY(read_frame_from_device(disk_, path, get_versions(), read_errors_));
     CheckpointFile file = TRY(format::decode_frame<CheckpointFile>(frame));
     if (file.group != group || file.id != id) {
       return make_error(ErrorCode::kCorruption, "file={} holds op={} of group={}", path,
@@ -315,6 +334,7 @@ class ShardInspector {
   RecoveredShard& shard_;
   ShardImage& image_;
   CheckpointLogScan log_scan_;
+  ReadErrors read_errors_;
 };
 
 }  // namespace

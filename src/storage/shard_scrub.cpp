@@ -14,7 +14,9 @@ std::optional<WalPosition> find_damaged_sector(io::Disk& disk, const std::string
   const Result<std::unique_ptr<io::File>> file = open_direct_reader(disk, path);
   if (!file) return std::nullopt;
   const AlignedBuffer buffer(range.end - range.start);
-  read_blocks(file->get(), range.start % geometry.size, buffer.get_bytes());
+  ReadErrors errors;
+  if (!read_blocks(file->get(), path, range.start % geometry.size, buffer.get_bytes(), errors))
+    return range.end - kSectorSize;
   for (WalPosition position = range.end; position > range.start;) {
     position -= kSectorSize;
     const std::optional<SectorHeader> header = parse_sector(

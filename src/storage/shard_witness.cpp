@@ -52,9 +52,17 @@ ShardWitness::ShardWitness(io::VolatileMemory* memory, const std::string& data_d
   }
 }
 
+bool ShardWitness::has_positions(std::uint64_t directory_id) const {
+  return load_word(kLayoutWord) == kLayoutVersion && load_word(kDirectoryIdWord) == directory_id;
+}
+
+WalPosition ShardWitness::get_completed_wal_position(std::uint64_t directory_id) const {
+  return has_positions(directory_id) ? load_word(kCompletedWalPositionWord) : 0;
+}
+
 WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files) const {
   using enum WitnessVerdict::Kind;
-  if (load_word(kLayoutWord) != kLayoutVersion || load_word(kDirectoryIdWord) != files.directory_id)
+  if (!has_positions(files.directory_id))
     return {kUnknown, "this machine has no witness of the directory, as after a reboot"};
   if (std::string reason = find_missing_write(files); !reason.empty())
     return {kRolledBack, std::move(reason)};

@@ -72,6 +72,9 @@ class ShardWitness {
   bool is_available() const { return !words_.empty(); }
   WitnessVerdict compare_positions(const ShardPositions& files) const;
 
+  // Returns the ShardPositions::wal_position up to which all writes have completed, or 0.
+  WalPosition get_completed_wal_position(std::uint64_t directory_id) const;
+
   // Forgets the fresh replicas and the founding proof.
   void clear_proofs();
   // Forgets what it has about each slot's replica.
@@ -97,6 +100,7 @@ class ShardWitness {
   void set_founding_proof(std::uint64_t metadata_version);
 
  private:
+  bool has_positions(std::uint64_t directory_id) const;
   std::string find_missing_write(const ShardPositions& files) const;
   std::uint64_t load_word(std::size_t index) const;
   void store_word(std::size_t index, std::uint64_t value);

@@ -54,7 +54,8 @@ std::string get_overflow_file_name(std::uint32_t salt, WalPosition position,
 
 Result<std::vector<ScannedOverflowFile>> scan_overflow_files(io::Disk& disk,
                                                              const std::string& shard_path,
-                                                             const WalScanOptions& options) {
+                                                             const WalScanOptions& options,
+                                                             ReadErrors& errors) {
   std::vector<ScannedOverflowFile> files;
   for (const std::string& name : TRY(list_names(disk, shard_path))) {
     if (!name.starts_with(kOverflowPrefix)) continue;
@@ -63,7 +64,7 @@ Result<std::vector<ScannedOverflowFile>> scan_overflow_files(io::Disk& disk,
     const std::optional<WalPosition> position = parse_position(name, options.record.salt);
     file.is_damaged = !position;
     if (!position) continue;
-    parse_entries(TRY(read_file_from_device(disk, fmt::format("{}/{}", shard_path, name))),
+    parse_entries(TRY(read_file_from_device(disk, fmt::format("{}/{}", shard_path, name), errors)),
                   *position, options, file);
   }
   return files;

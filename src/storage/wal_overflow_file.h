@@ -21,6 +21,7 @@ struct ScannedOverflowFile {
 // Reads every overflow file of a shard. An unfinished one is returned without entries. Blocks.
 Result<std::vector<ScannedOverflowFile>> scan_overflow_files(io::Disk& disk,
                                                              const std::string& shard_path,
-                                                             const WalScanOptions& options);
+                                                             const WalScanOptions& options,
+                                                             ReadErrors& errors);
 
 }  // namespace vrlog::storage

@@ -22,6 +22,8 @@ struct ScannedWrite {
   std::optional<std::vector<WalHead>> heads;
   // Every entry that could be read, one head each.
   std::vector<WalHead> readable_entries;
+  // No sector names the extent of a write in range.
+  bool is_gap = false;
 };
 
 WalHead make_head(const format::Entry& entry) {
@@ -40,9 +42,10 @@ std::vector<WalHead> find_lost_heads(const ScannedWrite& write) {
 
 class WalScanner {
  public:
-  WalScanner(io::File* file, const WalScanOptions& options)
+  WalScanner(io::File* file, const WalScanOptions& options, ReadErrors& errors)
       : file_(file),
         options_(options),
+        errors_(errors),
         record_(options.record),
         geometry_{.size = record_.size, .salt = record_.salt},
         chunk_(std::min<std::uint64_t>(geometry_.get_window_size(), 256 << 10)),
@@ -61,6 +64,7 @@ class WalScanner {
     }
     if (last_write_end_ != scan_.head) scan_.last_write = {};
     find_erasable_ranges();
+    TRY(read_result_);
     return std::move(scan_);
   }
 
@@ -88,10 +92,18 @@ class WalScanner {
       const std::uint64_t file_position = position % geometry_.size;
       const std::size_t size =
           std::min<std::uint64_t>(chunk_.get_bytes().size(), geometry_.size - file_position);
-      read_blocks(file_, file_position, chunk_.get_bytes().first(size));
+      if (read_result_) {
+        read_result_ = read_blocks(file_, options_.path, file_position,
+                                   chunk_.get_bytes().first(size), errors_);
+      }
       chunk_range_ = {.start = position, .end = position + size};
     }
     return chunk_.get_bytes().subspan(position - chunk_range_.start, io::kBlockSize);
+  }
+
+  bool is_unreadable(WalPosition block) const {
+    const std::uint64_t position = block % geometry_.size;
+    return errors_.find_error(options_.path, position, position + 1) != nullptr;
   }
 
   // Records the block's state, and returns the header of one of its sectors of this lap.
@@ -124,21 +136,23 @@ class WalScanner {
   Result<> read_writes() {
     WalPosition gap_start = record_.tail;
     WalPosition position = record_.tail;
-    while (position < get_scan_limit()) {
+    while (position < get_scan_limit() && read_result_) {
       const std::optional<SectorHeader> header = classify_block(position);
       position += io::kBlockSize;
       if (!header) continue;
       const WalRange range{header->write_position,
                            header->write_position + header->get_write_size()};
       if (range.start < gap_start || range.end > get_ring_end()) continue;
-      if (gap_start < range.start) suspect_writes_.push_back({.range = {gap_start, range.start}});
+      if (gap_start < range.start)
+        suspect_writes_.push_back({.range = {gap_start, range.start}, .is_gap = true});
       if (record_.phase == WalPhase::kClosed && range.end > record_.durable_position) {
         is_head_recorded_ = false;
       }
       TRY(read_write(range, header->count == 0));
       gap_start = position = range.end;
     }
-    if (gap_start < position) suspect_writes_.push_back({.range = {gap_start, position}});
+    if (gap_start < position)
+      suspect_writes_.push_back({.range = {gap_start, position}, .is_gap = true});
     return {};
   }
 
@@ -267,9 +281,24 @@ class WalScanner {
     return get_scanned_end();
   }
 
+  // An unreadable write may be intact, so the head goes past it and no new write replaces it.
+  void declare_unreadable_writes() {
+    // Beyond the capacity, the ring has only second copies of entries.
+    const WalPosition limit = std::min(scan_.head, record_.tail + geometry_.get_capacity());
+    for (const ScannedWrite& write : suspect_writes_) {
+      for (WalPosition block = write.range.start; block < std::min(write.range.end, limit);
+           block += io::kBlockSize) {
+        if (!is_unreadable(block)) continue;
+        declared_position_ =
+            std::max(declared_position_, write.is_gap ? block + io::kBlockSize : write.range.end);
+      }
+    }
+  }
+
   // A write that lost an entry and that nothing declares durable may be torn or damaged. It is
   // discarded with its successors, so that no log continues past an entry that may exist nowhere.
   void discard_undecidable_writes() {
+    declare_unreadable_writes();
     const WalPosition end = scan_.head;
     const auto first = std::ranges::find_if(suspect_writes_, [&](const ScannedWrite& write) {
       return write.range.end > declared_position_ &&
@@ -310,6 +339,7 @@ class WalScanner {
     for (WalPosition block = record_.tail; block < get_scanned_end(); block += io::kBlockSize) {
       const BlockState state = get_block_state(block);
       if (state.has_current ? block < scan_.head : !state.has_damaged) continue;
+      if (block < scan_.head && is_unreadable(block)) continue;
       if (ranges.empty() || ranges.back().end != block) ranges.push_back({.start = block});
       ranges.back().end = block + io::kBlockSize;
     }
@@ -317,6 +347,9 @@ class WalScanner {
 
   io::File* file_;
   const WalScanOptions& options_;
+  ReadErrors& errors_;
+  // After an error, the scan reads nothing more, and its result is void.
+  Result<> read_result_;
   const WalRecord& record_;
   WalGeometry geometry_;
   AlignedBuffer chunk_;
@@ -336,9 +369,9 @@ class WalScanner {
 
 }  // namespace
 
-Result<WalScan> scan_wal(io::Disk& disk, const WalScanOptions& options) {
+Result<WalScan> scan_wal(io::Disk& disk, const WalScanOptions& options, ReadErrors& errors) {
   const std::unique_ptr<io::File> file = TRY(open_direct_reader(disk, options.path));
-  return WalScanner(file.get(), options).scan_ring();
+  return WalScanner(file.get(), options, errors).scan_ring();
 }
 
 }  // namespace vrlog::storage

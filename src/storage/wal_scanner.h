@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/function.h"
+#include "storage/read_errors.h"
 #include "storage/wal_format.h"
 
 namespace vrlog::storage {
@@ -26,11 +27,12 @@ struct WalScan {
   // The next write starts here.
   WalPosition head = 0;
   std::vector<ScannedEntry> entries;
-  // Below head, and declared durable by a later write or record.
+  // Below head, and either unreadable or declared durable by a later write or record.
   std::vector<DamagedWrite> damaged_writes;
   // The last writes, from head, if they may be either torn or damaged.
   std::optional<DamagedWrite> undecidable_writes;
   // Everything beyond head that is not from an earlier lap, and wholly damaged blocks before it.
+  // An unreadable block before head stays, because a later boot may be able to read it.
   std::vector<WalRange> erasable_ranges;
   WalWriteHeads last_write;
   // The highest WalSummary::record_sequence.
@@ -51,7 +53,7 @@ struct WalScanOptions {
 };
 
 // Reads the ring from its tail and classifies what it finds. It changes no byte. A missing or short
-// file and read errors count as damage. Fails only for an intact frame that this build cannot read.
-Result<WalScan> scan_wal(io::Disk& disk, const WalScanOptions& options);
+// file counts as damage. So does a block that it adds to errors, which the caller must confirm.
+Result<WalScan> scan_wal(io::Disk& disk, const WalScanOptions& options, ReadErrors& errors);
 
 }  // namespace vrlog::storage

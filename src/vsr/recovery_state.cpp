@@ -9,7 +9,8 @@ RecoveryState::RecoveryState(const format::LogDamage& damage, bool is_fresh,
     : freshness_(damage.is_restored ? Freshness::kRestored : Freshness::kUnproven),
       is_head_unknown_(damage.is_head_unknown),
       view_floor_(boot_view),
-      fork_(fork) {
+      fork_(fork),
+      were_writes_completed_(damage.has_unknown_lost_writes()) {
   if (is_fresh) mark_fresh();
 }
 

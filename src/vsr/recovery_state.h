@@ -32,6 +32,8 @@ class RecoveryState {
   bool is_restored() const { return freshness_ == Freshness::kRestored; }
   // Acknowledged entries may be missing from the end of the log. Views are not affected.
   bool is_head_unknown() const { return is_head_unknown_; }
+  // The head is unknown, and the lost writes had completed, so they may have been acknowledged.
+  bool has_lost_completed_writes() const { return is_head_unknown_ && were_writes_completed_; }
   bool is_recovering() const { return is_head_unknown_ || is_restored(); }
   // The highest view that the replica had at boot or that a peer first reported afterwards. A view
   // above it began after the boot.
@@ -60,6 +62,7 @@ class RecoveryState {
   std::optional<MembershipEpoch> confirmed_epoch_;
   bool is_loss_confirmed_ = false;
   std::optional<Fork> fork_;
+  bool were_writes_completed_;
 };
 
 }  // namespace vrlog::vsr

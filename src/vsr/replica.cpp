@@ -222,6 +222,8 @@ format::DurableState Replica::make_durable_state() const {
   if (lost_head_) {
     state.damage.lost_heads.push_back({.prepared_in = log_view_, .id = lost_head_->head});
   }
+  if (recovery_.has_lost_completed_writes())
+    state.damage.lost_heads.push_back(format::kUnknownLostWrites);
   return state;
 }
 

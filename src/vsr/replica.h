@@ -147,10 +147,12 @@ class Replica {
   void confirm_epoch(MonotonicTime now);
   // The nodes whose answers the host needs for confirm_epoch. get_status names them.
   void set_awaited_epoch_nodes(std::vector<NodeId> nodes);
-  // The disk is restored. Until the host calls confirm_loss, this member votes only beside a
-  // majority of other members, so a group whose majority was restored reuses no offset.
+  // The disk is restored, or has lost completed writes of unknown content. Until the host calls
+  // confirm_loss, this member votes only after enough others to cover every committed entry. A
+  // group whose majority is in that state therefore reuses no offset.
   bool needs_loss_confirmation() const {
-    return is_restored() && is_member() && !recovery_.is_loss_confirmed();
+    return (is_restored() || recovery_.has_lost_completed_writes()) && is_member() &&
+           !recovery_.is_loss_confirmed();
   }
   void confirm_loss(MonotonicTime now);
   // The disk is restored and the group serves without this replica. The host replaces it with a
@@ -328,7 +330,9 @@ class Replica {
   void recover_log(std::vector<format::Entry> entries);
   void repair_holes();
   bool repair_chain(ChainTarget& target);
+  std::size_t count_peer_votes() const;
   bool may_vote_after_restore() const;
+  bool may_vote_after_damage() const;
   void adopt_opened_epoch();
   void mark_sealed();
 

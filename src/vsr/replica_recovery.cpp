@@ -83,11 +83,19 @@ void Replica::confirm_epoch(MonotonicTime now) {
   advance_protocol();
 }
 
+std::size_t Replica::count_peer_votes() const {
+  return peers_.count_peers([this](const Peer& peer) { return peer.find_vote(view_) != nullptr; });
+}
+
+// The members that vote first must intersect every majority, so that one has each committed entry.
+bool Replica::may_vote_after_damage() const {
+  return !recovery_.has_lost_completed_writes() || recovery_.is_loss_confirmed() ||
+         count_peer_votes() + membership_.get_majority_size() > membership_.members.size();
+}
+
 // The others' votes must cover every committed entry. Restored members wait for each other here.
 bool Replica::may_vote_after_restore() const {
-  const std::size_t vote_count =
-      peers_.count_stopped_members(membership_) +
-      peers_.count_peers([this](const Peer& peer) { return peer.find_vote(view_) != nullptr; });
+  const std::size_t vote_count = peers_.count_stopped_members(membership_) + count_peer_votes();
   return is_above_view_floor() &&
          (recovery_.is_loss_confirmed() ||
           vote_count >= std::min(membership_.get_majority_size(), membership_.members.size() - 1));

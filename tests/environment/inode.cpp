@@ -23,10 +23,11 @@ bool should_keep_change(PowerLossMode mode, Random& random) {
 void Inode::write_at(std::uint64_t position, Bytes bytes, bool is_durable) {
   if (bytes.empty()) return;
   content_.write_at(position, bytes);
+  if (device_content_) device_content_->write_at(position, bytes);
   std::erase_if(unreadable_sectors, [&](std::uint64_t sector) {
     return sector >= position / kSectorSize && sector * kSectorSize < position + bytes.size();
   });
-  if (is_durable && file_changes_.empty()) {
+  if (is_durable && file_changes_.empty() && !device_content_) {
     durable_content_.share_range(content_, position, bytes.size());
   } else {
     file_changes_.push_back({position, Buffer::copy_from(bytes), is_durable});
@@ -35,6 +36,7 @@ void Inode::write_at(std::uint64_t position, Bytes bytes, bool is_durable) {
 
 void Inode::set_size(std::uint64_t size) {
   content_.set_size(size);
+  if (device_content_) device_content_->set_size(size);
   file_changes_.push_back({.position = size});
 }
 
@@ -49,6 +51,22 @@ void Inode::sync_changes() {
     *is_kept = true;
     apply_entry_changes(changes, durable_entries_);
   }
+}
+
+void Inode::fail_sync() {
+  std::erase_if(file_changes_, [](const FileChange& change) {
+    return !change.is_durable && !change.bytes.empty();
+  });
+  sync_changes();
+  durable_content_.set_size(content_.get_size());
+  device_content_ = durable_content_;
+}
+
+void Inode::garble_sector(std::uint64_t sector, Random& random) {
+  const std::uint64_t position = std::min(sector * kSectorSize, durable_content_.get_size());
+  std::vector<std::uint8_t> bytes(std::min(kSectorSize, durable_content_.get_size() - position));
+  random.fill_bytes(bytes);
+  durable_content_.write_at(position, bytes);
 }
 
 void Inode::persist_change(const FileChange& change) {
@@ -89,6 +107,10 @@ void Inode::lose_power(PowerLossMode mode, Random& random) {
       persist_change(change);
       const std::array garbled{static_cast<std::uint8_t>(~*change.bytes.data())};
       durable_content_.write_at(change.position, garbled);
+    } else if (mode == PowerLossMode::kGarbleFirstSector) {
+      persist_change(change);
+      if (!change.is_durable && !change.bytes.empty())
+        garble_sector(change.position / kSectorSize, random);
     } else if (change.is_durable || should_keep_change(mode, random)) {
       persist_change(change);
     } else if (mode != PowerLossMode::kDropAll && !change.bytes.empty() &&
@@ -96,7 +118,8 @@ void Inode::lose_power(PowerLossMode mode, Random& random) {
       persist_torn_write(change, mode, random);
     }
   }
-  if (!file_changes_.empty()) content_ = durable_content_;
+  if (!file_changes_.empty() || device_content_) content_ = durable_content_;
+  device_content_.reset();
   file_changes_.clear();
 
   for (const auto& [changes, is_kept] : std::exchange(directory_changes_, {})) {

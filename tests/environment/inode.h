@@ -24,6 +24,8 @@ enum class PowerLossMode : std::uint8_t {
   kGarbleFirstByte,
   // The same, but each sector is written entirely or not at all.
   kTearSectors,
+  // Each unsynced write persists, but its whole first sector becomes random.
+  kGarbleFirstSector,
   kDropAll,
   kKeepAll,
 };
@@ -37,6 +39,10 @@ class Inode {
       : is_directory(is_directory), identity(identity) {}
 
   const FileContent& get_content() const { return content_; }
+  // What a direct read returns.
+  const FileContent& get_device_content() const {
+    return device_content_ ? *device_content_ : content_;
+  }
   const Entries& get_entries() const { return entries_; }
 
   void write_at(std::uint64_t position, Bytes bytes, bool is_durable);
@@ -46,6 +52,8 @@ class Inode {
   using Outcome = std::shared_ptr<std::optional<bool>>;
   void change_entries(Entries changes, Outcome is_kept = std::make_shared<std::optional<bool>>());
   void sync_changes();
+  // As on Linux, the unsynced writes stay in the page cache, and no later sync stores them.
+  void fail_sync();
 
   // Decides the outcome of every unsynced change at or below this inode.
   void lose_power(PowerLossMode mode, Random& random);
@@ -68,8 +76,11 @@ class Inode {
 
   void persist_change(const FileChange& change);
   void persist_torn_write(const FileChange& change, PowerLossMode mode, Random& random);
+  void garble_sector(std::uint64_t sector, Random& random);
 
   FileContent content_;
+  // Set from a failed sync until the next power loss.
+  std::optional<FileContent> device_content_;
   FileContent durable_content_;
   std::vector<FileChange> file_changes_;
   Entries entries_;

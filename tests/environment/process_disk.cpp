@@ -43,7 +43,8 @@ class ProcessDisk::OpenFile final : public io::File {
     if (sector != inode_->unreadable_sectors.end() && *sector * kSectorSize < end) {
       return make_error(ErrorCode::kIo, "path={} sector={}: Input/output error", path_, *sector);
     }
-    return inode_->get_content().read_at(position, output);
+    return (options_.is_direct ? inode_->get_device_content() : inode_->get_content())
+        .read_at(position, output);
   }
 
   Result<> write_at(std::uint64_t position, Bytes bytes) override {
@@ -64,7 +65,10 @@ class ProcessDisk::OpenFile final : public io::File {
   }
 
   Result<> sync_data() override {
-    TRY(disk_.begin_operation({Kind::kSyncData, path_}));
+    if (Result<> result = disk_.begin_operation({Kind::kSyncData, path_}); !result) {
+      if (disk_.process_.is_alive() && !options_.is_direct) inode_->fail_sync();
+      return result;
+    }
     ++disk_.sync_count_;
     inode_->sync_changes();
     return {};

@@ -8,8 +8,14 @@ from compatibility.kafka.conftest import driver_build_directory, start_driver
 from compatibility.releases.conftest import start_release
 from faults.conftest import start_fault_cluster
 from faults.node_client import NodeClient
+from faults.read_faults import ReadFaults
 
 __all__ = ["driver_build_directory", "start_driver", "start_fault_cluster", "start_release"]
+
+
+@pytest.fixture
+def read_faults(tmp_path, monkeypatch):
+    return ReadFaults(tmp_path, monkeypatch)
 
 
 @pytest.fixture

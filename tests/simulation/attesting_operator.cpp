@@ -10,7 +10,9 @@ constexpr Duration kAttestationInterval = 4s;
 
 // Whether the recorded log has an entry that the disk no longer holds.
 bool has_lost_entries(const storage::RecoveredReplica& replica) {
-  return !replica.state->damage.lost_heads.empty() || find_missing_op(replica);
+  const format::LogDamage& damage = replica.state->damage;
+  return damage.lost_heads.size() > (damage.has_unknown_lost_writes() ? 1 : 0) ||
+         find_missing_op(replica);
 }
 
 bool has_lost_peer(SimulatedNode& node, SimulatedNode& damaged_node) {

@@ -160,8 +160,9 @@ void SimulatedNode::boot_process() {
     // A change of the shard count keeps the proofs only if it is not interrupted.
     has_booted_since_power_on_ &= directory->node.shard_count == shard_count_;
   } else if (directory.error().code != ErrorCode::kUnsupportedVersion) {
-    // The operator follows the advice of the refusal.
-    CHECK(!disk_observer_.is_intact() && directory.error().code == ErrorCode::kRefused,
+    // The operator follows the advice of the error.
+    const ErrorCode code = directory.error().code;
+    CHECK(!disk_observer_.is_intact() && (code == ErrorCode::kRefused || code == ErrorCode::kIo),
           "node={} cannot boot: {}", get_id(), directory.error().message);
     wipe_directories();
   }

@@ -147,6 +147,8 @@ class LinuxDisk final : public Disk {
                      .total_inodes = status.f_files,
                      .available_inodes = status.f_favail};
   }
+
+  void wait_before_retry(Duration delay) override { std::this_thread::sleep_for(delay); }
 };
 
 }  // namespace

@@ -29,6 +29,10 @@ std::optional<storage::NodeRecord> read_node_record(const NodeOptions& options,
       .value_or(std::nullopt);
 }
 
+std::uint32_t get_final_shard_count(const storage::NodeRecord& record) {
+  return record.next_shard_count != 0 ? record.next_shard_count : record.shard_count;
+}
+
 }  // namespace
 
 std::string choose_data_directory(const NodeOptions& options) {
@@ -42,16 +46,18 @@ std::string choose_data_directory(const NodeOptions& options) {
 std::optional<std::uint32_t> read_stored_shard_count(const NodeOptions& options) {
   const auto record = read_node_record(options, choose_data_directory(options));
   if (!record) return std::nullopt;
-  return record->next_shard_count != 0 ? record->next_shard_count : record->shard_count;
+  return get_final_shard_count(*record);
 }
 
 Result<> apply_directory_settings(NodeConfig& config) {
   const storage::DirectoryOptions options =
       make_inspection_options(config.options, choose_data_directory(config.options));
-  const auto record = read_node_record(config.options, options.path);
+  const auto stored = storage::read_node_record(io::get_linux_disk(), options);
+  // The boot reports any other error again. After this one, it could succeed with the defaults.
+  if (!stored && stored.error().code == ErrorCode::kIo) return tl::make_unexpected(stored.error());
+  const std::optional<storage::NodeRecord> record = stored.value_or(std::nullopt);
   if (!record) return {};
-  if (!config.origins.contains("shard_count"))
-    config.shard_count = read_stored_shard_count(config.options).value_or(config.shard_count);
+  if (!config.origins.contains("shard_count")) config.shard_count = get_final_shard_count(*record);
   const auto wal_size = storage::find_wal_size(io::get_linux_disk(), options, *record);
   if (!wal_size) return {};
   return apply_stored_value(config, "wal_size", *wal_size, config.options.storage.wal_size);

@@ -121,7 +121,8 @@ std::vector<LocatedBlock> locate_blocks(Bytes blocks, std::uint64_t position) {
 Result<BlockScanner> BlockScanner::open_file(io::Disk& disk, const SegmentName& name) {
   BlockScanner scanner;
   scanner.group_ = name.group;
-  auto file = disk.open_file(name.get_data_path(), {.should_read_ahead = false});
+  scanner.path_ = name.get_data_path();
+  auto file = disk.open_file(scanner.path_, {.should_read_ahead = false});
   if (!file && file.error().code == ErrorCode::kNotFound) return scanner;
   scanner.file_ = TRY(std::move(file));
   scanner.file_size_ = TRY(scanner.file_->get_size());
@@ -161,11 +162,20 @@ Bytes BlockScanner::read_bytes(std::uint64_t position, std::size_t min_size) {
       const std::uint64_t start = position + window_.size() - rest.size();
       const MutableBytes sector =
           rest.first(std::min(rest.size(), kSegmentSectorSize - (start % kSegmentSectorSize)));
-      std::ranges::fill(sector.subspan(file_->read_at(start, sector).value_or(0)), 0);
+      const Result<std::size_t> size = file_->read_at(start, sector);
+      if (!size) errors_.record_read(path_, start, size);
+      std::ranges::fill(sector.subspan(size.value_or(0)), kUnreadableByte);
       rest = rest.subspan(sector.size());
     }
   }
   return Bytes(window_).subspan(position - window_position_);
+}
+
+Result<> BlockScanner::confirm_bad_blocks(io::Disk& disk, const std::string& readable_path) {
+  errors_.record_read(readable_path, 0, io::kBlockSize);
+  Result<> result = errors_.confirm_bad_blocks(disk);
+  if (!result) result.error().code = ErrorCode::kUnavailable;
+  return result;
 }
 
 }  // namespace vrlog::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/read_errors.h"
 #include "storage/segment/block.h"
 #include "storage/segment/segment_file.h"
 
@@ -46,11 +47,20 @@ class BlockScanner {
   // Returns the first block from cursor.position that has offsets in [cursor.offset, limit).
   std::optional<LocatedBlock> find_block(const Cursor& cursor, Offset limit);
   // Returns at least min_size bytes from position, or all up to the end of the file. They are valid
-  // until the next call. An unreadable sector yields zeros.
+  // until the next call. An unreadable sector yields kUnreadableByte. It serves any layout.
   Bytes read_bytes(std::uint64_t position, std::size_t min_size);
+  // Whether a read has failed in a page that has one of the file's bytes [start, end).
+  bool has_read_error(std::uint64_t start, std::uint64_t end) const {
+    return errors_.find_error(path_, start, std::min(end, file_size_)) != nullptr;
+  }
+  // Returns kUnavailable unless the pages of all failed reads are bad. readable_path names a synced
+  // file of the same device.
+  Result<> confirm_bad_blocks(io::Disk& disk, const std::string& readable_path);
 
  private:
   std::unique_ptr<io::File> file_;
+  std::string path_;
+  ReadErrors errors_;
   GroupId group_;
   std::uint64_t file_size_ = 0;
   BufferBuilder window_;

@@ -137,6 +137,11 @@ bool has_valid_trailer(Bytes block) {
          compute_syndrome(block, shape, summary) == std::array<Word, kMaxRowLength>{};
 }
 
+std::size_t read_size_in_trailer(Bytes bytes) {
+  if (bytes.size() < kBlockWordSize) return 0;
+  return (load_word(bytes.last(kBlockWordSize), 0) & kFieldMask) * kBlockWordSize;
+}
+
 std::optional<std::size_t> find_trailer_end(Bytes bytes, std::size_t min_size) {
   for (std::size_t count = std::max((min_size / kBlockWordSize) + 1, kWordsPerParityWord);
        count <= bytes.size() / kBlockWordSize; ++count) {

@@ -23,6 +23,8 @@ std::size_t get_data_size(std::size_t block_size);
 void write_trailer(MutableBytes block, std::string_view marker);
 bool has_valid_trailer(Bytes block);
 
+// Returns the unverified size of the block that ends where bytes end.
+std::size_t read_size_in_trailer(Bytes bytes);
 // Returns the first block size above min_size for which bytes hold the last word of a trailer.
 std::optional<std::size_t> find_trailer_end(Bytes bytes, std::size_t min_size);
 

@@ -1,7 +1,10 @@
 #include "storage/segment/block_repair.h"
 
+#include <set>
+
 #include "base/probe.h"
 #include "storage/files.h"
+#include "storage/segment/block_correction.h"
 
 namespace vrlog::storage {
 namespace {
@@ -13,6 +16,8 @@ struct Splice {
   std::uint64_t start = 0;
   std::uint64_t end = 0;
   Buffer blocks;
+  // They hold every batch that those bytes held.
+  bool is_complete = false;
 
   bool is_in_place() const { return blocks.size() == end - start; }
 };
@@ -31,19 +36,36 @@ Result<> copy_bytes(BlockScanner& source, std::uint64_t start, std::uint64_t end
   }
 }
 
-Result<> write_splice(io::Disk& disk, const SegmentName& name, BlockScanner& source,
-                      const Splice& splice, io::File& target) {
-  // The new blocks may have other boundaries.
-  TRY(remove_index(disk, name));
-  TRY(target.write_at(splice.start, splice.blocks));
-  if (!splice.is_in_place()) {
-    hit_probe<"segment.file_replaced">();
-    TRY(copy_bytes(source, 0, splice.start, target, 0));
-    TRY(copy_bytes(source, splice.end, UINT64_MAX, target, splice.start + splice.blocks.size()));
+Result<> write_spliced_copy(io::Disk& disk, const SegmentName& name, BlockScanner& source,
+                            const Splice& splice) {
+  hit_probe<"segment.file_replaced">();
+  TRY(remove_tree(disk, name.get_copy_path()));
+  const std::unique_ptr<io::File> copy = TRY(disk.open_file(name.get_copy_path(), kWriteOptions));
+  TRY(copy->write_at(splice.start, splice.blocks));
+  TRY(copy_bytes(source, 0, splice.start, *copy, 0));
+  TRY(copy_bytes(source, splice.end, UINT64_MAX, *copy, splice.start + splice.blocks.size()));
+  TRY(make_error_final(copy->sync_data()));
+  TRY(source.confirm_bad_blocks(disk, name.get_copy_path()));
+  return replace_with_copy(disk, name);
+}
+
+Result<> write_splice(io::Disk& disk, const BlockRepairJob& job, BlockScanner& source,
+                      const Splice& splice) {
+  if (splice.is_in_place()) {
+    // A missing directory must not look like a failed sync.
+    TRY(disk.open_file(job.name.get_data_path(), kWriteOptions));
+    // The new blocks may have other boundaries.
+    TRY(remove_index(disk, job.name));
+    return patch_segment(disk, job.name, source, {splice.start, splice.blocks, splice.is_complete});
   }
-  TRY(make_error_final(target.sync_data()));
-  if (!splice.is_in_place()) return replace_with_copy(disk, name);
-  return make_error_final(disk.sync_directory(name.directory));
+  if (!job.can_replace_file) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} cannot be replaced before its records are applied",
+                      job.name.get_data_path());
+  }
+  Result<> written = write_spliced_copy(disk, job.name, source, splice);
+  if (!written) (void)remove_tree(disk, job.name.get_copy_path());
+  return written;
 }
 
 // Returns index up to its last point below offset that the file confirms.
@@ -61,17 +83,23 @@ SegmentIndex make_confirmed_prefix(SegmentIndex index, BlockScanner& scanner, Of
 
 // Fills the gap between cursor and next with the part of batches that belongs there.
 Splice plan_splice(const Cursor& cursor, const std::optional<LocatedBlock>& next,
-                   const Buffer& batches, Offset batches_end, GroupId group) {
+                   const BlockRepairJob& job) {
+  const Buffer& batches = job.batches;
+  const Offset batches_end = find_end_offset(batches);
   const std::size_t start = measure_batches_before(batches, cursor.offset);
   const std::size_t end =
       next ? std::max(start, measure_batches_before(batches, next->header.start)) : batches.size();
   const Buffer missing = batches.slice(start, end - start);
   const bool closes_gap = next && next->header.start <= batches_end;
-  Buffer blocks = compress_batches(
-      {&missing, 1}, group, {.padded_size = closes_gap ? next->position - cursor.position : 0});
+  Buffer blocks =
+      compress_batches({&missing, 1}, job.name.group,
+                       {.padded_size = closes_gap ? next->position - cursor.position : 0});
   const std::uint64_t blocks_end = cursor.position + blocks.size();
   const bool ends_at_next = next && (closes_gap || blocks_end > next->position);
-  return {cursor.position, ends_at_next ? next->position : blocks_end, std::move(blocks)};
+  const bool is_complete = BatchView(batches).get_base_offset() <= cursor.offset &&
+                           (closes_gap || batches_end >= job.limit);
+  return {cursor.position, ends_at_next ? next->position : blocks_end, std::move(blocks),
+          is_complete};
 }
 
 // Extends index to limit. From the first point that it shares with old_index, it copies that one.
@@ -100,6 +128,7 @@ Result<RepairResult> BlockRepairJob::operator()(io::Disk& disk) const {
   SegmentIndex old_index = read_stored_index(disk, name);
   SegmentIndex index = make_confirmed_prefix(old_index, scanner, start);
   std::optional<Offset> spliced_offset;
+  std::set<Offset> corrected_offsets;
   while (index.end.offset < verify_end) {
     const std::optional<LocatedBlock> next = scanner.find_block(index.end, limit);
     const bool is_earlier_gap = next && index.end.offset < start && next->header.start <= start &&
@@ -110,24 +139,16 @@ Result<RepairResult> BlockRepairJob::operator()(io::Disk& disk) const {
     }
     // A write that the disk has lost is repeated by a later job.
     if (index.end.offset >= end || spliced_offset == index.end.offset) break;
-    spliced_offset = index.end.offset;
-    const Splice splice = plan_splice(index.end, next, batches, end, name.group);
-    if (!splice.is_in_place()) {
-      if (!can_replace_file) {
-        return make_error(ErrorCode::kUnavailable,
-                          "{} cannot be replaced before its records are applied",
-                          name.get_data_path());
-      }
-      old_index.points.clear();
-      TRY(remove_tree(disk, name.get_copy_path()));
-    }
-    const std::unique_ptr<io::File> file = TRY(disk.open_file(
-        splice.is_in_place() ? name.get_data_path() : name.get_copy_path(), kWriteOptions));
-    if (const Result<> written = write_splice(disk, name, scanner, splice, *file); !written) {
-      (void)remove_tree(disk, name.get_copy_path());
-      if (written.error().code == ErrorCode::kNoSpace) return tl::make_unexpected(written.error());
-      return RepairResult{.write_result = written};
-    }
+    const Splice splice = plan_splice(index.end, next, *this);
+    // The splice would destroy this block, which may be the only copy of some of its batches.
+    const std::optional<CorrectedBlock> block = find_corrected_block(
+        disk, name, scanner, {index.end, next}, splice.end, next ? next->header.start : limit);
+    if (block && !corrected_offsets.insert(block->location.header.end).second) break;
+    if (!block) spliced_offset = index.end.offset;
+    const Result<> written =
+        block ? patch_segment(disk, name, scanner, {block->location.position, block->bytes})
+              : write_splice(disk, *this, scanner, splice);
+    if (!written) return make_failed_repair(written.error());
     scanner = TRY(BlockScanner::open_file(disk, name));
   }
   RepairResult result{.intact_end = std::clamp(index.end.offset, start, limit),
@@ -141,34 +162,6 @@ Result<RepairResult> BlockRepairJob::operator()(io::Disk& disk) const {
   }
   result.index = std::move(index);
   return result;
-}
-
-Result<Buffer> read_corrected_block(io::Disk& disk, const SegmentName& name, Cursor start,
-                                    Offset offset) {
-  BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
-  while (true) {
-    const std::optional<LocatedBlock> next = scanner.find_block(start, Offset{INT64_MAX});
-    if (next && next->header.end <= offset) {
-      start = next->get_end();
-      continue;
-    }
-    if (next && next->header.start <= offset) {
-      const std::size_t size = next->header.size;
-      return Buffer::copy_from(scanner.read_bytes(next->position, size).first(size));
-    }
-    const std::size_t size =
-        next ? std::min(next->position - start.position, kMaxBlockSize) : kMaxBlockSize;
-    std::optional<Buffer> block =
-        correct_block(scanner.read_bytes(start.position, size), name.group);
-    if (!block) break;
-    const LocatedBlock corrected{parse_block_header(*block).value(), start.position};
-    if (!corrected.continues_at(start)) break;
-    hit_probe<"segment.block_corrected">();
-    if (corrected.header.end > offset) return *std::move(block);
-    start = corrected.get_end();
-  }
-  return make_error(ErrorCode::kCorruption, "the damage at position={} of {} exceeds its parity",
-                    start.position, name.get_data_path());
 }
 
 }  // namespace vrlog::storage

@@ -16,9 +16,19 @@ struct RepairResult {
   std::optional<SegmentIndex> index;
 };
 
+// Returns an error that a later repair can overcome as it is, and any other as a failed write.
+inline Result<RepairResult> make_failed_repair(const Error& error) {
+  if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kUnavailable ||
+      error.code == ErrorCode::kNotFound) {
+    return tl::make_unexpected(error);
+  }
+  return RepairResult{.write_result = tl::make_unexpected(error)};
+}
+
 // Replaces the damaged blocks of a file of layout 3 that batches cover, and keeps all intact ones.
-// Nothing else may write the file. New blocks need not have the size of the old ones: if they do
-// not fit, a copy of the file with the new blocks takes its name.
+// It first corrects each block in their way that needs no peer. Nothing else may write the file.
+// New blocks need not have the size of the old ones: if they do not fit, a copy of the file with
+// the new blocks takes its name.
 struct BlockRepairJob {
   SegmentName name;
   Buffer batches;
@@ -32,10 +42,5 @@ struct BlockRepairJob {
 
   Result<RepairResult> operator()(io::Disk& disk) const;
 };
-
-// Blocks. Returns the block that contains offset, corrected with its parity if necessary, or
-// kCorruption. start is at or before that block.
-Result<Buffer> read_corrected_block(io::Disk& disk, const SegmentName& name, Cursor start,
-                                    Offset offset);
 
 }  // namespace vrlog::storage

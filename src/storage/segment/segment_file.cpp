@@ -28,8 +28,8 @@ void toggle_checksum(MutableBytes batch, GroupId group) {
   batch_field::BaseOffset::store(batch.data(), static_cast<std::int64_t>(field ^ checksum.value));
 }
 
-Result<Cursor> write_compact_batches(io::File& file, GroupId group, Cursor cursor,
-                                     std::span<const Buffer> pieces, BufferBuilder& bytes) {
+Cursor encode_compact_batches(GroupId group, Cursor cursor, std::span<const Buffer> pieces,
+                              BufferBuilder& bytes) {
   const std::uint64_t position = cursor.position;
   for (Bytes rest : pieces) {
     while (!rest.empty()) {
@@ -39,7 +39,6 @@ Result<Cursor> write_compact_batches(io::File& file, GroupId group, Cursor curso
       rest = rest.subspan(batch.get_size());
     }
   }
-  TRY(file.write_at(position, bytes));
   return cursor;
 }
 
@@ -53,8 +52,8 @@ std::size_t peek_size_limit(SequentialReader& reader, SegmentLayout layout) {
       kMaxStoredBatchSize + kMaxCompactHeaderSize);
 }
 
-// Appends the batch at the start of stored to output, and returns its stored size. Returns 0, and
-// appends nothing, unless it is the intact batch at cursor.
+}  // namespace
+
 std::size_t restore_batch(BufferBuilder& output, Bytes stored, const SegmentName& name,
                           const Cursor& cursor) {
   if (name.layout == kCompactLayout) {
@@ -69,8 +68,6 @@ std::size_t restore_batch(BufferBuilder& output, Bytes stored, const SegmentName
   return output.size() - start;
 }
 
-}  // namespace
-
 Result<> check_segment_layout(SegmentLayout layout, std::string_view source) {
   if (kMinSegmentLayout <= layout && layout <= kMaxSegmentLayout) return {};
   return make_error(ErrorCode::kUnsupportedVersion,
@@ -84,6 +81,10 @@ std::string SegmentName::get_data_path() const { return format_path(*this, kData
 std::string SegmentName::get_index_path() const { return format_path(*this, kIndexSuffix); }
 
 std::string SegmentName::get_copy_path() const { return get_data_path().append(kTemporarySuffix); }
+
+std::string SegmentName::get_tail_path() const { return format_path(*this, "tail"); }
+
+std::string SegmentName::get_patch_path() const { return format_path(*this, "patch"); }
 
 Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory) {
   std::vector<ListedSegment> segments;
@@ -109,6 +110,8 @@ Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) 
   if (names.empty()) return {};
   for (const SegmentName& name : names) {
     if (name.layout == kBlockLayout) TRY(remove_tree(disk, name.get_copy_path()));
+    TRY(remove_tree(disk, name.get_tail_path()));
+    TRY(remove_tree(disk, name.get_patch_path()));
     TRY(remove_tree(disk, name.get_index_path()));
     TRY(remove_tree(disk, name.get_data_path()));
   }
@@ -155,18 +158,18 @@ Result<> check_segment_files(io::Disk& disk, const std::string& directory, Offse
   return {};
 }
 
-Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor start,
-                             std::span<const Buffer> pieces) {
+Cursor encode_batches(BufferBuilder& bytes, const SegmentName& name, Cursor start,
+                      std::span<const Buffer> pieces) {
   if (name.layout == kBlockLayout) {
     const Buffer blocks = compress_batches(pieces, name.group);
-    TRY(file.write_at(start.position, blocks));
+    bytes.append(blocks);
     return blocks.empty() ? start : locate_blocks(blocks, start.position).back().get_end();
   }
   std::size_t total_size = 0;
   for (const Buffer& piece : pieces) total_size += piece.size();
-  BufferBuilder bytes(total_size);
+  bytes.reserve(total_size);
   if (name.layout == kCompactLayout)
-    return write_compact_batches(file, name.group, start, pieces, bytes);
+    return encode_compact_batches(name.group, start, pieces, bytes);
   Cursor end = start;
   for (const Buffer& piece : pieces) {
     bytes.append(piece);
@@ -177,6 +180,13 @@ Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor sta
       rest = rest.subspan(size);
     }
   }
+  return end;
+}
+
+Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor start,
+                             std::span<const Buffer> pieces) {
+  BufferBuilder bytes;
+  const Cursor end = encode_batches(bytes, name, start, pieces);
   TRY(file.write_at(start.position, bytes));
   return end;
 }

@@ -49,6 +49,9 @@ struct SegmentName {
   std::string get_index_path() const;
   // Names the successor of a file of layout 3 until it is complete.
   std::string get_copy_path() const;
+  // Name the files of saved_pages.h: that of appends, and that of repairs.
+  std::string get_tail_path() const;
+  std::string get_patch_path() const;
 };
 
 struct ListedSegment {
@@ -61,7 +64,7 @@ struct ListedSegment {
 // Returns the segments in directory by increasing offset. A missing directory has none.
 Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::string& directory);
 
-// Removes the data and index files of names, in that order, and syncs their directory.
+// Removes the files of names, in that order, and syncs their directory.
 Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names);
 
 // Durably removes the index file.
@@ -108,9 +111,18 @@ struct Cursor {
   }
 };
 
-// Each piece holds whole batches, and the first one starts at start. Returns where they end.
+// Appends the stored form of pieces to bytes, which is empty. Each piece holds whole batches, and
+// the first one starts at start. Returns where they end.
+Cursor encode_batches(BufferBuilder& bytes, const SegmentName& name, Cursor start,
+                      std::span<const Buffer> pieces);
+// The same, but writes them at start.
 Result<Cursor> write_batches(io::File& file, const SegmentName& name, Cursor start,
                              std::span<const Buffer> pieces);
+
+// Appends the batch of layout 1 or 2 at the start of stored to output, and returns its stored size.
+// Returns 0, and appends nothing, unless it is the intact batch at cursor.
+std::size_t restore_batch(BufferBuilder& output, Bytes stored, const SegmentName& name,
+                          const Cursor& cursor);
 
 // The kernel may drop the pages that a sync failed to write, so even kNoSpace is final.
 Result<> make_error_final(Result<> result);

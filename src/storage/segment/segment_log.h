@@ -107,8 +107,8 @@ class SegmentLog {
   void repair_batches(Buffer batches, Function<void(Result<>)> on_done);
   // The same for the first megabytes of blocks, which passed check_block_sequence.
   void repair_from_blocks(Buffer blocks, Function<void(Result<>)> on_done);
-  // The same with the damaged block at offset, which needs no peer. Returns kCorruption if the
-  // segment has no parity, or too little.
+  // The same with no peer. Returns kCorruption unless parity or a saved page restores the batch at
+  // offset.
   void repair_from_parity(Offset offset, Function<void(Result<>)> on_done);
   // Verifies about max_size more bytes, and reports the count, or 0 once a pass has reached limit.
   void scrub_batches(Offset limit, std::size_t max_size, Function<void(std::size_t)> on_done);

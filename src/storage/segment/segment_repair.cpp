@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "storage/segment/block_correction.h"
 #include "storage/segment/segment_log.h"
 
 namespace vrlog::storage {
@@ -9,6 +10,24 @@ namespace {
 
 // A chunk of blocks can expand a thousandfold.
 constexpr std::size_t kMaxRepairSize = std::size_t{8} << 20U;
+
+// Returns batches that start at or before offset, and that the file holds only in damaged form.
+Result<Buffer> read_corrected_batches(io::Disk& disk, const SegmentName& name, Cursor start,
+                                      Offset offset) {
+  if (name.layout == kBlockLayout)
+    return expand_blocks(TRY(read_corrected_block(disk, name, start, offset)));
+  start = TRY(scan_batches(disk, name, start, offset));
+  BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
+  for (const SavedPage& page : read_saved_pages(disk, name)) {
+    const std::optional<Buffer> stored =
+        page.apply_to(scanner.read_bytes(start.position, kMaxStoredBatchSize), start.position);
+    BufferBuilder batch;
+    if (start.offset == offset && stored && restore_batch(batch, *stored, name, start) > 0)
+      return batch.finish();
+  }
+  return make_error(ErrorCode::kCorruption, "no saved page restores offset={} of {}", offset,
+                    name.get_data_path());
+}
 
 }  // namespace
 
@@ -29,16 +48,12 @@ struct SegmentLog::RepairJob {
     }
     RepairResult result{.intact_end = cursor.offset, .is_damaged = true};
     if (cursor.offset < first_offset) return result;
-    const std::unique_ptr<io::File> file =
-        TRY(disk.open_file(name.get_data_path(), {.is_writable = true, .should_create = true}));
-    result.write_result =
-        storage::write_batches(*file, name, cursor, {&batches, 1}).map([](const Cursor&) {});
-    if (!result.write_result && result.write_result.error().code == ErrorCode::kNoSpace) {
-      return tl::make_unexpected(result.write_result.error());
-    }
-    if (result.write_result) result.write_result = file->sync_data();
-    if (result.write_result) result.write_result = disk.sync_directory(name.directory);
-    if (!result.write_result) return result;
+    BufferBuilder bytes;
+    encode_batches(bytes, name, cursor, {&batches, 1});
+    BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
+    if (const Result<> written = patch_segment(disk, name, scanner, {cursor.position, bytes});
+        !written)
+      return make_failed_repair(written.error());
     result.written_size = batches.size();
     result.intact_end = TRY(scan_batches(disk, name, cursor, verify_end)).offset;
     result.is_damaged = result.intact_end < verify_end;
@@ -56,10 +71,9 @@ void SegmentLog::repair_from_blocks(Buffer blocks, Function<void(Result<>)> on_d
 }
 
 void SegmentLog::repair_from_parity(Offset offset, Function<void(Result<>)> on_done) {
-  if (offset < table_.get_start() || offset >= table_.get_end() ||
-      table_.get_name(offset).layout != kBlockLayout) {
-    return on_done(make_error(ErrorCode::kCorruption, "offset={} of group={} has no parity", offset,
-                              table_.get_group()));
+  if (offset < table_.get_start() || offset >= table_.get_end()) {
+    return on_done(make_error(ErrorCode::kCorruption, "offset={} of group={} is in no segment",
+                              offset, table_.get_group()));
   }
   auto on_read = reader_.fail_after_truncation<Buffer>(
       [this, on_done = std::move(on_done)](Result<Buffer> batches) mutable {
@@ -71,9 +85,7 @@ void SegmentLog::repair_from_parity(Offset offset, Function<void(Result<>)> on_d
     if (!location) return on_read(tl::make_unexpected(location.error()));
     maintenance_queue_->submit_job(
         [name = table_.get_name(offset), start = location->cursor, offset](io::Disk& disk) {
-          return read_corrected_block(disk, name, start, offset).and_then([](const Buffer& block) {
-            return expand_blocks(block);
-          });
+          return read_corrected_batches(disk, name, start, offset);
         },
         std::move(on_read));
   });
@@ -86,19 +98,17 @@ void SegmentLog::repair_batches(Buffer batches, Function<void(Result<>)> on_done
   const std::size_t skipped_size = measure_batches_before(batches, damaged->start);
   if (skipped_size == batches.size()) return on_done({});
   batches = batches.slice(skipped_size, batches.size() - skipped_size);
-  if (table_.get_name(damaged->start).layout == kBlockLayout) {
-    // The repair may move blocks, so the writer must be done with the file.
-    const Offset segment_end = table_.find_segment(damaged->start).end;
-    if (segment_end == table_.get_end()) seal_segment();
-    if (segment_end > writer_.get_synced_end()) {
-      if (is_out_of_space()) {
-        return on_done(make_error(ErrorCode::kNoSpace, "offset={} of group={} is not writable now",
-                                  damaged->start, table_.get_group()));
-      }
-      return sync_batches([=, this, on_done = std::move(on_done)]() mutable {
-        repair_batches(batches, std::move(on_done));
-      });
+  // The repair writes whole pages and may move blocks, so the writer must be done with the file.
+  const Offset segment_end = table_.find_segment(damaged->start).end;
+  if (segment_end == table_.get_end()) seal_segment();
+  if (segment_end > writer_.get_synced_end()) {
+    if (is_out_of_space()) {
+      return on_done(make_error(ErrorCode::kNoSpace, "offset={} of group={} is not writable now",
+                                damaged->start, table_.get_group()));
     }
+    return sync_batches([=, this, on_done = std::move(on_done)]() mutable {
+      repair_batches(batches, std::move(on_done));
+    });
   }
   reader_.locate_offset(damaged->start,
                         [this, batches = std::move(batches), on_done = std::move(on_done)](

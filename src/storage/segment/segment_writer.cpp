@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "storage/files.h"
+#include "storage/segment/saved_pages.h"
 
 namespace vrlog::storage {
 namespace {
@@ -32,13 +33,17 @@ Result<std::unique_ptr<io::File>> open_segment_file(io::Disk& disk, const Segmen
 
 Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   TRY(remove_segments(disk, discarded_names));
+  if (finished_name) TRY(remove_tree(disk, finished_name->get_tail_path()));
   std::unique_ptr<io::File> file = std::move(segment->file);
   if (file) {
     permit = std::move(segment->permit);
   } else {
     file = TRY(open_segment_file(disk, segment->name, segment->end.position == 0));
   }
-  if (batches.size > 0) TRY(write_pieces(*file));
+  if (batches.size > 0) {
+    if (follows_sync) TRY(save_last_page(disk, segment->name, *file, segment->end.position));
+    TRY(write_pieces(*file));
+  }
   if (!should_sync) {
     TRY(make_error_final(write_back(*file)));
     // An open file is certain to receive the error of a failed writeback.
@@ -84,9 +89,10 @@ void SegmentWriter::Job::update_index_file(io::Disk& disk, SegmentIndex& new_ind
 
 Result<> SegmentWriter::Job::write_back(io::File& file) const {
   const std::uint64_t end = segment->end.position / io::kBlockSize * io::kBlockSize;
-  if (end - segment->written_back_size < kMinWriteBackSize) return {};
+  if (permit && end - segment->written_back_size < kMinWriteBackSize) return {};
   const std::uint64_t start = std::exchange(segment->written_back_size, end);
-  return file.write_back(start, end - start);
+  // Without a permit the file is closed, and the kernel can then forget a failed writeback.
+  return file.write_back(start, (permit ? end : segment->end.position) - start);
 }
 
 SegmentWriter::SegmentWriter(SegmentCache& cache, SegmentTable& table, TailBuffer& tail,
@@ -222,6 +228,7 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
     const Offset base_offset = batches.segment_base;
     const MonotonicTime now = cache_.get_loop().get_monotonic_time();
     if (!segment_ || (segment_->name.base_offset != base_offset && segment_->unsynced_size == 0)) {
+      if (segment_) job.finished_name = segment_->name;
       segment_ = std::make_shared<OpenSegment>(OpenSegment{
           .name = table_.get_name(base_offset), .end = {.offset = base_offset}, .opened_at = now});
     }
@@ -242,6 +249,7 @@ std::optional<SegmentWriter::Job> SegmentWriter::plan_job(bool is_write_due) {
     return std::nullopt;
   }
   job.segment = segment_;
+  job.follows_sync = segment_->unsynced_size == 0;
   job.permit = cache_.acquire_file_permit();
   const SegmentIndex* index = table_.find_index(segment_->name.base_offset);
   if (job.should_sync && index != nullptr) {

@@ -77,11 +77,15 @@ class SegmentWriter {
     std::shared_ptr<OpenSegment> segment;
     Permit permit;
     std::vector<SegmentName> discarded_names;
+    // The synced predecessor of a segment that this job starts.
+    std::optional<SegmentName> finished_name;
     UnwrittenBatches batches;
     // The pieces of batches are imported blocks.
     bool has_blocks = false;
     bool defers_compression = false;
     Permit compression_permit;
+    // A checkpoint may rely on all that the file holds.
+    bool follows_sync = false;
     bool should_sync = false;
     bool is_sealed = false;
     SegmentOptions options;

@@ -6,16 +6,15 @@ from pathlib import Path
 
 import pytest
 
-from harness.commands import VRLOG, run_command, wait_until
+from harness.commands import VRLOG, wait_until
+from harness.preload import preload_library
 from release_cluster import RELEASE_1_0, RELEASE_1_1, RELEASE_1_2
 
 
 @pytest.fixture
 def trigger_path(tmp_path, monkeypatch):
     """Preloads tear_write.c into every later process."""
-    library = tmp_path / "tear_write.so"
-    run_command("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("tear_write.c"))
-    monkeypatch.setenv("LD_PRELOAD", str(library))
+    preload_library(Path(__file__).with_name("tear_write.c"), tmp_path, monkeypatch)
     monkeypatch.setenv("TEAR_TRIGGER", str(tmp_path / "trigger"))
     return tmp_path / "trigger"
 

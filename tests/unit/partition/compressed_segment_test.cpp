@@ -24,6 +24,9 @@ class CompressedSegment : public PartitionTest {
     }
     world.run_for(1min);
     path = primary.list_files(".3.segment").at(0);
+    // The saved page would restore any block of so small a file.
+    for (TestReplica* replica : {&primary, &backup})
+      replica->file_system.remove_tree(replica->list_files(".tail").at(0));
   }
 
   std::vector<std::size_t> list_block_positions(const TestReplica& replica) const {
@@ -32,6 +35,13 @@ class CompressedSegment : public PartitionTest {
       positions.push_back(positions.back() + header.size);
     }
     return positions;
+  }
+
+  void damage_beyond_parity(std::size_t block_index) {
+    const std::vector<std::size_t> positions = list_block_positions(primary);
+    const std::size_t start = positions[block_index] + storage::kBlockHeaderSize;
+    primary.file_system.overwrite_bytes(
+        path, start, to_bytes(std::string(positions[block_index + 1] - start, '?')));
   }
 
   void repair_primary(std::size_t chunk_size) {
@@ -189,7 +199,7 @@ TEST_F(CompressedSegment, DamageCostsOneBlockEvenWithoutIndex) {
 
 TEST_F(CompressedSegment, RepairsInPlaceIfTheNewBlocksFit) {
   const std::vector<std::size_t> positions = list_block_positions(primary);
-  for (const int index : {3, 4, 8}) primary.file_system.flip_bit(path, positions[index] + 60);
+  for (const int index : {3, 4, 8}) damage_beyond_parity(index);
   repair_primary(1 << 20);
   EXPECT_EQ(list_block_positions(primary).back(), positions.back());
   expect_intact(primary);
@@ -198,7 +208,7 @@ TEST_F(CompressedSegment, RepairsInPlaceIfTheNewBlocksFit) {
 // Blocks of one batch are larger than the damaged one, as those of another zstd version can be.
 TEST_F(CompressedSegment, ReplacesActiveFileIfTheNewBlocksAreLarger) {
   const std::vector<std::size_t> positions = list_block_positions(primary);
-  primary.file_system.flip_bit(path, positions[3] + 60);
+  damage_beyond_parity(3);
   primary.file_system.mark_unreadable(path, positions[9]);
   primary.append_batches(3);
   repair_primary(1);
@@ -209,7 +219,7 @@ TEST_F(CompressedSegment, ReplacesActiveFileIfTheNewBlocksAreLarger) {
 }
 
 TEST_F(CompressedSegment, PowerLossDuringReplacementKeepsIntactBlocks) {
-  primary.file_system.flip_bit(path, list_block_positions(primary)[3] + 60);
+  damage_beyond_parity(3);
   const auto image = primary.file_system.capture_image();
   const vsr::RecordChunk chunk = backup.read_chunk(Offset{30}, 1).value();
   const vsr::RecordChunk rest = backup.read_chunk(Offset{31}, 1 << 20).value();
@@ -272,6 +282,29 @@ TEST_F(CompressedSegment, ParityRepairsWhatEveryReplicaHasLost) {
   expect_intact(primary);
   for (int attempt = 0; attempt < 5; ++attempt) backup.repair_from(primary);
   expect_intact(backup);
+}
+
+TEST_F(CompressedSegment, PartialRepairDestroysNoCorrectableBlock) {
+  const std::vector<std::size_t> positions = list_block_positions(primary);
+  damage_beyond_parity(3);
+  primary.file_system.flip_bit(path, positions[4]);
+  primary.run_scrub_pass();
+  // The peer has only the first batch of the correctable block, and those before it.
+  for (Offset offset{30}; offset <= Offset{40}; ++offset)
+    ASSERT_TRUE(primary.repair_chunk(backup.read_chunk(offset, 1).value()));
+  expect_intact(primary);
+}
+
+TEST_F(CompressedSegment, RepairDuringAnOutageOfReadsDestroysNothing) {
+  primary.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    return operation.kind == environment::DiskOperationKind::kRead ? environment::DiskFault::kError
+                                                                   : environment::DiskFault::kNone;
+  });
+  primary.run_scrub_pass();
+  EXPECT_FALSE(primary.repair_chunk(backup.read_chunk(Offset{0}, 1).value()));
+  primary.machine.set_disk_hook(nullptr);
+  EXPECT_FALSE(primary.host.fatal_error);
+  expect_intact(primary);
 }
 
 TEST_F(CompressedSegment, TransferCopiesBlocksFromTheFirstBoundary) {

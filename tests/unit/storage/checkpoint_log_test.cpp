@@ -182,6 +182,70 @@ TEST_F(CheckpointLogTest, ScrubReportsOnlyTheDamagedGroup) {
   EXPECT_THAT(get_recovered(1).checkpoint->predecessors, IsEmpty());
 }
 
+TEST_F(CheckpointLogTest, BootIgnoresTheCachedPagesOfAFailedSync) {
+  create_groups(kGroupCount);
+  write_checkpoints();
+  // Only a compaction writes the checkpoint of the last group again.
+  const Buffer moved_content =
+      make_checkpoint_content(expected[make_group(kGroupCount - 1)].log[0].get_id());
+  bool is_moved = false;
+  machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    if (operation.path.find("/checkpoints/") == std::string_view::npos) return DiskFault::kNone;
+    is_moved |= !std::ranges::search(operation.bytes, moved_content).empty();
+    return is_moved && operation.kind == DiskOperationKind::kSyncData ? DiskFault::kError
+                                                                      : DiskFault::kNone;
+  });
+  for (std::uint32_t round = 0; !is_moved; ++round) {
+    ASSERT_LT(round, 100);
+    const GroupId group = make_group(round / 5 % (kGroupCount - 1));
+    host->append_entry(group, 10);
+    world.run_for(1s);
+    host->apply_entries(group);
+    host->start_checkpoint(group);
+    world.run_for(1s);
+  }
+  machine.set_disk_hook(nullptr);
+  ASSERT_TRUE(boot_node());
+  world.run_for(1s);
+  verify_restart();
+}
+
+TEST_F(CheckpointLogTest, ScrubDeletesNoFileThatItCannotRead) {
+  create_groups(kGroupCount);
+  write_checkpoints();
+  verify_restart();
+  machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    return operation.kind == DiskOperationKind::kRead ? DiskFault::kError : DiskFault::kNone;
+  });
+  for (std::size_t size = 1; size > 0; world.run_for(1s))
+    host->get_store().scrub_checkpoint_log([&](std::size_t value) { size = value; });
+  machine.set_disk_hook(nullptr);
+  verify_restart();
+}
+
+TEST_F(CheckpointLogTest, NoOutageOfReadsDuringBootLosesAnything) {
+  create_groups(kGroupCount);
+  write_checkpoints();
+  write_entries({0, 1});
+  for (int first_index = 0, read_count = 1; first_index < read_count; ++first_index) {
+    for (const int failure_count : {1, 2, 3, 5, 8, 13, 21, 1000}) {
+      SCOPED_TRACE(fmt::format("first_index={} failure_count={}", first_index, failure_count));
+      read_count = 0;
+      machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+        if (operation.kind != DiskOperationKind::kRead) return DiskFault::kNone;
+        const int index = read_count++ - first_index;
+        return index >= 0 && index < failure_count ? DiskFault::kError : DiskFault::kNone;
+      });
+      const Result<> result = boot_node();
+      EXPECT_TRUE(result || result.error().code == ErrorCode::kIo);
+      world.run_for(1s);
+      machine.set_disk_hook(nullptr);
+      verify_restart();
+      ASSERT_FALSE(HasFailure());
+    }
+  }
+}
+
 TEST_F(CheckpointLogTest, FullDiskKeepsWritingCheckpointsInASmallReserve) {
   options.storage.wal_size = 16 << 20;
   options.storage.min_available_bytes = 1 << 20;

@@ -32,7 +32,8 @@ class RecordTableTest : public testing::TestWithParam<CopyCase>, public TestNode
   Result<char> open_table() {
     RecordTable table("/data/table", 1);
     io::Disk& disk = machine.start_process().get_loop().get_disk();
-    const std::optional<SlotContent> content = TRY(table.read_slots(disk, {}))[0].content;
+    ReadErrors errors;
+    const std::optional<SlotContent> content = TRY(table.read_slots(disk, {}, errors))[0].content;
     TRY(table.repair_copies(disk));
     return content ? static_cast<char>(std::get<ReplicaTombstone>(*content).group.partition) : 'x';
   }

@@ -81,6 +81,18 @@ TEST_F(WalDamageTest, UnreadableLastWriteIsUndecidableForAllGroups) {
   EXPECT_TRUE(get_damage(2).is_head_unknown);
 }
 
+TEST_F(WalDamageTest, UnreadableLastWriteReturnsOnceItIsReadable) {
+  const std::uint64_t position = write_entries({0}, 6000) + io::kBlockSize;
+  get_files().mark_unreadable(kWalPath, position);
+  restart_node();
+  write_entries({1});
+  get_files().find_inode(kWalPath)->unreadable_sectors.clear();
+  machine.power_off();
+  const DataDirectory inspected =
+      inspect_directory(machine.start_process().get_loop().get_disk(), options).value();
+  EXPECT_EQ(inspected.shards.at(0).replicas.at(0).entries.size(), 1U);
+}
+
 TEST_F(WalDamageTest, IdleMarkerMakesTheLastWriteDecidable) {
   const std::uint64_t position = write_entries({0});
   world.run_for(10s);
@@ -107,6 +119,7 @@ TEST_F(WalDamageTest, TwoAdjacentBadWritesHaveUnknownExtent) {
   restart_node();
   EXPECT_TRUE(get_damage(0).is_head_unknown);
   EXPECT_THAT(get_recovered_ops(1), ElementsAre(2));
+  EXPECT_TRUE(get_damage(0).has_unknown_lost_writes());
 }
 
 TEST_F(WalDamageTest, LostWriteIsDamageOnceALaterWriteDeclaresIt) {

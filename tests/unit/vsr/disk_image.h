@@ -34,6 +34,12 @@ struct DiskImage {
     wal.resize(wal.size() - std::min(wal.size(), entry_count));
     state.damage.is_head_unknown = true;
   }
+
+  // The same, where storage knows that the writes were not torn.
+  void lose_completed_writes(std::size_t entry_count) {
+    damage_tail(entry_count);
+    state.damage.lost_heads.push_back(format::kUnknownLostWrites);
+  }
 };
 
 }  // namespace vrlog::vsr

@@ -97,6 +97,42 @@ TEST_F(Recovery, UndecidableTailsOnEveryMemberDoNotDeadlock) {
   expect_convergence();
 }
 
+TEST_F(Recovery, MinorityThatLostCompletedWritesNeedsNoOperator) {
+  SimulatedGroup& group = start_group({.replica = {.cold_start_quorum = ColdStartQuorum::kStrict}});
+  commit_without_node3(group);
+  get_disk(kNode1).lose_completed_writes(5);
+  start_nodes({kNode1, kNode2, kNode3});
+  EXPECT_TRUE(group.commit_command(100ms));
+  expect_convergence();
+}
+
+TEST_F(Recovery, MajorityThatLostCompletedWritesOrWasRestoredWaits) {
+  for (const bool is_restored : {false, true}) {
+    SimulatedGroup& group = start_group();
+    DiskImage backup = commit_without_node3(group);
+    backup.state.damage.is_restored = true;
+    for (const NodeId id : {kNode1, kNode2}) get_disk(id).lose_completed_writes(5);
+    if (is_restored) get_disk(kNode2) = backup;
+    for (int boot_count = 0; boot_count < 2; ++boot_count) {
+      start_nodes({kNode1, kNode2, kNode3});
+      EXPECT_FALSE(group.commit_command(20s));
+      EXPECT_THAT(group.get_replica(kNode1).get_status().wait_reason, HasSubstr("lost writes"));
+      crash_all_nodes();
+    }
+  }
+}
+
+TEST_F(Recovery, MajorityThatLostCompletedWritesServesOnceTheLossIsConfirmed) {
+  SimulatedGroup& group = start_group();
+  crash_all_nodes();
+  for (const NodeId id : {kNode1, kNode2}) get_disk(id).lose_completed_writes(0);
+  start_nodes({kNode1, kNode2, kNode3});
+  EXPECT_FALSE(group.commit_command(20s));
+  for (const NodeId id : {kNode1, kNode2})
+    group.get_node(id).call_replica(std::mem_fn(&Replica::confirm_loss));
+  EXPECT_TRUE(group.commit_command(10ms));
+}
+
 TEST_F(Recovery, CombinesLogsWithHolesInDifferentRanges) {
   SimulatedGroup& group = start_majority_group();
   commit_without_node3(group);

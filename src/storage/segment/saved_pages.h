@@ -1,0 +1,40 @@
+#pragma once
+
+#include "storage/segment/block_file.h"
+
+// The kernel writes whole pages, and a power loss can destroy any sector of them. A page that has
+// synced batches is therefore copied to another file before it is written again. The checksums of
+// the batches decide whether a copy is of use, so a torn or stale one is harmless.
+// All functions block.
+namespace vrlog::storage {
+
+struct SavedPage {
+  std::uint64_t position = 0;
+  Buffer bytes;
+
+  // Returns content, which is at start in the segment, with this page in place of its own bytes.
+  // Returns nullopt if that changes nothing.
+  std::optional<Buffer> apply_to(Bytes content, std::uint64_t start) const;
+};
+
+// Precedes an append to file, whose synced bytes end at end_position.
+Result<> save_last_page(io::Disk& disk, const SegmentName& name, io::File& file,
+                        std::uint64_t end_position);
+
+// Omits the pages that it cannot read.
+std::vector<SavedPage> read_saved_pages(io::Disk& disk, const SegmentName& name);
+
+struct SegmentPatch {
+  std::uint64_t position = 0;
+  Bytes bytes;
+  // They hold every batch that the bytes that they replace held.
+  bool is_complete = true;
+};
+
+// Durably changes the file that scanner reads, and that nothing else may write. scanner is out of
+// date afterwards. Returns kUnavailable or kNoSpace if it has destroyed nothing and can be
+// repeated.
+Result<> patch_segment(io::Disk& disk, const SegmentName& name, BlockScanner& scanner,
+                       SegmentPatch patch);
+
+}  // namespace vrlog::storage

@@ -1,0 +1,38 @@
+"""A majority that has lost completed WAL writes of unknown content waits for the operator."""
+
+from faults import damage, node_faults
+from faults.produce_connection import append_record
+from harness.reboot import clear_machine_memory
+from regressions import wal_records
+
+
+def boot_with_lost_writes(cluster):
+    """Returns the nodes that have lost the write of an acknowledged record, and the next."""
+    node_ids = wal_records.append_on_majority(cluster)
+    cluster.run_dev("kill", *cluster.node_ids)
+    clear_machine_memory(cluster, cluster.node_ids)
+    for node_id in node_ids:
+        damage.overwrite_bytes(*wal_records.find_wal_block(cluster, node_id),
+                               bytes(2 * damage.BLOCK_SIZE))
+    cluster.start_nodes(cluster.node_ids)
+    # The second boot finds the damage only in the durable records.
+    with node_faults.kill_nodes(cluster, node_ids):
+        pass
+    return node_ids
+
+
+def test_majority_waits(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, **wal_records.SETTINGS)
+    node_ids = boot_with_lost_writes(cluster)
+    for node_id in node_ids:
+        assert append_record(cluster, node_id) != 0
+        wal_records.wait_for_reason(cluster, node_id, "it needs")
+
+
+def test_sole_member_waits_until_the_loss_is_confirmed(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, replica_count=1, **wal_records.SETTINGS)
+    node_id, = boot_with_lost_writes(cluster)
+    assert append_record(cluster, node_id) != 0
+    wal_records.wait_for_reason(cluster, node_id, "confirm-restore")
+    cluster.run_admin("node", "confirm-restore", node_id=node_id)
+    assert append_record(cluster, node_id) == 0

@@ -1,0 +1,43 @@
+"""Acknowledged records that only the WALs of some members hold."""
+
+from faults import damage
+from harness.commands import wait_until
+
+# No checkpoint or scrub moves a record out of the WAL, and a refused append ends soon.
+SETTINGS = {"shard_count": 1, "checkpoint_interval": "1d", "scrub_interval": "1d",
+            "digest_interval": "1d", "request_hold_timeout": "2s"}
+# A sector header can split at most one of the two copies.
+MARKER = "acknowledged"
+VALUE = MARKER * 2
+
+
+def append_on_majority(cluster):
+    """Appends VALUE to "events" while any other member is down. Returns the nodes that have it.
+
+    Writes of another topic follow it, so no boot can take its write for a torn one.
+    """
+    cluster.create_topic("other")
+    member_ids, = cluster.list_members("events")
+    if len(member_ids) > 1:
+        cluster.run_dev("kill", member_ids.pop())
+    cluster.produce_lines("events", [VALUE])
+    for _ in range(5):
+        cluster.produce_lines("other", ["a later write"])
+    return member_ids
+
+
+def find_wal_block(cluster, node_id):
+    """Returns the path of the WAL, and the position of the block that holds VALUE."""
+    path = cluster.get_data_directory(node_id) / "shard-0/wal"
+    return path, path.read_bytes().index(MARKER.encode()) // damage.BLOCK_SIZE * damage.BLOCK_SIZE
+
+
+def wait_for_reason(cluster, node_id, expected_text):
+    """Returns once the replica of "events" waits for that reason. Fails if it serves."""
+    def has_reason():
+        replicas = cluster.call_node(node_id, "node.status").get("replicas", [])
+        replica = next((replica for replica in replicas if replica["topic"] == "events"), {})
+        assert replica.get("role") not in ("primary", "backup")
+        return expected_text in replica.get("wait_reason", "")
+
+    wait_until(has_reason, f"a wait with {expected_text=}")
