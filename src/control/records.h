@@ -96,8 +96,9 @@ struct Assignment {
   FormatVersion founding_format_version = format::kFormat1;
   // The partition was given up for salvage. It must never accept another append.
   bool is_sealed = false;
-  // The targets changed while the only member was moving. It may have committed that move, so an
-  // old copy of its disk must not resume the epoch. The next membership clears this.
+  // The targets changed during a move that the group may have committed without a report. Its
+  // members can then be on any node, and an old copy of a sole member's disk must not resume the
+  // epoch. The next membership clears this.
   bool has_abandoned_move = false;
 
   bool has_target(NodeId node) const { return std::ranges::count(target_nodes, node) > 0; }

@@ -52,7 +52,8 @@ struct DoViewChange {
 // The sender is the primary of its view, and its log ends at head.
 struct StartView {
   format::EntryId head;
-  // The view has committed its first entry, and a majority still acknowledges.
+  // The view has committed its first entry, a majority still acknowledges, and no kReconfigure
+  // entry is uncommitted. A release before 1.5.0 omits the last condition.
   bool is_serving = false;
 
   static void visit_fields(auto& self, auto& field) {

@@ -128,7 +128,8 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
     heartbeat.view_message = *announced_.vote;
   } else if (announced_.is_operating && is_view_primary()) {
     heartbeat.view_message =
-        StartView{.head = log_.get_head(), .is_serving = announced_.is_serving};
+        StartView{.head = log_.get_head(),
+                  .is_serving = announced_.is_serving && !has_pending_reconfiguration()};
   } else if (announced_.is_operating) {
     heartbeat.view_message = StartViewOk{.head = log_.get_id(get_durable_op())};
   }

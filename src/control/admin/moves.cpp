@@ -79,6 +79,9 @@ Result<Json> move_group(ClusterView& view, GroupId group, const std::vector<Node
                     join_values(assignment.list_member_nodes(), ", "), join_values(targets, ", "));
     if (const std::string reason = get_group_health(view, group).reason; !reason.empty())
       waiting_for += "; " + reason;
+  } else if (assignment.has_abandoned_move) {
+    waiting_for = fmt::format("{} has not reported the outcome of its cancelled move",
+                              view.format_group(group));
   }
   Json json = make_progress_json(waiting_for);
   json["target_nodes"] = targets;

@@ -90,7 +90,7 @@ std::string advance_decommission(ClusterView& view, NodeId node, bool is_forced,
     return fmt::format("node {} still holds {} replicas{}", node, remaining_count, problem);
   if (view.get_metadata().find_node(node)->state == NodeState::kDecommissioned) return {};
   if (const std::optional<GroupId> group = find_abandoned_move(view))
-    problem = fmt::format(", which may include the only one of {}", view.format_group(*group));
+    problem = fmt::format(", which may include a member of {}", view.format_group(*group));
   return fmt::format("node {} has not deleted its former replicas{}", node, problem);
 }
 

@@ -56,8 +56,13 @@ void ClusterView::change_targets(const std::vector<Move>& moves) {
     log_info("event=targets_changed group={} old_targets={} new_targets={}", move.group,
              join_values(move.old_targets, ","), join_values(move.new_targets, ","));
     Assignment& assignment = delta.assignments[move.group] = *metadata_.find_assignment(move.group);
+    const auto is_dropped_learner = [&](NodeId node) {
+      return assignment.membership.find_member(node) == nullptr &&
+             std::ranges::count(move.new_targets, node) == 0;
+    };
     assignment.has_abandoned_move |=
-        assignment.membership.members.size() == 1 && assignment.is_moving();
+        (assignment.membership.members.size() == 1 && assignment.is_moving()) ||
+        std::ranges::any_of(assignment.target_nodes, is_dropped_learner);
     assignment.target_nodes = move.new_targets;
   }
   change_metadata(std::move(delta));

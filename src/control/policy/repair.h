@@ -28,7 +28,7 @@ bool can_abandon_replica(const ClusterView& view, GroupId group, NodeId node, bo
 // Marks each decommissioning node that has no replica left to move as decommissioned.
 void finish_decommissions(ClusterView& view, NodeId forced_node = {});
 
-// Returns a group whose only member may be on a node that its assignment no longer names. No node
+// Returns a group whose members may be on nodes that its assignment no longer names. No node
 // that is down is retired while there is one.
 std::optional<GroupId> find_abandoned_move(const ClusterView& view);
 

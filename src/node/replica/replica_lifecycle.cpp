@@ -238,6 +238,10 @@ void ReplicaSet::observe_departed_group(NodeId sender, const vsr::Heartbeat& hea
   slot.serving_node = sender;
   if (now - std::exchange(slot.served_time, now) > timeout)
     slot.removal_time = now + (kRemovalTimeoutCount * timeout);
+  // Any entry that the primary proposed before it noticed the suspension can name this replica.
+  if (now < *slot.removal_time) slot.awaited_commit = start_view->head.op;
+  if (slot.awaited_commit <= heartbeat.commit.op || start_view->head == heartbeat.commit)
+    slot.awaited_commit.reset();
 }
 
 void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignment) {
@@ -259,14 +263,15 @@ void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignm
       (membership.epoch > assignment.membership.epoch &&
        membership.find_member(node_id) != nullptr);
   // A reconfiguration to earlier targets can still make it a member. Its files are deleted only
-  // after a primary has served without that for several failure timeouts.
+  // after a primary has served without that for several failure timeouts, and has committed its log
+  // of that time.
   slot.replica->set_suspended(!is_needed);
   const MonotonicTime now = context_.loop.get_monotonic_time();
   if (is_needed) {
     slot.removal_time.reset();
   } else if (!slot.removal_time) {
     slot.removal_time = now + (kRemovalTimeoutCount * context_.options.replica.failure_timeout);
-  } else if (*slot.removal_time <= slot.served_time &&
+  } else if (*slot.removal_time <= slot.served_time && !slot.awaited_commit &&
              slot.replica->get_fork_monitor().may_discard_log(slot.serving_node)) {
     remove_replica(slot.replica->get_group());
   }

@@ -187,6 +187,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     // While removal_time is set: the last heartbeat of a serving primary, and the highest epoch.
     MonotonicTime served_time;
     NodeId serving_node;
+    // The primary's last head before removal_time, until that is committed.
+    std::optional<Op> awaited_commit;
     MembershipEpoch heard_epoch;
     // The epoch that confirm_restore declared to be the group's latest.
     std::optional<MembershipEpoch> operator_confirmed_epoch;

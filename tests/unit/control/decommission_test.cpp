@@ -27,7 +27,7 @@ class UnreportedMember : public testing::Test {
   void check_decommission_waits(const Json& old_nodes) {
     cluster.world.run_for(5s);
     ASSERT_NE(cluster.find_replica(5).at("role"), "learner");
-    ASSERT_EQ(cluster.call_admin(1, "partition.move", make_move(old_nodes))["is_complete"], true);
+    ASSERT_EQ(cluster.call_admin(1, "partition.move", make_move(old_nodes))["is_complete"], false);
     const Json arguments{{"node_id", 5}};
     cluster.call_admin(1, "node.decommission", arguments);
     cluster.world.run_for(1min);

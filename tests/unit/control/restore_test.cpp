@@ -120,7 +120,8 @@ TEST_F(SoleMember, DoesNotResumeAfterItsUnreportedMoveIsReverted) {
   restore_disk(2);
   cluster.set_partitioned(1, 2, false);
   cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 2}});
-  move_partition(2);
+  EXPECT_EQ(cluster.call_admin(1, "partition.move", make_move(2))["is_complete"], false);
+  cluster.world.run_for(20s);
   EXPECT_EQ(cluster.find_replica(2)["role"], "recovering");
 
   cluster.world.get_fabric().heal_partitions();
