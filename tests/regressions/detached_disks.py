@@ -8,6 +8,13 @@ from harness.commands import wait_until
 from harness.reboot import clear_machine_memory
 
 
+def is_registered(cluster, node_id):
+    # A node that learns of its disk's rollback restarts within its process.
+    with contextlib.suppress(ConnectionError):
+        return cluster.call_node(node_id, "node.status").get("is_registered")
+    return False
+
+
 @contextlib.contextmanager
 def detach_data_directories(cluster, node_ids):
     """The block starts node_ids, whose data directories are empty.
@@ -22,8 +29,7 @@ def detach_data_directories(cluster, node_ids):
         directory.mkdir()
     yield
     for node_id in node_ids:
-        wait_until(lambda: cluster.call_node(node_id, "node.status").get("is_registered"),
-                   f"the registration of {node_id=}")
+        wait_until(lambda: is_registered(cluster, node_id), f"the registration of {node_id=}")
     with kill_nodes(cluster, node_ids):
         for directory in directories:
             shutil.rmtree(directory)

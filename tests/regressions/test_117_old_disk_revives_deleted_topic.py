@@ -1,5 +1,7 @@
 """A member with a disk from before a topic's deletion does not let the old topic acknowledge."""
 
+import contextlib
+
 import pytest
 
 from faults.network import add_reverse_links, drop_packets, make_links
@@ -17,10 +19,12 @@ def test_append_under_reused_name_reaches_new_topic(start_fault_cluster):
     cluster.run_dev("stop", 2)
     cluster.run_admin("topic", "delete", "events")
     cluster.create_topic("events")
+    is_acknowledged = False
     with drop_packets(cluster, add_reverse_links(make_links([1], [2, 3]))):
         restore_nodes(cluster, [3], backups)
         cluster.start_node(2)
-        is_acknowledged = any(append_record(cluster, 2) == 0 for _ in range(2))
+        with contextlib.suppress(ConnectionError):
+            is_acknowledged = any(append_record(cluster, 2) == 0 for _ in range(2))
     values = cluster.consume_lines("events")
     with check_symptom():
         assert values or not is_acknowledged

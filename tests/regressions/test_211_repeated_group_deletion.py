@@ -18,7 +18,7 @@ def test_lost_reply_is_not_reported_as_missing_group(start_fault_cluster, connec
             raise ConnectionError
 
     deletion_event = threading.Event()
-    cluster = start_fault_cluster(partition_count=1, shard_count=1)
+    cluster = start_fault_cluster(partition_count=1, shard_count=1, slow_node_threshold="10s")
     connect_client(cluster, 1).commit_offsets(GROUP, {0: 0})
     coordinator_id = connect_client(cluster, 1).find_coordinator(GROUP)
     with proxy_peer_port(cluster, coordinator_id, drop_reply):

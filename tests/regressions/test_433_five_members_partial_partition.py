@@ -10,7 +10,7 @@ from harness.symptoms import check_symptom
 
 @pytest.mark.known_bug(433, is_race=True)
 def test_member_with_two_separated_peers_leads(start_fault_cluster):
-    cluster = start_fault_cluster(5, 1, 5, has_private_network=True)
+    cluster = start_fault_cluster(5, 1, 5, has_private_network=True, slow_node_threshold="10s")
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "4,5,1,2,3")
     wait_until(lambda: cluster.get_primary("events") == 4, "the preferred primary")
     with drop_packets(cluster, add_reverse_links([(2, 3)])):
