@@ -38,6 +38,12 @@ struct RecoveredReplica {
   bool has_lost_writes = false;
   // An entry that an earlier process knew to be committed. The log need not contain it.
   format::EntryId known_commit;
+  // From the marker of a move to another data directory. See move_marker.h.
+  std::optional<Incarnation> move_placeholder;
+  // The target of that move may have run as this member, so this copy must not.
+  bool is_moved = false;
+
+  bool is_usable() const { return state && !is_checkpoint_lost && !is_moved; }
 };
 
 // What a ShardStore takes over from boot.

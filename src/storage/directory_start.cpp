@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/log.h"
+#include "storage/move_marker.h"
 #include "storage/node_store.h"
 #include "storage/shard_recovery.h"
 #include "storage/space_reserve.h"
@@ -43,6 +44,7 @@ class DirectoryStarter {
     TRY(run_step([this](auto& directory) { return recover_node_record(directory); }));
     confirm_generation();
     TRY(run_step([this](auto& directory) { return update_node_record(directory); }));
+    TRY(run_step([this](auto& directory) { return remove_resumed_markers(disk_, directory); }));
     SupersededReplicas superseded = find_superseded_replicas(directories_);
     return run_step([&](DataDirectory& directory) -> Result<> {
       if (directory.is_empty) return {};

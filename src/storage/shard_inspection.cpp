@@ -1,6 +1,7 @@
 // The read-only phase of a shard's boot.
 #include "base/probe.h"
 #include "storage/checkpoint_log_scan.h"
+#include "storage/move_marker.h"
 #include "storage/shard_recovery.h"
 #include "storage/sharding.h"
 
@@ -276,6 +277,10 @@ class ShardInspector {
     const std::string checkpoint_name = get_checkpoint_name(id);
     for (const std::string& name : TRY(list_names(path))) {
       std::string file_path = fmt::format("{}/{}", path, name);
+      if (const auto placeholder = parse_move_marker(name)) {
+        recovered.move_placeholder = placeholder;
+        recovered.is_moved = true;
+      }
       replica.has_directories |= file_path == get_segment_path(path);
       if (name.starts_with(kCheckpointPrefix) && name != checkpoint_name) {
         replica.obsolete_files.push_back(std::move(file_path));

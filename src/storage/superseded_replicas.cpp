@@ -13,7 +13,6 @@ struct Candidate {
   const std::string* directory_path = nullptr;
   const RecoveredReplica* replica = nullptr;
 
-  bool is_usable() const { return replica->state && !replica->is_checkpoint_lost; }
   bool is_member_of(const format::Membership& membership) const {
     return replica->state && membership.contains(replica->state->identity);
   }
@@ -33,25 +32,37 @@ format::Membership find_newest_membership(const std::vector<Candidate>& candidat
   return newest;
 }
 
-// The last fields order the copies of one member, which an interrupted move leaves. Each is fresh
-// only by its own witness, so an older one counts as an old disk.
-auto rank_candidate(const Candidate& candidate, const format::Membership& membership) {
+// Orders the copies of one member.
+auto get_progress(const Candidate& candidate) {
   const format::DurableState state = candidate.replica->state.value_or(format::DurableState{});
   Op head = std::max(state.log_head.op, state.checkpoint.entry.op);
   for (const format::Entry& entry : candidate.replica->entries) {
     if (entry.prepared_in == state.log_view) head = std::max(head, entry.op);
   }
-  return std::tuple(candidate.is_usable(), candidate.is_member_of(membership),
-                    !state.damage.is_restored, candidate.replica->is_fresh, state.membership.epoch,
-                    state.view, state.log_view, head);
+  return std::tuple(state.membership.epoch, state.view, state.log_view, head);
+}
+
+// Release 1.4.0 can leave two copies of one member without a move marker. Each is fresh only by its
+// own witness, so an older one counts as an old disk.
+auto rank_candidate(const Candidate& candidate, const format::Membership& membership,
+                    bool has_moved_copy) {
+  const RecoveredReplica& replica = *candidate.replica;
+  // A moved copy can resume when its target's directory returns, so no empty learner replaces it.
+  return std::tuple(replica.is_usable() && !(has_moved_copy && candidate.is_empty_learner()),
+                    candidate.is_member_of(membership), !replica.is_moved,
+                    !replica.state || !replica.state->damage.is_restored, replica.is_fresh,
+                    get_progress(candidate));
 }
 
 // Whether kept is undamaged, and is the current copy of other or has replaced it as a member.
 bool has_replaced(const Candidate& kept, const Candidate& other) {
-  if (!kept.is_usable() || !other.replica->state) return false;
+  if (!kept.replica->is_usable() || !other.replica->state) return false;
   const format::DurableState& state = *kept.replica->state;
   if (state.damage != format::LogDamage{}) return false;
-  if (state.identity == other.replica->state->identity) return kept.replica->is_fresh;
+  if (state.identity == other.replica->state->identity) {
+    return kept.replica->is_fresh ||
+           (other.replica->is_moved && get_progress(kept) >= get_progress(other));
+  }
   return kept.is_member_of(state.membership) &&
          state.membership.epoch > other.replica->state->membership.epoch;
 }
@@ -92,8 +103,11 @@ SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories
   SupersededReplicas superseded;
   for (const auto& [group, candidates] : groups) {
     const format::Membership membership = find_newest_membership(candidates);
-    const Candidate& kept = *std::ranges::max_element(
-        candidates, {}, [&](const Candidate& other) { return rank_candidate(other, membership); });
+    const bool has_moved_copy =
+        std::ranges::any_of(candidates, &RecoveredReplica::is_moved, &Candidate::replica);
+    const Candidate& kept = *std::ranges::max_element(candidates, {}, [&](const Candidate& other) {
+      return rank_candidate(other, membership, has_moved_copy);
+    });
     for (const Candidate& other : candidates) {
       if (&other == &kept) continue;
       superseded[*other.directory_path].push_back(

@@ -1,6 +1,7 @@
 // The part of volume_set.h that reads the volumes and compares them with one another.
 
 #include "base/probe.h"
+#include "storage/move_marker.h"
 #include "storage/shard_recovery.h"
 #include "storage/volume_set.h"
 
@@ -146,6 +147,7 @@ Result<VolumeSet> inspect_volumes(io::Disk& disk, const DirectoryOptions& option
     }
   }
   order_by_authority(directories);
+  resume_unfinished_moves(directories);
   for (DataDirectory& directory : empty_directories) {
     if (const Result<> result = check_new_volume(disk, directory, directories.front().node)) {
       directories.push_back(std::move(directory));

@@ -97,7 +97,7 @@ std::map<GroupId, storage::RecoveredReplica> SimulatedNode::read_usable_replicas
   const storage::DataDirectory directory = inspect_directory().value_or(storage::DataDirectory{});
   for (const storage::RecoveredShard& shard : directory.shards) {
     for (const storage::RecoveredReplica& replica : shard.replicas) {
-      if (replica.state && !replica.is_checkpoint_lost &&
+      if (replica.is_usable() &&
           !checkpoints_lost_at_boot_.contains({replica.group, replica.state->identity})) {
         replicas[replica.group] = replica;
       }

@@ -53,11 +53,12 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
     io::Disk& disk = context_.loop.get_disk();
     const std::string path = store_.get_replica_directory(replica.group);
     const std::optional<storage::ForkMarker> marker = TRY(storage::read_fork_marker(disk, path));
-    if (!replica.state || replica.is_checkpoint_lost) {
+    if (!replica.is_usable()) {
       // Its replacement would delete segments of which no peer has a copy.
       if (marker) TRY(storage::archive_replica(disk, path, {.op = marker->op}, {}));
       hit_probe<"node.replica_unusable">();
       slots_[replica.group].state = SlotState::kUnusable;
+      slots_[replica.group].is_moved = replica.is_moved;
       continue;
     }
     const format::EntryId commit =

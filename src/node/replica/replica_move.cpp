@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "storage/move_marker.h"
 #include "storage/replica_files.h"
 
 namespace vrlog::node {
@@ -70,9 +71,9 @@ ReplicaMove::ReplicaMove(GroupId group, ReplicaSet& source, ReplicaSet& target)
     preparation_deadline_ = loop.get_monotonic_time() + kPreparationTimeout;
   };
   format_version_ = state.format_version;
+  placeholder_ = Incarnation{context.loop.generate_random()};
   format::DurableState placeholder = vsr::make_learner_state(
-      group, {state.identity.node, Incarnation{context.loop.generate_random()}}, state.membership,
-      state.format_version);
+      group, {state.identity.node, placeholder_}, state.membership, state.format_version);
   placeholder.offset_limit = state.offset_limit;
   // The second pass copies what was written during the first.
   context.store.create_replica(
@@ -167,23 +168,40 @@ void ReplicaMove::close_source(const HostedReplica& replica) {
 
 void ReplicaMove::write_target() {
   storage::ShardStore& store = target_->get_context().store;
-  auto write_log = [this, &store](const format::CheckpointId& id) {
+  auto on_written = [this](const format::CheckpointId& id) {
     CHECK(id == boot_.durable.checkpoint, "group={} op={}", group_, id.entry.op);
-    for (const format::Entry& entry : boot_.entries) store.append_entry(entry);
-    store.write_state(boot_.durable, guard_step([this] { remove_source(); }));
+    mark_source();
   };
   const format::CheckpointId& id = boot_.durable.checkpoint;
   store.write_checkpoint(
       group_, id.entry, id.end_offset, {checkpoint_.content, checkpoint_.version},
-      lifetime_->guard_callback(write_log), {.annex = *checkpoint_.annex, .is_standalone = true});
+      lifetime_->guard_callback(on_written), {.annex = *checkpoint_.annex, .is_standalone = true});
+}
+
+void ReplicaMove::mark_source() {
+  step_ = Step::kMarkingSource;
+  source_->get_context().store.submit_replica_work(
+      group_,
+      [placeholder = placeholder_](io::Disk& disk, const std::string& path) {
+        return storage::write_move_marker(disk, path, placeholder);
+      },
+      guard_step([this] { activate_target(); }));
+}
+
+void ReplicaMove::activate_target() {
+  step_ = Step::kActivatingTarget;
+  source_->transfer_group(group_, *target_);
+  storage::ShardStore& store = target_->get_context().store;
+  for (const format::Entry& entry : boot_.entries) store.append_entry(entry);
+  store.write_state(boot_.durable, guard_step([this] { remove_source(); }));
 }
 
 void ReplicaMove::remove_source() {
   step_ = Step::kRemovingSource;
-  source_->get_context().store.witness_replica(group_, {});
   target_->get_context().store.witness_replica(
       group_, {boot_.durable.identity.incarnation, boot_.known_commit});
-  source_->transfer_group(group_, *target_);
+  if (source_ == nullptr) return start_target();
+  source_->get_context().store.witness_replica(group_, {});
   source_->get_context().store.remove_replica(group_, guard_step([this] { start_target(); }));
 }
 
@@ -197,11 +215,25 @@ void ReplicaMove::start_target() {
 
 void ReplicaMove::handle_volume_failure(const ReplicaSet& set) {
   if (is_finished() || (&set != source_ && &set != target_)) return;
-  (&set == source_ ? source_ : target_) = nullptr;
+  ReplicaSet& failed_set = *std::exchange(&set == source_ ? source_ : target_, nullptr);
+  if (step_ == Step::kMarkingSource && target_ != nullptr)
+    return suspend_move(failed_set, *target_);
+  if (step_ == Step::kActivatingTarget && source_ != nullptr)
+    return suspend_move(failed_set, *source_);
+  if (step_ == Step::kActivatingTarget && target_ != nullptr) return;
   if (step_ == Step::kRemovingSource && target_ != nullptr) return start_target();
   if (source_ != nullptr && (step_ == Step::kClosingSource || step_ == Step::kReopeningSource))
     return;
   cancel_move("a disk has failed");
+}
+
+void ReplicaMove::suspend_move(ReplicaSet& failed_set, ReplicaSet& remaining_set) {
+  log_warning("event=replica_move_suspended group={} awaited_disk={:?}", group_,
+              failed_set.get_volume().get_path());
+  step_ = Step::kFinished;
+  lifetime_.emplace();
+  failed_set.transfer_group(group_, remaining_set);
+  remaining_set.keep_moved_replica(group_);
 }
 
 void ReplicaMove::cancel_move(std::string_view reason) {
@@ -209,16 +241,26 @@ void ReplicaMove::cancel_move(std::string_view reason) {
   log_warning("event=replica_move_cancelled group={} reason={:?}", group_, reason);
   lifetime_.emplace();
   copier_.reset();
-  const bool must_reopen = source_ != nullptr && step_ == Step::kWritingTarget;
+  const bool must_reopen =
+      source_ != nullptr && (step_ == Step::kWritingTarget || step_ == Step::kMarkingSource);
   step_ = must_reopen ? Step::kReopeningSource : Step::kFinished;
   if (target_ != nullptr)
     std::exchange(target_, nullptr)->get_context().store.remove_replica(group_, nullptr);
   if (!must_reopen) return;
-  // This waits until the entries of boot_ are durable.
-  source_->get_context().store.write_state(boot_.durable, guard_step([this] {
-                                             step_ = Step::kFinished;
-                                             source_->reopen_replica(std::move(boot_), checkpoint_);
-                                           }));
+  storage::ShardStore& store = source_->get_context().store;
+  const auto reopen_source = [this] {
+    step_ = Step::kFinished;
+    source_->reopen_replica(std::move(boot_), checkpoint_);
+  };
+  store.submit_replica_work(
+      group_,
+      [placeholder = placeholder_](io::Disk& disk, const std::string& path) {
+        return storage::remove_move_marker(disk, path, placeholder);
+      },
+      guard_step([=, this, &store] {
+        // This waits until the entries of boot_ are durable.
+        store.write_state(boot_.durable, guard_step(reopen_source));
+      }));
 }
 
 }  // namespace vrlog::node

@@ -8,8 +8,9 @@ namespace vrlog::node {
 // Moves a partition's replica to another volume of its shard. The replica keeps its identity, and
 // its peers see a restart: it runs while its segments are copied, and is closed for the last ones.
 //
-// Until the target has everything, its record is that of an empty learner, which a boot deletes.
-// The target runs only once the source's record is gone, so a boot that finds both may keep either.
+// Until the target has everything, its record is a placeholder: that of an empty learner. It gets
+// the member's record only once the source has a durable move marker, so at most one copy can run,
+// whichever volumes a boot finds. See storage/move_marker.h.
 class ReplicaMove {
  public:
   // Whether the replica's durable state and its log in memory are all that it has promised.
@@ -33,6 +34,9 @@ class ReplicaMove {
     kReadingCheckpoint,
     kClosingSource,
     kWritingTarget,
+    kMarkingSource,
+    // In these two, the group belongs to the target's set.
+    kActivatingTarget,
     kRemovingSource,
     kReopeningSource,
     kFinished,
@@ -44,9 +48,13 @@ class ReplicaMove {
   void read_checkpoint(const format::CheckpointId& id);
   void close_source(const HostedReplica& replica);
   void write_target();
+  void mark_source();
+  void activate_target();
   void remove_source();
   void start_target();
   void cancel_move(std::string_view reason);
+  // The failed volume has the write that decides which copy is the member, so neither may run.
+  void suspend_move(ReplicaSet& failed_set, ReplicaSet& remaining_set);
 
   GroupId group_;
   // Null once the volume has failed.
@@ -54,6 +62,7 @@ class ReplicaMove {
   ReplicaSet* target_;
   Step step_ = Step::kCopying;
   FormatVersion format_version_;
+  Incarnation placeholder_;
   MonotonicTime preparation_deadline_;
   std::unique_ptr<SegmentCopier> copier_;
   vsr::BootState boot_;

@@ -201,6 +201,8 @@ void ReplicaSet::report_group(Slot& slot) {
 }
 
 std::string ReplicaSet::describe_problem(const Slot& slot) {
+  if (slot.state == SlotState::kUnusable && slot.is_moved)
+    return "its move between disks was interrupted, and it waits for the other disk or a primary";
   if (slot.state == SlotState::kUnusable)
     return "its durable record or checkpoint is lost, and it waits for a primary";
   if (slot.state != SlotState::kRunning) return "its files are being created or removed";

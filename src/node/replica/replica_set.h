@@ -86,6 +86,11 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     target.slots_.try_emplace(group);
   }
   void reopen_replica(vsr::BootState boot, const storage::RecoveredCheckpoint& checkpoint);
+  // Keeps the files of an interrupted move, which must not run, as those of an unusable replica.
+  void keep_moved_replica(GroupId group) {
+    slots_[group].state = SlotState::kUnusable;
+    slots_[group].is_moved = true;
+  }
   bool is_closing() const { return is_closing_; }
 
   // These include the replicas that do not run.
@@ -169,8 +174,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     kRunning,
     // Its files are being created, replaced or removed.
     kChanging,
-    // Its durable record or checkpoint is lost. Its segments are kept until they have been
-    // compared with those of a serving primary.
+    // Its durable record or checkpoint is lost, or its move was interrupted. Its segments are kept
+    // until they have been compared with those of a serving primary.
     kUnusable,
   };
 
@@ -182,6 +187,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::optional<PrimaryReconciler> reconciler;
     std::optional<format::EpochView> reconciler_view;
     bool is_reported = false;
+    // The reason for kUnusable is an interrupted move.
+    bool is_moved = false;
     // Set while the metadata does not name this node for the group.
     std::optional<MonotonicTime> removal_time;
     // While removal_time is set: the last heartbeat of a serving primary, and the highest epoch.

@@ -52,12 +52,8 @@ void VolumeBalancer::handle_tick(const std::vector<ReplicaSet*>& sets, Monotonic
 void VolumeBalancer::start_move(ReplicaSet& source, ReplicaSet& target) {
   const std::uint64_t max_size = compute_movable_size(source.get_context(), target.get_context());
   if (max_size == 0 || source.is_closing()) return;
-  // An interrupted move can leave an old copy, which only the freshness proof of peers detects.
-  if (source.get_context().options.replica.cold_start_quorum != vsr::ColdStartQuorum::kStrict)
-    return;
   std::pair<std::uint64_t, GroupId> largest;
   source.for_each_replica([&](const HostedReplica& replica) {
-    if (replica.get_protocol().get_membership().members.size() == 1) return;
     const vsr::RecordStore* records = replica.get_machine().get_record_store();
     const std::uint64_t size = records != nullptr ? records->get_stored_size() : 0;
     if (size > largest.first && size <= max_size && ReplicaMove::can_move(replica))

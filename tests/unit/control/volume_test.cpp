@@ -387,6 +387,80 @@ TEST_P(InterruptedMove, LosesNoRecordAtAnyWrite) {
 INSTANTIATE_TEST_SUITE_P(Volumes, InterruptedMove,
                          testing::Values(DiskFault::kPowerLoss, DiskFault::kError));
 
+// The parameter is whether the source disk fails, or else the target.
+class MoveOnFailingDisk : public testing::TestWithParam<bool> {};
+
+TEST_P(MoveOnFailingDisk, LeavesOneCopyThatCanRunAtAnyWrite) {
+  struct Scenario : Volumes {
+    void TestBody() override {}
+
+    // Returns whether the replica runs as a member if only the disks in paths are present.
+    bool boot_as_member(const environment::DiskImage& image, std::vector<std::string> paths) {
+      node.machine.power_off();
+      files.restore_image(image, RestoreLevel::kBlock);
+      node.options.data_directories = std::move(paths);
+      start_nodes({1});
+      world.run_for(2s);
+      const Json replica = cluster.find_replica(1);
+      return !replica.is_null() && replica.at("role") != "learner";
+    }
+
+    bool run_move(std::uint64_t write_index, bool does_source_fail) {
+      const std::string source = find_directory();
+      const std::string target = get_other_directory(source);
+      const std::string failing_path = does_source_fail ? source : target;
+      const auto write_count = std::make_shared<std::optional<std::uint64_t>>();
+      cluster.get_node(3).kill_process();
+      node.machine.set_disk_hook([=, this](const environment::DiskOperation& operation) {
+        if (!*write_count && operation.path.ends_with("/incoming")) *write_count = 0;
+        if (!*write_count || !operation.path.starts_with(failing_path) ||
+            operation.kind == environment::DiskOperationKind::kRead ||
+            (**write_count)++ < write_index)
+          return DiskFault::kNone;
+        // Otherwise a primary would refill the replica.
+        cluster.set_partitioned(1, 2, true);
+        return DiskFault::kError;
+      });
+      files.limit_reported_space(source, 64 << 20);
+      wait_until(
+          [&] {
+            return *write_count > write_index ||
+                   (*write_count && find_paths(1, source + "/shard-0/16-0/").empty());
+          },
+          "the move");
+      world.run_for(1s);
+      for (const int index : {1, 2}) cluster.get_node(index).machine.power_off();
+      files.limit_reported_space(source, UINT64_MAX);
+      node.machine.set_disk_hook(nullptr);
+      const environment::DiskImage image = files.capture_image();
+      EXPECT_FALSE(boot_as_member(image, {source}) && boot_as_member(image, {target}));
+      EXPECT_TRUE(boot_as_member(image, {source, target}));
+      EXPECT_EQ(read_replica(1), "first0");
+      return *write_count > write_index;
+    }
+  };
+  std::uint64_t write_index = 0;
+  for (; !HasFailure(); ++write_index) {
+    SCOPED_TRACE(fmt::format("write_index={}", write_index));
+    if (!Scenario().run_move(write_index, GetParam())) break;
+  }
+  EXPECT_GT(write_index, 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(DoesSourceFail, MoveOnFailingDisk, testing::Bool());
+
+TEST_F(LostVolume, SoleMemberMoves) {
+  cluster.poll_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}},
+                     Json::object());
+  cluster.poll_admin(1, "partition.move", {{"topic", "events"}, {"partition", 0}, {"nodes", {1}}});
+  const std::string source = find_directory();
+  files.limit_reported_space(source, 64 << 20);
+  world.run_for(10s);
+  append_records("moved", 1);
+  EXPECT_NE(find_directory(), source);
+  EXPECT_EQ(read_replica(1), "first0 moved0");
+}
+
 TEST_F(Volumes, RevertNamesTheDirectories) {
   const Result<Json> result = cluster.try_admin(1, "upgrade.revert", {{"format_version", 4}});
   ASSERT_FALSE(result);
