@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "control/admin/arguments.h"
 #include "control/text.h"
 #include "node/client_migration.h"
 #include "node/clients/client_distributor.h"
@@ -14,6 +15,7 @@
 #include "node/fork_resolution.h"
 #include "node/format_levels.h"
 #include "node/freshness/attestation.h"
+#include "node/freshness/boot_positions.h"
 #include "node/freshness/peer_generations.h"
 #include "node/health/health_monitor.h"
 #include "node/load/load_survey.h"
@@ -33,6 +35,9 @@ namespace {
 
 // A checkpoint only shortens the successor's boot, so a slow one is not awaited.
 constexpr Duration kFinalCheckpointTimeout = 1400ms;
+
+constexpr std::array<std::string_view, 4> kOperationsWithoutArguments{
+    "node.status", "node.confirm_restore", "node.resolve_forks", "cluster.verify"};
 
 Buffer find_node_file(const storage::DataDirectory& directory, std::string_view name) {
   const auto found = directory.files.find(std::string(name));
@@ -76,7 +81,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     for (const auto& shard : shards_.shards) shard->destroy_storage();
   }
 
-  Result<> start_shards(const std::vector<io::EventLoop*>& loops, storage::VolumeSet& volumes) {
+  Result<> start_shards(const std::vector<io::EventLoop*>& loops, storage::VolumeSet& volumes,
+                        BootPositions boot_positions) {
+    boot_positions_ = std::move(boot_positions);
+    boot_positions_.finish_boot(volumes.directories);
     const storage::DataDirectory& directory = volumes.directories.front();
     const std::uint32_t shard_count = directory.node.shard_count;
     identity_ = {.cluster_id = directory.node.cluster_id,
@@ -107,10 +115,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     Shard& first_shard = get_shard(0);
     levels_.emplace(shards_, all_shards_, *store_, report);
     verifier_.emplace(loop_, first_shard.get_caller(), first_shard.get_view());
-    agent_ = control::Agent::create_agent(make_agent_options(directory, report.wal_positions),
-                                          loop_, first_shard.get_network(), *this);
+    agent_ =
+        control::Agent::create_agent(make_agent_options(directory, boot_positions_.get_positions()),
+                                     loop_, first_shard.get_network(), *this);
     for (Shard* shard : shards_.shards) {
       TRY(shard->open_storage(volumes_.list_shard_volumes(volumes, shard->get_index())));
+      if (const auto position = boot_positions_.find_initial_position(shard->get_index()))
+        shard->set_boot_position(*position);
     }
     for (Shard* shard : all_shards_.shards) {
       if (shard->get_replicas() == nullptr) shard->set_max_command_size(get_max_command_size());
@@ -149,6 +160,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void call_admin_for_client(const std::string& operation, const nlohmann::json& arguments,
                              control::ClientCheck is_client_connected,
                              AdminCallback on_done) override {
+    if (std::ranges::count(kOperationsWithoutArguments, operation) > 0) {
+      if (const auto parsed = control::Arguments::parse_object(arguments, ""); !parsed)
+        return on_done(tl::make_unexpected(parsed.error()));
+    }
     if (operation == "node.status") {
       readiness_->check_readiness(
           *agent_, [this, on_done = std::move(on_done)](Readiness readiness) mutable {
@@ -427,7 +442,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                               load_.add_sample(loop_.get_monotonic_time(), shards);
                             });
     }
-    return load_.add_load(levels_->get_report());
+    const control::NodeInfo* registered = agent_->get_metadata()->find_node(options_.node_id);
+    if (registered != nullptr && registered->process_id == identity_.process_id)
+      boot_positions_.release_positions(*store_);
+    control::NodeReport report = load_.add_load(levels_->get_report());
+    if (boot_positions_.is_pinned()) report.wal_positions = boot_positions_.get_positions();
+    return report;
   }
 
   void publish_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) override {
@@ -515,6 +535,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   std::unique_ptr<io::DiskQueue> usage_queue_;
   DeletionConfirmer deletion_confirmer_{options_.node_id, all_shards_};
   LoadMeter load_;
+  BootPositions boot_positions_;
   // These three are absent once the storage is released.
   storage::MirroredNodeStore* store_ = nullptr;
   std::optional<PeerGenerationStore> peer_generations_;
@@ -543,19 +564,20 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
   CHECK(loops.size() > options.frontend_count, "loop count={}", loops.size());
   const auto shard_count = static_cast<std::uint32_t>(loops.size() - options.frontend_count);
   io::EventLoop& loop = *loops.front();
-  storage::VolumeSet volumes =
-      TRY(storage::start_volumes(loop,
-                                 {.node_id = options.node_id,
-                                  .shard_count = shard_count,
-                                  .support = make_format_support(options.format_versions),
-                                  .storage = options.storage,
-                                  .volatile_memory = &environment.get_volatile_memory(),
-                                  .has_voting_predecessor = environment.has_voting_predecessor()},
-                                 options.list_data_directories(), [&](const auto& directory) {
-                                   return check_replicas(loop.get_disk(), directory);
-                                 }));
+  BootPositions boot_positions;
+  storage::VolumeSet volumes = TRY(storage::start_volumes(
+      loop,
+      {.node_id = options.node_id,
+       .shard_count = shard_count,
+       .support = make_format_support(options.format_versions),
+       .storage = options.storage,
+       .volatile_memory = &environment.get_volatile_memory(),
+       .has_voting_predecessor = environment.has_voting_predecessor()},
+      options.list_data_directories(),
+      [&](const auto& directory) { return check_replicas(loop.get_disk(), directory); },
+      [&](auto directories) { boot_positions.record_positions(loop.get_disk(), directories); }));
   auto node = std::make_unique<RunningNode>(options, loop, environment);
-  TRY(node->start_shards(loops, volumes));
+  TRY(node->start_shards(loops, volumes, std::move(boot_positions)));
   return node;
 }
 

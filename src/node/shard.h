@@ -27,6 +27,9 @@ class Shard final : net::PeerHost, RequestHandler {
 
   // Blocks. The replicas start with the first apply_metadata.
   Result<> open_storage(const std::vector<ShardVolume>& volumes);
+  void set_boot_position(storage::WalPosition position) {
+    storage_->heartbeats.set_boot_position(position);
+  }
   void release_storage(Task on_released);
   void destroy_storage() { storage_.reset(); }
 

@@ -45,7 +45,7 @@ Result<> apply_shard_count(io::EventLoop& loop, std::vector<DataDirectory>& dire
 // Returns false if the volumes must be inspected again. An error of one volume sets failed_path.
 Result<bool> attempt_start(io::EventLoop& loop, std::vector<DataDirectory>& directories,
                            absl::FunctionRef<Result<>(const DataDirectory&)> check,
-                           std::string& failed_path) {
+                           const VolumePreparer& prepare, std::string& failed_path) {
   for (const DataDirectory& directory : directories) {
     TRY(check(directory).or_else([&](const Error& error) {
       if (error.code != ErrorCode::kUnsupportedVersion) failed_path = directory.options.path;
@@ -57,6 +57,7 @@ Result<bool> attempt_start(io::EventLoop& loop, std::vector<DataDirectory>& dire
     TRY(resume_resharding(loop.get_disk(), directory));
     return false;
   }
+  if (prepare) prepare(directories);
   TRY(start_directories(loop, directories, failed_path));
   TRY(apply_shard_count(loop, directories, failed_path));
   return true;
@@ -66,13 +67,15 @@ Result<bool> attempt_start(io::EventLoop& loop, std::vector<DataDirectory>& dire
 
 Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& options,
                                 const std::vector<std::string>& paths,
-                                absl::FunctionRef<Result<>(const DataDirectory&)> check) {
+                                absl::FunctionRef<Result<>(const DataDirectory&)> check,
+                                const VolumePreparer& prepare) {
   VolumeFailures failures;
   std::set<std::string> released_paths;
   while (true) {
     VolumeSet volumes = TRY(inspect_volumes(loop.get_disk(), options, paths, failures));
     std::string failed_path;
-    const Result<bool> is_started = attempt_start(loop, volumes.directories, check, failed_path);
+    const Result<bool> is_started =
+        attempt_start(loop, volumes.directories, check, prepare, failed_path);
     if (is_started && *is_started) return volumes;
     if (is_started) continue;
     if (failed_path.empty() || volumes.directories.size() == 1)

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
+
 #include "storage/data_directory.h"
 
 // The boot of a node with any number of data directories, or volumes. Each volume has every shard,
@@ -23,11 +25,15 @@ Result<VolumeSet> inspect_volumes(io::Disk& disk, const DirectoryOptions& option
                                   const std::vector<std::string>& paths,
                                   VolumeFailures known_failures = {});
 
+// Receives the accepted volumes before each attempt to start them.
+using VolumePreparer = std::function<void(std::span<DataDirectory>)>;
+
 // Inspects the volumes, and starts them with options.shard_count if check accepts each of them.
 // kFailedPrecondition means that they have kept another shard count, with which a boot can succeed.
 Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& options,
                                 const std::vector<std::string>& paths,
-                                absl::FunctionRef<Result<>(const DataDirectory&)> check);
+                                absl::FunctionRef<Result<>(const DataDirectory&)> check,
+                                const VolumePreparer& prepare = nullptr);
 
 // Returns the reason for which start_volumes would not apply options.shard_count, if it is known
 // before any write.

@@ -1,11 +1,8 @@
 """The operations of one node refuse an unknown argument."""
 
-import pytest
-
 from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(514)
 def test_dry_run_argument_is_refused(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1)
     operations = ["node.confirm_restore", "node.resolve_forks", "cluster.verify", "node.status"]

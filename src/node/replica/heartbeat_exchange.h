@@ -13,6 +13,8 @@ class HeartbeatExchange {
   HeartbeatExchange(std::uint32_t shard_index, const ShardReplicas& replicas,
                     const PeerSender& peers);
 
+  // The boot has raised the position from this one.
+  void set_boot_position(storage::WalPosition position) { boot_position_ = position; }
   void send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node, std::uint32_t shard_count);
 
   // Returns false, and tells the sender, if its disk has lost writes that it reported earlier, or

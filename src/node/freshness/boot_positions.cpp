@@ -1,0 +1,88 @@
+#include "node/freshness/boot_positions.h"
+
+#include "base/log.h"
+#include "control/agent.h"
+#include "storage/files.h"
+#include "storage/space_reserve.h"
+
+namespace vrlog::node {
+namespace {
+
+using Positions = BootPositions::Positions;
+
+// Its content is a list of integers: the positions, and then get_metadata_checksum.
+constexpr const char* kFileName = "boot-positions";
+
+// After an interrupted change of shard_count, only the shards that all directories have can be
+// compared.
+Positions sum_positions(std::span<const storage::DataDirectory> directories) {
+  Positions positions(directories.front().shards.size());
+  for (const storage::DataDirectory& directory : directories) {
+    // It is not formatted yet.
+    if (directory.shards.empty()) continue;
+    positions.resize(std::min(positions.size(), directory.shards.size()));
+    for (std::size_t index = 0; index < positions.size(); ++index)
+      positions[index] += directory.shards[index].wal_position;
+  }
+  return positions;
+}
+
+// Releases before 1.5.0 ignore the file. If one of them has registered, the metadata has changed.
+std::uint64_t get_metadata_checksum(const storage::DataDirectory& directory) {
+  const auto file = directory.files.find(std::string(control::kMetadataFileName));
+  return file == directory.files.end() ? 0 : compute_checksum(file->second.content).value;
+}
+
+Positions read_positions(const storage::DataDirectory& directory) {
+  const auto file = directory.files.find(kFileName);
+  if (file == directory.files.end()) return {};
+  Positions positions =
+      format::decode_value<Positions>(file->second.content, format::kFormat1).value_or(Positions());
+  if (positions.empty() || positions.back() != get_metadata_checksum(directory)) return {};
+  positions.pop_back();
+  return positions;
+}
+
+bool will_raise_positions(const storage::DataDirectory& directory) {
+  return directory.is_empty || directory.node.shard_count != directory.options.shard_count;
+}
+
+}  // namespace
+
+void BootPositions::record_positions(io::Disk& disk,
+                                     std::span<storage::DataDirectory> directories) {
+  const storage::DataDirectory& first = directories.front();
+  initial_positions_ = sum_positions(directories);
+  positions_ = read_positions(first);
+  if (!positions_.empty() || first.is_empty || first.has_proof() ||
+      std::ranges::none_of(directories, will_raise_positions))
+    return;
+  positions_ = initial_positions_;
+  Positions values = positions_;
+  values.push_back(get_metadata_checksum(first));
+  const storage::VersionedContent file{format::encode_value(values, format::kFormat1),
+                                       first.node.format_level};
+  const Buffer frame =
+      format::encode_frame(storage::NodeFile{kFileName, file.content}, file.version);
+  for (storage::DataDirectory& directory : directories) {
+    if (directory.is_empty) continue;
+    directory.files[kFileName] = file;
+    // A full disk must still be able to add another. This process has the positions in memory.
+    const Result<> written = storage::replace_node_file(
+        disk, directory.options.path, kFileName + std::string(storage::kNodeFileSuffix), frame);
+    if (!written)
+      log_warning("event=boot_positions_not_stored reason={:?}", written.error().message);
+  }
+}
+
+void BootPositions::finish_boot(std::span<const storage::DataDirectory> directories) {
+  has_file_ = directories.front().files.contains(kFileName);
+  is_pinned_ = !positions_.empty();
+  if (!is_pinned_) positions_ = sum_positions(directories);
+}
+
+void BootPositions::release_positions(storage::MirroredNodeStore& store) {
+  if (std::exchange(has_file_, false)) store.remove_file(kFileName, [this] { is_pinned_ = false; });
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "storage/mirrored_node_store.h"
+
+namespace vrlog::node {
+
+// The WAL positions with which a node registers. A change of shard_count or a new disk raises the
+// positions, which would hide a restore. A boot without proof therefore stores the earlier ones in
+// a node file first, and the node reports those until the control group has checked them.
+class BootPositions {
+ public:
+  using Positions = std::vector<storage::WalPosition>;
+
+  // Precedes every other write of the boot. Blocks.
+  void record_positions(io::Disk& disk, std::span<storage::DataDirectory> directories);
+  // Follows the start of the directories.
+  void finish_boot(std::span<const storage::DataDirectory> directories);
+
+  // By shard index, of the shard count before any change.
+  const Positions& get_positions() const { return positions_; }
+  // The same for the peers of one shard, which may have heard the positions of an earlier process.
+  // Nothing if the files had no such shard.
+  std::optional<storage::WalPosition> find_initial_position(std::size_t shard_index) const {
+    if (shard_index >= initial_positions_.size()) return std::nullopt;
+    return initial_positions_[shard_index];
+  }
+  // While this is true, the control group must hear no other positions: the next boot would
+  // register below them.
+  bool is_pinned() const { return is_pinned_; }
+  // The control group has registered this process.
+  void release_positions(storage::MirroredNodeStore& store);
+
+ private:
+  Positions positions_;
+  // Those of the files as this process found them.
+  Positions initial_positions_;
+  bool is_pinned_ = false;
+  bool has_file_ = false;
+};
+
+}  // namespace vrlog::node
