@@ -46,6 +46,12 @@ Result<Json> alter_settings(AdminCall& call) {
   return call_once(call);
 }
 
+void print_merge(const Json& result) {
+  for (const Json& change : result.value("changes", Json::array()))
+    fmt::print("{}\n", format_value(change));
+  make_line_printer("The control group is at metadata version {metadata_version}.")(result);
+}
+
 }  // namespace
 
 Command make_cluster_command() {
@@ -94,7 +100,7 @@ Command make_cluster_command() {
         "Give a control group that was restored from an old copy the newer metadata of the node at "
         "--admin.",
         {},
-        make_line_printer("The control group is at metadata version {metadata_version}.")},
+        print_merge},
        {"rack.confirm_loss",
         "Rebuild the replicas of a rack whose nodes are all permanently lost.",
         {{"rack", make_positional("RACK", "The rack.")}},

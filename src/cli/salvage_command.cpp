@@ -3,18 +3,45 @@
 #include "cli/kafka/record_packer.h"
 #include "cli/progress.h"
 #include "cli/survivor_reader.h"
+#include "kafka/protocol/configs.h"
 #include "kafka/protocol/topic_admin.h"
 
 namespace vrlog::cli {
 namespace {
+
+constexpr const char* kSizeLimitKey = "max.message.bytes";
+constexpr const char* kTimestampTypeKey = "message.timestamp.type";
+// The limit of a new topic during the copy, because the source's may have been higher once. Every
+// cluster accepts it, and a repeated command recognizes it.
+constexpr std::uint64_t kTemporarySizeLimit = (8 << 20) - 1;
+
+std::uint64_t get_size_limit(const Json& source) {
+  return std::stoull(format_value(source.at("effective_config").at(kSizeLimitKey)));
+}
+
+Result<> restore_size_limit(KafkaClient& client, const std::string& name, const Json& source) {
+  protocol::ConfigOperation operation{kSizeLimitKey, protocol::kDeleteConfigOperation};
+  if (source.at("config").contains(kSizeLimitKey))
+    operation = {.name = kSizeLimitKey, .value = std::to_string(get_size_limit(source))};
+  const protocol::IncrementalAlterConfigsRequest request{
+      .resources = {{.name = name, .configs = {operation}}}};
+  return client.run_with_retries([&]() -> Result<> {
+    return check_kafka_error(
+        TRY(client.call_any_broker(request)).results.at(0).error,
+        fmt::format("topic {:?} keeps {}={}", name, kSizeLimitKey, kTemporarySizeLimit));
+  });
+}
 
 // The new topic has the settings of source, except that it keeps the records' timestamps.
 Result<> prepare_target(KafkaClient& client, const Arguments& arguments, const Json& source) {
   const std::string name = arguments.get_text("--to");
   const auto partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
   protocol::NewTopic topic{name, partition + 1, -1};
-  for (const auto& [key, value] : source.at("config").items()) {
-    if (key != "message.timestamp.type") topic.configs.push_back({key, value.get<std::string>()});
+  Json config = source.at("config");
+  config.erase(kTimestampTypeKey);
+  config[kSizeLimitKey] = std::to_string(std::max(get_size_limit(source), kTemporarySizeLimit));
+  for (const auto& [key, value] : config.items()) {
+    topic.configs.push_back({key, value.get<std::string>()});
   }
   TRY(client.run_with_retries([&]() -> Result<> {
     const protocol::CreateTopicsRequest request{.topics = {topic}};
@@ -24,6 +51,12 @@ Result<> prepare_target(KafkaClient& client, const Arguments& arguments, const J
   }));
   client.expect_topic(name);
   const std::int64_t end_offset = TRY(client.find_end_offset(name, partition));
+  if (TRY(client.get_topic_setting(name, kTimestampTypeKey)) == "LogAppendTime") {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "topic {:?} has {}=LogAppendTime, which would replace the timestamps; set it "
+                      "after the copy",
+                      name, kTimestampTypeKey);
+  }
   if (end_offset == 0) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "partition {} of topic {:?} has end_offset={}; salvage needs an unused one",
@@ -110,6 +143,7 @@ Result<> run_salvage(const Arguments& arguments) {
   TRY(prepare_target(client, arguments, source));
   Producer producer(client, arguments.get_text("--to"));
   TRY(producer.acquire_producer_id());
+  const std::size_t max_message_size = TRY(client.get_max_batch_size(arguments.get_text("--to")));
   // Sealing is permanent, so it follows every check that can fail.
   Json unsealed_nodes;
   if (!only_node_id) {
@@ -118,10 +152,14 @@ Result<> run_salvage(const Arguments& arguments) {
   }
 
   const auto to_partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
-  const std::size_t max_message_size =
-      std::stoull(format_value(source.at("effective_config").at("max.message.bytes")));
   TRY(copy_records(reader,
                    {producer, to_partition, std::min(kMaxBatchSize, max_message_size / 2)}));
+  if (max_message_size == kTemporarySizeLimit) {
+    // The copy is complete, even if the user may not alter the topic.
+    if (const Result<> restored = restore_size_limit(client, arguments.get_text("--to"), source);
+        !restored)
+      fmt::print(stderr, "warning: {}\n", restored.error().message);
+  }
   Json report = reader.make_report();
   report.update({{"topic", name},
                  {"partition", index},

@@ -38,6 +38,14 @@ Result<> store_cluster_setting(const std::string& name, const std::optional<std:
   return TRY(get_rule(kRules, name))->store_value(make_stored_key(name), value, control_settings);
 }
 
+void copy_cluster_settings(const TopicSettings& source, TopicSettings& target) {
+  for (const SettingRule& rule : kRules) {
+    const std::string key = make_stored_key(rule.name);
+    target.erase(key);
+    if (source.contains(key)) target[key] = source.at(key);
+  }
+}
+
 bool is_topic_creation_automatic(const ClusterMetadata& metadata) {
   return get_effective_setting(metadata, kAutomaticCreation).value == "true";
 }

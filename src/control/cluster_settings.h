@@ -14,6 +14,9 @@ std::vector<EffectiveSetting> list_cluster_settings(const ClusterMetadata& metad
 Result<> store_cluster_setting(const std::string& name, const std::optional<std::string>& value,
                                TopicSettings& control_settings);
 
+// Both are settings of kControlTopic.
+void copy_cluster_settings(const TopicSettings& source, TopicSettings& target);
+
 bool is_topic_creation_automatic(const ClusterMetadata& metadata);
 std::uint32_t get_default_partition_count(const ClusterMetadata& metadata);
 // Returns 3, or 1 with fewer active nodes.

@@ -79,9 +79,13 @@ bool has_delayed_retention(const TopicSettings& settings) {
 
 void delay_retention(const TopicSettings& old_settings, TopicSettings& settings) {
   end_retention_delay(settings);
+  extend_retention_delay(old_settings, settings);
+}
+
+void extend_retention_delay(const TopicSettings& old_settings, TopicSettings& settings) {
   for (const char* name : kRetentionKeys) {
     const std::int64_t previous = get_enforced_limit(old_settings, name);
-    if (is_shorter(get_integer_setting(settings, name), previous))
+    if (is_shorter(get_enforced_limit(settings, name), previous))
       settings[make_previous_key(name)] = std::to_string(previous);
   }
 }

@@ -43,6 +43,8 @@ std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view 
 bool has_delayed_retention(const TopicSettings& settings);
 // Keeps each retention limit of old_settings in force that settings would shorten.
 void delay_retention(const TopicSettings& old_settings, TopicSettings& settings);
+// The same, but a delay that settings already have stays too.
+void extend_retention_delay(const TopicSettings& old_settings, TopicSettings& settings);
 void end_retention_delay(TopicSettings& settings);
 
 TopicSettings remove_state_keys(TopicSettings settings);

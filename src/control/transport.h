@@ -25,6 +25,10 @@ class Transport {
   void set_peer_max_version(NodeId node, FormatVersion version) {
     peer_max_versions_[node] = version;
   }
+  // True for a node that has not connected yet.
+  bool can_peer_read(NodeId node, FormatVersion version) const {
+    return !peer_max_versions_.contains(node) || peer_max_versions_.at(node) >= version;
+  }
   // From now on the local node ID means the successor process.
   void disable_loopback() { has_loopback_ = false; }
 

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "vsr/replica.h"
+#include "vsr/wait_reasons.h"
 
 namespace vrlog::vsr {
 
@@ -114,7 +115,7 @@ std::string Replica::describe_wait() const {
   if (needs_epoch_confirmation() || is_restored()) return describe_old_disk();
   if (recovery_.is_head_unknown())
     return "the end of its log is damaged: it needs a primary or every member";
-  if (!is_member()) return "it needs a primary to follow";
+  if (!is_member()) return kLearnerWaitReason;
   if (const std::vector<NodeId> nodes = list_unproven_nodes(); !nodes.empty()) {
     return fmt::format(
         "the disks of nodes [{}] may be old copies: it needs one more intact member, or `vrlog "

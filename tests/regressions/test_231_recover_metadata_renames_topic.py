@@ -1,14 +1,11 @@
 """`cluster recover-metadata` renames no topic for a clash with one that it discards."""
 
-import pytest
-
 from faults.security import set_password
 from faults.test_restored_groups import back_up_nodes
 from harness.symptoms import check_symptom
 from regressions.restores import fork_metadata
 
 
-@pytest.mark.known_bug(231)
 def test_recreated_topic_keeps_its_name(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, rack_count=3)
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "1,2,3")

@@ -1,14 +1,11 @@
 """After `cluster recover-metadata`, no topic has a format above the format floor."""
 
-import pytest
-
 from faults.test_restored_groups import back_up_nodes
 from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
 from regressions.restores import fork_metadata
 
 
-@pytest.mark.known_bug(232)
 def test_format_floor_covers_topic_of_restored_history(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, rack_count=3)
     revert_to_format(cluster, 5)

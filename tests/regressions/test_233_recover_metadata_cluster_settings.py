@@ -1,13 +1,10 @@
 """`cluster recover-metadata` recovers the cluster settings that changed after the backup."""
 
-import pytest
-
 from faults.test_restored_groups import back_up_nodes
 from harness.symptoms import check_symptom
 from regressions.restores import fork_metadata
 
 
-@pytest.mark.known_bug(233)
 def test_later_cluster_setting_is_recovered(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, rack_count=3)
     backups = back_up_nodes(cluster, [1, 2, 3], "replace")

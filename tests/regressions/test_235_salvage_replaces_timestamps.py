@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from harness.symptoms import check_symptom
 from regressions.salvaging import lose_majority, run_salvage
 
@@ -12,7 +10,6 @@ def read_timestamps(cluster, topic):
     return [json.loads(line)["timestamp"] for line in cluster.consume_lines(topic, "--json")]
 
 
-@pytest.mark.known_bug(235)
 def test_target_with_log_append_time_keeps_timestamps(start_fault_cluster):
     cluster, target = start_fault_cluster(partition_count=1), start_fault_cluster(1, 1, 1)
     target.create_topic("saved", 1, 1, {"message.timestamp.type": "LogAppendTime"})

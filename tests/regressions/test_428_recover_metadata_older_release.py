@@ -1,7 +1,5 @@
 """`cluster recover-metadata` refuses metadata that the control nodes' release cannot read."""
 
-import pytest
-
 from faults.test_restored_groups import back_up_nodes, wait_for_status_text
 from harness.commands import VRLOG
 from regressions.crashes import check_no_crash
@@ -11,7 +9,6 @@ from release_binaries import get_binary
 CONTROL_IDS = [1, 2, 3]
 
 
-@pytest.mark.known_bug(428)
 def test_offer_to_older_control_nodes_is_refused(start_fault_cluster):
     cluster = start_fault_cluster(4, 1, rack_count=3, binary=get_binary("1.3.0"))
     cluster.run_admin("topic", "delete", "events")

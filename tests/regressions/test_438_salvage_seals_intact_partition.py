@@ -1,7 +1,5 @@
 """Without --force, salvage does not seal a partition whose majority is running and intact."""
 
-import pytest
-
 from faults.node_faults import kill_nodes
 from faults.test_restored_groups import wait_for_status_text
 from harness.reboot import clear_machine_memory
@@ -9,7 +7,6 @@ from harness.symptoms import check_symptom
 from regressions.salvaging import run_salvage
 
 
-@pytest.mark.known_bug(438, is_race=True)
 def test_partition_that_awaits_attestation_is_not_sealed(start_fault_cluster):
     cluster = start_fault_cluster(6, 1, rack_count=3)
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "6,4,5")

@@ -1,14 +1,11 @@
 """Salvage copies a stored record that exceeds the topic's current max.message.bytes."""
 
-import pytest
-
 from harness.symptoms import check_symptom
 from regressions.salvaging import lose_majority, run_salvage
 
 VALUES = ["first", "x" * 200_000, "last"]
 
 
-@pytest.mark.known_bug(504)
 def test_record_above_lowered_limit_is_salvaged(start_fault_cluster):
     cluster, target = (start_fault_cluster(partition_count=1) for _ in range(2))
     cluster.produce_lines("events", VALUES)

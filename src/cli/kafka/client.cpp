@@ -126,8 +126,13 @@ Result<std::int32_t> KafkaClient::get_partition_count(const std::string& topic) 
 }
 
 Result<std::uint64_t> KafkaClient::get_max_batch_size(const std::string& topic) {
+  return node::parse_integer(TRY(get_topic_setting(topic, "max.message.bytes")), 1, INT32_MAX);
+}
+
+Result<std::string> KafkaClient::get_topic_setting(const std::string& topic,
+                                                   const std::string& key) {
   const protocol::DescribeConfigsRequest request{
-      .resources = {{.name = topic, .keys = {{"max.message.bytes"}}}}};
+      .resources = {{.name = topic, .keys = std::vector{key}}}};
   std::string value;
   TRY(run_with_retries([&]() -> Result<> {
     const protocol::DescribedResource result = TRY(call_any_broker(request)).results.at(0);
@@ -135,7 +140,7 @@ Result<std::uint64_t> KafkaClient::get_max_batch_size(const std::string& topic) 
     value = result.configs.at(0).value.value_or("");
     return {};
   }));
-  return node::parse_integer(value, 1, INT32_MAX);
+  return value;
 }
 
 Result<io::Address> KafkaClient::find_leader(const std::string& topic, std::int32_t partition) {

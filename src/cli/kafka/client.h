@@ -109,6 +109,7 @@ class KafkaClient {
   Result<std::int32_t> get_partition_count(const std::string& topic);
   // Retries. Returns max.message.bytes of a topic that is known to exist.
   Result<std::uint64_t> get_max_batch_size(const std::string& topic);
+  Result<std::string> get_topic_setting(const std::string& topic, const std::string& key);
   // From now on, a broker that does not know topic has stale metadata, which is retriable.
   void expect_topic(const std::string& topic) { expected_topics_.insert(topic); }
   Result<io::Address> find_leader(const std::string& topic, std::int32_t partition);

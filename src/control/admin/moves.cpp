@@ -5,6 +5,7 @@
 #include "control/policy/redundancy.h"
 #include "control/policy/repair.h"
 #include "control/text.h"
+#include "vsr/wait_reasons.h"
 
 namespace vrlog::control {
 namespace {
@@ -109,6 +110,14 @@ Result<std::vector<NodeId>> get_requested_targets(const Assignment& assignment,
   return targets;
 }
 
+// Whether the member on node can still vote, if only after a view change or an operator's command.
+bool may_have_replica(const ClusterView& view, GroupId group, NodeId node) {
+  const auto& problems = view.get_observation(node).replica_problems;
+  const auto problem = problems.find(group);
+  return !view.is_down(node) &&
+         (problem == problems.end() || !problem->second.starts_with(vsr::kLearnerWaitReason));
+}
+
 }  // namespace
 
 Result<Json> set_control_nodes(ClusterView& view, const Arguments& arguments) {
@@ -149,12 +158,9 @@ Result<Json> seal_partition(ClusterView& view, const Arguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument, "the internal group {} cannot be sealed",
                       view.format_group(group));
   if (!assignment.is_sealed) {
-    const auto live_count =
-        std::ranges::count_if(assignment.membership.members, [&](const format::Member& member) {
-          const GroupObservation* report = view.find_serving_report(group);
-          return view.get_observation(member.node).liveness == Liveness::kUnknown ||
-                 (report != nullptr && is_in_sync(view, *report, member.node));
-        });
+    const auto live_count = std::ranges::count_if(
+        assignment.membership.members,
+        [&](const format::Member& member) { return may_have_replica(view, group, member.node); });
     if (!TRY(arguments.get_value("force", false)) &&
         std::cmp_greater_equal(live_count, assignment.membership.get_majority_size())) {
       return make_error(

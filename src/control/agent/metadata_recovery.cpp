@@ -21,12 +21,23 @@ void offer_metadata(AgentContext& context, const ClusterMetadata& metadata,
     return on_done(make_error(ErrorCode::kFailedPrecondition, "node {} has no metadata to recover",
                               context.get_node_id()));
   }
+  for (const auto& [node, address] : contacts.control_nodes) {
+    if (context.transport.can_peer_read(node, metadata.formats.floor)) continue;
+    return on_done(
+        make_error(ErrorCode::kFailedPrecondition,
+                   "the node's metadata uses format version {}, which the release of control node "
+                   "{} does not support; start that node with a newer release",
+                   metadata.formats.floor, node));
+  }
   const auto offer = std::make_shared<Offer>();
   offer->pending_count = contacts.control_nodes.size();
   offer->on_done = std::move(on_done);
   const auto on_reply = [offer](const Result<AdminReply>& reply) {
     if (reply) {
       offer->result = Json{{"metadata_version", reply->version}};
+      // A control primary before release 1.5.0 lists no changes.
+      if (const Json report = Json::parse(reply->result_json, nullptr, false); report.is_object())
+        offer->result->update(report);
     } else if (!offer->result && offer->result.error().code == ErrorCode::kUnavailable &&
                reply.error().code != ErrorCode::kUnavailable) {
       offer->result = tl::make_unexpected(reply.error());

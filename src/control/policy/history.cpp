@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "control/metadata_format.h"
+#include "control/policy/merge_report.h"
+#include "control/policy/topic_merge.h"
 #include "format/encoder.h"
 
 namespace vrlog::control {
@@ -18,9 +20,6 @@ void change_lineage(ClusterView& view, const Lineage& lineage, MetadataDelta del
 
 void delete_records(ClusterView& view, const ClusterMetadata& copy) {
   MetadataDelta delta;
-  for (const auto& [id, topic] : view.get_metadata().topics) {
-    if (copy.is_topic_deleted(id)) delta.deleted_topics.push_back(id);
-  }
   for (const auto& [name, user] : view.get_metadata().users) {
     if (!copy.users.contains(name)) delta.users.try_emplace(name);
   }
@@ -32,32 +31,48 @@ void delete_records(ClusterView& view, const ClusterMetadata& copy) {
   view.change_metadata(std::move(delta));
 }
 
-// Each history can have created a topic of the same name. The copy's topic keeps it.
-void rename_conflicting_topics(ClusterView& view, const ClusterMetadata& copy) {
-  MetadataDelta delta;
-  for (const auto& [id, topic] : view.get_metadata().topics) {
-    if (copy.topics.contains(id) || !copy.topic_ids.contains(topic->name)) continue;
-    delta.topics.emplace_back(*topic).name = fmt::format("{:.200}-conflict-{}", topic->name, id);
-    log_warning("event=topic_renamed old_name={:?} new_name={:?}", topic->name,
-                delta.topics.back().name);
+// A revert that only one history has made skipped the checks for the other's groups, so it is
+// undone. It stays if a node has been rolled back since, which could otherwise not register.
+void merge_formats(const ClusterMetadata& metadata, MetadataVersion merge_version,
+                   MetadataDelta& records) {
+  FormatState& formats = *records.formats;
+  formats.pending_finalize.reset();
+  formats.change_version = merge_version;
+  const bool has_older_node = std::ranges::any_of(records.nodes, [&](const NodeInfo& node) {
+    return node.state != NodeState::kDecommissioned &&
+           node.format_versions.max < metadata.formats.floor;
+  });
+  if (!has_older_node) {
+    formats.level = std::max(formats.level, metadata.formats.level);
+    formats.floor = std::max(formats.floor, metadata.formats.floor);
   }
-  view.change_metadata(std::move(delta));
+  for (TopicDefinition& topic : records.topics)
+    topic.format_version = std::min(topic.format_version, formats.floor);
 }
 
-// Returns the records of snapshot that replace those of metadata.
-MetadataDelta select_records(const ClusterMetadata& metadata, MetadataDelta snapshot) {
+// Returns the records that replace those of view's metadata.
+MetadataDelta select_records(const ClusterView& view, const ClusterMetadata& copy) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  // The removed topics take one version first.
+  const MetadataVersion merge_version = std::max(metadata.version + 1, copy.version) + 1;
+  MetadataDelta snapshot = copy.make_snapshot();
   snapshot.cluster_id.reset();
   snapshot.next_topic_id.reset();
-  std::erase_if(snapshot.topics,
-                [&](const TopicDefinition& topic) { return metadata.is_topic_deleted(topic.id); });
-  for (TopicDefinition& topic : snapshot.topics) {
-    if (topic.id != kControlTopic) continue;
-    topic.settings = metadata.find_topic(kControlTopic)->settings;
-    topic.replica_count = metadata.find_topic(kControlTopic)->replica_count;
+  if (copy.min_leader_epoch < metadata.min_leader_epoch) snapshot.min_leader_epoch.reset();
+  snapshot.topics = merge_topics(view, copy, merge_version);
+  const auto is_removed = [&](TopicId id) {
+    return !std::ranges::binary_search(snapshot.topics, id, {}, &TopicDefinition::id);
+  };
+  for (const auto& [id, topic] : metadata.topics) {
+    if (is_removed(id)) snapshot.deleted_topics.push_back(id);
   }
+  std::erase_if(snapshot.nodes, [&](const NodeInfo& node) {
+    return node.state == NodeState::kActive && has_registered_since_fork(metadata, copy, node.id);
+  });
+  merge_formats(metadata, merge_version, snapshot);
   std::erase_if(snapshot.assignments, [&](const auto& entry) {
     const Assignment* known = metadata.find_assignment(entry.first);
-    return entry.first == kControlGroup || metadata.is_topic_deleted(entry.first.topic) ||
+    return entry.first == kControlGroup || is_removed(entry.first.topic) ||
            (known != nullptr && (known->membership.epoch > entry.second.membership.epoch ||
                                  format::have_equal_encoding(*known, entry.second)));
   });
@@ -106,13 +121,19 @@ void retire_disk(ClusterView& view, DiskId disk) {
   change_lineage(view, lineage);
 }
 
-Result<> merge_metadata(ClusterView& view, const MetadataDelta& snapshot,
-                        std::uint64_t random_value) {
+Result<std::vector<std::string>> merge_metadata(ClusterView& view, const MetadataDelta& snapshot,
+                                                std::uint64_t random_value) {
   const ClusterMetadata& metadata = view.get_metadata();
   if (snapshot.cluster_id != metadata.cluster_id)
     return make_error(ErrorCode::kInvalidArgument, "the metadata belongs to another cluster");
   ClusterMetadata copy;
   TRY(copy.apply_delta(snapshot));
+  if (metadata.includes_version(copy.lineage->branch, copy.version)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the control group already has metadata version {} of this node; use the "
+                      "node that `vrlog cluster status` names",
+                      copy.version);
+  }
   const FormatVersion version = std::min(metadata.get_format_version(), view.entry_format_version);
   if (const std::string blocker = find_metadata_revert_blocker(copy, version); !blocker.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -120,20 +141,27 @@ Result<> merge_metadata(ClusterView& view, const MetadataDelta& snapshot,
                       "restore the control nodes from a copy made after `upgrade finalize`",
                       version, blocker);
   }
+  const ClusterMetadata previous = metadata;
   // The copy's branch is added last, so an interrupted merge leaves the control group behind.
   start_branch(view, random_value);
   delete_records(view, copy);
-  rename_conflicting_topics(view, copy);
-  MetadataDelta records = snapshot;
+  MetadataDelta records = select_records(view, copy);
   clear_newer_fields(records, version);
-  view.change_metadata(select_records(metadata, std::move(records)));
+  // A removal frees the name, even if another topic of its delta has taken that.
+  view.change_metadata({.deleted_topics = std::exchange(records.deleted_topics, {})});
+  view.change_metadata(std::move(records));
+  // The next tick starts the timers of the merged topics, as after a failover.
+  view.topic_timers = {};
   // A node ignores the versions up to its own.
   while (metadata.version < copy.version) view.change_metadata({});
   change_lineage(view, merge_lineages(metadata, copy),
                  {.next_topic_id = std::max(metadata.next_topic_id, copy.next_topic_id)});
   log_warning("event=metadata_recovered copy_version={} metadata_version={}", copy.version,
               metadata.version);
-  return {};
+  std::vector<std::string> changes = describe_merge(view, previous, copy);
+  for (const std::string& change : changes)
+    log_warning("event=metadata_merged change={:?}", change);
+  return changes;
 }
 
 }  // namespace vrlog::control

@@ -10,9 +10,10 @@ void start_branch(ClusterView& view, std::uint64_t random_value);
 
 void retire_disk(ClusterView& view, DiskId disk);
 
-// Adds the changes of a node's copy that the control group has lost. A topic is deleted only if one
-// of the two histories deleted it. For any other record that both have, the copy prevails.
-Result<> merge_metadata(ClusterView& view, const MetadataDelta& snapshot,
-                        std::uint64_t random_value);
+// Adds the changes of a node's copy that the control group has lost, and describes them. A topic is
+// deleted only if one of the two histories deleted it. For any other record that both have, the
+// copy prevails.
+Result<std::vector<std::string>> merge_metadata(ClusterView& view, const MetadataDelta& snapshot,
+                                                std::uint64_t random_value);
 
 }  // namespace vrlog::control

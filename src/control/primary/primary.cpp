@@ -1,5 +1,7 @@
 #include "control/primary/primary.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/admin/operations.h"
@@ -78,14 +80,15 @@ void Primary::recover_metadata(const MetadataDelta& snapshot, Function<void(Repl
                             "no node has reported metadata that the control group lacks"});
   }
   const MetadataVersion old_version = view_.get_metadata().version;
-  if (const Result<> merged = merge_metadata(view_, snapshot, loop_.generate_random()); !merged)
-    return on_reply(make_failure(merged.error()));
+  const auto changes = merge_metadata(view_, snapshot, loop_.generate_random());
+  if (!changes) return on_reply(make_failure(changes.error()));
   const MetadataVersion version = view_.get_metadata().version;
   is_branch_pending_ = false;
   change_fence_ = ChangeFence(version);
   history_guard_.remove_copies(view_.get_metadata(),
                                view_.now - (2 * view_.options.session_timeout));
-  finish_admin(AdminReply{.version = version}, version - old_version, std::move(on_reply));
+  finish_admin(AdminReply{version, nlohmann::json{{"changes", *changes}}.dump()},
+               version - old_version, std::move(on_reply));
 }
 
 void Primary::handle_admin(NodeId caller, const AdminRequest& request,

@@ -1,0 +1,118 @@
+#include "control/policy/topic_merge.h"
+
+#include "control/cluster_settings.h"
+
+namespace vrlog::control {
+namespace {
+
+// Whether copy descends from that version of metadata.
+bool is_common_version(const ClusterMetadata& metadata, const ClusterMetadata& copy,
+                       MetadataVersion version) {
+  const auto& ended_branches = metadata.lineage->ended_branches;
+  const auto ended = std::ranges::find_if(
+      ended_branches, [&](const EndedBranch& branch) { return version <= branch.last_version; });
+  return copy.includes_version(ended != ended_branches.end() ? ended->id : metadata.lineage->branch,
+                               version);
+}
+
+// Both histories have created the topic. Null means that one has removed it.
+std::optional<TopicDeletion> merge_deletions(const ClusterView& view, const ClusterMetadata& copy,
+                                             const Topic* known, const Topic* copied) {
+  const auto is_live = [](const Topic* topic) {
+    return topic != nullptr && !topic->config.deletion;
+  };
+  // A copy that descends from the deletion has undeleted the topic.
+  if (is_live(copied) && known != nullptr &&
+      (is_live(known) || is_common_version(view.get_metadata(), copy,
+                                           MetadataVersion{known->config.deletion->version})))
+    return std::nullopt;
+  const TopicDeletion new_deletion{.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(
+                                       view.options.topic_purge_delay)};
+  TopicDeletion merged{.has_stopped = true};
+  for (const Topic* topic : {known, copied}) {
+    if (topic == nullptr) continue;
+    const TopicDeletion deletion = topic->config.deletion.value_or(new_deletion);
+    merged.version = std::max(merged.version, deletion.version);
+    merged.remaining_time = std::max(merged.remaining_time, deletion.remaining_time);
+    merged.has_stopped &= deletion.has_stopped;
+  }
+  return merged;
+}
+
+// Whether a member of topic, which one history has removed, follows the other history.
+bool has_remaining_replica(const ClusterMetadata& metadata, const ClusterMetadata& copy,
+                           const Topic& topic) {
+  return std::ranges::any_of(topic.partitions, [&](const auto& assignment) {
+    return std::ranges::any_of(assignment->list_member_nodes(), [&](NodeId node) {
+      return has_registered_since_fork(metadata, copy, node) == metadata.topics.contains(topic.id);
+    });
+  });
+}
+
+TopicDefinition merge_definitions(const Topic& known, const Topic& copied) {
+  TopicDefinition topic = copied;
+  topic.format_version = std::max(known.format_version, copied.format_version);
+  topic.min_leader_epoch = std::max(known.min_leader_epoch, copied.min_leader_epoch);
+  if (topic.id == kControlTopic) {
+    topic.replica_count = known.replica_count;
+    topic.settings = known.settings;
+    copy_cluster_settings(copied.settings, topic.settings);
+  } else {
+    extend_retention_delay(known.settings, topic.settings);
+  }
+  return topic;
+}
+
+// Each history can have created a topic of the same name. The copy's topic keeps it.
+void rename_conflicting_topics(const ClusterMetadata& copy, std::vector<TopicDefinition>& topics) {
+  std::set<std::string> copied_names;
+  for (const TopicDefinition& topic : topics) {
+    if (copy.topics.contains(topic.id)) copied_names.insert(topic.name);
+  }
+  for (TopicDefinition& topic : topics) {
+    if (!copy.topics.contains(topic.id) && copied_names.contains(topic.name))
+      topic.name = fmt::format("{:.200}-conflict-{}", topic.name, topic.id);
+  }
+}
+
+}  // namespace
+
+bool has_registered_since_fork(const ClusterMetadata& metadata, const ClusterMetadata& copy,
+                               NodeId node) {
+  const NodeInfo* known = metadata.find_node(node);
+  const NodeInfo* copied = copy.find_node(node);
+  return known != nullptr &&
+         (copied == nullptr || metadata.lineage->is_disk_retired(copied->disk_id) ||
+          !is_common_version(metadata, copy, known->registration_version));
+}
+
+std::vector<TopicDefinition> merge_topics(const ClusterView& view, const ClusterMetadata& copy,
+                                          MetadataVersion merge_version) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  auto all_topics = copy.topics;
+  all_topics.insert(metadata.topics.begin(), metadata.topics.end());
+  std::vector<TopicDefinition> topics;
+  for (const auto& [id, either] : all_topics) {
+    const Topic* known = metadata.find_topic(id);
+    const Topic* copied = copy.find_topic(id);
+    const bool is_in_both = known != nullptr && copied != nullptr;
+    TopicDefinition topic = *either;
+    if (is_in_both) topic = merge_definitions(*known, *copied);
+    std::optional<TopicDeletion> deletion = either->config.deletion;
+    const bool is_removed = metadata.is_topic_deleted(id) || copy.is_topic_deleted(id);
+    if (is_removed && !has_remaining_replica(metadata, copy, *either)) continue;
+    if (is_in_both || is_removed) deletion = merge_deletions(view, copy, known, copied);
+    if (deletion) {
+      // A version of the other history confirms nothing.
+      if (!deletion->has_stopped) deletion->version = merge_version.value;
+      topic.name =
+          fmt::format("{}{}", make_deleted_name_prefix(get_original_name(topic.name)), topic.id);
+    }
+    store_deletion(deletion, topic.settings);
+    topics.push_back(std::move(topic));
+  }
+  rename_conflicting_topics(copy, topics);
+  return topics;
+}
+
+}  // namespace vrlog::control
