@@ -50,8 +50,11 @@ def record_connections(listen_port, target_port, inspect_traffic=lambda *_: None
 
     with Server(("127.0.0.1", listen_port), Forwarder) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield recordings
-        server.shutdown()
+        try:
+            yield recordings
+        finally:
+            # A thread that polls a closed descriptor keeps later sockets with its number open.
+            server.shutdown()
 
 
 def find_frames_through_first_heartbeat(recordings):
