@@ -8,6 +8,7 @@
 - **Fix:** `has_abandoned_move` is set whenever a target that is no member is dropped. The existing rules for that flag then
   apply: the group opens a new epoch, and no node that is down is retired before the report. `partition.move` is incomplete until
   then too. Storing the dropped nodes would delay fewer decommissions, but needs a new format.
+- **Elsewhere:** a deleted topic with such a group counts as stopped only once every node has applied the deletion.
 - **Test:** `tests/regressions/test_138_unreported_move.py`.
 - **Cost:** a cancelled move takes one more epoch. The decommission of any node that is down waits for every group with the flag,
   until that group has a new membership, is sealed or is purged. A control primary of 1.4.0 does not set the flag.

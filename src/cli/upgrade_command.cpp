@@ -79,8 +79,12 @@ Result<Json> call_revert(AdminCall& call) {
   if (!call.request.contains("format_version") && !call.request.contains("topics")) {
     const Json status = TRY(call.client.call_operation("upgrade.status"));
     const int floor = status.at("format_floor");
+    // A pending finalize can have raised the floor by several versions.
+    int highest = status.value("format_level", floor);
+    for (const Json& topic : status.value("topics", Json::array()))
+      highest = std::max(highest, topic.at("format_version").get<int>());
     if (status.at("has_control_quorum") && floor > format::kFormat1.value)
-      call.request["format_version"] = floor - 1;
+      call.request["format_version"] = std::min(floor - 1, highest);
   }
   Result<Json> result = call_until_complete(call);
   if (result || result.error().code != ErrorCode::kFailedPrecondition) return result;

@@ -14,6 +14,15 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
   }
 }
 
+std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version) {
+  if (version < kFirstMirrorVersion && topic.config.is_mirror_target)
+    return fmt::format("the mirror target {:?}; promote or delete it", topic.name);
+  if (version < format::kFirstLargeEntryVersion &&
+      topic.config.max_message_bytes > kLargeBatchThreshold)
+    return fmt::format("max.message.bytes of topic {:?}; lower it to 8MiB", topic.name);
+  return {};
+}
+
 std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version) {
   if (metadata.quotas && !kQuotaVersions.contains(version))
     return "client quotas; delete those that `vrlog quota list` shows";
@@ -32,11 +41,9 @@ std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, Format
     }
   }
   for (const auto& [id, topic] : metadata.topics) {
-    if (version < kFirstMirrorVersion && topic->config.is_mirror_target && !topic->config.deletion)
-      return fmt::format("the mirror target {:?}; promote or delete it", topic->name);
-    if (version < format::kFirstLargeEntryVersion &&
-        topic->config.max_message_bytes > kLargeBatchThreshold && !topic->config.deletion)
-      return fmt::format("max.message.bytes of topic {:?}; lower it to 8MiB", topic->name);
+    if (topic->config.deletion) continue;
+    if (std::string blocker = find_topic_revert_blocker(*topic, version); !blocker.empty())
+      return blocker;
   }
   MetadataDelta snapshot = metadata.make_snapshot();
   clear_newer_fields(snapshot, version);

@@ -12,5 +12,7 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version);
 // Names a feature in use that version cannot hold, and how to stop using it. Returns an empty
 // string if there is none.
 std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version);
+// The same for the settings of one topic.
+std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version);
 
 }  // namespace vrlog::control

@@ -60,7 +60,7 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
   // The sender's metadata can be ahead of a finalize, or behind a revert.
   if (request.body.size() > format::get_max_batch_size(context_.host.get_format_version()))
       [[unlikely]]
-    return refuse_batch(BatchView(request.body), responder);
+    return responder.send_reply(AppendReply{.status = Status::kMessageTooLarge});
   if (context_.config.is_mirror_target || is_mirrored(request.body)) [[unlikely]]
     return handle_mirrored_append(request, std::move(responder));
   const BatchView batch(request.body);
@@ -137,19 +137,21 @@ void AppendHandler::flush_appends() {
 
 void AppendHandler::handle_tick() {
   raise_leader_epoch();
-  if (!has_unsequenced_refusal_ || context_.is_disk_full()) return;
-  has_unsequenced_refusal_ = false;
+  if (!unsequenced_refusal_ || context_.is_disk_full()) return;
+  unsequenced_refusal_.reset();
   context_.host.refuse_requests_in_flight();
 }
 
 Status AppendHandler::get_refusal_status() const {
   if (context_.host.is_sealed()) return Status::kSealed;
   if (context_.config.is_deleted) return Status::kRetry;
-  return is_waiting_for_space() ? Status::kStorageError : Status::kRetry;
+  return context_.is_disk_full() ? Status::kStorageError
+                                 : unsequenced_refusal_.value_or(Status::kRetry);
 }
 
 void AppendHandler::refuse_batch(BatchView batch, Responder& responder) {
-  has_unsequenced_refusal_ |= !batch.is_idempotent() && !context_.host.is_sealed();
+  if (!batch.is_idempotent() && !context_.host.is_sealed())
+    unsequenced_refusal_ = get_refusal_status();
   responder.send_reply(AppendReply{.status = get_refusal_status()});
 }
 

@@ -38,7 +38,7 @@ class AppendHandler {
     Responder responder;
   };
 
-  bool is_waiting_for_space() const { return has_unsequenced_refusal_ || context_.is_disk_full(); }
+  bool is_waiting_for_space() const { return unsequenced_refusal_ || context_.is_disk_full(); }
   // Handles a request that is mirrored, or is sent to a mirror target.
   void handle_mirrored_append(const vsr::Request& request, Responder responder);
   Status find_mirror_refusal(const vsr::Request& request) const;
@@ -76,9 +76,9 @@ class AppendHandler {
   std::size_t previous_batch_count_ = 1;
 
   std::vector<DeferredAppend> deferred_;
-  // A batch without a sequence was refused for lack of space. Its successors may be in flight, and
+  // A batch without a sequence was refused with this status. Its successors may be in flight, and
   // must not be stored ahead of its retry.
-  bool has_unsequenced_refusal_ = false;
+  std::optional<Status> unsequenced_refusal_;
   MonotonicTime next_warning_time_;
   Lifetime lifetime_;
 };

@@ -52,6 +52,18 @@ std::string get_overflow_file_name(std::uint32_t salt, WalPosition position,
   return fmt::format("{}{}-{:016x}", get_ring_prefix(salt), position, unique_id);
 }
 
+std::optional<std::string> find_overflow_file(io::Disk& disk, const std::string& data_path) {
+  for (std::uint32_t index = 0;; ++index) {
+    const std::string shard_path = get_shard_path(data_path, index);
+    const Result<std::vector<std::string>> names = disk.list_directory(shard_path);
+    if (!names) return std::nullopt;
+    for (const std::string& name : *names) {
+      if (name.starts_with(kOverflowPrefix) && !name.ends_with(kTemporarySuffix))
+        return fmt::format("{}/{}", shard_path, name);
+    }
+  }
+}
+
 Result<std::vector<ScannedOverflowFile>> scan_overflow_files(io::Disk& disk,
                                                              const std::string& shard_path,
                                                              const WalScanOptions& options,

@@ -10,6 +10,9 @@ namespace vrlog::storage {
 std::string get_overflow_file_name(std::uint32_t salt, WalPosition position,
                                    std::uint64_t unique_id);
 
+// Returns the path of an overflow file of any shard of a data directory. Blocks.
+std::optional<std::string> find_overflow_file(io::Disk& disk, const std::string& data_path);
+
 struct ScannedOverflowFile {
   std::string name;
   // Those that WalScanOptions::is_needed selects.

@@ -303,6 +303,7 @@ class Replica {
   Candidacy get_candidacy() const;
   bool is_disk_stalled() const;
   bool can_acknowledge() const;
+  std::size_t count_storing_peers(Op min_op) const;
   bool is_saving_space() const;
   const Peer* find_primary_peer() const;
   bool suspects_primary() const;
@@ -396,6 +397,8 @@ class Replica {
   // Consecutive views that did not start. Each doubles the next one's timeout.
   std::uint32_t failed_view_count_ = 0;
   bool is_disk_full_ = false;
+  // commit_ at the last change of is_disk_full_.
+  Op full_disk_commit_;
 
   // log_.get_base_op() <= applied_ <= commit_ <= log_.get_head().op.
   Log log_;

@@ -115,12 +115,25 @@ void Replica::set_disk_full(bool is_full, MonotonicTime now) {
   if (is_full == is_disk_full_) return;
   advance_clock(now);
   is_disk_full_ = is_full;
+  full_disk_commit_ = commit_;
   advance_protocol();
+}
+
+// Counts the other members that can acknowledge new records. One that is unwilling to lead looks
+// like one that needs a state transfer, so it must show that it holds the log up to min_op.
+std::size_t Replica::count_storing_peers(Op min_op) const {
+  return peers_.count_peers([&](const Peer& peer) {
+    const Heartbeat& heartbeat = peer.heartbeat;
+    if (!peer.is_connected_member()) return false;
+    if (heartbeat.candidacy == Candidacy::kEligible) return true;
+    return heartbeat.can_acknowledge && !heartbeat.is_disk_full &&
+           (heartbeat.commit.op >= min_op || (is_primary() && peer.stream.acknowledged >= min_op));
+  });
 }
 
 bool Replica::is_saving_space() const {
   return is_disk_full_ && is_backup() &&
-         leadership_.count_eligible_peers() >= membership_.get_majority_size();
+         count_storing_peers(full_disk_commit_) >= membership_.get_majority_size();
 }
 
 bool Replica::depends_on_full_peer() const {
@@ -128,7 +141,7 @@ bool Replica::depends_on_full_peer() const {
     return peer.heartbeat.is_disk_full && peer.is_connected_member();
   };
   return std::ranges::any_of(peers_, is_full) &&
-         1 + leadership_.count_eligible_peers() < membership_.get_majority_size();
+         1 + count_storing_peers(log_.get_base_op()) < membership_.get_majority_size();
 }
 
 void Replica::step_down_unless_eligible() {

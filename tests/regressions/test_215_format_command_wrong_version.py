@@ -1,12 +1,9 @@
 """`upgrade finalize` and `upgrade revert` report only a format version that is active."""
 
-import pytest
-
 from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
 
 
-@pytest.mark.known_bug(215)
 def test_version_on_wrong_side_is_refused(start_cluster):
     cluster = start_cluster(1)
     revert_to_format(cluster, 5)

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from faults.background import repeat_in_background
 from faults.node_client import NodeClient, make_batch
 from faults.produce_connection import KAFKA_STORAGE_ERROR
@@ -11,7 +9,6 @@ from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
 
 
-@pytest.mark.known_bug(226, is_race=True)
 def test_format_change_reports_no_full_disk(start_fault_cluster):
     def append_batch(batch):
         with contextlib.suppress(ConnectionError), NodeClient(cluster, 1) as client:

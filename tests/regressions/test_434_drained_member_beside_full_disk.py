@@ -1,14 +1,11 @@
 """A drained member with space counts for the majority that a full disk leaves."""
 
-import pytest
-
 from faults.loop_disk import DISK_SIZE
 from faults.node_faults import fill_disks
 from faults.test_restored_groups import wait_for_status_text
 from regressions.appends import check_append_succeeds
 
 
-@pytest.mark.known_bug(434, is_race=True)
 def test_two_members_with_space_acknowledge(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE)
     cluster.run_admin("node", "drain", 2)

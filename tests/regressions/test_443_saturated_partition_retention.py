@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 from faults.background import repeat_in_background
 from faults.loop_disk import DISK_SIZE
 from faults.node_client import NodeClient, make_batch
@@ -13,7 +11,6 @@ from harness.commands import wait_until
 from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(443, is_race=True)
 def test_start_offset_advances_under_saturation(start_fault_cluster):
     def append_batches():
         with contextlib.suppress(ConnectionError), NodeClient(cluster, 1) as client:

@@ -1,4 +1,5 @@
 #include "control/admin/handlers.h"
+#include "control/metadata_format.h"
 #include "control/policy/topic_fencing.h"
 #include "control/policy/topic_lifecycle.h"
 #include "control/text.h"
@@ -107,6 +108,15 @@ Result<Json> undelete_topic(ClusterView& view, const Arguments& arguments) {
   const std::string new_name =
       TRY(arguments.get_value("new_name", std::string(get_original_name(topic.name))));
   TRY(check_new_name(view, topic, new_name, TRY(arguments.get_value("force", false))));
+  // A deleted topic does not block a revert.
+  if (const FormatVersion version =
+          std::min(topic.format_version, view.get_metadata().get_format_version());
+      !find_topic_revert_blocker(topic, version).empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "topic {:?} is a mirror target or has a max.message.bytes above 8MiB, which "
+                      "format version {} lacks; run `vrlog upgrade finalize`",
+                      name, version);
+  }
   restore_topic(view, topic, new_name);
   return make_topic_json(view, *view.get_metadata().find_topic(topic.id), topic.partitions.size());
 }

@@ -190,7 +190,9 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
   // The floor stays until a revert is complete, so a repeated call continues that revert.
   const FormatVersion current =
       topics.empty() ? metadata.formats.floor : get_active_versions(metadata, topics).max;
-  const FormatVersion version = TRY(arguments.get_value("format_version", current - 1));
+  // A pending finalize can have raised the floor by several versions.
+  const FormatVersion version = TRY(arguments.get_value(
+      "format_version", std::min(current - 1, get_active_versions(metadata, topics).max)));
   if (version < format::kFormat1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot revert: no format version precedes {}", format::kFormat1);

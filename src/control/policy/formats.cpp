@@ -115,8 +115,14 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
               : "");
     }
   }
-  if (const std::string blocker = find_metadata_revert_blocker(view.get_metadata(), version);
-      !blocker.empty() && is_selected(topics, kControlTopic)) {
+  std::string blocker = is_selected(topics, kControlTopic)
+                            ? find_metadata_revert_blocker(view.get_metadata(), version)
+                            : "";
+  for (const TopicId id : topics) {
+    if (blocker.empty())
+      blocker = find_topic_revert_blocker(*view.get_metadata().find_topic(id), version);
+  }
+  if (!blocker.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot revert to format version {}: the metadata uses {}", version, blocker);
   }
@@ -205,8 +211,14 @@ std::vector<std::string> list_finalize_blockers(const ClusterView& view, FormatV
 Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
                                     const std::set<TopicId>& topics) {
   FormatState formats = view.get_metadata().formats;
-  if (get_active_versions(view.get_metadata(), topics).min >= version)
-    return find_unfinished_step(view, topics);
+  const FormatVersion lowest = get_active_versions(view.get_metadata(), topics).min;
+  if (version < lowest) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "format_version={} is below the active version {}; use `vrlog upgrade revert`", version,
+        lowest);
+  }
+  if (version == lowest) return find_unfinished_step(view, topics);
   if (const std::size_t limit = get_max_delta_size(view.get_metadata()) / sizeof(TopicId);
       topics.size() > limit) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -235,6 +247,12 @@ Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
 Result<std::string> revert_format(ClusterView& view, FormatVersion version,
                                   const std::set<TopicId>& topics) {
   const FormatVersion highest = get_active_versions(view.get_metadata(), topics).max;
+  if (version > highest) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "format_version={} is above the active version {}; use `vrlog upgrade finalize`", version,
+        highest);
+  }
   if (highest > version + 1) {
     return make_error(ErrorCode::kInvalidArgument,
                       "revert goes back one version at a time: format_version={} is not {}",

@@ -42,8 +42,11 @@ bool are_groups_fenced(const ClusterView& view, const Topic& topic, MetadataVers
     return std::ranges::all_of(nodes, is_fenced_or_confirmed) &&
            2 * std::ranges::count_if(nodes, is_fenced) <= std::ssize(nodes);
   };
-  // The targets can have become the members without a report.
+  // The targets can have become the members without a report, and so can earlier targets.
   return std::ranges::all_of(topic.partitions, [&](const auto& assignment) {
+    if (assignment->has_abandoned_move && !assignment->is_sealed &&
+        !list_unconfirmed_nodes(view, *topic.config.deletion).empty())
+      return false;
     return assignment->is_sealed || (cannot_serve(assignment->list_member_nodes()) &&
                                      cannot_serve(assignment->target_nodes));
   });

@@ -455,7 +455,14 @@ void HostedReplica::admit_requests() {
   for (AdmissionQueue::WaitingRequest& read : admission_.get_reads()) execute_request(read);
   admission_.get_reads().clear();
   auto& requests = admission_.get_requests();
-  while (!requests.empty() && !pacing_waiter_.is_linked() && can_propose()) {
+  // Requests would otherwise take all space before each tick, for as long as they saturate the
+  // group.
+  if (has_refused_proposal_ && has_proposal_space()) {
+    has_refused_proposal_ = false;
+    machine_->handle_tick();
+    context_.owner.reconcile_primary(group_);
+  }
+  while (!requests.empty() && !pacing_waiter_.is_linked() && has_proposal_space()) {
     const std::size_t max_size = std::min(kMaxPackedSize, context_.max_command_size / 2);
     std::size_t count = 0;
     std::size_t size = 0;
@@ -490,9 +497,15 @@ void HostedReplica::expire_requests(MonotonicTime now) {
   }
 }
 
+bool HostedReplica::has_proposal_space() const {
+  return is_leading() && leading_view_ == replica_.get_leading_view() && replica_.can_propose() &&
+         !context_.store.is_backlogged(group_);
+}
+
 bool HostedReplica::can_propose() const {
-  return is_admitting_ || (is_leading() && leading_view_ == replica_.get_leading_view() &&
-                           replica_.can_propose() && !context_.store.is_backlogged(group_));
+  if (is_admitting_ || has_proposal_space()) return true;
+  has_refused_proposal_ = true;
+  return false;
 }
 
 void HostedReplica::propose_command(Buffer body, std::uint32_t offset_count,

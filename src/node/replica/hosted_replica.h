@@ -159,6 +159,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool can_start_leading() const;
   void stop_leading();
   void publish_location();
+  bool has_proposal_space() const;
   void admit_requests();
   void execute_request(AdmissionQueue::WaitingRequest& waiting);
   void expire_requests(MonotonicTime now);
@@ -201,6 +202,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_isolated_ = false;
   bool is_suspended_ = false;
   bool is_admitting_ = false;
+  // can_propose has returned false. Its callers run again before the next request is admitted.
+  mutable bool has_refused_proposal_ = false;
   bool is_seal_handled_ = false;
   io::DeferredCall advance_call_{context_.loop, [this] { advance_replica(); }};
   Lifecycle lifecycle_ = Lifecycle::kServing;

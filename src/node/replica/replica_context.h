@@ -25,6 +25,8 @@ class ReplicaOwner {
   virtual void prepare_handover(NodeId node) = 0;
   // Runs the PrimaryReconciler of the group at time, without waiting for the group's next tick.
   virtual void schedule_reconciliation(GroupId group, MonotonicTime time) = 0;
+  // Runs it inside the call.
+  virtual void reconcile_primary(GroupId group) = 0;
   // Whether node has connected so recently that some replicas have not contacted it yet.
   virtual bool is_peer_rejoining(NodeId node) const = 0;
   virtual bool has_node_failed(NodeId node) = 0;

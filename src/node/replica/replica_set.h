@@ -242,7 +242,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void activate_all_replicas();
   void activate_next_replicas();
   void reconcile_slot(GroupId group, Slot& slot, MonotonicTime now);
-  void reconcile_primary(GroupId group);
+  void reconcile_primary(GroupId group) override;
   bool awaits_peer_sweep(const HostedReplica& replica, NodeId node) const;
   bool has_peers() const;
 

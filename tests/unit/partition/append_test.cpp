@@ -268,9 +268,8 @@ TEST_F(PartitionTest, AppendsLargeBatchOnlyFromFormat5) {
   const std::string value(8 << 20, 'x');
   const Buffer batch = build_batch(std::array{Record{.value = value}});
   primary.set_format(4);
-  EXPECT_EQ(primary.append_batch(batch).status, Status::kStorageError);
+  EXPECT_EQ(primary.append_batch(batch).status, Status::kMessageTooLarge);
   primary.set_format(5);
-  primary.run_tick(1s);
   EXPECT_EQ(primary.append_batch(batch).base_offset, Offset{0});
 }
 
