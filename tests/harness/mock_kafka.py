@@ -6,7 +6,8 @@ import time
 from dataclasses import dataclass, field
 from typing import Any
 
-from kafka.protocol.admin import ApiVersionRequest, DescribeConfigsRequest, ListGroupsRequest
+from kafka.protocol.admin import (ApiVersionRequest, DescribeConfigsRequest, DescribeGroupsRequest,
+                                  ListGroupsRequest)
 from kafka.protocol.commit import GroupCoordinatorRequest, OffsetFetchRequest
 from kafka.protocol.fetch import FetchRequest
 from kafka.protocol.metadata import MetadataRequest
@@ -76,6 +77,8 @@ class MockKafka(socketserver.ThreadingTCPServer):
             FetchRequest[4]: self.fetch_batches,
             DescribeConfigsRequest[0]: self.describe_settings,
             ListGroupsRequest[0]: lambda _: (0, [(group, "consumer") for group in self.commits]),
+            DescribeGroupsRequest[0]: lambda request: (
+                [(0, group, "Empty", "consumer", "", []) for group in request.groups],),
             GroupCoordinatorRequest[0]: lambda _: (0, *self.broker),
             OffsetFetchRequest[1]: self.fetch_commits}
 

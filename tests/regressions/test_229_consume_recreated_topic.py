@@ -2,13 +2,10 @@
 
 import subprocess
 
-import pytest
-
 from harness.commands import VRLOG
 from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(229)
 def test_follower_fails_or_prints_whole_recreated_topic(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1)
     # The record exceeds the capacity of the pipe, so the consumer waits for its reader.

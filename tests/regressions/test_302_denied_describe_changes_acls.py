@@ -1,6 +1,5 @@
 """A denial of `describe` on the cluster overrides its grant for changes of ACLs."""
 
-import pytest
 from kafka.protocol.admin import CreateAclsRequest
 
 from faults.security import USER_NAME
@@ -11,7 +10,6 @@ CLUSTER_AUTHORIZATION_FAILED = 31
 TOPIC, LITERAL, READ, ALLOW = 2, 3, 3, 3
 
 
-@pytest.mark.known_bug(302)
 def test_denied_describe_refuses_create_acls(start_fault_cluster, connect_client):
     cluster = start_secure_node(start_fault_cluster)
     cluster.run_admin("user", "grant", "--deny", USER_NAME, "describe",

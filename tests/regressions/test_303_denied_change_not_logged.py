@@ -1,6 +1,5 @@
 """Each denied change is logged as denied."""
 
-import pytest
 from kafka.protocol.metadata import MetadataRequest
 from kafka.protocol.types import Array, Int16, Int32, String
 
@@ -20,7 +19,6 @@ OffsetDeleteRequest = define_request(
     {"error_code": Int16, "throttle_time_ms": Int32, "topics": make_topic_array(("error", Int16))})
 
 
-@pytest.mark.known_bug(303)
 def test_denied_admin_request_is_logged(start_fault_cluster):
     cluster = start_secure_node(start_fault_cluster)
     directory = cluster.tls_directory
@@ -34,7 +32,6 @@ def test_denied_admin_request_is_logged(start_fault_cluster):
         assert lines
 
 
-@pytest.mark.known_bug(303)
 def test_denied_offset_deletion_is_not_logged_as_ok(start_fault_cluster, connect_client):
     cluster = start_secure_node(start_fault_cluster)
     set_password(cluster, "limited")

@@ -1,13 +1,10 @@
 """The log line of a change names its subject."""
 
-import pytest
-
 from harness.symptoms import check_symptom
 from regressions.audit_log import find_log_lines
 from regressions.cluster_setups import start_secure_node
 
 
-@pytest.mark.known_bug(316)
 def test_long_admin_request_is_logged_with_topic_name(start_fault_cluster):
     cluster = start_secure_node(start_fault_cluster)
     cluster.call_node(1, "topic.alter", name="missing", partitions=600,

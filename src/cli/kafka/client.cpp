@@ -194,8 +194,13 @@ Result<PartitionOffsets> KafkaClient::resolve_position(const std::string& topic,
       offsets[partition] = fixed_offset ? static_cast<std::int64_t>(*fixed_offset) : -1;
     }
   }
+  // An end that is read after the search could follow records that the search did not see.
+  PartitionOffsets end_offsets = offsets;
+  if (timestamp >= 0) TRY(find_offsets(topic, protocol::kLatestTimestamp, end_offsets));
   TRY(find_offsets(topic, timestamp, offsets));
-  TRY(find_offsets(topic, protocol::kLatestTimestamp, offsets));
+  for (auto& [partition, offset] : offsets) {
+    if (offset < 0) offset = end_offsets.at(partition);
+  }
   if (!offsets.empty()) return offsets;
   return make_error(ErrorCode::kNotFound, "topic {:?} has no partition {}", topic,
                     arguments.get_text("--partition"));

@@ -60,6 +60,8 @@ class LineConsumer {
       : client_(std::move(client)), arguments_(arguments) {}
 
   Result<> copy_to_standard_output() {
+    TRY(client_.get_partition_count(topic_));
+    TRY(client_.run_with_retries([&] { return check_topic(); }));
     offsets_ = start_offsets_ = TRY(client_.resolve_position(topic_, arguments_, position_));
     PartitionOffsets end_offsets;
     if (!arguments_.is_enabled("--follow")) {
@@ -80,12 +82,34 @@ class LineConsumer {
       const std::int64_t initial_count = remaining_count_;
       TRY(client_.run_with_retries([&] { return fetch_from_leaders(); }));
       is_idle_ = remaining_count_ == initial_count;
+      if (arguments_.is_enabled("--follow") && !arguments_.has_value("--partition")) {
+        for (std::int32_t index = offsets_.size(); index < partition_count_; ++index)
+          offsets_[index] = start_offsets_[index] = 0;
+      }
     }
     return {};
   }
 
  private:
+  // A Fetch names its topic, so only the ID that the same broker reports afterwards shows whose
+  // records it has returned.
+  Result<> check_topic(const std::optional<io::Address>& broker = std::nullopt) {
+    const protocol::MetadataRequest request{.topics = {{{.name = topic_}}}};
+    const protocol::MetadataTopic topic =
+        TRY(broker ? client_.call_broker(*broker, request) : client_.call_any_broker(request))
+            .topics.at(0);
+    TRY(check_kafka_error(topic.error, fmt::format("topic {:?}", topic_)));
+    if (topic_id_.value_or(topic.topic_id) != topic.topic_id)
+      return make_error(ErrorCode::kFailedPrecondition, "topic {:?} was deleted and created again",
+                        topic_);
+    topic_id_ = topic.topic_id;
+    partition_count_ = std::max<std::int32_t>(partition_count_, topic.partitions.size());
+    return {};
+  }
+
   Result<> fetch_from_leaders() {
+    if (TRY(client_.get_partition_count(topic_)) <= offsets_.rbegin()->first)
+      return make_error(ErrorCode::kUnavailable, "topic {:?} lacks its new partitions", topic_);
     std::map<io::Address, std::vector<protocol::FetchPartition>> partitions_by_leader;
     for (const auto& [partition, offset] : offsets_) {
       partitions_by_leader[TRY(client_.find_leader(topic_, partition))].push_back(
@@ -96,6 +120,7 @@ class LineConsumer {
       if (is_idle_) request.max_wait_ms = 1 + (kIdleRoundMs / partitions_by_leader.size());
       const auto response = TRY(client_.call_broker(leader, request));
       TRY(check_kafka_error(response.error, "fetch"));
+      TRY(check_topic(leader));
       for (const auto& topic : response.topics) {
         for (const auto& partition : topic.partitions) TRY(print_records(partition));
       }
@@ -149,6 +174,8 @@ class LineConsumer {
   std::string position_ = arguments_.get_text("--from");
   std::string key_separator_ = arguments_.get_text("--key-separator");
   bool is_json_ = arguments_.is_enabled("--json");
+  std::optional<protocol::Uuid> topic_id_;
+  std::int32_t partition_count_ = 0;
   PartitionOffsets start_offsets_;
   PartitionOffsets offsets_;
   std::int64_t remaining_count_ = INT64_MAX;

@@ -20,6 +20,11 @@ Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCo
                                         const ProgressMap& progress) {
   ranges_ = TRY(context_.target.list_ranges(topics));
   progress_ = progress;
+  // Later records can be those of producers, after a promotion.
+  for (auto& [id, range] : ranges_) {
+    range.end = progress.at(id).target_end;
+    range.start = std::min(range.start, range.end);
+  }
   for (const auto& [group, group_commits] : commits) TRY(sync_group(group, group_commits));
   if (!has_omission_ || context_.options.should_follow) return {};
   return make_error(ErrorCode::kFailedPrecondition,
@@ -48,6 +53,13 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
   std::map<PartitionId, CopiedCommit>& copied = copied_commits_[group];
   std::map<PartitionId, CopiedCommit> changes;
   for (const auto& [id, commit] : source_commits) {
+    if (commit.metadata.ends_with('\0')) {
+      report_omission(
+          fmt::format("the commit of group {:?} for {} is not copied, because librdkafka cannot "
+                      "read metadata that contains U+0000",
+                      group, id.describe_partition()));
+      continue;
+    }
     const std::int64_t end = ranges_.at(id).end;
     const auto last = copied.find(id);
     if (last != copied.end() && last->second.source == commit &&

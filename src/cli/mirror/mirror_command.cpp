@@ -21,6 +21,10 @@ class Mirror {
       const std::uint64_t initial_count = context_.status.get_copied_record_count();
       Result<> result = run_session();
       if (result) continue;
+      // The records of a promoted topic's producers look like a divergence.
+      if (result.error().code == ErrorCode::kFailedPrecondition &&
+          topics_.remove_promoted_topics().value_or(false))
+        continue;
       context_.status.set_problem(TRY(describe_transient_error(result.error())));
       const MonotonicTime now = std::chrono::steady_clock::now();
       if (context_.status.get_copied_record_count() > initial_count) progress_time = now;

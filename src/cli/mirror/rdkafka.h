@@ -26,7 +26,7 @@ namespace vrlog::cli {
   FUNCTION(error_code) FUNCTION(event_destroy) FUNCTION(event_error) \
   FUNCTION(get_watermark_offsets) FUNCTION(group_result_error) FUNCTION(group_result_name) \
   FUNCTION(group_result_partitions) FUNCTION(header_get) FUNCTION(header_get_all) \
-  FUNCTION(last_error) \
+  FUNCTION(group_list_destroy) FUNCTION(last_error) FUNCTION(list_groups) \
   FUNCTION(mem_free) FUNCTION(message_headers) FUNCTION(message_timestamp) FUNCTION(metadata) \
   FUNCTION(metadata_destroy) FUNCTION(new) FUNCTION(offsets_for_times) FUNCTION(poll) \
   FUNCTION(queue_destroy) FUNCTION(queue_new) FUNCTION(queue_poll) FUNCTION(seek) \

@@ -1,6 +1,7 @@
 #include "cli/mirror/source_client.h"
 
 #include <array>
+#include <cstring>
 #include <thread>
 
 #include "base/check.h"
@@ -221,11 +222,19 @@ Result<std::vector<std::string>> SourceClient::list_groups() {
   for (const auto* error :
        get_elements(rdkafka::rd_kafka_ListConsumerGroups_result_errors, event.get()))
     TRY(check_error(rdkafka::rd_kafka_error_code(error), "ListGroups"));
-  std::vector<std::string> groups;
+  std::set<std::string> groups;
   for (const auto* group :
        get_elements(rdkafka::rd_kafka_ListConsumerGroups_result_valid, event.get()))
-    groups.emplace_back(rdkafka::rd_kafka_ConsumerGroupListing_group_id(group));
-  return groups;
+    groups.emplace(rdkafka::rd_kafka_ConsumerGroupListing_group_id(group));
+  // That listing omits the groups of other protocol types. This one omits unreachable brokers.
+  const rd_kafka_group_list* list = nullptr;
+  const rd_kafka_resp_err_t error =
+      rdkafka::rd_kafka_list_groups(get_handle(), nullptr, &list, kSourceTimeoutMs);
+  const auto owner = own_object(list, rdkafka::rd_kafka_group_list_destroy);
+  TRY(check_error(error, "DescribeGroups"));
+  for (const rd_kafka_group_info& group : std::span(list->groups, list->group_cnt))
+    groups.emplace(group.group);
+  return std::vector(groups.begin(), groups.end());
 }
 
 Result<std::map<std::string, GroupCommits>> SourceClient::fetch_commits(
@@ -258,8 +267,11 @@ Result<std::map<std::string, GroupCommits>> SourceClient::fetch_commits(
     for (const rd_kafka_topic_partition_t& element : std::span(list->elems, list->cnt)) {
       TRY(check_error(element.err, subject));
       if (element.offset < 0) continue;
-      const std::string_view metadata(static_cast<const char*>(element.metadata),
-                                      element.metadata_size);
+      // librdkafka reports the full size, but keeps no byte after a null character.
+      const char* const text =
+          element.metadata_size == 0 ? "" : static_cast<const char*>(element.metadata);
+      const std::string_view metadata(
+          text, std::min(strnlen(text, element.metadata_size) + 1, element.metadata_size));
       commits[group][{element.topic, element.partition}] = {element.offset, std::string(metadata)};
     }
   }

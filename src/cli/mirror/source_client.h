@@ -31,6 +31,7 @@ class SourceClient {
   Result<OffsetMap> list_offsets(const std::vector<PartitionId>& ids, std::int64_t position);
   Result<std::map<std::string, SourceSetting>> fetch_settings(const std::string& topic);
   Result<std::vector<std::string>> list_groups();
+  // Metadata that contains a null character ends with it.
   Result<std::map<std::string, GroupCommits>> fetch_commits(std::span<const std::string> groups,
                                                             const std::vector<PartitionId>& ids);
 

@@ -10,7 +10,7 @@ constexpr const char* kMinInSyncKey = "min.insync.replicas";
 }  // namespace
 
 Result<TopicSizes> TopicSynchronizer::prepare_topics() {
-  targets_ = TRY(list_targets());
+  std::map<std::string, Json> targets = TRY(list_targets());
   // No topic is created unless the source can serve all of them.
   source_sizes_.clear();
   for (const std::string& name : names_) {
@@ -20,9 +20,9 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
   if (known_targets_.empty()) TRY(check_cluster_ids());
   TopicSizes target_sizes;
   for (const auto& [name, partition_count] : source_sizes_) {
-    if (!targets_.contains(name))
-      targets_[name] = TRY(create_target(name, partition_count, source_settings_.at(name)));
-    const Json& target = targets_.at(name);
+    if (!targets.contains(name))
+      targets[name] = TRY(create_target(name, partition_count, source_settings_.at(name)));
+    const Json& target = targets.at(name);
     if (target.value("mirror_state", "") != "target") TRY(adopt_topic(target));
     known_targets_.insert(name);
     std::optional<std::uint64_t>& promotion_count = context_.promotion_counts[name];
@@ -41,9 +41,21 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
 }
 
 Result<TopicSizes> TopicSynchronizer::sync_topics() {
+  // A request to the source can take long, and a promoted topic must not change.
+  const std::map<std::string, Json> targets = TRY(list_targets());
+  std::erase_if(source_sizes_, [&](const auto& entry) {
+    const auto target = targets.find(entry.first);
+    return target == targets.end() || target->second.value("mirror_state", "") != "target";
+  });
   for (const auto& [name, partition_count] : source_sizes_)
-    TRY(alter_target(targets_.at(name), partition_count, source_settings_.at(name)));
+    TRY(alter_target(targets.at(name), partition_count, source_settings_.at(name)));
   return source_sizes_;
+}
+
+Result<bool> TopicSynchronizer::remove_promoted_topics() {
+  const std::size_t initial_count = names_.size();
+  TRY(list_targets());
+  return names_.size() < initial_count;
 }
 
 Result<std::map<std::string, Json>> TopicSynchronizer::list_targets() {

@@ -13,8 +13,10 @@ class TopicSynchronizer {
   // of the topics that are still to be copied, which excludes the promoted ones.
   Result<TopicSizes> prepare_topics();
   // Applies what prepare_topics has read, so the source must be verified between the two calls.
-  // Returns the resulting sizes.
+  // Returns the resulting sizes of the topics that are still targets.
   Result<TopicSizes> sync_topics();
+  // Returns whether a topic that was still to be copied is now promoted.
+  Result<bool> remove_promoted_topics();
 
  private:
   // Stops copying the promoted topics, and returns the other topics of the target by name.
@@ -30,7 +32,6 @@ class TopicSynchronizer {
   MirrorContext& context_;
   std::set<std::string> names_ = context_.options.topics;
   // What prepare_topics has read, by topic.
-  std::map<std::string, Json> targets_;
   TopicSizes source_sizes_;
   std::map<std::string, Properties> source_settings_;
   // The topics that this process has seen as mirror targets.

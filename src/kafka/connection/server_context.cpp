@@ -8,8 +8,6 @@ namespace {
 
 using namespace protocol;
 
-constexpr std::uint32_t kMaxLogLinesPerSecond = 10;
-
 }  // namespace
 
 Broker to_protocol_broker(const BrokerInfo& broker) {
@@ -92,11 +90,7 @@ MonotonicTime ServerContext::refresh_coarse_time() {
 }
 
 bool ServerContext::admit_refusal_line() {
-  if (const MonotonicTime now = loop.get_monotonic_time(); now >= log_interval_end_) {
-    log_interval_end_ = now + 1s;
-    log_line_count_ = 0;
-  }
-  return ++log_line_count_ <= kMaxLogLinesPerSecond;
+  return refusal_limiter_.admit_line(loop.get_monotonic_time());
 }
 
 void ServerContext::log_refusal(const io::Address& client, std::string_view reason) {

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/lifetime.h"
+#include "base/log_limiter.h"
 #include "base/topic_name.h"
 #include "io/deferred_call.h"
 #include "kafka/connection/body_cache.h"
@@ -146,8 +147,7 @@ class ServerContext {
 
   std::uint64_t cache_generation_ = 0;
   absl::flat_hash_map<std::string, CachedUser> cached_users_;
-  MonotonicTime log_interval_end_;
-  std::uint32_t log_line_count_ = 0;
+  LogLimiter refusal_limiter_;
   std::optional<MonotonicTime> coarse_time_;
   std::uint32_t inline_batch_count_ = 0;
   io::DeferredCall time_reset_call_{loop, [this] { coarse_time_.reset(); }};

@@ -81,9 +81,10 @@ void add_read_only_configs(const ServerContext& context, std::vector<DescribedCo
 // Every user may read these. The empty name selects the cluster settings that were set explicitly.
 ConfigList list_broker_configs(const Call& call, const std::string& name) {
   const NodeId node = call.context.options.node_id;
-  if (NodeId named; !name.empty() && (!absl::SimpleAtoi(name, &named.value) || named != node))
+  // Each further spelling of the ID would add all settings to the response.
+  if (!name.empty() && name != fmt::to_string(node.value))
     return tl::unexpected(
-        Outcome{kInvalidRequest, fmt::format("broker={:?} is neither {} nor empty", name, node)});
+        Outcome{kInvalidRequest, fmt::format("broker is neither {} nor empty", node)});
   std::vector<DescribedConfig> configs;
   for (const TopicSetting& setting : call.context.backend.list_cluster_settings()) {
     if (name.empty() && setting.is_default) continue;

@@ -330,6 +330,7 @@ void handle_request(const CallPointer& call, const OffsetDeleteRequest& request)
   OffsetDeleteResponse response;
   for (const auto& topic : request.topics) {
     const TopicAccess access = call->access_topic(Right::kRead, topic.name);
+    log_denied_change(*call, OffsetDeleteRequest::kApi.name, topic.name, access.error);
     response.topics.push_back({topic.name});
     for (const auto& [index] : topic.partitions) {
       const KafkaError error = access.check_partition(index);

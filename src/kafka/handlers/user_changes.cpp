@@ -85,7 +85,7 @@ Outcome check_user_change_rights(const Call& call) {
     return check_anonymous_user_access(call);
   }
   // Whoever changes users can obtain every right, and so must have every right already.
-  if (call.check_cluster_right(Right::kAdminister) &&
+  if (call.check_cluster_right(Right::kAdminister) && call.check_cluster_right(Right::kDescribe) &&
       call.has_right(Right::kRead, ResourceKind::kTopic, "") &&
       call.has_right(Right::kWrite, ResourceKind::kTopic, "") &&
       call.has_right(Right::kRead, ResourceKind::kGroup, "") && has_cluster_describe_grant(call)) {

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/log.h"
+#include "base/log_limiter.h"
 #include "control/agent.h"
 #include "node/admin/access.h"
 #include "node/admin/api.h"
@@ -28,15 +29,33 @@ void report_readiness(Node& node, Responder respond) {
   });
 }
 
-// Logs who asked for what and from where. The returned Responder also logs the outcome.
-Responder audit_request(const HttpRequest& request, const std::string& operation, Json arguments,
-                        Responder respond) {
-  constexpr std::size_t kMaxLoggedSize = 2048;
+std::string describe_origin(const HttpRequest& request, const std::string& operation) {
+  constexpr std::size_t kMaxOperationSize = 64;
+  return fmt::format("operation={:?} client={:?} address={}",
+                     operation.substr(0, kMaxOperationSize), request.certificate_name,
+                     request.client_address);
+}
+
+// Shortens each argument by itself, so that a long one does not displace the subject.
+std::string describe_arguments(Json arguments) {
+  constexpr std::size_t kMaxValueSize = 512;
+  constexpr std::size_t kMaxLoggedSize = 4096;
+  const auto dump_json = [](const Json& json) {
+    return json.dump(-1, ' ', true, Json::error_handler_t::replace);
+  };
   arguments.erase("verifiers");
-  const std::string origin = fmt::format("operation={:?} client={:?} address={}", operation,
-                                         request.certificate_name, request.client_address);
-  const std::string text = arguments.dump(-1, ' ', true, Json::error_handler_t::replace);
-  log_info("event=admin_request {} arguments={:?}", origin, text.substr(0, kMaxLoggedSize));
+  for (Json& value : arguments) {
+    if (const std::string text = dump_json(value); text.size() > kMaxValueSize)
+      value = text.substr(0, kMaxValueSize) + "...";
+  }
+  return dump_json(arguments).substr(0, kMaxLoggedSize);
+}
+
+// Logs who asked for what and from where. The returned Responder also logs the outcome.
+Responder audit_request(const HttpRequest& request, const std::string& operation,
+                        const Json& arguments, Responder respond) {
+  const std::string origin = describe_origin(request, operation);
+  log_info("event=admin_request {} arguments={:?}", origin, describe_arguments(arguments));
   return [origin, respond = std::move(respond)](HttpResponse response) mutable {
     log_info("event=admin_response {} status={}", origin, response.status);
     respond(std::move(response));
@@ -79,9 +98,26 @@ class HttpAdminServer final : public AdminServer {
     }
   }
 
+  void log_denial(const HttpRequest& request, const Error& error) {
+    if (!request.path.starts_with(kOperationPathPrefix)) return;
+    const std::string operation = request.path.substr(kOperationPathPrefix.size());
+    // A client without a certificate cannot displace the lines about one that has a certificate.
+    LogLimiter& limiter =
+        request.certificate_name.empty() ? anonymous_limiter_ : certified_limiter_;
+    if (is_read_only_operation(operation) || !limiter.admit_line(std::chrono::steady_clock::now()))
+      return;
+    log_info("event=admin_request_denied {} arguments={:?} status={}",
+             describe_origin(request, operation),
+             describe_arguments(decode_admin_arguments(request.body).value_or(Json::object())),
+             encode_admin_result(tl::unexpected(error)).status);
+  }
+
   // Uses respond only if it succeeds.
   Result<> route_request(const HttpRequest& request, Responder& respond) {
-    TRY(check_admin_access(config_, request));
+    if (Result<> access = check_admin_access(config_, request); !access) {
+      log_denial(request, access.error());
+      return access;
+    }
     if (request.path.starts_with(kOperationPathPrefix)) return serve_operation(request, respond);
     const std::string path = request.method == "GET" ? request.path : "";
     if (path == "/metrics") return serve_metrics(respond);
@@ -146,6 +182,8 @@ class HttpAdminServer final : public AdminServer {
   }
 
   const NodeConfig config_;
+  LogLimiter anonymous_limiter_;
+  LogLimiter certified_limiter_;
   std::mutex expiry_mutex_;
   std::optional<io::CertificateExpiry> expiry_;
   // Written before node_.

@@ -1,14 +1,17 @@
 """A mirror changes the target only for a verified source, and status 0 means a complete copy."""
 
+import threading
+
 import pytest
-from kafka import KafkaProducer
+from kafka import KafkaProducer, OffsetAndMetadata, TopicPartition
+from kafka.protocol.admin import ListGroupsRequest
 from kafka.protocol.offset import OffsetRequest
 
 from compatibility.releases.release_binaries import get_binary
 from harness.commands import run_command, wait_until
 from harness.mock_kafka import EARLIEST_TIMESTAMP, MockLog
 from mirroring import (API_VERSION, TOPIC, Follower, commit_offsets, get_refusal, make_lines,
-                       make_mirror_command, read_commits, read_values, run_mirror)
+                       make_mirror_command, open_consumer, read_commits, read_values, run_mirror)
 
 
 def create_log(values):
@@ -192,6 +195,48 @@ def test_mirrors_of_different_topics_share_a_target(kafka, target):
     kafka.topics[TOPIC][0].append_values([b"b"])
     run_mirror(kafka, target)
     assert target.consume_lines(TOPIC) == ["a", "b"]
+
+
+def test_promotion_during_a_request_to_the_source_ends_all_changes(kafka, target):
+    """Bug 145."""
+    has_request, is_promoted = threading.Event(), threading.Event()
+
+    def describe_after_promotion(request):
+        has_request.set()
+        is_promoted.wait(60)
+        return kafka.describe_settings(request)
+
+    kafka.topics[TOPIC] = [create_log([b"old"])]
+    kafka.commits = {"billing": {0: 1}}
+    with Follower(kafka, target) as follower:
+        wait_until(lambda: read_commits(target, "billing") == {0: 1}, "the commit")
+        replace_handler(kafka, kafka.describe_settings, describe_after_promotion)
+        assert has_request.wait(60)
+        target.run_admin("topic", "promote", TOPIC)
+        target.produce_lines(TOPIC, ["unread"])
+        kafka.commits, kafka.settings = {"billing": {0: 9}}, {"retention.ms": "1"}
+        is_promoted.set()
+        follower.wait_for_exit(0)
+    assert read_commits(target, "billing") == {0: 1}
+    assert not target.query_admin("topic", "describe", TOPIC)["config"]
+
+
+def test_reports_commit_metadata_that_it_cannot_read(source, target):
+    """Bug 245."""
+    source.create_topic(TOPIC, 1, 1)
+    with open_consumer(source, group_id="billing") as consumer:
+        consumer.commit({TopicPartition(TOPIC, 0): OffsetAndMetadata(0, "a\0")})
+    assert "metadata that contains U+0000" in get_refusal(source, target)
+    assert not read_commits(target, "billing")
+
+
+def test_copies_commits_of_other_protocol_types(kafka, target):
+    """Bug 246."""
+    kafka.topics[TOPIC] = [create_log([b"a"])]
+    kafka.commits = {"workers": {0: 1}}
+    kafka.handlers[ListGroupsRequest[0]] = lambda _: (0, [("workers", "fleet")])
+    run_mirror(kafka, target)
+    assert read_commits(target, "workers") == {0: 1}
 
 
 def test_lag_is_unknown_while_target_partition_is_unavailable(kafka, start_cluster):
