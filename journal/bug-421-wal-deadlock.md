@@ -15,6 +15,9 @@
   entries. Those stay in memory, up to the pipeline of each stalled group. The scrubber does not read the files. 1.4.0 does not
   read them either: it finds a hole, and waits if no peer has the entry.
 
+`node upgrade` does not select a release before 1.5.0 while an overflow file exists. `test_rollback_waits_until_the_overflow_files_are_deleted`
+checks that with 1.4.0.
+
 ## Designs that were rejected on paper
 
 | Design | Why not |

@@ -25,7 +25,10 @@ Result<std::size_t> Connection::consume_frame(Bytes input) {
   if (const std::size_t limit = is_established ? max_frame_size : kMaxHelloSize; size > limit) {
     return make_error(ErrorCode::kCorruption, "frame size={} exceeds the limit={}", size, limit);
   }
-  if (size > input.size()) return 0;
+  if (size > input.size()) {
+    if (is_established) owner.handle_partial_frame(*this);
+    return 0;
+  }
   // Each frame has its own allocation, so a retained entry does not pin its neighbours.
   const format::Frame frame =
       TRY(format::parse_frame(Buffer::copy_from(input.first(size)), format::VersionRange{}));

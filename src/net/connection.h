@@ -14,6 +14,7 @@ class ConnectionOwner {
   // Returns false to leave the Hello unconsumed, for the shard that takes the socket.
   virtual bool handle_hello(Connection& connection, Hello hello) = 0;
   virtual Result<> handle_frame(Connection& connection, const format::Frame& frame) = 0;
+  virtual void handle_partial_frame(Connection& connection) = 0;
   virtual void handle_invalid_input(Connection& connection, const Error& error) = 0;
   virtual void handle_stream_close(Connection& connection, const Error& reason) = 0;
 };

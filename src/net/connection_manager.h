@@ -55,6 +55,10 @@ class ConnectionManager final : public PeerNetwork, private ConnectionOwner {
 
   bool handle_hello(Connection& connection, Hello hello) override;
   Result<> handle_frame(Connection& connection, const format::Frame& frame) override;
+  void handle_partial_frame(Connection& connection) override {
+    host_.handle_partial_frame(
+        {connection.remote.identity, *connection.remote.lane, connection.id});
+  }
   void handle_invalid_input(Connection& connection, const Error& error) override;
   void handle_stream_close(Connection& connection, const Error& reason) override;
   void handle_message(Connection& connection, const StartSending& message);

@@ -38,6 +38,8 @@ class PeerHost {
 
   // An error, such as a frame that does not decode, is logged and closes the connection.
   virtual Result<> handle_frame(const FrameSource& source, const format::Frame& frame) = 0;
+  // More bytes of an incomplete frame have arrived.
+  virtual void handle_partial_frame(const FrameSource& /*source*/) {}
   // send_frame now reaches peer on lane.
   virtual void handle_connected(const PeerIdentity& peer, Lane lane) = 0;
   // Frames passed to send_frame before this call, and replies to them, may have been lost. It also

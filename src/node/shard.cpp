@@ -363,6 +363,26 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
       frame, [&](auto message) { handle_message(source, std::move(message)); });
 }
 
+// On a slow link, the sender's heartbeats wait behind a large frame for longer than
+// failure_timeout.
+void Shard::handle_partial_frame(const net::FrameSource& source) {
+  const bool is_replication = source.lane == net::Lane::kReplication;
+  silence_detector_.record_frame(source.peer.node_id, is_replication);
+  if (storage_ && is_replication && peer_filter_.is_admitted(source.peer, *view_.metadata))
+    record_peer_activity(source.peer.node_id);
+}
+
+void Shard::record_peer_activity(NodeId node) {
+  storage_->replicas.record_message(node);
+  // With unequal shard counts, the groups of the sending shard are on any local shard.
+  if (!differently_sharded_nodes_.contains(node)) return;
+  for (std::uint32_t index = 0; index < position_.count; ++index) {
+    node_.get_shard(index).post_task([node](Shard& shard) {
+      if (shard.storage_) shard.storage_->replicas.record_message(node);
+    });
+  }
+}
+
 void Shard::handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame) {
   HostedReplica* replica = find_replica(group);
   if (replica == nullptr) return;
@@ -413,17 +433,15 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
   const bool is_replaced = peer_filter_.is_disk_replaced(source.peer, *view_.metadata);
   if (!storage_ || !storage_->heartbeats.check_wal_position(source.peer, message, is_replaced))
     return;
-  storage_->replicas.record_message(source.peer.node_id);
+  if (message.shard_count == position_.count) {
+    differently_sharded_nodes_.erase(source.peer.node_id);
+  } else {
+    differently_sharded_nodes_.insert(source.peer.node_id);
+  }
+  record_peer_activity(source.peer.node_id);
   // Old metadata may name no node that is still in the cluster.
   if (view_.metadata->find_node(source.peer.node_id) == nullptr)
     node_.call_agent([peer = source.peer](control::Agent& agent) { agent.handle_connected(peer); });
-  // With unequal shard counts, the groups of the sending shard are on any local shard.
-  for (std::uint32_t index = 0; message.shard_count != position_.count && index < position_.count;
-       ++index) {
-    node_.get_shard(index).post_task([sender = source.peer.node_id](Shard& shard) {
-      if (shard.storage_) shard.storage_->replicas.record_message(sender);
-    });
-  }
   for (const vsr::Heartbeat& heartbeat : message.heartbeats) {
     run_on_home_shard(heartbeat.group, [sender = source.peer.node_id, heartbeat](Shard& home) {
       if (home.storage_) home.storage_->replicas.handle_heartbeat(sender, heartbeat);

@@ -91,6 +91,7 @@ class Shard final : net::PeerHost, RequestHandler {
   std::optional<io::Address> find_peer_address(NodeId node) override;
   void pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Socket> socket) override;
   Result<> handle_frame(const net::FrameSource& source, const format::Frame& frame) override;
+  void handle_partial_frame(const net::FrameSource& source) override;
   void handle_connected(const net::PeerIdentity& peer, net::Lane lane) override;
   void handle_disconnected(const net::Disconnection& disconnection) override;
   void handle_requester_closed(net::ConnectionId connection) override;
@@ -101,6 +102,7 @@ class Shard final : net::PeerHost, RequestHandler {
     router_.handle_replies(replies);
   }
 
+  void record_peer_activity(NodeId node);
   void handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame);
   void handle_message(const net::FrameSource& source, ForwardedRequests message);
   void handle_message(const net::FrameSource& source, ForwardedReplies message);
@@ -132,6 +134,8 @@ class Shard final : net::PeerHost, RequestHandler {
   ClusterView view_;
   std::set<NodeId> avoided_nodes_;
   bool should_shed_ = false;
+  // The peers whose last HeartbeatBundle had another shard count.
+  std::set<NodeId> differently_sharded_nodes_;
   SilenceDetector silence_detector_{options_.node_id, options_.tick_interval,
                                     options_.replica.failure_timeout};
   PeerGenerationFilter peer_filter_;

@@ -1,7 +1,5 @@
 """A batch that takes longer than failure_timeout to reach the backups is acknowledged."""
 
-import pytest
-
 from faults.gray_failures import limit_link
 from faults.namespace_cluster import run_namespace_cluster
 from faults.produce_connection import append_record
@@ -9,7 +7,6 @@ from harness.filler import make_filler_bytes
 from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(432, is_race=True)
 def test_batch_of_1_mb_commits_at_10_mbit(tmp_path):
     with run_namespace_cluster(tmp_path, 3, {"profile": "small"}) as cluster:
         cluster.create_topic("events")

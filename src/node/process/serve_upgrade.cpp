@@ -3,6 +3,7 @@
 
 #include "node/process/connection_transfer.h"
 #include "node/process/node_process.h"
+#include "node/process/overflow_check.h"
 #include "node/process/restart_permit.h"
 #include "node/process/successor_process.h"
 #include "node/process/upgrade_socket.h"
@@ -54,8 +55,12 @@ class Upgrade {
     report_progress("starting the new process");
     TRY(runtime_.release_storage());
     const BuildInfo build = successor_->get_hello().build;
-    const Result<> result =
-        hand_over_node(was_caught_up_, std::chrono::milliseconds(request_.catch_up_timeout_ms));
+    // A group can have stalled since the permit was granted.
+    const Result<> readable = check_successor_reads_files();
+    const Result<> result = readable.and_then([this] {
+      return hand_over_node(was_caught_up_,
+                            std::chrono::milliseconds(request_.catch_up_timeout_ms));
+    });
     if (result) {
       if (successor_->get_hello().versions.max < kFirstWitnessVersion)
         std::ranges::for_each(runtime_.get_config().options.list_data_directories(),
@@ -71,7 +76,7 @@ class Upgrade {
     const std::string failure =
         fmt::format("{} failed to boot or catch up: {}", request_.binary, result.error().message);
     log_error("event=upgrade_failed build={:?} reason={:?}", build.id, failure);
-    if (build.id != runtime_.get_config().options.build_id)
+    if (readable && build.id != runtime_.get_config().options.build_id)
       failed_build_ = FailedBuild{build, failure};
     if (const Result<> fallback = return_to_own_binary(); !fallback && !stop_successor()) {
       return make_error(fallback.error().code, "{}; the previous binary failed too: {}", failure,
@@ -109,10 +114,21 @@ class Upgrade {
     return {};
   }
 
+  Result<> check_successor_reads_files() const {
+    return check_overflow_files(runtime_.get_config().options, successor_->get_hello().build);
+  }
+
+  // Returns the obstacle, if there is one.
+  Result<std::optional<std::string>> request_permit() {
+    if (const Result<> checked = check_successor_reads_files(); !checked)
+      return checked.error().message;
+    return permit_.request_permit(successor_->get_hello());
+  }
+
   Result<> wait_for_permit() {
     const MonotonicTime deadline =
         get_current_time() + std::chrono::milliseconds(request_.permit_timeout_ms);
-    while (const auto obstacle = TRY(permit_.request_permit(successor_->get_hello()))) {
+    while (const auto obstacle = TRY(request_permit())) {
       if (get_current_time() >= deadline) {
         return make_error(ErrorCode::kTimeout, "no restart permit was granted in time: {}",
                           *obstacle);
