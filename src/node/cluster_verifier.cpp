@@ -13,6 +13,12 @@ constexpr std::uint64_t kMaxBytesPerCall = 16 << 20;
 constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kRetryDelay = 50ms;
 
+// Until then, a deleted topic can be restored.
+bool is_purged(const control::ClusterMetadata& metadata, GroupId group) {
+  const auto& deletion = metadata.find_topic(group.topic)->config.deletion;
+  return deletion && deletion->is_purged();
+}
+
 }  // namespace
 
 struct ClusterVerifier::Run {
@@ -64,7 +70,9 @@ class ClusterVerifier::GroupComparison {
 
   void describe_members() {
     const control::Assignment* assignment = verifier_.view_.metadata->find_assignment(group_);
-    if (assignment == nullptr) return finish_comparison({});
+    if (assignment == nullptr || is_purged(*verifier_.view_.metadata, group_))
+      return finish_comparison({});
+    membership_ = assignment->membership;
     nodes_ = assignment->list_member_nodes();
     call_members(DescribeReplica{}, &GroupComparison::compare_states);
   }
@@ -73,6 +81,10 @@ class ClusterVerifier::GroupComparison {
     Offset highest_end;
     for (std::size_t index = 0; index < replies.size(); ++index) {
       const DescribeReplica::Reply& reply = replies[index];
+      if (!membership_.contains(reply.identity)) {
+        return retry_comparison(
+            fmt::format("node {} has lost its member, and has only a learner", nodes_[index]));
+      }
       const bool differs = std::ranges::any_of(replies, [&](const DescribeReplica::Reply& other) {
         return other.applied.op == reply.applied.op &&
                (other.applied != reply.applied || other.state_digest != reply.state_digest);
@@ -150,6 +162,7 @@ class ClusterVerifier::GroupComparison {
   std::shared_ptr<Run> run_;
   std::unique_ptr<io::Timer> timer_;
   Task on_done_;
+  format::Membership membership_;
   std::vector<NodeId> nodes_;
   // The records below position_ are equal or expired.
   Offset position_;
@@ -171,7 +184,7 @@ void ClusterVerifier::verify_cluster(Function<void(Result<nlohmann::json>)> on_d
   }
   const auto run = std::make_shared<Run>();
   view_.metadata->for_each_group([&](GroupId group, const control::Assignment& /*assignment*/) {
-    if (!view_.metadata->find_topic(group.topic)->config.deletion) run->groups.push_back(group);
+    if (!is_purged(*view_.metadata, group)) run->groups.push_back(group);
   });
   const Completion completion([run, on_done = std::move(on_done)]() mutable {
     on_done(nlohmann::json{{"is_consistent", run->differences.empty()},

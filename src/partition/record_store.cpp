@@ -65,6 +65,12 @@ std::uint64_t SegmentRecordStore::get_stored_size() const {
   return context_.state.log.get_retained_size();
 }
 
+Offset SegmentRecordStore::get_retained_start() const { return context_.state.log.start_offset; }
+
+void SegmentRecordStore::require_retained_records() {
+  segments_.drop_unconfirmed_start({get_retained_start(), context_.state.log.end_offset});
+}
+
 void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
                                     Function<void(Result<vsr::RecordChunk>)> on_done) {
   segments_.read_batches(start, max_size, make_chunk_callback(start, std::move(on_done)));

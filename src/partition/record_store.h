@@ -12,6 +12,8 @@ class SegmentRecordStore final : public vsr::RecordStore {
 
   vsr::OffsetRange get_stored_range() const override;
   std::uint64_t get_stored_size() const override;
+  Offset get_retained_start() const override;
+  void require_retained_records() override;
   void read_chunk(Offset start, std::size_t max_size,
                   Function<void(Result<vsr::RecordChunk>)> on_done) override;
   void export_chunk(Offset start, std::size_t max_size,

@@ -4,6 +4,7 @@
 #include "storage/move_marker.h"
 #include "storage/shard_recovery.h"
 #include "storage/sharding.h"
+#include "storage/wal_end_file.h"
 
 namespace vrlog::storage {
 namespace {
@@ -172,12 +173,24 @@ class ShardInspector {
     return {};
   }
 
+  WalPosition find_completed_position() const {
+    // Beyond an exact end, the witness knows only of writes without entries.
+    if (wal_end_ && wal_end_->is_exact) return wal_end_->position;
+    const WalPosition witnessed =
+        image_.table->get_witness().get_completed_wal_position(image_.directory_id);
+    return std::max(wal_end_.value_or(WalEnd{}).position,
+                    witnessed - std::min(witnessed, image_.record.wal.discarded_size));
+  }
+
   Result<> read_wal() {
     // Waits for the writes of a process that has died. The scan reports a file that does not open.
     if (image_.lock)
       (void)disk_.open_file(get_wal_path(image_.path), {.is_writable = true, .is_direct = true});
     WalScanOptions options = make_scan_options();
     WalRecord& wal = options.record;
+    if (std::ranges::count(wal.reported_damage, kWalEndFileFlag) > 0)
+      wal_end_ = TRY(read_wal_end(disk_, image_.path, wal.salt, read_errors_));
+    options.completed_position = find_completed_position();
     for (const auto& [group, replica] : image_.replicas) {
       if (!replica.record) continue;
       wal.durable_position = std::max(wal.durable_position, replica.record->durable_wal_position);
@@ -217,20 +230,27 @@ class ShardInspector {
     std::vector<Checksum>& reported = image_.record.wal.reported_damage;
     const std::vector<Checksum> reported_before = std::exchange(reported, {});
     for (const DamagedWrite& write : image_.scan.damaged_writes) {
-      if (reported.size() < kMaxReportedDamageCount) reported.push_back(write.fingerprint);
+      if (reported.size() + 1 < kMaxReportedDamageCount) reported.push_back(write.fingerprint);
       if (std::ranges::count(reported_before, write.fingerprint) == 0) apply_loss(write, true);
     }
     if (const std::optional<DamagedWrite>& writes = image_.scan.undecidable_writes) {
-      apply_loss(*writes, false);
+      if (wal_end_ && wal_end_->is_exact) {
+        hit_probe<"storage.wal_unacknowledged_tail">();
+      } else {
+        apply_loss(*writes, false);
+      }
       image_.record.wal.discarded_size += writes->range.end - writes->range.start;
     }
+    if (!wal_end_) return;
+    reported.push_back(kWalEndFileFlag);
+    if (wal_end_->position > image_.scan.head && !image_.is_restored)
+      apply_loss({.range = {image_.scan.head, wal_end_->position}}, true);
   }
 
+  // If the end file has lost a block, that block may have covered range.
   bool may_have_been_in_flight(WalRange range) const {
-    const WalRecord& wal = image_.record.wal;
-    return range.end - range.start <= WalGeometry{.size = wal.size}.get_max_write_size() &&
-           range.start + wal.discarded_size >=
-               image_.table->get_witness().get_completed_wal_position(image_.directory_id);
+    return !wal_end_ && range.end - range.start <=
+                            WalGeometry{.size = image_.record.wal.size}.get_max_write_size();
   }
 
   void apply_loss(const DamagedWrite& write, bool is_declared_durable) {
@@ -340,6 +360,8 @@ class ShardInspector {
   ShardImage& image_;
   CheckpointLogScan log_scan_;
   ReadErrors read_errors_;
+  // Absent if the previous process maintained no end file.
+  std::optional<WalEnd> wal_end_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 // The writing phase of a shard's boot.
 #include "base/log.h"
 #include "storage/shard_recovery.h"
+#include "storage/wal_end_file.h"
 
 namespace vrlog::storage {
 namespace {
@@ -66,6 +67,21 @@ Result<> prepare_wal(io::EventLoop& loop, ShardImage& image) {
   return {};
 }
 
+Result<> prepare_wal_end_file(io::Disk& disk, ShardImage& image) {
+  WalRecord& wal = image.record.wal;
+  std::erase(wal.reported_damage, kWalEndFileFlag);
+  auto file = reset_wal_end(disk, image.path, image.scan.head, wal.salt);
+  // A full disk must boot, also if an older release has written it.
+  if (!file && file.error().code == ErrorCode::kNoSpace) {
+    log_warning("event=wal_end_file_unavailable reason={:?} effect={:?}", file.error().message,
+                "the next boot takes damage in the last WAL writes for a torn write");
+    return {};
+  }
+  image.wal_end_file = TRY(std::move(file));
+  wal.reported_damage.push_back(kWalEndFileFlag);
+  return {};
+}
+
 // The previous process may have ended before the sync of its last batch, whose copies of moved
 // parts are now the ones in use.
 Result<> sync_last_log_file(io::Disk& disk, const ShardImage& image) {
@@ -118,6 +134,7 @@ Result<> start_shard(io::EventLoop& loop, RecoveredShard& shard) {
   // The damage is durable in the replicas' records before any evidence of it is overwritten.
   TRY(write_replica_records(image));
   TRY(prepare_wal(loop, image));
+  TRY(prepare_wal_end_file(disk, image));
   TRY(sync_last_log_file(disk, image));
   TRY(prepare_replica_directories(disk, image));
   image.table->convert_slots(image.record.slot_count, image.format_level);

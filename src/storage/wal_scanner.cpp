@@ -298,6 +298,8 @@ class WalScanner {
   // A write that lost an entry and that nothing declares durable may be torn or damaged. It is
   // discarded with its successors, so that no log continues past an entry that may exist nowhere.
   void discard_undecidable_writes() {
+    declared_position_ =
+        std::max(declared_position_, std::min(options_.completed_position, scan_.head));
     declare_unreadable_writes();
     const WalPosition end = scan_.head;
     const auto first = std::ranges::find_if(suspect_writes_, [&](const ScannedWrite& write) {

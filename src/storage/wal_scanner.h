@@ -50,6 +50,8 @@ struct WalScanOptions {
   format::VersionRange readable_versions;
   // Selects the entries to return.
   Function<bool(const ScannedEntry&) const> is_needed;
+  // No write below this position is torn.
+  WalPosition completed_position = 0;
 };
 
 // Reads the ring from its tail and classifies what it finds. It changes no byte. A missing or short

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/probe.h"
+#include "storage/wal_end_file.h"
 
 namespace vrlog::storage {
 namespace {
@@ -110,7 +111,9 @@ void WalWriter::schedule_flush() {
 }
 
 bool WalWriter::can_start_write() const {
-  const auto count = std::ranges::count(writes_, true, &StartedWrite::has_entries);
+  const auto count = std::ranges::count_if(writes_, [this](const StartedWrite& write) {
+    return write.has_entries && write.end > completed_position_;
+  });
   return count == 0 || (count < options_.max_wal_writes_in_flight &&
                         queued_size_ >= options_.min_overlapping_write_size);
 }
@@ -145,7 +148,7 @@ void WalWriter::flush_queues() {
 
 bool WalWriter::write_entries(Queue& queue, std::uint64_t usable_size) {
   const WalPosition space_end = wal_.tail + usable_size;
-  const WalPosition window_end = durable_position_ + wal_.geometry.get_window_size();
+  const WalPosition window_end = completed_position_ + wal_.geometry.get_window_size();
   const std::size_t head_size = get_summary_size(1) - get_summary_size(0);
   const std::size_t max_count = std::min(queue.size(), get_max_entry_count());
   std::size_t payload_size = get_summary_size(summary_.current.heads.size());
@@ -156,7 +159,7 @@ bool WalWriter::write_entries(Queue& queue, std::uint64_t usable_size) {
     payload_size += queue[count].entry.frame.size() + head_size;
     const std::size_t write_size = get_write_size(payload_size);
     if (count == 0) is_full_ = wal_.head + write_size > space_end;
-    const bool is_only_entry_in_flight = count == 0 && writes_.empty();
+    const bool is_only_entry_in_flight = count == 0 && completed_position_ == wal_.head;
     if (wal_.head + write_size >
         (is_only_entry_in_flight ? space_end : std::min(space_end, window_end)))
       break;
@@ -196,7 +199,7 @@ void WalWriter::collect_heads(const Queue& queue, std::size_t count) {
 void WalWriter::start_write(Queue& queue, std::size_t count) {
   const WalPosition position = wal_.head;
   std::swap(summary_.previous, summary_.current);
-  summary_.durable_position = durable_position_;
+  summary_.durable_position = completed_position_;
   summary_.record_sequence = records_.get_durable_sequence();
   summary_.current.position = position;
   collect_heads(queue, count);
@@ -248,23 +251,26 @@ void WalWriter::submit_write(WalPosition position, const Buffer& bytes) {
     const std::size_t length =
         std::min<std::uint64_t>(bytes.size() - start, wal_.geometry.size - file_position);
     ++writes_.back().pending_part_count;
-    submit_part(wal_.head, file_position, bytes.slice(start, length));
+    write_bytes(wal_.file, file_position, bytes.slice(start, length), wal_.head,
+                &WalWriter::handle_part_written);
     start += length;
   }
 }
 
-void WalWriter::submit_part(WalPosition end, std::uint64_t file_position, const Buffer& bytes) {
+void WalWriter::write_bytes(const std::shared_ptr<io::File>& file, std::uint64_t file_position,
+                            const Buffer& bytes, WalPosition end,
+                            void (WalWriter::*handle_done)(WalPosition)) {
   auto on_done = [=, this](const Result<>& result) {
     if (is_stopped_) return;
-    if (result) return handle_part_durable(end);
+    if (result) return (this->*handle_done)(end);
     if (result.error().code == ErrorCode::kNoSpace) {
-      space_waiter_.schedule_retry([=, this] { submit_part(end, file_position, bytes); });
+      space_waiter_.schedule_retry(
+          [=, this] { write_bytes(file, file_position, bytes, end, handle_done); });
     }
     callbacks_.on_error(result.error());
   };
   if (!is_stopped_)
-    loop_.start_write(wal_.file, file_position, bytes,
-                      lifetime_.guard_callback(std::move(on_done)));
+    loop_.start_write(file, file_position, bytes, lifetime_.guard_callback(std::move(on_done)));
 }
 
 AlignedBuffer WalWriter::take_buffer(std::size_t size) {
@@ -280,20 +286,44 @@ AlignedBuffer WalWriter::take_buffer(std::size_t size) {
   return buffer;
 }
 
-void WalWriter::handle_part_durable(WalPosition end) {
+void WalWriter::handle_part_written(WalPosition end) {
   --std::ranges::find(writes_, end, &StartedWrite::end)->pending_part_count;
-  if (writes_.front().pending_part_count > 0) return;
-  const MonotonicTime now = loop_.get_monotonic_time();
-  for (; !writes_.empty() && writes_.front().pending_part_count == 0; writes_.pop_front()) {
-    StartedWrite& write = writes_.front();
-    durable_position_ = write.end;
-    durable_sequence_ = write.last_sequence;
-    statistics_.wal_write_latency.record_latency(now - write.start_time);
+  for (StartedWrite& write : writes_) {
+    if (write.pending_part_count > 0) break;
+    if (write.end <= completed_position_) continue;
+    completed_position_ = write.end;
+    statistics_.wal_write_latency.record_latency(loop_.get_monotonic_time() - write.start_time);
     if (spare_buffers_.size() > options_.max_wal_writes_in_flight) {
       spare_buffers_.erase(spare_buffers_.begin());
     }
     spare_buffers_.push_back(std::move(write.buffer));
   }
+  if (queued_size_ > 0) schedule_flush();
+  record_completed_writes();
+}
+
+void WalWriter::record_completed_writes() {
+  if (is_writing_end_ || completed_position_ == durable_position_) return;
+  const bool has_entries = std::ranges::any_of(writes_, [this](const StartedWrite& write) {
+    return write.has_entries && write.end <= completed_position_;
+  });
+  if (!has_entries || !wal_.end_file) return mark_durable(completed_position_);
+  is_writing_end_ = true;
+  write_bytes(wal_.end_file, end_write_count_++ % kWalEndBlockCount * io::kBlockSize,
+              encode_wal_end_block(completed_position_, wal_.geometry.salt), completed_position_,
+              &WalWriter::handle_end_written);
+}
+
+void WalWriter::handle_end_written(WalPosition end) {
+  is_writing_end_ = false;
+  mark_durable(end);
+  record_completed_writes();
+}
+
+void WalWriter::mark_durable(WalPosition end) {
+  durable_position_ = end;
+  for (; !writes_.empty() && writes_.front().end <= end; writes_.pop_front())
+    durable_sequence_ = writes_.front().last_sequence;
   if (queued_size_ > 0 || is_marker_due_ || is_marker_expedited_) schedule_flush();
   start_marker_timer();
   callbacks_.on_progress();

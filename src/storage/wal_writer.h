@@ -18,6 +18,8 @@ using WalSequence = std::uint64_t;
 // A ring that boot has prepared for writing.
 struct OpenWal {
   std::shared_ptr<io::File> file;
+  // See wal_end_file.h. Null if boot found no space for it.
+  std::shared_ptr<io::File> end_file;
   WalGeometry geometry;
   WalPosition tail = 0;
   WalPosition head = 0;
@@ -27,7 +29,8 @@ struct OpenWal {
 };
 
 // Group commit into the ring: the entries of one event-loop iteration share a write. A write counts
-// as durable only once all earlier ones have completed. The owner moves the tail.
+// as durable only once all earlier ones have completed, and the end file covers its entries. The
+// owner moves the tail.
 class WalWriter {
  public:
   struct Callbacks {
@@ -105,8 +108,14 @@ class WalWriter {
   void start_write(Queue& queue, std::size_t count);
   void submit_write(WalPosition position, const Buffer& bytes);
   AlignedBuffer take_buffer(std::size_t size);
-  void submit_part(WalPosition end, std::uint64_t file_position, const Buffer& bytes);
-  void handle_part_durable(WalPosition end);
+  // Repeats the write after kNoSpace, and then passes end to handle_done.
+  void write_bytes(const std::shared_ptr<io::File>& file, std::uint64_t file_position,
+                   const Buffer& bytes, WalPosition end,
+                   void (WalWriter::*handle_done)(WalPosition));
+  void handle_part_written(WalPosition end);
+  void record_completed_writes();
+  void handle_end_written(WalPosition end);
+  void mark_durable(WalPosition end);
   void start_marker_timer();
   void handle_marker_timeout();
 
@@ -131,6 +140,10 @@ class WalWriter {
   WalSequence last_sequence_ = 0;
   WalSequence durable_sequence_ = 0;
   WalPosition durable_position_;
+  // Every write below this position has completed. It is at least durable_position_.
+  WalPosition completed_position_ = durable_position_;
+  std::uint64_t end_write_count_ = 0;
+  bool is_writing_end_ = false;
 
   bool is_flush_scheduled_ = false;
   bool is_full_ = false;

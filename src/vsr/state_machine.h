@@ -100,6 +100,11 @@ class RecordStore {
   // Includes imported records, so it can end beyond the applied state.
   virtual OffsetRange get_stored_range() const = 0;
   virtual std::uint64_t get_stored_size() const = 0;
+  // The first offset that the applied state retains, including deletions that can be undone. The
+  // stored range starts higher during a state transfer, and after a boot that may have ended one.
+  virtual Offset get_retained_start() const = 0;
+  // The replica has caught up since its boot, so the retained records that it lacks are damage.
+  virtual void require_retained_records() = 0;
 
   // Reads whole batches from the one that contains start: at least one, and then up to max_size
   // bytes. Returns kNotFound outside the stored range and kCorruption inside a damaged range.

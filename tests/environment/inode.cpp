@@ -88,10 +88,12 @@ void Inode::persist_torn_write(const FileChange& change, PowerLossMode mode, Ran
     const std::uint64_t sector = position / kSectorSize;
     const std::size_t length = std::min(end, (sector + 1) * kSectorSize) - position;
     const Bytes bytes = Bytes(change.bytes).subspan(position - change.position, length);
-    if (sector == torn_sector && mode == PowerLossMode::kTearBytes && random.generate_bool()) {
+    if (sector == torn_sector && mode != PowerLossMode::kTearSectors && random.generate_bool()) {
       std::vector<std::uint8_t> prefix(bytes.data(), bytes.data() + random.generate_below(length));
       if (random.generate_bool(0.25)) random.fill_bytes(prefix);
       durable_content_.write_at(position, prefix);
+      if (mode == PowerLossMode::kTearWholeSector && random.generate_bool())
+        garble_sector(sector, random);
     } else if (is_sequential
                    ? sector < torn_sector
                    : random.generate_bool(sector == torn_sector ? 0.5 : keep_probability)) {

@@ -20,6 +20,8 @@ inline constexpr std::size_t kSectorSize = 512;
 enum class PowerLossMode : std::uint8_t {
   // Keeps, drops or tears each independently. A torn sector is partly old or partly random.
   kTearBytes,
+  // The same, but the bytes of a torn sector outside the written range can become random too.
+  kTearWholeSector,
   // As kTearBytes, but each unsynced write persists with only its first byte wrong.
   kGarbleFirstByte,
   // The same, but each sector is written entirely or not at all.

@@ -14,7 +14,7 @@ def test_boot_fails_while_the_wal_is_unreadable(read_faults, start_fault_cluster
             result = cluster.run_dev("start", node_id, expected_status=1)
             assert "Input/output error" in result.stderr
     cluster.start_nodes(cluster.node_ids)
-    assert cluster.consume_lines("events") == [wal_records.VALUE]
+    assert cluster.consume_lines("events") == ["first", wal_records.VALUE]
 
 
 def test_bad_block_is_not_overwritten(read_faults, start_fault_cluster):
@@ -28,4 +28,4 @@ def test_bad_block_is_not_overwritten(read_faults, start_fault_cluster):
         cluster.run_dev("kill", *cluster.node_ids)
     assert all("event=storage_damage_found" in cluster.read_log(node_id) for node_id in node_ids)
     cluster.start_nodes(cluster.node_ids)
-    assert cluster.consume_lines("events") == [wal_records.VALUE]
+    assert cluster.consume_lines("events") == ["first", wal_records.VALUE]

@@ -16,6 +16,8 @@ def append_on_majority(cluster):
 
     Writes of another topic follow it, so no boot can take its write for a torn one.
     """
+    # The first append reserves offsets, and so puts its entry's ID into the durable record.
+    cluster.produce_lines("events", ["first"])
     cluster.create_topic("other")
     member_ids, = cluster.list_members("events")
     if len(member_ids) > 1:

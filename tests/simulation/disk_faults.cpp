@@ -112,6 +112,20 @@ void UnreliableDisk::remove_file() {
   begin_damage("removal", path).remove_tree(path);
 }
 
+void UnreliableDisk::zero_last_wal_writes() {
+  stop_node();
+  environment::FileSystem& files = begin_damage("last_wal_writes", "");
+  const std::vector<std::uint8_t> zeros(io::kBlockSize);
+  for (const std::string& path : files.list_files()) {
+    const std::uint64_t size = files.get_file_size(path);
+    if (!path.ends_with("/wal") || size < storage::kMinWalSize) continue;
+    const std::uint64_t end =
+        node_.get_disk_observer().get_last_wal_position(path) + size + (2 * io::kBlockSize);
+    for (std::uint64_t count = random_.generate_between(2, 12); count > 0; --count)
+      files.overwrite_bytes(path, (end - (count * io::kBlockSize)) % size, zeros);
+  }
+}
+
 void UnreliableDisk::wipe_directory() {
   stop_node();
   begin_damage("wipe", "/");

@@ -21,6 +21,7 @@ class UnreliableDisk {
   void stop_node();
   // These call stop_node first.
   void remove_file();
+  void zero_last_wal_writes();
   void wipe_directory();
   // Captures an image instead if there is none.
   void restore_image(environment::RestoreLevel level);

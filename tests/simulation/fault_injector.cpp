@@ -22,6 +22,7 @@ FaultInjector::FaultInjector(environment::World& world, const Plan& plan, Cluste
     add_process_faults();
     add_network_faults();
     add_disk_faults();
+    add_transient_faults();
     add_volume_faults();
     add_damage_faults();
     add_admin_operations();
@@ -65,6 +66,15 @@ void FaultInjector::crash_node(SimulatedNode& node, bool is_power_loss) {
   if (is_power_loss) node.get_machine().power_off();
   node.get_machine().kill_processes();
   node.set_downtime(choose_duration());
+}
+
+void FaultInjector::cut_power_of_all(std::optional<environment::PowerLossMode> special_mode) {
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    environment::PowerLossMode& mode = node.get_machine().get_options().power_loss_mode;
+    const environment::PowerLossMode usual_mode = std::exchange(mode, special_mode.value_or(mode));
+    crash_node(node, true);
+    mode = usual_mode;
+  }
 }
 
 // A link stays blocked until every fault that blocked it has ended.
@@ -138,6 +148,9 @@ void FaultInjector::add_process_faults() {
     const bool is_power_loss = random_.generate_bool(0.7);
     for (SimulatedNode& node : cluster_.get_nodes()) crash_node(node, is_power_loss);
   });
+  add_fault("torn_sectors_on_all", 2, [this](SimulatedNode&) {
+    cut_power_of_all(environment::PowerLossMode::kGarbleFirstSector);
+  });
   add_fault("power_loss_of_all_during_writes", 2, [this](SimulatedNode&) {
     const Duration delay = 1ms + (3 * plan_.network.latency.max);
     for (SimulatedNode& node : cluster_.get_nodes()) node.get_machine().stall_disk(delay + 1ms);
@@ -145,13 +158,8 @@ void FaultInjector::add_process_faults() {
     world_.run_for(delay);
     // This leaves an undecidable tail on every disk.
     const bool should_garble = plan_.profile == Profile::kCrash && random_.generate_bool();
-    for (SimulatedNode& node : cluster_.get_nodes()) {
-      environment::PowerLossMode& mode = node.get_machine().get_options().power_loss_mode;
-      const environment::PowerLossMode usual_mode = mode;
-      if (should_garble) mode = environment::PowerLossMode::kGarbleFirstByte;
-      crash_node(node, true);
-      mode = usual_mode;
-    }
+    cut_power_of_all(should_garble ? std::optional(environment::PowerLossMode::kGarbleFirstByte)
+                                   : std::nullopt);
   });
   add_fault("crash_during_write", 4, [this](SimulatedNode& node) {
     const std::uint64_t mutation_count = random_.generate_below(30);
@@ -225,6 +233,28 @@ void FaultInjector::add_disk_faults() {
     environment::FileSystem& files = node.get_machine().get_file_system();
     files.set_capacity(files.get_used_bytes() + choose_value(random_, {0, 512 << 10}));
     schedule_repair([&files] { files.set_capacity(std::uint64_t{1} << 40U); });
+  });
+}
+
+// These lose no durable byte, so they hit any number of nodes.
+void FaultInjector::add_transient_faults() {
+  // An error costs a node with several volumes one of them.
+  if (plan_.has_several_volumes()) return;
+  add_fault("read_outage", 3, [this](SimulatedNode&) {
+    const bool should_crash = random_.generate_bool(0.7);
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      if (random_.generate_bool(0.3)) continue;
+      node.allow_error(ErrorCode::kIo);
+      const std::uint64_t skipped_count = random_.generate_below(40);
+      node.get_transient_faults().fail_reads(skipped_count, choose_value(random_, {2, 5, 20, 200}));
+      if (should_crash) crash_node(node, random_.generate_bool());
+    }
+  });
+  add_fault("failed_compaction", 3, [this](SimulatedNode&) {
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      node.allow_error(ErrorCode::kIo);
+      node.get_transient_faults().fail_next_compaction();
+    }
   });
 }
 
@@ -394,8 +424,10 @@ void FaultInjector::end_faults() {
   world_.run_for(std::max(Duration{}, end_time_ - world_.get_elapsed_time()));
   world_.get_fabric().get_options().reset_probability = 0;
   cluster_.get_message_faults().set_probability(0);
-  for (SimulatedNode& node : cluster_.get_nodes())
+  for (SimulatedNode& node : cluster_.get_nodes()) {
     node.get_machine().inject_fault_after(0, DiskFault::kNone);
+    node.get_transient_faults() = {};
+  }
   log_info("event=simulator_ends_faults");
   SimulatedNode& damaged_node = unreliable_disk_.get_node();
   if (damaged_node.get_disk_observer().is_intact()) return;

@@ -25,6 +25,7 @@ class FaultInjector {
   void add_process_faults();
   void add_network_faults();
   void add_disk_faults();
+  void add_transient_faults();
   void add_volume_faults();
   void add_damage_faults();
   void add_admin_operations();
@@ -44,6 +45,7 @@ class FaultInjector {
   void move_partition(std::uint64_t partition);
   void retarget_move(std::uint64_t partition);
   void crash_node(SimulatedNode& node, bool is_power_loss);
+  void cut_power_of_all(std::optional<environment::PowerLossMode> special_mode);
   std::vector<std::uint32_t> choose_node_ids(std::size_t count);
 
   struct Fault {

@@ -94,9 +94,9 @@ environment::MachineOptions generate_machine_options(const Plan& plan, Random& r
                           .max = choose_value<Duration>(random, {200us, 2ms, 10ms}),
                           .spike_probability = choose_value(random, {0.0, 0.01}),
                           .spike_max = 80ms};
-  // A tear inside a sector can make a replica recovering, which counts as a second damaged disk.
+  // A tear inside a sector can cost a copy of a record, which adds to the damage of the others.
   options.power_loss_mode = plan.profile == Profile::kCrash
-                                ? environment::PowerLossMode::kTearBytes
+                                ? environment::PowerLossMode::kTearWholeSector
                                 : environment::PowerLossMode::kTearSectors;
   return options;
 }

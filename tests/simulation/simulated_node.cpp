@@ -1,5 +1,7 @@
 #include "simulated_node.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "node/schemas.h"
 #include "storage/superseded_replicas.h"
@@ -58,6 +60,9 @@ void SimulatedNode::set_downtime(Duration downtime) {
 }
 
 Result<storage::DataDirectory> SimulatedNode::inspect_directory() {
+  const absl::Cleanup resume_faults = [this, faults = std::exchange(transient_faults_, {})] {
+    transient_faults_ = faults;
+  };
   storage::VolumeSet volumes =
       TRY(storage::inspect_volumes(process_->get_loop().get_disk(),
                                    {.support = node::make_format_support(options_.format_versions),

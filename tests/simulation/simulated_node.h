@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "simulated_loop_pool.h"
 #include "storage/volume_set.h"
+#include "transient_faults.h"
 
 namespace vrlog::simulation {
 
@@ -29,6 +30,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   }
   environment::Machine& get_machine() const { return machine_; }
   DiskObserver& get_disk_observer() { return disk_observer_; }
+  TransientFaults& get_transient_faults() { return transient_faults_; }
   // Changes apply from the next boot.
   node::NodeOptions& get_options() { return options_; }
   bool is_running() const { return node_ != nullptr && process_->is_alive(); }
@@ -86,6 +88,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   node::NodeOptions options_;
   std::size_t shard_count_;
   DiskObserver disk_observer_;
+  TransientFaults transient_faults_;
   environment::Process* process_ = nullptr;
   SimulatedLoopPool* loop_pool_ = nullptr;
   node::Node* node_ = nullptr;

@@ -56,6 +56,7 @@ class Simulation {
       result.mutation_count = cluster_.get_mutation_count();
       result.probe_counts = get_probe_counts();
     }
+    if (random_.generate_bool(0.1)) damage_every_wal();
     result.trace = cluster_.get_trace();
     result.simulated_time = world_.get_elapsed_time();
     for (const History& history : histories_) result.record_count += history.get_end_offset().value;
@@ -193,6 +194,14 @@ class Simulation {
       UnreliableDisk(node, random_).damage_record(history.get_record_name(offset));
       offset += kMaxBatchRecordCount;
     }
+  }
+
+  // This exceeds the fault model, so it comes last. The groups may wait, but the checkers still
+  // require that none replaces a committed entry.
+  void damage_every_wal() {
+    for (SimulatedNode& node : cluster_.get_nodes())
+      UnreliableDisk(node, random_).zero_last_wal_writes();
+    world_.run_for(plan_.node.replica.boot_wait + 1s);
   }
 
   void restart_nodes(Build build) {

@@ -9,6 +9,12 @@ namespace {
 // The delay after each round in which no member supplied the records.
 constexpr Duration kRetryDelay = 500ms;
 
+bool is_caught_up(const vsr::Replica& protocol) {
+  const vsr::Role role = protocol.get_role();
+  return (role == vsr::Role::kPrimary || role == vsr::Role::kBackup) &&
+         protocol.get_applied_id() == protocol.get_commit_id();
+}
+
 }  // namespace
 
 RecordRepair::RecordRepair(ReplicaContext& context, const vsr::Replica& protocol,
@@ -20,10 +26,15 @@ RecordRepair::RecordRepair(ReplicaContext& context, const vsr::Replica& protocol
       retry_timer_(context.loop.create_timer([this] { request_chunk(); })) {}
 
 void RecordRepair::review_damage() {
+  if (!has_caught_up_ && is_caught_up(protocol_)) {
+    has_caught_up_ = true;
+    records_.require_retained_records();
+  }
   if (!records_.find_damaged_range()) return stop_repair();
   if (is_running()) return;
   lifetime_.emplace();
   member_index_ = failure_count_ = 0;
+  search_start_ = {};
   verified_donor_ = {};
   request_chunk();
 }
@@ -42,8 +53,13 @@ void RecordRepair::request_chunk() {
   }));
 }
 
+std::optional<vsr::OffsetRange> RecordRepair::select_range() {
+  if (!records_.find_damaged_range(search_start_)) search_start_ = {};
+  return records_.find_damaged_range(search_start_);
+}
+
 void RecordRepair::read_chunk() {
-  const std::optional<vsr::OffsetRange> damage = records_.find_damaged_range();
+  const std::optional<vsr::OffsetRange> damage = select_range();
   if (!damage) return stop_repair();
   std::vector<format::Member> peers = protocol_.get_membership().members;
   std::erase_if(peers, [&](format::Member peer) { return peer.node == context_.options.node_id; });
@@ -103,12 +119,14 @@ void RecordRepair::finish_chunk(const Result<>& result) {
 }
 
 void RecordRepair::repair_from_parity() {
-  const std::optional<vsr::OffsetRange> damage = records_.find_damaged_range();
+  const std::optional<vsr::OffsetRange> damage = select_range();
   if (!damage) return stop_repair();
-  records_.repair_from_parity(damage->start,
-                              lifetime_->guard_callback([this](const Result<>& result) {
-                                retry_timer_->start_timer(result ? Duration::zero() : kRetryDelay);
-                              }));
+  auto on_done = [this, end = damage->end](const Result<>& result) {
+    if (!result) search_start_ = end;
+    const bool is_round_over = !result && !records_.find_damaged_range(search_start_);
+    retry_timer_->start_timer(is_round_over ? kRetryDelay : Duration::zero());
+  };
+  records_.repair_from_parity(damage->start, lifetime_->guard_callback(on_done));
 }
 
 }  // namespace vrlog::node

@@ -7,7 +7,8 @@
 namespace vrlog::node {
 
 // Replaces a replica's damaged records with copies from the other members, which it tries in turn.
-// If none supplies them, it tries the parity of the replica's own segment.
+// If none supplies them, it tries the parity of the replica's own segment, and then goes on to the
+// next damaged range.
 class RecordRepair {
  public:
   RecordRepair(ReplicaContext& context, const vsr::Replica& protocol, vsr::RecordStore& records,
@@ -20,6 +21,8 @@ class RecordRepair {
  private:
   void stop_repair();
   void request_chunk();
+  // Returns the first damaged range from search_start_ on, or else the first of all.
+  std::optional<vsr::OffsetRange> select_range();
   void read_chunk();
   void verify_donor(NodeId donor);
   void finish_chunk(const Result<>& result);
@@ -31,8 +34,11 @@ class RecordRepair {
   ForkMonitor& fork_monitor_;
   // The member whose history this repair has verified, until a call to it fails.
   NodeId verified_donor_;
+  // This round has failed to repair the damaged ranges below this offset.
+  Offset search_start_;
   std::size_t member_index_ = 0;
   std::size_t failure_count_ = 0;
+  bool has_caught_up_ = false;
   TransferLimiter::Permit permit_;
   std::unique_ptr<io::Timer> retry_timer_;
   // Guards the callbacks of the running repair.

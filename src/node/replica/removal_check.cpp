@@ -1,7 +1,6 @@
 #include "node/replica/removal_check.h"
 
 #include "base/log.h"
-#include "partition/partition.h"
 
 namespace vrlog::node {
 namespace {
@@ -41,10 +40,10 @@ bool RemovalCheck::have_agreed_state(const std::vector<format::Member>& new_memb
 }
 
 bool RemovalCheck::verify_records(const format::Member& member) {
-  const auto* partition = dynamic_cast<const partition::Partition*>(&replica_.get_machine());
-  if (partition == nullptr) return true;
+  const vsr::RecordStore* records = replica_.get_machine().get_record_store();
+  if (records == nullptr) return true;
   MemberState& state = members_[{member.node, member.incarnation}];
-  state.verified_offset = std::max(state.verified_offset, partition->get_offset_range().start);
+  state.verified_offset = std::max(state.verified_offset, records->get_retained_start());
   if (state.verified_offset >= end_offset_) return true;
   if (!std::exchange(state.is_reading, true)) {
     context_.limiter.acquire_permit(

@@ -26,7 +26,8 @@ bool is_refused_after_fork(const CallArguments& arguments) {
 
 void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback on_done) {
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
-  vsr::OffsetRange stored = records.get_stored_range();
+  // The caller deletes its records below stored.start.
+  vsr::OffsetRange stored{records.get_retained_start(), records.get_stored_range().end};
   stored.end =
       std::clamp(replica.get_protocol().get_applied_end_offset(), stored.start, stored.end);
   const Offset start = std::max(call.start, stored.start);
@@ -83,7 +84,7 @@ void answer_call(HostedReplica& replica, const DescribeReplica& /*call*/, CallCa
       .has_digest_mismatch = digests && !digests->mismatching_nodes.empty(),
       .origin = snapshot.origin};
   if (const vsr::RecordStore* records = replica.get_machine().get_record_store()) {
-    reply.records = {records->get_stored_range().start, snapshot.end_offset};
+    reply.records = {records->get_retained_start(), snapshot.end_offset};
   }
   replica.get_snapshot_worker().compute_digest(
       replica.get_machine(), snapshot.protocol_state.format_version,

@@ -53,7 +53,13 @@ void Scrubber::scrub_wal() {
 void Scrubber::scrub_checkpoint_log() {
   auto on_done = [this, continuation = make_continuation()](std::size_t size) {
     chunk_size_ = size;
-    if (size == 0) step_ = Step::kCheckpoint;
+    if (size > 0) return;
+    step_ = Step::kCheckpoint;
+    // The segments of the groups before a damaged checkpoint's own can take days.
+    replicas_.for_each_replica([this](const HostedReplica& replica) {
+      if (context_.store.is_checkpoint_in_log(replica.get_group()))
+        verify_checkpoint(replica.get_group(), nullptr);
+    });
   };
   context_.store.scrub_checkpoint_log(lifetime_.guard_callback(std::move(on_done)));
 }
@@ -62,13 +68,15 @@ void Scrubber::scrub_checkpoint(HostedReplica& replica) {
   // Most checkpoints are one read, which takes about as long as this many bytes of a larger one.
   chunk_size_ = 8 * io::kBlockSize;
   step_ = Step::kSegments;
-  auto on_done = [this, group = replica.get_group(),
-                  continuation = make_continuation()](bool is_intact) {
+  verify_checkpoint(replica.get_group(), make_continuation());
+}
+
+void Scrubber::verify_checkpoint(GroupId group, std::shared_ptr<void> continuation) {
+  auto on_done = [this, group, continuation = std::move(continuation)](bool is_intact) {
     HostedReplica* running = replicas_.find_replica(group);
     if (!is_intact && running != nullptr) running->get_checkpointer().rewrite_checkpoint();
   };
-  context_.store.scrub_checkpoint(replica.get_group(),
-                                  lifetime_.guard_callback(std::move(on_done)));
+  context_.store.scrub_checkpoint(group, lifetime_.guard_callback(std::move(on_done)));
 }
 
 void Scrubber::scrub_segments(HostedReplica& replica, vsr::RecordStore& records) {

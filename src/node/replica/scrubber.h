@@ -19,6 +19,8 @@ class Scrubber {
   void scrub_wal();
   void scrub_checkpoint_log();
   void scrub_checkpoint(HostedReplica& replica);
+  // Rewrites the checkpoint of group if it is damaged.
+  void verify_checkpoint(GroupId group, std::shared_ptr<void> continuation);
   void scrub_segments(HostedReplica& replica, vsr::RecordStore& records);
   void finish_group();
   // The result schedules the next chunk when it is destroyed. A pass therefore also continues if a

@@ -64,7 +64,9 @@ std::optional<Buffer> correct_block_of_size(Bytes bytes, std::size_t size, Group
   BufferBuilder block(size);
   block.append(bytes.first(std::min(size, bytes.size())));
   pad_with_zeros(block, size);
-  if (!correct_burst(block, [&] { return has_intact_data(block, group); })) return std::nullopt;
+  const auto is_intact = [&] { return has_intact_data(block, group); };
+  if (!correct_burst(block, is_intact) && !correct_scattered_bursts(block, is_intact))
+    return std::nullopt;
   write_trailer(block, kBlockMarker);
   return block.finish();
 }

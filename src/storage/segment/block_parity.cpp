@@ -103,6 +103,62 @@ std::array<Word, kMaxRowLength> compute_syndrome(Bytes block, const Shape& shape
   return syndrome;
 }
 
+// Adjacent columns whose syndrome is not 0.
+struct ColumnRun {
+  std::size_t start = 0;
+  std::size_t length = 0;
+};
+
+// Applies parts of the syndrome to the data of a damaged block.
+class Corrector {
+ public:
+  Corrector(MutableBytes block, absl::FunctionRef<bool()> is_intact)
+      : block_(block), is_intact_(is_intact) {}
+
+  const Shape& get_shape() const { return shape_; }
+  bool is_corrected() const { return summary_.get_locator() == locator_ && is_intact_(); }
+
+  // Returns whether it has changed the word.
+  bool toggle_word(std::size_t index) {
+    const Word difference = syndrome_[index % shape_.row_length];
+    if (index >= shape_.data_length || difference == 0) return false;
+    const Word word = load_word(block_, index);
+    store_word(block_, index, word ^ difference);
+    summary_.update_locator(index, word, word ^ difference);
+    return true;
+  }
+
+  std::vector<ColumnRun> list_runs() const {
+    std::vector<ColumnRun> runs;
+    for (std::size_t column = 0; column < shape_.row_length; ++column) {
+      if (syndrome_[column] == 0) continue;
+      if (column == 0 || syndrome_[column - 1] == 0) runs.push_back({.start = column});
+      ++runs.back().length;
+    }
+    return runs;
+  }
+
+  // Tries each of runs in each row, also in those of the parity.
+  bool place_runs(std::span<const ColumnRun> runs) {
+    if (runs.empty()) return is_corrected();
+    const ColumnRun run = runs.front();
+    for (std::size_t start = run.start; start < shape_.last_index; start += shape_.row_length) {
+      for (std::size_t index = start; index < start + run.length; ++index) toggle_word(index);
+      if (place_runs(runs.subspan(1))) return true;
+      for (std::size_t index = start; index < start + run.length; ++index) toggle_word(index);
+    }
+    return false;
+  }
+
+ private:
+  MutableBytes block_;
+  absl::FunctionRef<bool()> is_intact_;
+  Shape shape_{block_.size()};
+  DataSummary summary_{block_, shape_};
+  std::array<Word, kMaxRowLength> syndrome_ = compute_syndrome(block_, shape_, summary_);
+  Word locator_ = (load_word(block_, shape_.last_index) >> kFieldBitCount) & kFieldMask;
+};
+
 }  // namespace
 
 std::size_t get_block_size(std::size_t data_size) {
@@ -152,26 +208,31 @@ std::optional<std::size_t> find_trailer_end(Bytes bytes, std::size_t min_size) {
 
 bool correct_burst(MutableBytes block, absl::FunctionRef<bool()> is_intact) {
   if (is_intact()) return true;
-  const Shape shape(block.size());
-  DataSummary summary(block, shape);
-  const auto syndrome = compute_syndrome(block, shape, summary);
-  const Word locator = (load_word(block, shape.last_index) >> kFieldBitCount) & kFieldMask;
-  // Returns whether it has changed the word.
-  const auto toggle_word = [&](std::size_t index) {
-    const Word difference = syndrome[index % shape.row_length];
-    if (index >= shape.data_length || difference == 0) return false;
-    const Word word = load_word(block, index);
-    store_word(block, index, word ^ difference);
-    summary.update_locator(index, word, word ^ difference);
-    return true;
-  };
+  Corrector corrector(block, is_intact);
+  const Shape& shape = corrector.get_shape();
   // The syndrome is applied to a window of row_length words, which slides over the data.
   for (std::size_t index = 0; index < shape.last_index; ++index) {
-    const bool has_left = index >= shape.row_length && toggle_word(index - shape.row_length);
-    const bool has_entered = toggle_word(index);
-    if ((has_left || has_entered) && summary.get_locator() == locator && is_intact()) return true;
+    const bool has_left =
+        index >= shape.row_length && corrector.toggle_word(index - shape.row_length);
+    const bool has_entered = corrector.toggle_word(index);
+    if ((has_left || has_entered) && corrector.is_corrected()) return true;
   }
   return false;
+}
+
+bool correct_scattered_bursts(MutableBytes block, absl::FunctionRef<bool()> is_intact) {
+  // Enough for three damaged words, or two sectors, in a block of 256 KiB.
+  constexpr std::size_t kMaxToggleCount = std::size_t{1} << 20U;
+  Corrector corrector(block, is_intact);
+  std::vector<ColumnRun> runs = corrector.list_runs();
+  std::ranges::sort(runs, std::ranges::greater{}, &ColumnRun::length);
+  const Shape& shape = corrector.get_shape();
+  std::size_t combination_count = 1;
+  for (const ColumnRun& run : runs) {
+    combination_count *= (shape.last_index / shape.row_length) + 1;
+    if (combination_count * run.length > kMaxToggleCount) return false;
+  }
+  return corrector.place_runs(runs);
 }
 
 }  // namespace vrlog::storage

@@ -31,5 +31,7 @@ std::optional<std::size_t> find_trailer_end(Bytes bytes, std::size_t min_size);
 // Tries each burst that explains the trailer, until is_intact accepts the corrected data of block.
 // Returns false, with block unchanged, if it accepts none. It does not correct the trailer.
 bool correct_burst(MutableBytes block, absl::FunctionRef<bool()> is_intact);
+// The same for a few short bursts in different columns of the parity, within a bound on the work.
+bool correct_scattered_bursts(MutableBytes block, absl::FunctionRef<bool()> is_intact);
 
 }  // namespace vrlog::storage

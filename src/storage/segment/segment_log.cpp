@@ -96,8 +96,9 @@ void SegmentLog::adopt_range(OffsetInterval range) {
     // A restore can leave a marker behind, so it counts only if records of the checkpoint are gone.
     if (table_.get_start() >= range.end) {
       discard_batches_from(range.end);
-    } else if (!expiry_markers_.empty()) {
+    } else if (!expiry_markers_.empty() && expiry_markers_.back() > committed_start_) {
       advance_start(expiry_markers_.back());
+      is_start_unconfirmed_ = true;
     }
   }
   for (const Offset base_offset : std::exchange(missing_base_offsets_, {})) {
@@ -276,6 +277,7 @@ void SegmentLog::advance_start(Offset start) {
     hit_probe<"segment.log_restarted">();
     writer_.discard_below(start);
   }
+  if (start >= committed_start_) is_start_unconfirmed_ = false;
   committed_start_ = std::max(committed_start_, start);
   table_.advance_range({.start = start, .end = start});
   damage_.remove_range({.end = start});
@@ -308,6 +310,15 @@ void SegmentLog::delete_expired_segments() {
 void SegmentLog::lower_start(Offset start) {
   committed_start_ = start;
   remove_expiry_markers(Offset{INT64_MAX});
+}
+
+void SegmentLog::drop_unconfirmed_start(OffsetInterval range) {
+  if (!std::exchange(is_start_unconfirmed_, false) || range.start >= committed_start_) return;
+  log_warning("event=leftover_expiry_marker_removed group={} marker_offset={} start_offset={}",
+              table_.get_group(), committed_start_, range.start);
+  lower_start(range.start);
+  discard_batches_from(range.end);
+  adopt_range(range);
 }
 
 void SegmentLog::remove_expiry_markers(Offset max_offset) {

@@ -94,6 +94,9 @@ class SegmentLog {
   void advance_start(Offset start);
   // Undoes an advance_start that a faulty build made. adopt_range must follow.
   void lower_start(Offset start);
+  // range is that of the current applied state. If only an expiry marker has raised the start above
+  // it, the marker belongs to another history, and the offsets between them become damage.
+  void drop_unconfirmed_start(OffsetInterval range);
   bool has_expired_segments() const { return table_.count_segments_below(table_.get_start()) > 0; }
   // Deletes the segments wholly below limit, which is the start in the durable checkpoint.
   void delete_segments_below(Offset limit);
@@ -147,6 +150,8 @@ class SegmentLog {
   // The highest start that retention is known to have reached. Until adopt_range, the table's start
   // is that of the first file, which is higher if an earlier file is missing.
   Offset committed_start_;
+  // Only an expiry marker that boot found vouches for committed_start_.
+  bool is_start_unconfirmed_ = false;
   // The segments that boot found with no data file. adopt_range learns where the last one ends.
   std::vector<Offset> missing_base_offsets_;
   // The offsets of the expiry markers on disk, in increasing order.

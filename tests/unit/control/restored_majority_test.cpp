@@ -42,6 +42,8 @@ class RestoredMembers : public DataFixture {
       if (cluster.find_replica(node, "restored")["role"] != "recovering") continue;
       const Json replicas = cluster.call_admin(node, "node.confirm_restore")["replicas"];
       EXPECT_THAT(replicas, ContainsText(R"("end_offset":1,"partition":0,"topic":"restored")"));
+      // Two confirmations suffice, so the third member must not be asked while its view starts.
+      world.run_for(1s);
     }
     cluster.wait_until_healthy();
     EXPECT_EQ(append_record(1, "restored", "after the confirmation"), 1);

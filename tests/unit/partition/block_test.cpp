@@ -135,12 +135,23 @@ RC_GTEST_PROP(Block, CorrectsOneBurstOf4KiB, (std::uint64_t seed)) {
   RC_ASSERT(storage::correct_block(to_bytes(file).subspan(kBurstSize), kGroup).value() == expected);
 }
 
-TEST(Block, CorrectsNeitherTwoDistantFlipsNorAnotherGroup) {
+TEST(Block, CorrectsThreeFlipsOrTwoSectorsInDifferentColumns) {
   std::mt19937_64 random;
-  std::string block(to_string_view(make_block(make_random_text(random, 30'000))));
+  const Buffer expected = make_block(make_random_text(random, 250'000));
+  std::string block(to_string_view(expected));
+  for (const std::size_t position : {100, 10'000, 200'000}) block[position] ^= 1;
+  EXPECT_EQ(storage::correct_block(to_bytes(block), kGroup), expected);
+  block = to_string_view(expected);
+  for (const std::size_t sector : {0, 301}) block.replace(sector * 512, 512, 512, '?');
+  EXPECT_EQ(storage::correct_block(to_bytes(block), kGroup), expected);
+}
+
+TEST(Block, CorrectsNeitherTwoFlipsInOneColumnNorAnotherGroup) {
+  std::mt19937_64 random;
+  std::string block(to_string_view(make_block(make_random_text(random, 40'000))));
   EXPECT_FALSE(storage::correct_block(to_bytes(block), {kGroup.topic, kGroup.partition + 1}));
   block[100] ^= 1;
-  block[10'000] ^= 1;
+  block[100 + 4096] ^= 1;
   EXPECT_FALSE(storage::correct_block(to_bytes(block), kGroup));
 }
 

@@ -69,5 +69,19 @@ TEST_F(ExpiredFiles, ThatAnInterruptedTransferDeletedAreNoDamage) {
   EXPECT_TRUE(backup.list_files(".expired").empty());
 }
 
+TEST_F(ExpiredFiles, ThatOnlyALeftoverMarkerExplainsAreDamage) {
+  primary.append_batches(60);
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(backup.write_checkpoint());
+  for (const Offset marker_offset : {Offset{30}, Offset{100}}) {
+    backup.get_store().discard_records(marker_offset);
+    world.run_for(1s);
+    backup.restart_replica();
+    backup.get_store().require_retained_records();
+    for (int attempt = 0; attempt < 20; ++attempt) backup.repair_from(primary);
+    EXPECT_EQ(backup.read_stored_batches(), primary.get_committed_batches());
+  }
+}
+
 }  // namespace
 }  // namespace vrlog::partition

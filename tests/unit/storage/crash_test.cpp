@@ -63,11 +63,9 @@ class CrashTest : public testing::TestWithParam<std::tuple<PowerLossMode, int>> 
     node.version = FormatVersion(std::get<int>(GetParam()));
   }
 
-  // Only a tear inside a sector can be mistaken for damage.
   static void verify_boot(const TestNode& node) {
     EXPECT_FALSE(node.directory.is_restored);
-    verify_promises(node.directory.shards[0], node.expected,
-                    std::get<PowerLossMode>(GetParam()) == PowerLossMode::kTearBytes);
+    verify_promises(node.directory.shards[0], node.expected, false);
   }
 };
 
@@ -79,7 +77,7 @@ TEST_P(CrashTest, KeepsPromisesAfterPowerLossAtEveryMutation) {
     configure_node(node);
     node.machine.inject_fault_after(count, DiskFault::kPowerLoss);
     if (node.boot_node()) {
-      run_workload(node, 7, 400);
+      run_workload(node, 7, 440);
       node.close_store();
     }
     has_crashed = !node.process->is_alive();

@@ -37,6 +37,7 @@ TEST_F(LargeEntryTest, BootErasesTornWriteThatLeftOnlyItsEnd) {
   constexpr std::size_t kLostSize = 10 << 20;
   create_store(96 << 20);
   const Buffer before = get_files().read_file(kWalPath);
+  const Buffer previous_end = get_files().read_file(kWalEndPath);
   const std::uint64_t position = write_entries({0}, kLargeBodySize);
   const auto read_write_position = [&] {
     return peek_sector(get_files().read_file(kWalPath).slice(position + kLostSize, kSectorSize))
@@ -44,6 +45,7 @@ TEST_F(LargeEntryTest, BootErasesTornWriteThatLeftOnlyItsEnd) {
   };
   const WalPosition torn_position = read_write_position();
   get_files().overwrite_bytes(kWalPath, position, before.slice(position, kLostSize));
+  get_files().overwrite_bytes(kWalEndPath, 0, previous_end);
   restart_node();
   EXPECT_THAT(get_recovered_ops(0), testing::IsEmpty());
   EXPECT_EQ(get_damage(0), format::LogDamage{});

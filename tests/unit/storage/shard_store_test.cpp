@@ -18,7 +18,7 @@ TEST_F(ShardStoreTest, EntriesOfOneIterationShareOneWrite) {
   create_groups(3);
   const std::uint64_t mutation_count = machine.get_mutation_count();
   write_entries({0, 1, 2, 0, 1, 2});
-  EXPECT_EQ(machine.get_mutation_count() - mutation_count, 1);
+  EXPECT_EQ(machine.get_mutation_count() - mutation_count, 2) << "the ring and its end file";
   verify_restart();
 }
 

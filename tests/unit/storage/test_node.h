@@ -8,6 +8,7 @@
 namespace vrlog::storage {
 
 inline constexpr std::string_view kWalPath = "/data/shard-0/wal";
+inline constexpr std::string_view kWalEndPath = "/data/shard-0/end-position";
 
 // Checks a boot against every completion before it: a promised entry is returned, or its loss is
 // reported. Without is_damage_allowed, nothing may be reported either.

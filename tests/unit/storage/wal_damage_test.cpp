@@ -1,3 +1,4 @@
+#include "storage/shard_recovery.h"
 #include "test_node.h"
 
 namespace vrlog::storage {
@@ -12,6 +13,16 @@ class WalDamageTest : public testing::Test, public TestNode {
  protected:
   WalDamageTest() { create_groups(3); }
 
+  // Leaves the shard record as a release without the end file does.
+  void clear_end_file_flag() {
+    machine.power_off();
+    io::Disk& disk = machine.start_process().get_loop().get_disk();
+    const DataDirectory inspected = inspect_directory(disk, options).value();
+    ShardImage& image = *inspected.shards.at(0).image;
+    image.record.wal.reported_damage.clear();
+    ASSERT_TRUE(image.table->repair_copies(disk) && write_shard_record(image, WalPhase::kOpen));
+  }
+
   LogDamage make_lost_head(std::uint32_t partition, std::size_t op) {
     return {.lost_heads = {{.id = expected[make_group(partition)].log[op - 1].get_id()}}};
   }
@@ -20,6 +31,7 @@ class WalDamageTest : public testing::Test, public TestNode {
 TEST_F(WalDamageTest, DiscardsIncompleteWriteAndItsCompleteSuccessor) {
   write_entries({0});
   const Buffer before = get_files().read_file(kWalPath);
+  const Buffer previous_end = get_files().read_file(kWalEndPath);
   machine.stall_disk(1ms);
   host->append_entry(make_group(0), 3000);
   world.run_for(500us);
@@ -27,6 +39,7 @@ TEST_F(WalDamageTest, DiscardsIncompleteWriteAndItsCompleteSuccessor) {
   wait_until_idle();
   constexpr std::size_t kSectorPosition = io::kBlockSize + 1024;
   get_files().overwrite_bytes(kWalPath, kSectorPosition, before.slice(kSectorPosition, 512));
+  get_files().overwrite_bytes(kWalEndPath, 0, previous_end);
   restart_node();
   EXPECT_THAT(get_recovered_ops(0), ElementsAre(1));
   EXPECT_THAT(directory.findings, IsEmpty());
@@ -61,10 +74,43 @@ TEST_F(WalDamageTest, KeepsTheOtherEntriesOfADamagedWrite) {
   }
 }
 
-TEST_F(WalDamageTest, DamageInTheLastWriteIsUndecidableForItsGroups) {
+TEST_F(WalDamageTest, DamageInTheLastDurableWriteIsNoTornWrite) {
+  get_files().flip_bit(kWalPath, write_entries({0, 1}, 1500) + 1000);
+  restart_node();
+  EXPECT_EQ(get_damage(0), make_lost_head(0, 1));
+  EXPECT_THAT(get_recovered_ops(1), ElementsAre(1));
+}
+
+TEST_F(WalDamageTest, DamageInTheLastWriteAndTheEndFileIsNoTornWrite) {
+  damage_block(kWalPath, write_entries({0}));
+  damage_block(kWalEndPath, 0);
+  restart_node();
+  EXPECT_TRUE(get_damage(0).has_unknown_lost_writes());
+}
+
+TEST_F(WalDamageTest, EndFileRevealsALostLastWrite) {
+  machine.inject_fault_after(0, DiskFault::kLostWrite);
+  write_entries({0});
+  restart_node();
+  EXPECT_TRUE(get_damage(0).has_unknown_lost_writes());
+}
+
+TEST_F(WalDamageTest, TornWriteOfEitherFileLeavesTheHeadKnown) {
+  machine.get_options().power_loss_mode = environment::PowerLossMode::kGarbleFirstSector;
+  for (const std::uint32_t mutation_count : {0U, 1U}) {
+    write_entries({2});
+    machine.inject_fault_after(mutation_count, DiskFault::kPowerLoss);
+    write_entries({mutation_count});
+    restart_node();
+    verify_promises(directory.shards[0], expected, false);
+  }
+}
+
+TEST_F(WalDamageTest, WithoutEndFileDamageInTheLastWriteIsUndecidableForItsGroups) {
   write_entries({1});
   const std::uint64_t position = write_entries({0}, 2000);
   const WalPosition reported_position = host->get_store().get_wal_position();
+  clear_end_file_flag();
   get_files().flip_bit(kWalPath, position + 1500);
   restart_node();
   EXPECT_EQ(get_damage(0), LogDamage{.is_head_unknown = true});
