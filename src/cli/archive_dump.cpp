@@ -13,7 +13,8 @@
 #include "partition/partition.h"
 #include "partition/record_batch.h"
 #include "storage/files.h"
-#include "storage/segment/segment_file.h"
+#include "storage/segment/salvage_reader.h"
+#include "storage/segment/segment_log.h"
 
 namespace vrlog::cli {
 namespace {
@@ -59,33 +60,67 @@ Result<Offset> print_checkpoint(const std::string& path) {
   return file.id.end_offset;
 }
 
-Result<> print_segments(const std::string& directory, GroupId group, Offset end) {
-  io::Disk& disk = io::get_linux_disk();
-  const std::vector<storage::ListedSegment> segments = TRY(storage::list_segments(disk, directory));
-  Result<> result;
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    const storage::SegmentName name{directory, group, segments[index].base_offset,
-                                    segments[index].layout};
-    TRY(storage::check_segment_layout(name.layout, name.get_data_path()));
-    const Offset limit =
-        index + 1 < segments.size() ? std::min(segments[index + 1].base_offset, end) : end;
-    const auto print_batch = [&](storage::BatchView batch) {
-      if (result) result = print_records(batch.get_bytes(), true);
-    };
-    const Offset offset =
-        TRY(storage::scan_batches(disk, name, {.offset = name.base_offset}, limit, print_batch))
-            .offset;
-    if (offset < limit && limit != Offset{INT64_MAX}) {
-      print_line({{"type", "damage"}, {"start_offset", offset.value}, {"end_offset", limit.value}});
+// Prints records in offset order, and a line for each range between them that is missing.
+class RecordPrinter {
+ public:
+  // end is INT64_MAX if it is unknown.
+  Result<> print_segments(const std::string& directory, GroupId group, Offset end) {
+    io::Disk& disk = io::get_linux_disk();
+    const std::vector<storage::ListedSegment> segments =
+        TRY(storage::list_segments(disk, directory));
+    if (!segments.empty()) position_ = segments.front().base_offset;
+    storage::SalvageReader reader(directory, group);
+    while (position_) {
+      const Buffer batches = TRY(reader.read_range(disk, {*position_, end}));
+      if (batches.empty()) break;
+      TRY(print_batches(batches, true));
     }
+    if (end != Offset{INT64_MAX}) skip_to_offset(end);
+    return {};
   }
-  return result;
-}
+
+  Result<> print_entries(const Buffer& frames) {
+    constexpr std::string_view kFrameMagic = "VRLG";
+    for (std::size_t start = 0; start < frames.size();) {
+      const Result<format::Entry> entry =
+          format::parse_entry(frames.slice(start, frames.size() - start));
+      if (entry) {
+        TRY(print_batches(partition::get_entry_batches(*entry), false));
+        skip_to_offset(entry->end_offset);
+        start += entry->frame.size();
+      } else if (entry.error().code == ErrorCode::kCorruption) {
+        print_line({{"type", "damage"}, {"reason", entry.error().message}});
+        start = to_string_view(frames).find(kFrameMagic, start + 1);
+      } else {
+        return tl::make_unexpected(entry.error());
+      }
+    }
+    return {};
+  }
+
+ private:
+  Result<> print_batches(const Buffer& batches, bool is_committed) {
+    if (batches.empty()) return {};
+    const storage::OffsetInterval range = TRY(storage::check_batch_sequence(batches));
+    skip_to_offset(range.start);
+    position_ = range.end;
+    return print_records(batches, is_committed);
+  }
+
+  void skip_to_offset(Offset offset) {
+    if (position_ && *position_ < offset)
+      print_line(
+          {{"type", "damage"}, {"start_offset", position_->value}, {"end_offset", offset.value}});
+    position_ = offset;
+  }
+
+  std::optional<Offset> position_;
+};
 
 }  // namespace
 
 Result<> dump_archive(const std::string& path) {
-  Buffer frames = TRY(storage::read_file(io::get_linux_disk(), path + "/entries"));
+  const Buffer frames = TRY(storage::read_file(io::get_linux_disk(), path + "/entries"));
   std::error_code error;
   const std::string name = std::filesystem::canonical(path, error).filename();
   const std::optional<GroupId> group = storage::parse_replica_name(name.substr(0, name.find('.')));
@@ -105,13 +140,9 @@ Result<> dump_archive(const std::string& path) {
       end = *checkpoint_end;
     }
   }
-  TRY(print_segments(storage::get_segment_path(path), *group, end));
-  while (!frames.empty()) {
-    const format::Entry entry = TRY(format::parse_entry(frames));
-    TRY(print_records(partition::get_entry_batches(entry), false));
-    frames = frames.slice(entry.frame.size(), frames.size() - entry.frame.size());
-  }
-  return {};
+  RecordPrinter printer;
+  TRY(printer.print_segments(storage::get_segment_path(path), *group, end));
+  return printer.print_entries(frames);
 }
 
 }  // namespace vrlog::cli

@@ -11,6 +11,8 @@ namespace {
 
 constexpr const char* kSizeLimitKey = "max.message.bytes";
 constexpr const char* kTimestampTypeKey = "message.timestamp.type";
+// The copy can be larger than its source, and can have fewer replicas.
+constexpr std::array kOmittedKeys{kTimestampTypeKey, "retention.bytes", "min.insync.replicas"};
 // The limit of a new topic during the copy, because the source's may have been higher once. Every
 // cluster accepts it, and a repeated command recognizes it.
 constexpr std::uint64_t kTemporarySizeLimit = (8 << 20) - 1;
@@ -32,13 +34,14 @@ Result<> restore_size_limit(KafkaClient& client, const std::string& name, const 
   });
 }
 
-// The new topic has the settings of source, except that it keeps the records' timestamps.
+// The new topic has the settings of source, except those that could change or delete a record.
 Result<> prepare_target(KafkaClient& client, const Arguments& arguments, const Json& source) {
   const std::string name = arguments.get_text("--to");
   const auto partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
   protocol::NewTopic topic{name, partition + 1, -1};
   Json config = source.at("config");
-  config.erase(kTimestampTypeKey);
+  config.update(source.value("enforced_retention", Json::object()));
+  for (const char* key : kOmittedKeys) config.erase(key);
   config[kSizeLimitKey] = std::to_string(std::max(get_size_limit(source), kTemporarySizeLimit));
   for (const auto& [key, value] : config.items()) {
     topic.configs.push_back({key, value.get<std::string>()});
@@ -103,6 +106,8 @@ void print_report(const Json& report) {
       "Copied {record_count} records of {topic} partition {partition}, offsets [{start_offset}, "
       "{end_offset}), to {to_topic} partition {to_partition}, from offset 0.");
   print_line("Replicas read: {surviving_nodes}. Unreachable: {unreachable_nodes}.");
+  if (!report.at("omitted_settings").empty())
+    print_line("Settings not copied: {omitted_settings}.");
   for (const Json& range : report.at("missing_ranges")) {
     make_line_printer("Missing: no survivor can read offsets [{start_offset}, {end_offset}).")(
         range);
@@ -168,6 +173,10 @@ Result<> run_salvage(const Arguments& arguments) {
                  {"is_sealed", partition.at("is_sealed") ||
                                    (!only_node_id && source.value("has_control_quorum", true))},
                  {"unsealed_nodes", unsealed_nodes}});
+  report["omitted_settings"] = Json::array();
+  for (const char* key : kOmittedKeys) {
+    if (source.at("config").contains(key)) report["omitted_settings"].push_back(key);
+  }
   print_result(arguments, report, print_report);
   return {};
 }

@@ -12,11 +12,17 @@ Result<> SurvivorReader::find_survivors(std::optional<std::int64_t> only_node_id
   if (only_node_id) node_ids = {*only_node_id};
   std::set<Offset> committed_ends;
   std::vector<std::string> failures;
+  std::tuple<ReplicaRead::LogView, std::uint64_t, std::int64_t> highest_rank;
   for (const std::int64_t node_id : node_ids) {
     const Result<ReplicaRead> read = read_replica(node_id, Offset{INT64_MAX});
     (read ? survivors_ : unreachable_nodes_).push_back(node_id);
     if (read) {
-      start_ = std::max(start_, read->start);
+      // `undelete-records` lowers the start, so only the most recent replica has the right one.
+      const auto rank = std::tuple(read->log_view, read->head, -read->start.value);
+      if (survivors_.size() == 1 || rank > highest_rank) {
+        highest_rank = rank;
+        start_ = read->start;
+      }
       committed_end_ = std::max(committed_end_, read->committed_end);
       committed_ends.insert(read->committed_end);
     } else {
@@ -50,23 +56,36 @@ Result<> SurvivorReader::compare_batches(Offset offset) {
 }
 
 Result<Buffer> SurvivorReader::read_batches() {
+  std::optional<Offset> damage_end;
   while (true) {
-    std::optional<Offset> damage_end;
-    ReplicaRead most_recent;
-    for (const std::int64_t node_id : survivors_) {
-      ReplicaRead read = TRY(read_replica(node_id, position_));
-      committed_end_ = std::max(committed_end_, read.committed_end);
-      if (read.damage_end) {
-        damage_end = std::min(damage_end.value_or(*read.damage_end), *read.damage_end);
-      } else if (read.committed_end > position_ && !read.batches.empty()) {
-        return accept_batches(read.batches);
-      } else if (read.log_position > most_recent.log_position) {
-        most_recent = std::move(read);
-      }
-    }
-    if (!damage_end) return accept_batches(most_recent.batches);
-    skip_to_offset(*damage_end);
+    const ReplicaRead read = TRY(read_survivors());
+    if (!read.damage_end) return accept_batches(read.batches);
+    // The first read starts a repair, whose writes can hide records from it.
+    if (std::exchange(damage_end, read.damage_end) == read.damage_end) skip_to_offset(*damage_end);
   }
+}
+
+Result<SurvivorReader::ReplicaRead> SurvivorReader::read_survivors() {
+  std::vector<ReplicaRead> reads;
+  for (const std::int64_t node_id : survivors_) {
+    ReplicaRead read = TRY(read_replica(node_id, position_));
+    committed_end_ = std::max(committed_end_, read.committed_end);
+    if (read.start > position_) {
+      read.damage_end = read.start;
+      read.batches = {};
+    }
+    if (read.committed_end > position_ && !read.batches.empty()) return read;
+    reads.push_back(std::move(read));
+  }
+  // The logs of one view are prefixes of each other, and have every record of earlier commits.
+  const auto last_view = std::ranges::max_element(reads, {}, &ReplicaRead::log_view)->log_view;
+  ReplicaRead result;
+  for (const ReplicaRead& read : reads) {
+    if (read.log_view == last_view && !read.batches.empty()) return read;
+    if (read.damage_end && (read.log_view == last_view || read.committed_end > position_))
+      result.damage_end = std::min(result.damage_end.value_or(*read.damage_end), *read.damage_end);
+  }
+  return result;
 }
 
 Json SurvivorReader::make_report() const {
@@ -96,10 +115,12 @@ Result<SurvivorReader::ReplicaRead> SurvivorReader::read_replica(std::int64_t no
   const auto get_offset = [&](const char* key) {
     return Offset{response.at(key).get<std::int64_t>()};
   };
-  ReplicaRead read{.start = get_offset("start_offset"),
-                   .committed_end = get_offset("committed_end_offset"),
-                   .log_position = response.at("log_position"),
-                   .batches = Buffer::copy_from(to_bytes(batches))};
+  ReplicaRead read{
+      .start = get_offset("start_offset"),
+      .committed_end = get_offset("committed_end_offset"),
+      .log_view = {response.at("log_position").at(0), response.at("log_position").at(1)},
+      .head = response.at("log_position").at(2),
+      .batches = Buffer::copy_from(to_bytes(batches))};
   if (!response.at("damage_end_offset").is_null())
     read.damage_end = get_offset("damage_end_offset");
   return read;

@@ -27,14 +27,20 @@ class SurvivorReader {
  private:
   // A response of `partition.read_replica`.
   struct ReplicaRead {
+    // The epoch and the view.
+    using LogView = std::pair<std::uint64_t, std::uint64_t>;
+
     Offset start;
     Offset committed_end;
-    std::vector<std::uint64_t> log_position;
+    LogView log_view;
+    std::uint64_t head = 0;
     Buffer batches;
     std::optional<Offset> damage_end;
   };
 
   Result<ReplicaRead> read_replica(std::int64_t node_id, Offset offset);
+  // Returns the batches at position_, or else the first offset after it that a survivor may have.
+  Result<ReplicaRead> read_survivors();
   // Fails if two survivors have different batches at offset.
   Result<> compare_batches(Offset offset);
   // Returns those of batches that follow position_, and advances it past them.

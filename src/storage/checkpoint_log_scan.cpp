@@ -80,6 +80,15 @@ std::vector<SharedPart> CheckpointLogScan::retain_all_parts(GroupId group) const
   return retained;
 }
 
+std::vector<Buffer> CheckpointLogScan::copy_all_contents(GroupId group) const {
+  std::vector<Buffer> contents;
+  if (const auto parts = parts_.find(group); parts != parts_.end()) {
+    for (const ScannedPart& part : parts->second)
+      contents.push_back(Buffer::copy_from(part.content));
+  }
+  return contents;
+}
+
 Result<RecoveredCheckpoint> CheckpointLogScan::open_checkpoint(GroupId group,
                                                                StoredCheckpoint& stored) const {
   const ScannedPart* root_part =

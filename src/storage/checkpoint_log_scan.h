@@ -24,6 +24,7 @@ class CheckpointLogScan {
   Result<RecoveredCheckpoint> open_checkpoint(GroupId group, StoredCheckpoint& stored) const;
   // Also retains the files that may hold an unreadable part of group.
   std::vector<SharedPart> retain_all_parts(GroupId group) const;
+  std::vector<Buffer> copy_all_contents(GroupId group) const;
 
  private:
   struct ScannedPart {

@@ -30,6 +30,8 @@ struct RecoveredReplica {
   // The checkpoint's file, root or a link is missing or damaged. The replica needs a state
   // transfer, or create_replica with a new incarnation.
   bool is_checkpoint_lost = false;
+  // If the state or the checkpoint is lost: the intact parts of the group in the checkpoint log.
+  std::vector<Buffer> orphaned_contents;
   // The valid entries above the checkpoint in WAL order, with duplicates and abandoned branches.
   std::vector<format::Entry> entries;
   // The replica was fresh in the previous process, and the files hold all of its writes.

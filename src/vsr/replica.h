@@ -102,9 +102,10 @@ class Replica {
   // Returns the next committed entry, which now counts as applied, or null. The entry may not be
   // in the local WAL yet. The pointer is valid until trim_cache or install_checkpoint.
   const format::Entry* take_committed_entry();
-  // Returns an entry that is in memory, committed or not, or null. Salvage reads the unapplied
-  // ones.
+  // Returns an entry that is in memory, committed or not, or null.
   const format::Entry* find_entry(Op op) const { return log_.find_entry(op); }
+  // For salvage. It includes the intact entries around each hole of the log.
+  std::vector<format::Entry> list_unapplied_entries() const;
   format::EntryId get_commit_id() const { return log_.get_id(commit_); }
   format::EntryId get_applied_id() const { return log_.get_id(applied_); }
   Offset get_applied_end_offset() const { return log_.get_end_offset(applied_); }

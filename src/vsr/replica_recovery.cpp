@@ -53,6 +53,17 @@ void Replica::repair_holes() {
   writes_.mark_state_changed();
 }
 
+std::vector<format::Entry> Replica::list_unapplied_entries() const {
+  std::vector<format::Entry> entries;
+  Op op = applied_;
+  for (; log_.find_entry(op + 1) != nullptr; ++op) entries.push_back(*log_.find_entry(op + 1));
+  if (has_holes()) {
+    std::ranges::move(staged_.list_branch(get_durable_state().log_head, log_view_, op),
+                      std::back_inserter(entries));
+  }
+  return entries;
+}
+
 // Returns true once the log contains target, or committed entries have superseded it.
 bool Replica::repair_chain(ChainTarget& target) {
   auto chain = staged_.trace_chain(target, log_, commit_);

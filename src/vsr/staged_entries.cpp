@@ -1,5 +1,7 @@
 #include "vsr/staged_entries.h"
 
+#include <ranges>
+
 #include "vsr/protocol_entry.h"
 
 namespace vrlog::vsr {
@@ -64,6 +66,34 @@ std::optional<std::vector<format::Entry>> StagedEntries::trace_chain(ChainTarget
   if (!log.contains(cursor)) chain.clear();
   std::ranges::reverse(chain);
   return chain;
+}
+
+std::vector<format::Entry> StagedEntries::list_branch(format::EntryId log_head,
+                                                      format::EpochView log_view, Op base) const {
+  std::vector<format::Entry> branch;
+  format::EntryId expected = log_head;
+  for (auto end = entries_.end(); end != entries_.begin() && std::prev(end)->first.op > base;) {
+    const Op op = std::prev(end)->first.op;
+    const auto can_be_in_log = [&](const format::Entry& entry) {
+      if (op == expected.op) return entry.get_id() == expected;
+      if (op == log_head.op) return entry.get_id() == log_head;
+      if (op > log_head.op) return entry.prepared_in == log_view;
+      return branch.empty() ? entry.prepared_in <= log_view
+                            : entry.prepared_in <= branch.back().prepared_in &&
+                                  entry.end_offset <= branch.back().end_offset;
+    };
+    const format::Entry* latest = nullptr;
+    const auto begin = entries_.lower_bound({.op = op});
+    for (const auto& [id, entry] : std::ranges::subrange(begin, std::exchange(end, begin))) {
+      if (can_be_in_log(entry) && (latest == nullptr || entry.prepared_in > latest->prepared_in))
+        latest = &entry;
+    }
+    if (latest == nullptr) continue;
+    branch.push_back(*latest);
+    expected = get_parent_id(*latest);
+  }
+  std::ranges::reverse(branch);
+  return branch;
 }
 
 }  // namespace vrlog::vsr

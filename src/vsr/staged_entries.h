@@ -35,6 +35,11 @@ class StagedEntries {
   // is missing, it sets target.missing and returns nothing.
   std::optional<std::vector<format::Entry>> trace_chain(ChainTarget& target, const Log& log,
                                                         Op commit) const;
+  // Returns the entries above base, in op order, of the log that a durable record describes. Unlike
+  // trace_chain it continues below a missing entry, with the latest one that can precede it. That
+  // can be an abandoned entry, so only salvage may use the result.
+  std::vector<format::Entry> list_branch(format::EntryId log_head, format::EpochView log_view,
+                                         Op base) const;
 
  private:
   std::map<format::EntryId, format::Entry> entries_;

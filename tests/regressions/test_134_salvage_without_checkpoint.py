@@ -1,7 +1,5 @@
 """Salvage reads the intact segments of a survivor that has lost its checkpoint."""
 
-import pytest
-
 from faults.damage import CHECKPOINTS, zero_file
 from faults.node_faults import kill_nodes
 from harness.symptoms import check_symptom
@@ -12,7 +10,6 @@ from regressions.salvaging import run_salvage
 VALUES = [f"value-{index}" for index in range(100)]
 
 
-@pytest.mark.known_bug(134)
 def test_survivor_with_damaged_checkpoint_is_salvaged(start_fault_cluster):
     cluster = start_fault_cluster(6, 1, rack_count=3, checkpoint_interval="1s")
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "4,5,6")

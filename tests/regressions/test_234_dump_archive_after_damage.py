@@ -3,8 +3,6 @@
 import base64
 import json
 
-import pytest
-
 from faults.damage import overwrite_bytes
 from faults.test_forks import LOST, SHARED
 from harness.commands import VRLOG, run_command
@@ -12,7 +10,6 @@ from harness.symptoms import check_symptom
 from regressions.cluster_setups import start_forked_cluster
 
 
-@pytest.mark.known_bug(234)
 def test_records_after_damaged_block_are_printed(start_fault_cluster):
     cluster = start_forked_cluster(start_fault_cluster)
     cluster.run_admin("node", "resolve-forks", node_id=2)

@@ -75,6 +75,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
     return snapshot_worker_.is_loading() || checkpointer_.is_installing();
   }
   SnapshotScheduler& get_snapshot_scheduler() { return context_.snapshots; }
+  storage::ShardStore& get_store() const { return context_.store; }
   SnapshotWorker& get_snapshot_worker() { return snapshot_worker_; }
   // Raises this replica's share of the entry cache, for a peer that installs its snapshot.
   void pin_entry_cache(std::size_t snapshot_size);

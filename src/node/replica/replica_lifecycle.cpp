@@ -57,8 +57,7 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
       // Its replacement would delete segments of which no peer has a copy.
       if (marker) TRY(storage::archive_replica(disk, path, {.op = marker->op}, {}));
       hit_probe<"node.replica_unusable">();
-      slots_[replica.group].state = SlotState::kUnusable;
-      slots_[replica.group].is_moved = replica.is_moved;
+      keep_unusable_replica(replica);
       continue;
     }
     const format::EntryId commit =
@@ -201,9 +200,7 @@ void ReplicaSet::reconcile_replica(GroupId group) {
   }
 }
 
-void ReplicaSet::replace_unusable_replica(GroupId group, NodeId primary) {
-  // Heartbeats arrive while the node still verifies its identity.
-  if (!metadata_ || is_closing_ || metadata_->find_assignment(group) == nullptr) return;
+UnusableSegments& ReplicaSet::get_unusable_segments(GroupId group) {
   const auto on_verdict = [this, group](UnusableSegments::Verdict verdict) {
     const control::Assignment* assignment = metadata_->find_assignment(group);
     if (verdict == UnusableSegments::Verdict::kDifferent) {
@@ -217,13 +214,26 @@ void ReplicaSet::replace_unusable_replica(GroupId group, NodeId primary) {
   std::unique_ptr<UnusableSegments>& segments = slots_.at(group).unusable_segments;
   if (!segments)
     segments = std::make_unique<UnusableSegments>(context_, segment_cache_, group, on_verdict);
+  return *segments;
+}
+
+void ReplicaSet::keep_unusable_replica(const storage::RecoveredReplica& replica) {
+  slots_[replica.group].state = SlotState::kUnusable;
+  slots_[replica.group].is_moved = replica.is_moved;
+  if (replica.group.topic >= kFirstUserTopic)
+    get_unusable_segments(replica.group).allow_salvage(replica);
+}
+
+void ReplicaSet::replace_unusable_replica(GroupId group, NodeId primary) {
+  // Heartbeats arrive while the node still verifies its identity.
+  if (!metadata_ || is_closing_ || metadata_->find_assignment(group) == nullptr) return;
+  UnusableSegments& segments = get_unusable_segments(group);
   // A primary that has lost its majority together with this member serves for failure_timeout.
   const bool is_member = metadata_->find_assignment(group)->membership.find_member(
                              context_.options.node_id) != nullptr;
-  const Duration serving_duration =
-      context_.loop.get_monotonic_time() - segments->get_creation_time();
-  if (!is_member || serving_duration > 2 * context_.options.replica.failure_timeout)
-    segments->compare_records(primary);
+  if (segments.measure_serving_duration() > 2 * context_.options.replica.failure_timeout ||
+      !is_member)
+    segments.compare_records(primary);
 }
 
 constexpr int kRemovalTimeoutCount = 6;
@@ -379,9 +389,9 @@ void ReplicaSet::archive_replica(HostedReplica& replica) {
   if (!checkpoint_applied_entries(store_, replica)) return;
   format::EntryId head = replica.get_protocol().get_applied_id();
   BufferBuilder frames;
-  while (const format::Entry* entry = replica.get_protocol().find_entry(head.op + 1)) {
-    frames.append(entry->frame);
-    head = entry->get_id();
+  for (const format::Entry& entry : replica.get_protocol().list_unapplied_entries()) {
+    frames.append(entry.frame);
+    head = entry.get_id();
   }
   archive_directory(replica.get_group(), head, frames.finish());
 }

@@ -233,7 +233,8 @@ void ReplicaMove::suspend_move(ReplicaSet& failed_set, ReplicaSet& remaining_set
   step_ = Step::kFinished;
   lifetime_.emplace();
   failed_set.transfer_group(group_, remaining_set);
-  remaining_set.keep_moved_replica(group_);
+  remaining_set.keep_unusable_replica(
+      {.group = group_, .state = boot_.durable, .entries = boot_.entries, .is_moved = true});
 }
 
 void ReplicaMove::cancel_move(std::string_view reason) {

@@ -1,8 +1,7 @@
 #include "node/replica/replica_service.h"
 
 #include "node/replica/record_checksum.h"
-#include "partition/partition.h"
-#include "storage/segment/batch_view.h"
+#include "node/replica/salvage_source.h"
 
 namespace vrlog::node {
 namespace {
@@ -111,43 +110,8 @@ void answer_call(HostedReplica& replica, const ExchangeLineages& call, CallCallb
   on_done(ExchangeLineages::Reply{std::move(lineage)});
 }
 
-Buffer read_unapplied_batches(const vsr::Replica& protocol, Offset start, std::size_t max_size) {
-  BufferBuilder batches;
-  for (Op op = protocol.get_applied_id().op + 1; batches.size() < max_size; ++op) {
-    const format::Entry* entry = protocol.find_entry(op);
-    if (entry == nullptr) break;
-    if (entry->end_offset > start) batches.append(partition::get_entry_batches(*entry));
-  }
-  return batches.finish();
-}
-
 void answer_call(HostedReplica& replica, const SalvageRecords& call, CallCallback on_done) {
-  constexpr std::size_t kSize = kMaxChunkSize / 4;
-  vsr::RecordStore& records = *replica.get_machine().get_record_store();
-  const vsr::ReplicaStatus status = replica.get_protocol().get_status();
-  SalvageRecords::Reply reply{records.get_stored_range(), status.log_view, status.head};
-  const Offset low_watermark =
-      dynamic_cast<const partition::Partition&>(replica.get_machine()).get_offset_range().start;
-  reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
-  const Offset start = std::max(call.start, reply.stored.start);
-  if (start >= reply.stored.end) {
-    reply.batches = read_unapplied_batches(replica.get_protocol(), start, kSize);
-    on_done(std::move(reply));
-    return;
-  }
-  auto on_chunk = [&records, start, reply,
-                   on_done = std::move(on_done)](const Result<vsr::RecordChunk>& chunk) mutable {
-    const std::optional<vsr::OffsetRange> damage = records.find_damaged_range(start);
-    if (chunk) {
-      reply.batches = chunk->bytes;
-    } else if (damage && damage->start == start) {
-      reply.damage_end = damage->end;
-    } else {
-      return on_done(CallFailure{chunk.error().message});
-    }
-    on_done(std::move(reply));
-  };
-  records.read_chunk(start, kSize, std::move(on_chunk));
+  salvage_records(replica, call.start, std::move(on_done));
 }
 
 void answer_call(HostedReplica& replica, const SealReplica& /*call*/, CallCallback on_done) {

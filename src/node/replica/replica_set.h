@@ -86,11 +86,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     target.slots_.try_emplace(group);
   }
   void reopen_replica(vsr::BootState boot, const storage::RecoveredCheckpoint& checkpoint);
-  // Keeps the files of an interrupted move, which must not run, as those of an unusable replica.
-  void keep_moved_replica(GroupId group) {
-    slots_[group].state = SlotState::kUnusable;
-    slots_[group].is_moved = true;
-  }
+  // The replica must not run. Its records stay until a primary has them, and can be salvaged.
+  void keep_unusable_replica(const storage::RecoveredReplica& replica);
   bool is_closing() const { return is_closing_; }
 
   // These include the replicas that do not run.
@@ -108,7 +105,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     return found == running_.end() ? nullptr : found->second.replica;
   }
 
-  // Returns null unless the group's replica is unusable and its comparison has started.
+  // Returns null unless the group's replica is unusable.
   UnusableSegments* find_unusable_segments(GroupId group) const {
     const auto found = slots_.find(group);
     return found == slots_.end() ? nullptr : found->second.unusable_segments.get();
@@ -261,6 +258,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void confirm_current_epoch(Slot& slot) const;
   void create_learner(GroupId group);
   void reincarnate_replica(HostedReplica& replica);
+  UnusableSegments& get_unusable_segments(GroupId group);
   void replace_unusable_replica(GroupId group, NodeId primary);
   void archive_replica(HostedReplica& replica);
   void archive_directory(GroupId group, format::EntryId head, Buffer entry_frames);

@@ -144,7 +144,23 @@ void UnusableSegments::report_verdict(Verdict verdict) {
   context_.loop.defer_task(lifetime_->guard_callback([this, verdict] { on_verdict_(verdict); }));
 }
 
+void UnusableSegments::allow_salvage(const storage::RecoveredReplica& replica) {
+  salvage_reader_ = std::make_shared<UnusableReplicaReader>(
+      context_.store.get_segment_directory(group_), replica);
+}
+
 void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback on_done) {
+  if (const auto* salvage = std::get_if<SalvageRecords>(&arguments);
+      salvage != nullptr && salvage_reader_) {
+    return queue_->submit_job(
+        [reader = salvage_reader_, start = salvage->start](io::Disk& disk) {
+          return reader->read_records(disk, start);
+        },
+        [on_done = std::move(on_done)](Result<SalvageRecords::Reply> reply) mutable {
+          if (!reply) return on_done(CallFailure{reply.error().message});
+          on_done(*std::move(reply));
+        });
+  }
   // The lineage is lost, and the comparison of all records takes its place.
   if (const auto* exchange = std::get_if<ExchangeLineages>(&arguments);
       exchange != nullptr && is_donor_)
@@ -165,6 +181,7 @@ void UnusableSegments::close_segments(Task on_closed) {
   lifetime_.reset();
   permit_.reset();
   is_donor_ = false;
+  salvage_reader_.reset();
   if (!segments_) return on_closed();
   segments_->close_segments(std::move(on_closed));
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "node/replica/replica_context.h"
+#include "node/replica/unusable_replica_reader.h"
 #include "storage/segment/segment_log.h"
 
 namespace vrlog::node {
@@ -17,10 +18,16 @@ class UnusableSegments final : storage::SegmentListener {
   UnusableSegments(ReplicaContext& context, storage::SegmentCache& cache, GroupId group,
                    Function<void(Verdict)> on_verdict);
 
-  MonotonicTime get_creation_time() const { return creation_time_; }
+  // Call it whenever a primary serves. Returns the time since the first call.
+  Duration measure_serving_duration() {
+    const MonotonicTime now = context_.loop.get_monotonic_time();
+    if (!first_served_time_) first_served_time_ = now;
+    return now - *first_served_time_;
+  }
   // Starts a pass over the unverified offsets, unless one is running.
   void compare_records(NodeId primary);
-  // Answers the calls of a RecordRepair.
+  void allow_salvage(const storage::RecoveredReplica& replica);
+  // Answers the calls of a RecordRepair and of salvage.
   void serve_call(const CallArguments& arguments, CallCallback on_done);
   // The object can then only be destroyed.
   void close_segments(Task on_closed);
@@ -44,10 +51,12 @@ class UnusableSegments final : storage::SegmentListener {
   ReplicaContext& context_;
   storage::SegmentCache& cache_;
   GroupId group_;
-  MonotonicTime creation_time_ = context_.loop.get_monotonic_time();
+  std::optional<MonotonicTime> first_served_time_;
   Function<void(Verdict)> on_verdict_;
   std::unique_ptr<io::DiskQueue> queue_;
   std::unique_ptr<storage::SegmentLog> segments_;
+  // Only the jobs of queue_ use it.
+  std::shared_ptr<UnusableReplicaReader> salvage_reader_;
   NodeId primary_;
   // The offsets that remain in this pass, and those that the primary failed to read in it.
   std::deque<vsr::OffsetRange> pending_ranges_;

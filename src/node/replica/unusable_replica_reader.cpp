@@ -1,0 +1,61 @@
+#include "node/replica/unusable_replica_reader.h"
+
+#include "node/replica/salvage_source.h"
+#include "storage/segment/segment_log.h"
+#include "vsr/staged_entries.h"
+
+namespace vrlog::node {
+
+UnusableReplicaReader::UnusableReplicaReader(std::string segment_directory,
+                                             storage::RecoveredReplica replica)
+    : segment_directory_(std::move(segment_directory)),
+      reader_(segment_directory_, replica.group),
+      state_(replica.state.value_or(format::DurableState{})) {
+  // Without its root, only its content shows that a part is a run.
+  for (const Buffer& part : replica.orphaned_contents) {
+    const Result<storage::OffsetInterval> range = storage::check_batch_sequence(part);
+    if (range && range->start < range->end) runs_.emplace_back(*range, part);
+  }
+  vsr::StagedEntries staged;
+  for (format::Entry& entry : replica.entries) staged.add_entry(std::move(entry));
+  entries_ = staged.list_branch(state_.log_head, state_.log_view, state_.checkpoint.entry.op);
+}
+
+Result<SalvageRecords::Reply> UnusableReplicaReader::read_records(io::Disk& disk, Offset start) {
+  if (!stored_range_) stored_range_ = TRY(find_stored_range(disk));
+  SalvageRecords::Reply reply{*stored_range_, state_.log_view};
+  start = std::max(start, reply.stored.start);
+  if (start < reply.stored.end) {
+    add_stored_batches(TRY(read_stored_batches(disk, start)), {start, reply.stored.end}, reply);
+  } else {
+    add_entry_batches(entries_, start, reply);
+  }
+  return reply;
+}
+
+// Segments and runs hold only committed records.
+Result<vsr::OffsetRange> UnusableReplicaReader::find_stored_range(io::Disk& disk) {
+  const auto segments = TRY(storage::list_segments(disk, segment_directory_));
+  vsr::OffsetRange range{.end = state_.checkpoint.end_offset};
+  if (!segments.empty())
+    range = {segments.front().base_offset, std::max(range.end, segments.back().base_offset)};
+  while (true) {
+    const Buffer batches = TRY(read_stored_batches(disk, range.end));
+    if (batches.empty()) return range;
+    range.end = TRY(storage::check_batch_sequence(batches)).end;
+  }
+}
+
+Result<Buffer> UnusableReplicaReader::read_stored_batches(io::Disk& disk, Offset start) {
+  Buffer batches = TRY(reader_.read_range(disk, {start, Offset{INT64_MAX}}));
+  for (const auto& [range, run] : runs_) {
+    if (range.end <= start || (!batches.empty() && storage::BatchView(batches).get_base_offset() <=
+                                                       std::max(range.start, start)))
+      continue;
+    const std::size_t position = storage::measure_batches_before(run, start);
+    batches = run.slice(position, run.size() - position);
+  }
+  return batches;
+}
+
+}  // namespace vrlog::node
