@@ -3,8 +3,6 @@
 import re
 from pathlib import Path
 
-import pytest
-
 from faults.damage import SEGMENTS
 from faults.loop_disk import DISK_SIZE
 from faults.node_client import NodeClient
@@ -20,7 +18,6 @@ def has_unlinked_segment(cluster, disk):
     return re.search(rf"{disk.mount_point}/.*\.segment \(deleted\)", descriptors.stdout)
 
 
-@pytest.mark.known_bug(407, is_race=True)
 def test_working_disk_frees_deleted_segments(tmp_path):
     with (run_two_disk_cluster(tmp_path, DISK_SIZE, record_deletion_delay="0s",
                                checkpoint_interval="1s") as (cluster, (hung_disk, working_disk)),

@@ -7,6 +7,8 @@
 
 #include <atomic>
 #include <csignal>
+#include <map>
+#include <mutex>
 
 #include "io/linux/descriptor.h"
 #include "io/linux/worker_pool.h"
@@ -35,13 +37,17 @@ class Truncator {
   ~Truncator() { is_stopping_ = true; }
 
   void add_file(Descriptor file, off_t size) {
-    if (file_count_ >= std::min(kMaxQueuedFileCount, ::sysconf(_SC_OPEN_MAX) / 32)) return;
+    // All devices share the descriptors of the process.
+    static std::atomic<std::int64_t> total_file_count = 0;
+    if (total_file_count >= std::min(kMaxQueuedFileCount, ::sysconf(_SC_OPEN_MAX) / 32)) return;
     if (!worker_.reserve_thread()) return;
     ++file_count_;
+    ++total_file_count;
     initial_backlog_size_ = backlog_size_ += size;
     worker_.enqueue_task([this, file = std::move(file), size] {
       backlog_size_ -= truncate_file(file, size);
       --file_count_;
+      --total_file_count;
     });
   }
 
@@ -76,12 +82,19 @@ Descriptor open_for_truncation(const std::string& path) {
   return Descriptor(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
 }
 
+// The shards share the rate of each device, and a hung device delays no other.
+Truncator& get_truncator(dev_t device) {
+  static std::mutex mutex;
+  static std::map<dev_t, Truncator> truncators;
+  const std::lock_guard lock(mutex);
+  return truncators[device];
+}
+
 void free_unlinked_file(Descriptor file, off_t max_immediate_size) {
   const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : 0;
-  // All shards use one disk, so they share the rate.
-  static Truncator truncator;
-  if (size > max_immediate_size && is_last_reference(file))
-    truncator.add_file(std::move(file), size);
+  struct stat status{};
+  if (size > max_immediate_size && is_last_reference(file) && ::fstat(file.get(), &status) == 0)
+    get_truncator(status.st_dev).add_file(std::move(file), size);
 }
 
 }  // namespace
