@@ -10,11 +10,24 @@
 namespace vrlog::cli {
 namespace {
 
+bool is_in_use(const std::string& path) {
+  const auto lock = io::get_linux_disk().lock_directory(path);
+  return !lock && lock.error().code == ErrorCode::kUnavailable;
+}
+
 // Returns the report of a single directory, or {"directories": [report], "failures": [text]}.
 Result<Json> report_directories(
     const Arguments& arguments,
-    absl::FunctionRef<Result<Json>(const storage::DataDirectory&)> make_report) {
+    absl::FunctionRef<Result<Json>(const storage::DataDirectory&)> describe_directory) {
   const std::vector<std::string> paths = arguments.get_texts("DIRECTORY");
+  const bool has_running_node = std::ranges::any_of(paths, is_in_use);
+  const auto make_report = [&](const storage::DataDirectory& directory) -> Result<Json> {
+    Json report = TRY(describe_directory(directory));
+    report["is_in_use"] = has_running_node;
+    // Files that change between two reads look damaged or restored.
+    if (has_running_node) report.update({{"is_restored", false}, {"findings", Json::array()}});
+    return report;
+  };
   const storage::VolumeSet volumes =
       TRY(storage::inspect_volumes(io::get_linux_disk(), node::make_inspection_options({}), paths));
   if (volumes.directories.front().is_empty)
@@ -40,6 +53,10 @@ void print_check_report(Json report) {
   report.erase("findings");
   print_fields(report);
   for (const Json& finding : findings) fmt::print("Finding: {}\n", format_value(finding));
+  if (report.at("is_in_use").get<bool>())
+    fmt::print(
+        "A node is using the directory, so it was not checked for damage; stop the node, or run "
+        "`vrlog cluster verify`.\n");
   fmt::print("This binary can open the directory.\n");
 }
 
