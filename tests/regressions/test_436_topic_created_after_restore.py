@@ -2,15 +2,12 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from faults.test_restored_groups import back_up_nodes
 from harness.commands import wait_until
 from harness.symptoms import check_symptom
 from regressions.restores import confirm_restores, restore_nodes
 
 
-@pytest.mark.known_bug(436, is_race=True)
 def test_topics_created_during_confirmation_get_primaries(start_fault_cluster):
     def create_topic(node_id):
         def try_creation():

@@ -63,6 +63,7 @@ Result<std::map<GroupId, Assignment>> parse_assignments(const ClusterView& view,
     assignments[group] = make_founding_assignment(metadata, group, *nodes, topic.format_version);
     ++group.partition;
   }
+  TRY(check_founders(view, assignments));
   return assignments;
 }
 

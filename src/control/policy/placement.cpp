@@ -149,7 +149,26 @@ Result<std::map<GroupId, Assignment>> place_partitions(const ClusterView& view,
     assignments[group.id] =
         make_founding_assignment(metadata, group.id, group.targets, topic.format_version);
   }
+  TRY(check_founders(view, assignments));
   return assignments;
+}
+
+Result<> check_founders(const ClusterView& view, const std::map<GroupId, Assignment>& assignments) {
+  for (const auto& [group, assignment] : assignments) {
+    const auto count_nodes = [&](Liveness liveness) -> std::size_t {
+      return std::ranges::count_if(assignment.target_nodes, [&](NodeId node) {
+        return view.get_observation(node).liveness == liveness;
+      });
+    };
+    if (count_nodes(Liveness::kUnknown) == 0 ||
+        count_nodes(Liveness::kUp) >= assignment.membership.get_majority_size())
+      continue;
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the nodes of partition={} have not registered with the new control primary yet",
+        group.partition);
+  }
+  return {};
 }
 
 }  // namespace vrlog::control

@@ -20,4 +20,9 @@ Result<std::map<GroupId, Assignment>> place_partitions(const ClusterView& view,
                                                        const TopicDefinition& topic,
                                                        std::uint32_t partition_count);
 
+// Returns kUnavailable while a majority of some group's founders depends on nodes that have yet to
+// register with this primary. They may have another DiskId by now, and would then start as
+// learners.
+Result<> check_founders(const ClusterView& view, const std::map<GroupId, Assignment>& assignments);
+
 }  // namespace vrlog::control

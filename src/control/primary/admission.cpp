@@ -46,8 +46,10 @@ std::optional<SessionEnd> find_refusal(ClusterView& view, const Register& reques
   const ClusterMetadata& metadata = view.get_metadata();
   const NodeRegistration& node = request.node;
   const NodeInfo* known = metadata.find_node(node.id);
+  // A boot without one of the disks has a new DiskId, but only an empty node has no metadata.
   if (known != nullptr && known->state == NodeState::kDecommissioned &&
-      known->disk_id == node.disk_id && known->process_id != node.process_id) {
+      (known->disk_id == node.disk_id || request.metadata_version != MetadataVersion{}) &&
+      known->process_id != node.process_id) {
     return SessionEnd{
         .cause = SessionEndCause::kRefused,
         .reason = fmt::format("node_id={} is decommissioned; to add the node again, start it "
