@@ -4,8 +4,6 @@ import contextlib
 import threading
 import time
 
-import pytest
-
 from faults.node_client import make_batch
 from faults.node_faults import pause_nodes
 from harness.commands import wait_until
@@ -21,7 +19,6 @@ def send_later_batches(client):
             client.send_batch(LATER_BATCH)
 
 
-@pytest.mark.known_bug(203, is_race=True)
 def test_stored_batches_are_prefix_after_broken_connection(start_fault_cluster, connect_client):
     def break_connection(recording, _):
         if b"lost batch" in recording:

@@ -26,8 +26,11 @@ class Outbox : public boost::intrusive_ref_counter<Outbox<Message>, boost::threa
     messages_.push_back(std::move(message));
   }
 
+  void discard_messages() { messages_.clear(); }
+
  private:
   void deliver_messages() {
+    if (messages_.empty()) return;
     messages_.swap(delivered_);
     messages_.reserve(delivered_.size());
     deliver_(delivered_);

@@ -56,6 +56,12 @@ void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
   outbox->add_message(std::move(request));
 }
 
+void RequestExchange::handle_disconnection(NodeId node) {
+  if (const auto outbox = node_requests_.find(node); outbox != node_requests_.end())
+    outbox->second->discard_messages();
+  forwarding_.discard_requests(node);
+}
+
 std::int64_t RequestExchange::get_deadline_ms(NodeId node, Duration timeout) const {
   if (node == node_id_ || peers_.format_level < kFirstDeadlineVersion) return 0;
   const auto offset = clock_offsets_ms_.find(node);

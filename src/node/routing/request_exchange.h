@@ -38,7 +38,7 @@ class RequestExchange {
   void handle_forwarded_requests(net::ConnectionId connection, ForwardedRequests forwarded);
   void handle_forwarded_replies(NodeId sender, ForwardedReplies forwarded);
   // The request lane to node has failed, so the requests that wait for it are lost.
-  void handle_disconnection(NodeId node) { forwarding_.discard_requests(node); }
+  void handle_disconnection(NodeId node);
 
  private:
   std::int64_t get_time_ms() const { return loop_.get_monotonic_time().time_since_epoch() / 1ms; }

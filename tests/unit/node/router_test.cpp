@@ -201,6 +201,22 @@ TEST_F(Forwarding, DisconnectionDiscardsWaitingRequests) {
   EXPECT_LT(primary.admission.get_requests().size(), 20);
 }
 
+TEST_F(Forwarding, DisconnectionDiscardsRequestsOfTheSameIteration) {
+  for (const bool was_connected : {true, false}) {
+    cluster.submit_request();
+    cluster.world.run_for(50ms);
+    cluster.execute_requests(1);
+    cluster.world.run_for(50ms);
+    cluster.submit_request();
+    cluster.nodes[0].router.handle_disconnection(
+        {.node = NodeId{2}, .was_connected = was_connected});
+    cluster.world.run_for(50ms);
+    cluster.execute_requests(SIZE_MAX);
+  }
+  // Request 1 has failed, and request 3 was resubmitted.
+  EXPECT_THAT(cluster.executed, ElementsAre(0, 2, 3));
+}
+
 struct LivenessCheck : testing::Test {
   LivenessCheck() {
     cluster.elect_primary(2);
