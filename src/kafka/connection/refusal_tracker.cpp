@@ -1,21 +1,10 @@
 #include "kafka/connection/refusal_tracker.h"
 
 #include "base/probe.h"
-#include "partition/producer_table.h"
 
 namespace vrlog::kafka {
-namespace {
 
 using namespace protocol;
-
-// Sequences wrap from 2^31 - 1 to 0.
-constexpr bool is_at_or_after(std::int32_t sequence, std::int32_t reference) {
-  return partition::advance_sequence(sequence, -std::int64_t{reference}) <= INT32_MAX / 2;
-}
-
-static_assert(is_at_or_after(0, INT32_MAX) && !is_at_or_after(INT32_MAX, 0));
-
-}  // namespace
 
 KafkaError RefusalTracker::check_predecessor(const BatchIdentity& batch) {
   const auto iterator = refusals_.find({batch.group, batch.producer_id});

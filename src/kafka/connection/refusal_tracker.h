@@ -4,8 +4,16 @@
 
 #include "base/ids.h"
 #include "kafka/protocol/errors.h"
+#include "partition/producer_state.h"
 
 namespace vrlog::kafka {
+
+// Sequences wrap from 2^31 - 1 to 0.
+constexpr bool is_at_or_after(std::int32_t sequence, std::int32_t reference) {
+  return partition::advance_sequence(sequence, -std::int64_t{reference}) <= INT32_MAX / 2;
+}
+
+static_assert(is_at_or_after(0, INT32_MAX) && !is_at_or_after(INT32_MAX, 0));
 
 struct BatchIdentity {
   GroupId group;

@@ -232,8 +232,8 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
     const KafkaError error(static_cast<std::int16_t>(result.status));
     complete_append(append_number, is_retriable(error) ? kRequestTimedOut : error, result);
   };
-  find_original_batch(context_.router, appends_[append_number - first_append_number_].batch,
-                      on_done);
+  find_original_batch(context_.router, context_.loop,
+                      appends_[append_number - first_append_number_].batch, on_done);
 }
 
 void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError error,
