@@ -2,18 +2,15 @@
 
 import contextlib
 
-import pytest
 from kafka.protocol.metadata import MetadataRequest
 
 from faults.produce_connection import KafkaConnection
 from faults.security import USER_NAME
 from harness.commands import VRLOG
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 from regressions.node_config import set_node_setting
 
 
-@pytest.mark.known_bug(315)
 def test_plaintext_connection_ends_with_takeover(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, is_secure=True,
                                   kafka_security_protocol="SASL_PLAINTEXT")
@@ -25,5 +22,4 @@ def test_plaintext_connection_ends_with_takeover(start_fault_cluster):
         with contextlib.suppress(ConnectionError):
             connection.send_request(MetadataRequest[1](["events"]))
             response = connection.read_response()
-    with check_symptom():
-        assert response is None
+    assert response is None

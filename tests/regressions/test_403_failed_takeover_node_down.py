@@ -2,16 +2,12 @@
 
 import socket
 
-import pytest
-
 from harness.commands import VRLOG
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 from regressions.appends import append_values
 from regressions.node_config import set_node_setting
 
 
-@pytest.mark.known_bug(403)
 def test_node_survives_listen_address_in_use(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1)
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -19,6 +15,5 @@ def test_node_survives_listen_address_in_use(start_fault_cluster):
                          f"127.0.0.1:{listener.getsockname()[1]}")
         result = upgrade_node(cluster, 1, VRLOG, expected_status=None)
     assert result.returncode != 0
-    with check_symptom():
-        assert "the previous binary failed too" not in result.stderr
+    assert "the previous binary failed too" not in result.stderr
     append_values(cluster, 1, [b"value"])

@@ -195,9 +195,13 @@ class ConfigResolver {
 
 }  // namespace
 
-Result<NodeConfig> load_config(const ConfigSource& source) {
+Result<NodeConfig> load_config(const ConfigSource& source,
+                               std::optional<std::string> file_content) {
   Assignments assignments;
-  if (!source.path.empty()) assignments = TRY(read_config_file(source.path));
+  if (!source.path.empty()) {
+    if (!file_content) file_content = TRY(read_config_text(source.path));
+    assignments = TRY(parse_config_text(*file_content, source.path));
+  }
   for (const auto& [name, text] : source.flags) {
     assignments[name] = {.text = text,
                          .origin = make_flag_name(name),
@@ -209,6 +213,7 @@ Result<NodeConfig> load_config(const ConfigSource& source) {
   config = make_default_config(config.profile);
   TRY(apply_assignments(assignments, config));
   TRY(ConfigResolver(source, assignments, config).resolve_config());
+  config.file_content = file_content.value_or("");
   return config;
 }
 

@@ -42,6 +42,8 @@ struct NodeConfig {
 
   // The file and line, or the flag, of each setting that is set.
   std::map<std::string, std::string> origins;
+  // The text of node.toml.
+  std::string file_content;
 
   // Whether the peer and admin listeners use mutual TLS.
   bool has_tls() const { return !tls_certificate_file.empty(); }
@@ -64,7 +66,9 @@ struct ConfigSource {
 
 // Reads, completes and validates a configuration. Every error is kRefused, and names the file and
 // line or the flag.
-Result<NodeConfig> load_config(const ConfigSource& source);
+// file_content replaces the present content of source.path.
+Result<NodeConfig> load_config(const ConfigSource& source,
+                               std::optional<std::string> file_content = {});
 
 // Returns the arguments that make `vrlog node start` load source.
 std::vector<std::string> make_config_arguments(const ConfigSource& source);

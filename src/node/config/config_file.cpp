@@ -7,6 +7,8 @@
 
 #include "node/config/toml.h"
 
+#include <fstream>
+
 namespace vrlog::node {
 namespace {
 
@@ -31,7 +33,7 @@ Result<std::string> format_toml_value(const toml::node& value) {
 
 }  // namespace
 
-Result<Assignments> read_config_file(const std::string& path) {
+Result<std::string> read_config_text(const std::string& path) {
   std::error_code error;
   const std::uintmax_t file_size = std::filesystem::file_size(path, error);
   if (error) return make_error(ErrorCode::kRefused, "cannot read {}: {}", path, error.message());
@@ -39,7 +41,14 @@ Result<Assignments> read_config_file(const std::string& path) {
     return make_error(ErrorCode::kRefused, "{}: size={} exceeds the limit of {} bytes", path,
                       file_size, kMaxFileSize);
   }
-  const toml::parse_result document = toml::parse_file(path);
+  std::ifstream file(path, std::ios::binary);
+  if (!file)
+    return make_error(ErrorCode::kRefused, "{}: File could not be opened for reading", path);
+  return std::string(std::istreambuf_iterator<char>(file), {});
+}
+
+Result<Assignments> parse_config_text(std::string_view content, const std::string& path) {
+  const toml::parse_result document = toml::parse(content, std::string_view(path));
   if (!document) {
     const toml::parse_error& cause = document.error();
     if (!cause.source().begin) {

@@ -20,7 +20,8 @@ struct Assignment {
 using Assignments = std::map<std::string, Assignment>;
 
 // Parses a TOML file of top-level keys. It does not check their names.
-Result<Assignments> read_config_file(const std::string& path);
+Result<std::string> read_config_text(const std::string& path);
+Result<Assignments> parse_config_text(std::string_view content, const std::string& path);
 
 // Returns text as a TOML string literal.
 std::string quote_toml_string(const std::string& text);

@@ -60,9 +60,12 @@ Result<> send_after_handshakes(Channel& channel, std::list<ExportedConnection> c
   return {};
 }
 
-Result<ExportedConnection> import_state(Channel& channel, const ConnectionState& state) {
+Result<ExportedConnection> import_state(Channel& channel, const ConnectionState& state,
+                                        bool requires_tls) {
   auto socket = std::make_unique<io::LinuxSocket>();
   socket->descriptor = std::move(TRY(channel.take_descriptors(1)).front());
+  if (requires_tls && !state.tls)
+    return make_error(ErrorCode::kRefused, "kafka_security_protocol now requires TLS");
   socket->input.append(state.unconsumed_input);
   if (!state.unsent_output.empty()) socket->output.push_back(state.unsent_output);
   if (state.tls) socket->tls = TRY(io::TlsSession::import_session(*state.tls));
@@ -105,11 +108,13 @@ std::optional<ExportedConnection> ConnectionSender::take_connection(MonotonicTim
   return connection;
 }
 
-Result<> receive_connections(Channel& channel, Function<void(ExportedConnection)> on_connection) {
+Result<> receive_connections(Channel& channel, bool requires_tls,
+                             Function<void(ExportedConnection)> on_connection) {
   while (true) {
     const auto transfer = TRY(channel.receive_message<ConnectionTransfer>());
     if (!transfer.connection) return {};
-    if (Result<ExportedConnection> connection = import_state(channel, *transfer.connection)) {
+    if (Result<ExportedConnection> connection =
+            import_state(channel, *transfer.connection, requires_tls)) {
       on_connection(*std::move(connection));
     } else {
       log_warning("event=connection_not_transferred reason={:?}", connection.error().message);

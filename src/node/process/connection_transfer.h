@@ -29,6 +29,7 @@ class ConnectionSender {
 };
 
 // Passes on what send_connections sends.
-Result<> receive_connections(Channel& channel, Function<void(ExportedConnection)> on_connection);
+Result<> receive_connections(Channel& channel, bool requires_tls,
+                             Function<void(ExportedConnection)> on_connection);
 
 }  // namespace vrlog::node

@@ -94,9 +94,10 @@ class Upgrade {
     static_cast<void>(command_.send_message(UpgradeProgress{.text = text}));
   }
 
-  Result<> start_successor(const std::string& binary) {
+  Result<> start_successor(const std::string& binary,
+                           const std::optional<std::string>& config_content = {}) {
     successor_ = TRY(SuccessorProcess::start_process(binary, runtime_.get_source(), preflight_,
-                                                     &process_.signals));
+                                                     &process_.signals, config_content));
     return {};
   }
 
@@ -193,7 +194,9 @@ class Upgrade {
     publish_process_id(runtime_.get_config());
     // The peers have accepted this binary until now.
     preflight_.peer_addresses.clear();
-    TRY(start_successor(find_own_binary().value_or(kOwnBinary)));
+    // A change of node.toml may have caused the failure.
+    TRY(start_successor(find_own_binary().value_or(kOwnBinary),
+                        runtime_.get_config().file_content));
     return hand_over_node(false, kFallbackTimeout);
   }
 

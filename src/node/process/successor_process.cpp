@@ -15,6 +15,9 @@ namespace {
 // Every release finds its predecessor through these two constants.
 constexpr const char* kTakeoverVariable = "VRLOG_TAKEOVER";
 constexpr int kChannelDescriptor = 3;
+constexpr const char* kConfigVariable = "VRLOG_TAKEOVER_CONFIG";
+// Linux limits an environment variable to 128 KiB.
+constexpr std::size_t kMaxConfigVariableSize = 120 << 10;
 
 constexpr Duration kPreflightTimeout = 120s;
 constexpr Duration kExitGracePeriod = 5s;
@@ -34,9 +37,11 @@ std::vector<std::string> make_start_arguments(const std::string& binary,
 
 // posix_spawn copies no page tables, so the shards of a large process do not stall.
 Result<pid_t> spawn_node(const std::string& binary, const ConfigSource& source,
-                         io::Descriptor channel) {
+                         const std::optional<std::string>& config_content, io::Descriptor channel) {
   std::vector<std::string> arguments = make_start_arguments(binary, source);
   std::vector<std::string> variables{fmt::format("{}=1", kTakeoverVariable)};
+  if (config_content && config_content->size() <= kMaxConfigVariableSize)
+    variables.push_back(fmt::format("{}={}", kConfigVariable, *config_content));
   for (char** variable = environ; *variable != nullptr; ++variable) {
     variables.emplace_back(*variable);
   }
@@ -59,13 +64,13 @@ Result<pid_t> spawn_node(const std::string& binary, const ConfigSource& source,
 
 Result<std::unique_ptr<SuccessorProcess>> SuccessorProcess::start_process(
     const std::string& binary, const ConfigSource& source, const PreflightRequest& request,
-    SignalQueue* signals) {
+    SignalQueue* signals, const std::optional<std::string>& config_content) {
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return io::make_system_error("create", "socket pair");
   }
   Channel channel{io::Descriptor(sockets[0])};
-  const pid_t process = TRY(spawn_node(binary, source, io::Descriptor(sockets[1])));
+  const pid_t process = TRY(spawn_node(binary, source, config_content, io::Descriptor(sockets[1])));
   auto successor = std::make_unique<SuccessorProcess>(process, std::move(channel), signals);
   if (Result<> result = successor->run_preflight(request); !result) {
     const Error error = successor->explain_error(result.error());
@@ -140,6 +145,14 @@ std::optional<Channel> take_predecessor_channel() {
   ::unsetenv(kTakeoverVariable);
   ::fcntl(kChannelDescriptor, F_SETFD, FD_CLOEXEC);
   return Channel(io::Descriptor(kChannelDescriptor));
+}
+
+std::optional<std::string> take_config_content() {
+  const char* variable = std::getenv(kConfigVariable);
+  if (variable == nullptr) return std::nullopt;
+  std::string content = variable;
+  ::unsetenv(kConfigVariable);
+  return content;
 }
 
 }  // namespace vrlog::node

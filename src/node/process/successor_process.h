@@ -16,10 +16,10 @@ class SuccessorProcess {
  public:
   // Runs binary, and returns once it has passed its preflight. It has then changed nothing, and
   // waits for a BootRequest. A stop request in signals, which may be null, ends any wait.
-  static Result<std::unique_ptr<SuccessorProcess>> start_process(const std::string& binary,
-                                                                 const ConfigSource& source,
-                                                                 const PreflightRequest& request,
-                                                                 SignalQueue* signals);
+  // The process uses config_content in place of the present content of source.path.
+  static Result<std::unique_ptr<SuccessorProcess>> start_process(
+      const std::string& binary, const ConfigSource& source, const PreflightRequest& request,
+      SignalQueue* signals, const std::optional<std::string>& config_content = {});
 
   SuccessorProcess(pid_t process, Channel channel, SignalQueue* signals)
       : process_(process), channel_(std::move(channel)), signals_(signals) {}
@@ -53,5 +53,7 @@ Error restart_own_process(const ConfigSource& source);
 
 // Returns the channel to the parent if start_process started this process.
 std::optional<Channel> take_predecessor_channel();
+// Returns the config_content with which a predecessor has started this process.
+std::optional<std::string> take_config_content();
 
 }  // namespace vrlog::node

@@ -32,11 +32,13 @@ Result<BootRequest> receive_boot_request(NodeProcess& process, Channel& predeces
 
 Result<> take_connections(NodeProcess& process, Channel& predecessor) {
   TRY(predecessor.send_message(StepReport{TakeoverStep::kAcceptingClients}));
-  return receive_connections(predecessor, [&process](ExportedConnection connection) {
-    process.runtime.post_call([connection = std::move(connection)](Node& node) mutable {
-      node.import_connection(std::move(connection));
-    });
-  });
+  return receive_connections(
+      predecessor, process.runtime.get_config().has_kafka_tls(),
+      [&process](ExportedConnection connection) {
+        process.runtime.post_call([connection = std::move(connection)](Node& node) mutable {
+          node.import_connection(std::move(connection));
+        });
+      });
 }
 
 }  // namespace
