@@ -140,8 +140,12 @@ void undelete_records(const ShardSet& shards, const Json& arguments,
   Shard& shard = *shards.shards.front();
   const Result<GroupId> group = select_restorable_group(*shard.get_view().metadata, arguments);
   if (!group) return on_done(tl::unexpected(group.error()));
-  shard.get_router().submit_request(
-      *group, partition::make_request(partition::UndeleteRecordsRequest{}),
+  // A repetition would find nothing to restore, or undo a later deletion.
+  vsr::Request request = partition::make_request(partition::UndeleteRecordsRequest{});
+  request.is_ordered = true;
+  const MonotonicTime now = shards.loop.get_monotonic_time();
+  shard.get_router().submit_unsequenced_request(
+      *group, std::move(request), {now, now},
       [on_done = std::move(on_done)](const vsr::Reply& reply) mutable {
         on_done(make_undelete_response(reply));
       });

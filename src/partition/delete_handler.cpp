@@ -49,6 +49,7 @@ void DeleteHandler::propose_commands() {
     if (const Status refusal = find_refusal(command); refusal != Status::kOk) {
       finish_deletion(id, refusal);
     } else {
+      ready->second.is_proposed = true;
       propose_command(id, delay_command(command));
     }
   }
@@ -99,7 +100,14 @@ void DeleteHandler::handle_tick() {
 }
 
 void DeleteHandler::stop_leading() {
-  for (auto& [id, deletion] : std::exchange(deletions_, {})) deletion.responder.send_not_executed();
+  for (auto& [id, deletion] : std::exchange(deletions_, {})) {
+    // A proposed command can still commit, so only a client that is waiting may repeat it.
+    if (deletion.is_proposed) {
+      deletion.responder.send_reply(DeleteRecordsReply{.status = Status::kRetry});
+    } else {
+      deletion.responder.send_not_executed();
+    }
+  }
 }
 
 void DeleteHandler::finish_deletion(std::uint64_t id, Status status) {

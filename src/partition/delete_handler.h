@@ -26,6 +26,7 @@ class DeleteHandler {
   struct PendingDeletion {
     Responder responder;
     std::optional<Command> command;
+    bool is_proposed = false;
   };
 
   void find_batch(std::uint64_t id, Offset offset);

@@ -3,14 +3,10 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from faults.node_faults import pause_nodes
-from harness.symptoms import check_symptom
 from regressions.appends import delete_records
 
 
-@pytest.mark.known_bug(225, is_race=True)
 def test_undelete_during_pause_of_backups(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=1)
     cluster.produce_lines("events", ["value"])
@@ -21,5 +17,4 @@ def test_undelete_during_pause_of_backups(start_fault_cluster, connect_client):
                                topic="events", partition=0)
         time.sleep(2)
     error_code = call.result().get("error", {}).get("code")
-    with check_symptom():
-        assert error_code != "not_found"
+    assert error_code != "not_found"

@@ -62,6 +62,21 @@ void submit_query(const CallPointer& call, GroupId group, const auto& query, aut
       });
 }
 
+// A repeated or delayed deletion could follow the undelete of its records.
+void submit_query(const CallPointer& call, GroupId group, const DeleteRecordsPartition& query,
+                  DeleteRecordsPartitionResponse& result, Task on_done) {
+  vsr::Request request = partition::make_request(make_query(query));
+  request.is_ordered = true;
+  call->is_repeatable = false;
+  call->context.router.submit_unsequenced_request(
+      group, std::move(request),
+      {call->get_connection().get_accept_time(), call->context.get_coarse_time()},
+      [query, &result, on_done = std::move(on_done)](const vsr::Reply& reply) mutable {
+        store_reply(query, reply, result);
+        on_done();
+      });
+}
+
 void run_query(const CallPointer& call, GroupId group, const auto& query, auto& result,
                Task on_done) {
   submit_query(call, group, query, result, std::move(on_done));
