@@ -36,6 +36,17 @@ Result<> check_repeated_keys(const Arguments& arguments, const std::string& name
   return {};
 }
 
+Result<Json> poll_operation(AdminCall& call, bool has_started) {
+  if (has_started) {
+    Json request = call.request;
+    request["is_poll"] = true;
+    Result<Json> response = call.client.call_operation(call.operation, request);
+    // A node before release 1.5 lacks the argument.
+    if (response || response.error().code != ErrorCode::kInvalidArgument) return response;
+  }
+  return call.client.call_operation(call.operation, call.request);
+}
+
 Result<> run_admin_command(const AdminCommand& command, const Arguments& arguments) {
   AdminCall call{AdminClient(arguments), arguments, command.operation, Json::object()};
   for (const auto& [key, option] : command.parameters) {
@@ -70,14 +81,20 @@ Result<Json> call_once(AdminCall& call) {
 }
 
 Result<Json> call_until_complete(AdminCall& call) {
-  Result<Json> response = TRY(call_once(call));
+  return poll_until_complete(call, TRY(call_once(call)));
+}
+
+Result<Json> poll_until_complete(AdminCall& call, Json first_response) {
+  Result<Json> response = std::move(first_response);
   if (response->at("is_complete")) return response;
+  bool has_started = false;
   // Without the version, a repeated revert would go back one version more.
   if (response->contains("format_version")) {
     call.request["format_version"] = response->at("format_version");
   }
   TRY(wait_until_done(call.arguments.get_duration("--timeout"), [&]() -> Result<std::string> {
-    response = call.client.call_operation(call.operation, call.request);
+    has_started |= response && response->value("has_started", false);
+    response = poll_operation(call, has_started);
     if (!response) return describe_transient_error(response.error());
     return response->at("is_complete") ? ""
                                        : "waiting: " + format_value(response->at("waiting_for"));

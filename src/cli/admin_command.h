@@ -26,6 +26,8 @@ Result<Json> call_once(AdminCall& call);
 
 // Repeats the operation until its response has is_complete.
 Result<Json> call_until_complete(AdminCall& call);
+// Fails if another command ends the operation after it has started.
+Result<Json> poll_until_complete(AdminCall& call, Json first_response);
 
 struct AdminCommand {
   // "topic.create" declares the subcommand `create`. Underscores become hyphens.

@@ -9,7 +9,7 @@ Result<Json> call_for_present_nodes(AdminCall& call) {
   Json response = TRY(call_once(call));
   if (response.at("is_complete")) return response;
   call.request["node_ids"] = response.at("node_ids");
-  return call_until_complete(call).map_error([&](Error error) {
+  return poll_until_complete(call, std::move(response)).map_error([&](Error error) {
     if (error.code == ErrorCode::kTimeout)
       error.message += "; repeat the command to continue, or undo it with `vrlog rack undrain`";
     return error;

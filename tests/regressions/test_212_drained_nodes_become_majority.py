@@ -1,13 +1,9 @@
 """Nodes that hold restart permits never become a majority of a partition."""
 
-import pytest
-
-from harness.symptoms import check_symptom
 
 DRAINED_IDS = {4, 5}
 
 
-@pytest.mark.known_bug(212)
 def test_move_gives_drained_nodes_no_majority(start_fault_cluster):
     cluster = start_fault_cluster(6, 1, rack_count=3)
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "1,2,3")
@@ -17,5 +13,4 @@ def test_move_gives_drained_nodes_no_majority(start_fault_cluster):
                       expected_status=None)
     permit_holders = set(cluster.query_admin("upgrade", "status")["permit_holders"])
     members = set(cluster.list_members("events")[0])
-    with check_symptom():
-        assert len(members & permit_holders) < 2
+    assert len(members & permit_holders) < 2

@@ -2,14 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.commands import wait_until
 from harness.filler import make_filler_lines
-from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(214, is_race=True)
 def test_undrained_node_stays_active(start_fault_cluster):
     def get_node_state():
         nodes = cluster.wait_for_status(has_control_quorum=True)["nodes"]
@@ -23,5 +19,4 @@ def test_undrained_node_stays_active(start_fault_cluster):
         wait_until(lambda: get_node_state() != "active", "the start of the decommission")
         result = cluster.run_admin("node", "undrain", 4, node_id=1, expected_status=None)
     state = get_node_state()
-    with check_symptom():
-        assert result.returncode != 0 or state == "active"
+    assert result.returncode != 0 or state == "active"

@@ -1,12 +1,8 @@
 """`cluster confirm-loss` rebuilds every replica of a rack that has a control node."""
 
-import pytest
-
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(404, is_race=True)
 def test_all_partitions_leave_lost_control_node(start_fault_cluster):
     def has_lost_target():
         return any(3 in partition["target_nodes"] for partition in cluster.list_partitions("many"))
@@ -19,5 +15,4 @@ def test_all_partitions_leave_lost_control_node(start_fault_cluster):
     cluster.run_dev("kill", 3)
     wait_until(lambda: "error" not in cluster.call_node(1, "rack.confirm_loss", rack="rack-2"),
                "the confirmation of the loss")
-    with check_symptom():
-        wait_until(lambda: not has_lost_target(), "new targets of all partitions", timeout=8)
+    wait_until(lambda: not has_lost_target(), "new targets of all partitions", timeout=8)

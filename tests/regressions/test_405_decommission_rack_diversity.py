@@ -1,13 +1,9 @@
 """Without --force, a decommission puts no majority of a partition in one rack."""
 
-import pytest
-
 from faults.node_faults import stop_nodes
-from harness.symptoms import check_symptom
 from regressions.restores import wait_for_cluster_status
 
 
-@pytest.mark.known_bug(405)
 def test_decommission_beside_down_node_keeps_three_racks(start_fault_cluster):
     cluster = start_fault_cluster(6, 1, rack_count=3)
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "1,2,3")
@@ -16,5 +12,4 @@ def test_decommission_beside_down_node_keeps_three_racks(start_fault_cluster):
         wait_for_cluster_status(cluster, live_node_count=5)
         cluster.run_admin("node", "decommission", 3, "--timeout=15s", expected_status=None)
         target_nodes = cluster.list_partitions("events")[0]["target_nodes"]
-    with check_symptom():
-        assert len({node_id % 3 for node_id in target_nodes}) == 3, f"{target_nodes=}"
+    assert len({node_id % 3 for node_id in target_nodes}) == 3, f"{target_nodes=}"

@@ -1,12 +1,8 @@
 """A new control primary places no partition on dead nodes while live ones suffice."""
 
-import pytest
-
-from harness.symptoms import check_symptom
 from regressions.restores import wait_for_cluster_status
 
 
-@pytest.mark.known_bug(449, is_race=True)
 def test_topic_created_after_control_handover_avoids_dead_nodes(start_fault_cluster):
     cluster = start_fault_cluster(6, 1, rack_count=3)
     cluster.run_admin("topic", "delete", "events", "--purge")
@@ -16,5 +12,4 @@ def test_topic_created_after_control_handover_avoids_dead_nodes(start_fault_clus
     cluster.run_admin("node", "drain", status["control_primary"])
     cluster.call_node(1, "topic.create", name="new", partitions=12)
     used_ids = {node_id for members in cluster.list_members("new") for node_id in members}
-    with check_symptom():
-        assert used_ids <= {1, 2, 3, 4}
+    assert used_ids <= {1, 2, 3, 4}

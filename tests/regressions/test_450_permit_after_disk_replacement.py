@@ -1,12 +1,8 @@
 """A partition whose only replica was lost with a disk does not keep that node's restart permit."""
 
-import pytest
-
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(450)
 def test_next_node_can_drain(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=3, replica_count=1)
     cluster.run_admin("node", "drain", 2)
@@ -15,5 +11,4 @@ def test_next_node_can_drain(start_fault_cluster):
     wait_until(lambda: any(replica["role"] in ("primary", "backup")
                            for replica in cluster.list_replicas(2, "__control")), "the refill")
     result = cluster.run_admin("node", "drain", 3, "--timeout=8s", expected_status=None)
-    with check_symptom():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

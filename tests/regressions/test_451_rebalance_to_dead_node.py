@@ -2,15 +2,11 @@
 
 import signal
 
-import pytest
-
 from faults.node_faults import send_signal
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 from regressions.restores import wait_for_cluster_status
 
 
-@pytest.mark.known_bug(451, is_race=True)
 def test_rebalance_ends_after_rereplication_delay(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=12, max_moves_per_node=1,
                                   rereplication_delay="3s")
@@ -21,6 +17,5 @@ def test_rebalance_ends_after_rereplication_delay(start_fault_cluster):
     cluster.run_admin("rebalance", "start", node_id=1)
     cluster.run_dev("kill", 4)
     wait_for_cluster_status(cluster, live_node_count=3)
-    with check_symptom():
-        wait_until(lambda: cluster.call_node(1, "rebalance.status").get("is_complete"),
-                   "the end of the rebalance", timeout=12)
+    wait_until(lambda: cluster.call_node(1, "rebalance.status").get("is_complete"),
+               "the end of the rebalance", timeout=12)

@@ -43,4 +43,7 @@ Json make_topic_json(const ClusterView& view, const TopicDefinition& topic,
 Json make_partition_json(const ClusterView& view, GroupId group);
 Json make_builds_json(const ClusterView& view);
 
+// Fails for a poll, which must not start again a process that something else has ended.
+Result<> check_may_start(const Arguments& arguments, std::string_view process_name);
+
 }  // namespace vrlog::control

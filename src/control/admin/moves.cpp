@@ -1,6 +1,7 @@
 #include "control/admin/handlers.h"
 #include "control/policy/health.h"
 #include "control/policy/layout.h"
+#include "control/policy/permits.h"
 #include "control/policy/placement.h"
 #include "control/policy/redundancy.h"
 #include "control/policy/repair.h"
@@ -57,6 +58,10 @@ Result<> check_targets(const ClusterView& view, GroupId group, const std::vector
     }
   }
   if (!is_forced) TRY(check_redundancy(view, group, targets));
+  if (const std::string blocker =
+          find_move_blocker(view, {group, assignment.target_nodes, targets});
+      !blocker.empty())
+    return make_error(ErrorCode::kUnavailable, "{}", blocker);
   if (!can_change_targets(view, assignment, targets)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is moving to nodes {}; wait until that move has finished",
@@ -69,6 +74,7 @@ Result<Json> move_group(ClusterView& view, GroupId group, const std::vector<Node
                         const Arguments& arguments) {
   const std::vector<NodeId> old_targets = view.get_metadata().find_assignment(group)->target_nodes;
   if (targets != old_targets) {
+    TRY(check_may_start(arguments, "move"));
     TRY(check_targets(view, group, targets, TRY(arguments.get_value("force", false))));
     view.change_targets({{group, old_targets, targets}});
   }
@@ -85,6 +91,7 @@ Result<Json> move_group(ClusterView& view, GroupId group, const std::vector<Node
                               view.format_group(group));
   }
   Json json = make_progress_json(waiting_for);
+  json["has_started"] = true;
   json["target_nodes"] = targets;
   return json;
 }
@@ -140,6 +147,7 @@ Result<Json> set_control_nodes(ClusterView& view, const Arguments& arguments) {
 
 Result<Json> move_partition(ClusterView& view, const Arguments& arguments) {
   const GroupId group = TRY(get_group(view, arguments));
+  if (const auto source = TRY(arguments.find_value<NodeId>("from"))) TRY(get_node(view, *source));
   const std::vector<NodeId> targets =
       TRY(get_requested_targets(*view.get_metadata().find_assignment(group), arguments));
   const std::uint32_t replica_count = view.get_metadata().find_topic(group.topic)->replica_count;

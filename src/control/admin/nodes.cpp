@@ -67,7 +67,7 @@ Result<> start_decommission(ClusterView& view, std::vector<NodeId> nodes, bool i
   TRY(check_decommission(view, nodes, is_forced));
   for (const NodeId node : nodes)
     view.change_node(node, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
-  repair_assignments(view);
+  repair_assignments(view, is_forced);
   return {};
 }
 
@@ -83,6 +83,10 @@ std::string advance_decommission(ClusterView& view, NodeId node, bool is_forced,
     if (view.find_serving_report(group) == nullptr) {
       problem = fmt::format("; {} cannot move: {}", view.format_group(group),
                             get_group_health(view, group).reason);
+    } else if (problem.empty() && view.get_metadata().find_assignment(group)->has_target(node)) {
+      problem = fmt::format(
+          "; {} has no destination yet: it may await a node that is down, full or drained",
+          view.format_group(group));
     }
   }
   total_count += remaining_count;
@@ -109,11 +113,20 @@ Json advance_nodes(const std::vector<NodeId>& nodes, auto advance_node) {
 Result<Json> decommission_nodes(ClusterView& view, const std::vector<NodeId>& nodes,
                                 const Arguments& arguments) {
   const bool is_forced = TRY(arguments.get_value("force", false));
-  TRY(start_decommission(view, nodes, is_forced));
+  const auto is_active = [&](NodeId node) {
+    return view.get_metadata().find_node(node)->state == NodeState::kActive;
+  };
+  if (std::ranges::any_of(nodes, is_active)) {
+    TRY(check_may_start(arguments, "decommission"));
+    TRY(start_decommission(view, nodes, is_forced));
+  } else if (is_forced) {
+    repair_assignments(view, is_forced);
+  }
   std::size_t remaining_count = 0;
   Json json = advance_nodes(nodes, [&](NodeId node) {
     return advance_decommission(view, node, is_forced, remaining_count);
   });
+  json["has_started"] = true;
   json["remaining_replica_count"] = remaining_count;
   return json;
 }
@@ -123,6 +136,8 @@ std::string advance_drain(ClusterView& view, NodeId node) {
   if (!view.get_metadata().find_node(node)->is_draining) {
     if (std::string blocker = acquire_permit(view, node, ""); !blocker.empty()) return blocker;
     view.change_node(node, [](NodeInfo& info) { info.is_draining = true; });
+  } else if (std::string blocker = find_restart_blocker(view, node); !blocker.empty()) {
+    return blocker;
   }
   const NodeObservation& observation = view.get_observation(node);
   if (observation.liveness == Liveness::kUnknown)
@@ -133,6 +148,18 @@ std::string advance_drain(ClusterView& view, NodeId node) {
   });
   return primary_count == 0 ? ""
                             : fmt::format("node {} still leads {} groups", node, primary_count);
+}
+
+// A drain that still waits for its first permit has changed nothing that an undrain could end.
+Result<Json> drain_nodes(ClusterView& view, const std::vector<NodeId>& nodes,
+                         const Arguments& arguments) {
+  const auto is_draining = [&](NodeId node) {
+    return view.get_metadata().find_node(node)->is_draining;
+  };
+  if (std::ranges::none_of(nodes, is_draining)) TRY(check_may_start(arguments, "drain"));
+  Json json = advance_nodes(nodes, [&](NodeId node) { return advance_drain(view, node); });
+  json["has_started"] = std::ranges::any_of(nodes, is_draining);
+  return json;
 }
 
 Json activate_nodes(ClusterView& view, const std::vector<NodeId>& nodes) {
@@ -187,7 +214,7 @@ Result<> check_rack_minority(const ClusterView& view, const std::vector<NodeId>&
 
 Result<Json> drain_node(ClusterView& view, const Arguments& arguments) {
   const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
-  return make_progress_json(advance_drain(view, node->id));
+  return drain_nodes(view, {node->id}, arguments);
 }
 
 Result<Json> undrain_node(ClusterView& view, const Arguments& arguments) {
@@ -205,7 +232,7 @@ Result<Json> decommission_node(ClusterView& view, const Arguments& arguments) {
 Result<Json> drain_rack(ClusterView& view, const Arguments& arguments) {
   const std::vector<NodeId> nodes = TRY(select_rack_nodes(view, arguments));
   TRY(check_rack_minority(view, nodes));
-  return advance_nodes(nodes, [&](NodeId node) { return advance_drain(view, node); });
+  return drain_nodes(view, nodes, arguments);
 }
 
 Result<Json> undrain_rack(ClusterView& view, const Arguments& arguments) {
@@ -223,7 +250,7 @@ Result<Json> confirm_rack_loss(ClusterView& view, const Arguments& arguments) {
     return make_error(ErrorCode::kFailedPrecondition, "node {} of rack {:?} is not down", node,
                       view.get_metadata().find_node(node)->rack);
   }
-  view.lost_nodes.insert(nodes.begin(), nodes.end());
+  record_lost_nodes(view, nodes);
   return Json{{"move_count", repair_assignments(view)}};
 }
 

@@ -30,25 +30,25 @@ constexpr auto kOperations = std::to_array<Operation>({
      "name partitions replicas assignments config dry_run force"},
     {"topic.delete", delete_topic, kNonIdempotent, "name topic_id dry_run purge force"},
     {"topic.undelete", undelete_topic, kNonIdempotent, "name new_name force"},
-    {"topic.promote", promote_topic, kIdempotent, "name"},
-    {"topic.demote", demote_topic, kIdempotent, "name"},
+    {"topic.promote", promote_topic, kIdempotent, "name is_poll"},
+    {"topic.demote", demote_topic, kIdempotent, "name is_poll"},
     {"topic.confirm_deletions", confirm_deletions, kIdempotent, "node_id metadata_version"},
     {"topic.list", list_topics, kRead, "include_internal deleted"},
     {"topic.describe", describe_topic, kRead, "name"},
     {"topic.create_consumer_offsets", create_consumer_offsets, kIdempotent, ""},
-    {"cluster.set_control_nodes", set_control_nodes, kIdempotent, "control_nodes force"},
-    {"partition.move", move_partition, kIdempotent, "topic partition nodes from to force"},
+    {"cluster.set_control_nodes", set_control_nodes, kIdempotent, "control_nodes force is_poll"},
+    {"partition.move", move_partition, kIdempotent, "topic partition nodes from to force is_poll"},
     {"partition.seal", seal_partition, kIdempotent, "topic partition force"},
     {"rebalance.plan", get_rebalance_plan, kIdempotent, ""},
     {"rebalance.start", start_rebalance, kIdempotent, "bytes_per_second"},
     {"rebalance.status", get_rebalance_status, kIdempotent, ""},
     {"rebalance.pause", pause_rebalance, kIdempotent, ""},
-    {"node.drain", drain_node, kIdempotent, "node_id"},
+    {"node.drain", drain_node, kIdempotent, "node_id is_poll"},
     {"node.undrain", undrain_node, kIdempotent, "node_id"},
-    {"node.decommission", decommission_node, kIdempotent, "node_id force"},
-    {"rack.drain", drain_rack, kIdempotent, "rack node_ids"},
+    {"node.decommission", decommission_node, kIdempotent, "node_id force is_poll"},
+    {"rack.drain", drain_rack, kIdempotent, "rack node_ids is_poll"},
     {"rack.undrain", undrain_rack, kIdempotent, "rack"},
-    {"rack.decommission", decommission_rack, kIdempotent, "rack node_ids force"},
+    {"rack.decommission", decommission_rack, kIdempotent, "rack node_ids force is_poll"},
     {"rack.confirm_loss", confirm_rack_loss, kIdempotent, "rack"},
     {"permit.request", request_permit, kIdempotent,
      "node_id build_id build_version min_format_version max_format_version abort_count"},
@@ -148,6 +148,12 @@ Result<std::shared_ptr<const NodeInfo>> get_node(const ClusterView& view, NodeId
 
 Json make_progress_json(const std::string& waiting_for) {
   return {{"is_complete", waiting_for.empty()}, {"waiting_for", waiting_for}};
+}
+
+Result<> check_may_start(const Arguments& arguments, std::string_view process_name) {
+  if (!TRY(arguments.get_value("is_poll", false))) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "a later change has ended the {}",
+                    process_name);
 }
 
 }  // namespace vrlog::control

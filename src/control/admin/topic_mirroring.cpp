@@ -6,7 +6,11 @@ namespace {
 
 Result<Json> set_mirror_state(ClusterView& view, const Arguments& arguments, MirrorState state) {
   const auto topic = TRY(get_topic(view, TRY(arguments.get_value<std::string>("name"))));
-  return make_progress_json(TRY(change_mirror_state(view, *topic, state)));
+  if (load_mirror_state(topic->settings) != state)
+    TRY(check_may_start(arguments, state == MirrorState::kTarget ? "demotion" : "promotion"));
+  Json json = make_progress_json(TRY(change_mirror_state(view, *topic, state)));
+  json["has_started"] = true;
+  return json;
 }
 
 }  // namespace

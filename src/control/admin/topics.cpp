@@ -101,6 +101,11 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
       purged_topics =
           TRY(plan_partition_capacity(metadata, partition_count - old_count, partition_count));
     }
+    for (const auto& node : view.list_nodes()) {
+      // A new control primary learns within session_timeout which nodes are down.
+      if (node_lists == nullptr && view.get_observation(node->id).liveness == Liveness::kUnknown)
+        return make_error(ErrorCode::kUnavailable, "node {} has not reported", node->id);
+    }
     delta.assignments =
         TRY(node_lists == nullptr
                 ? place_partitions(view, topic, partition_count)

@@ -77,7 +77,6 @@ void ClusterView::set_liveness(NodeId node, Liveness liveness) {
     down_nodes_.insert(node);
   } else {
     down_nodes_.erase(node);
-    lost_nodes.erase(node);
   }
 }
 
@@ -115,7 +114,6 @@ void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {
 void ClusterView::clear_observations() {
   nodes_.clear();
   down_nodes_.clear();
-  lost_nodes.clear();
 }
 
 const NodeObservation& ClusterView::get_observation(NodeId node) const {

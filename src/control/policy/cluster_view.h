@@ -114,8 +114,6 @@ class ClusterView {
   TopicTimers topic_timers;
   // The moves of the running rebalance that have not started. A new primary plans them again.
   std::optional<std::vector<Move>> pending_moves;
-  // The nodes of racks whose loss an operator has confirmed.
-  std::set<NodeId> lost_nodes;
 
  private:
   void append_delta(MetadataDelta delta);

@@ -106,10 +106,12 @@ GroupHealth get_group_health(const ClusterView& view, GroupId group) {
   return {.health = health, .reason = join_values(reasons, "; ")};
 }
 
-std::size_t count_lagging_replicas(const ClusterView& view, NodeId node) {
+std::size_t count_lagging_replicas(const ClusterView& view, NodeId node,
+                                   std::size_t min_member_count) {
   return std::ranges::count_if(view.list_groups(node), [&](GroupId group) {
     const Assignment& assignment = *view.get_metadata().find_assignment(group);
     if (!is_in_service(view.get_metadata(), group) ||
+        assignment.membership.members.size() < min_member_count ||
         assignment.membership.find_member(node) == nullptr)
       return false;
     const GroupObservation* report = view.find_serving_report(group);

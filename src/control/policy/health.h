@@ -32,6 +32,7 @@ bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId 
 GroupHealth get_group_health(const ClusterView& view, GroupId group);
 
 // Counts the groups in service in which node is a member that is not in sync.
-std::size_t count_lagging_replicas(const ClusterView& view, NodeId node);
+std::size_t count_lagging_replicas(const ClusterView& view, NodeId node,
+                                   std::size_t min_member_count = 1);
 
 }  // namespace vrlog::control

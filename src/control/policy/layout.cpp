@@ -12,8 +12,13 @@ std::vector<NodeId> list_eligible_nodes(const ClusterView& view, std::size_t rep
   const ClusterMetadata& metadata = view.get_metadata();
   std::vector<NodeId> data_nodes = list_data_nodes(metadata);
   std::vector<NodeId> usable_nodes = data_nodes;
+  const auto is_draining = [&](NodeId node) { return metadata.find_node(node)->is_draining; };
+  // Several drained nodes could become the majority of a new group.
+  const bool avoids_drained =
+      replica_count > 0 && std::ranges::count_if(data_nodes, is_draining) > 1;
   std::erase_if(usable_nodes, [&](NodeId node) {
-    return view.is_down(node) || view.get_observation(node).report.is_disk_full;
+    return (avoids_drained && is_draining(node)) || view.is_down(node) ||
+           view.get_observation(node).report.is_disk_full;
   });
   if (usable_nodes.size() < replica_count ||
       count_racks(metadata, usable_nodes) <

@@ -116,10 +116,7 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
     return fmt::format("the state digests of {} differ, so only a rollback is permitted",
                        view.format_group(*view.get_mismatched_groups().begin()));
   }
-  for (const GroupId group : view.list_groups(node.id)) {
-    std::string blocker = find_group_blocker(view, group, node.id);
-    if (!blocker.empty()) return blocker;
-  }
+  if (std::string blocker = find_restart_blocker(view, node.id); !blocker.empty()) return blocker;
   if (build_id.empty()) return {};
   if (metadata.nodes.size() >= kMinLargeClusterSize && view.now < view.next_permit_time)
     return fmt::format("at most {} nodes a second start an upgrade", 1s / kPermitInterval);
@@ -149,7 +146,7 @@ bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {
            view.now - request->second.last_poll_time > view.options.permit_timeout;
   }
   return has_current_reports(view, node.id) && !has_pending_digests(view, node.id) &&
-         count_lagging_replicas(view, node.id) == 0;
+         count_lagging_replicas(view, node.id, /*min_member_count=*/2) == 0;
 }
 
 void update_automatic_pause(ClusterView& view) {
@@ -181,6 +178,30 @@ void update_automatic_pause(ClusterView& view) {
 
 }  // namespace
 
+std::string find_restart_blocker(const ClusterView& view, NodeId node) {
+  if (is_voting_nowhere(view, node)) return {};
+  for (const GroupId group : view.list_groups(node)) {
+    std::string blocker = find_group_blocker(view, group, node);
+    if (!blocker.empty()) return blocker;
+  }
+  return {};
+}
+
+std::string find_move_blocker(const ClusterView& view, const Move& move) {
+  std::vector<NodeId> holders;
+  std::size_t absent_count = 0;
+  bool is_less_safe = move.new_targets.size() < move.old_targets.size();
+  for (const NodeId node : move.new_targets) {
+    const bool is_holder = has_permit(view.get_metadata(), node);
+    if (is_holder || view.is_down(node)) ++absent_count;
+    if (is_holder) holders.push_back(node);
+    is_less_safe |= is_holder && std::ranges::count(move.old_targets, node) == 0;
+  }
+  if (holders.empty() || !is_less_safe || absent_count <= move.new_targets.size() / 2) return {};
+  return fmt::format("{} would have no majority without nodes [{}], which hold restart permits",
+                     view.format_group(move.group), join_values(holders, ", "));
+}
+
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
                            const std::string& target_build_version) {
   const NodeInfo& info = *view.get_metadata().find_node(node);
@@ -193,7 +214,7 @@ std::string acquire_permit(ClusterView& view, NodeId node, const std::string& ta
   const bool is_new_rollback = !target_build_id.empty() && !request.precedes_pause &&
                                is_rollback(view, info, target_build_id, target_build_version);
   const bool is_exempt_from_pause = target_build_id.empty() || is_new_rollback;
-  std::string blocker = is_held ? ""
+  std::string blocker = is_held ? find_restart_blocker(view, node)
                                 : find_permit_blocker(view, info, target_build_id,
                                                       target_build_version, is_exempt_from_pause);
   request.last_poll_time = view.now;

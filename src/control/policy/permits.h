@@ -11,6 +11,11 @@ namespace vrlog::control {
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
                            const std::string& target_build_version = {});
 
+// Returns why a restart of node would now leave a group without a majority, or an empty string.
+std::string find_restart_blocker(const ClusterView& view, NodeId node);
+// Returns the same for the restart of the permit holders after a change of a group's targets.
+std::string find_move_blocker(const ClusterView& view, const Move& move);
+
 // Whether node has restarted onto build_id, and its groups have yet to compare state digests.
 bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::string& build_id);
 void release_permit(ClusterView& view, NodeId node);

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "control/policy/layout.h"
+#include "control/policy/permits.h"
 
 namespace vrlog::control {
 namespace {
@@ -287,7 +288,9 @@ void advance_rebalance(ClusterView& view) {
     const Assignment* assignment = metadata.find_assignment(move.group);
     const std::vector<NodeId> added_nodes = list_added_nodes(move);
     const auto is_retired = [&](NodeId node) {
-      return metadata.find_node(node)->state != NodeState::kActive;
+      return metadata.find_node(node)->state != NodeState::kActive ||
+             (view.is_down(node) && view.now - view.get_observation(node).liveness_change_time >=
+                                        view.options.rereplication_delay);
     };
     if (assignment == nullptr || assignment->is_sealed ||
         assignment->target_nodes != move.old_targets ||
@@ -297,7 +300,9 @@ void advance_rebalance(ClusterView& view) {
     const auto is_busy = [&](NodeId node) {
       return !view.is_up(node) || learner_counts[node] >= view.options.max_moves_per_node;
     };
-    if (assignment->is_moving() || std::ranges::any_of(added_nodes, is_busy)) return false;
+    if (assignment->is_moving() || std::ranges::any_of(added_nodes, is_busy) ||
+        !find_move_blocker(view, move).empty())
+      return false;
     for (const NodeId node : added_nodes) ++learner_counts[node];
     started_moves.push_back(move);
     return true;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "control/policy/layout.h"
+#include "control/policy/permits.h"
 
 namespace vrlog::control {
 namespace {
@@ -9,10 +10,54 @@ namespace {
 // Bounds the time for which one call occupies the event loop.
 constexpr std::size_t kMaxRepairCount = 256;
 
-std::set<NodeId> list_evicted_nodes(const ClusterView& view) {
-  std::set<NodeId> nodes = view.lost_nodes;
+// A hidden setting of kControlTopic, which every format version can store. Its value is the
+// registration that was lost.
+std::string make_lost_node_key(NodeId node) { return fmt::format("@lost.node.{}", node); }
+
+bool is_lost(const ClusterView& view, const NodeInfo& node) {
+  if (!view.is_down(node.id)) return false;
+  const TopicSettings& settings = view.get_metadata().find_topic(kControlTopic)->settings;
+  const auto setting = settings.find(make_lost_node_key(node.id));
+  return setting != settings.end() && setting->second == std::to_string(node.registration_version.value);
+}
+
+void forget_returned_nodes(ClusterView& view) {
+  TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
+  std::size_t erased_count = 0;
   for (const auto& [id, node] : view.get_metadata().nodes) {
-    if (node->state != NodeState::kActive) nodes.insert(id);
+    if (view.is_up(id) || node->state == NodeState::kDecommissioned)
+      erased_count += topic.settings.erase(make_lost_node_key(id));
+  }
+  if (erased_count > 0) view.change_metadata({.topics = {std::move(topic)}});
+}
+
+// Returns whether move replaces no failed node, and a node that is down or full for the moment
+// would spread the group over more racks than one that move adds.
+bool should_await_better_rack(const ClusterView& view, const Layout& layout, const Move& move,
+                              const std::set<NodeId>& evicted_nodes,
+                              const std::vector<NodeId>& unusable_nodes) {
+  const auto is_failed = [&](NodeId node) {
+    return evicted_nodes.contains(node) &&
+           view.get_metadata().find_node(node)->state == NodeState::kActive;
+  };
+  const auto count_in_rack = [&](NodeId node) {
+    return layout.count_in_rack(move.new_targets, layout.get_rack_index(node));
+  };
+  const auto has_better_rack = [&](NodeId target) {
+    return std::ranges::count(move.old_targets, target) == 0 &&
+           std::ranges::any_of(unusable_nodes, [&](NodeId node) {
+             return std::ranges::count(move.new_targets, node) == 0 &&
+                    count_in_rack(node) + 1 < count_in_rack(target);
+           });
+  };
+  return std::ranges::none_of(move.old_targets, is_failed) &&
+         std::ranges::any_of(move.new_targets, has_better_rack);
+}
+
+std::set<NodeId> list_evicted_nodes(const ClusterView& view) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, node] : view.get_metadata().nodes) {
+    if (node->state != NodeState::kActive || is_lost(view, *node)) nodes.insert(id);
   }
   std::optional<std::set<std::string>> down_racks;
   for (const NodeId node : view.get_down_nodes()) {
@@ -76,10 +121,16 @@ std::set<std::string> list_down_racks(const ClusterView& view) {
   return down_racks;
 }
 
-std::size_t repair_assignments(ClusterView& view) {
+std::size_t repair_assignments(ClusterView& view, bool is_forced) {
+  forget_returned_nodes(view);
   const ClusterMetadata& metadata = view.get_metadata();
   const std::set<NodeId> evicted_nodes = list_evicted_nodes(view);
   const auto is_evicted = [&](NodeId node) { return evicted_nodes.contains(node); };
+  std::vector<NodeId> unusable_nodes = list_data_nodes(metadata);
+  std::erase_if(unusable_nodes, [&](NodeId node) {
+    return is_evicted(node) ||
+           !(view.is_down(node) || view.get_observation(node).report.is_disk_full);
+  });
   std::map<TopicId, Layout> layouts;
   std::vector<Move> moves;
   metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
@@ -95,15 +146,26 @@ std::size_t repair_assignments(ClusterView& view) {
     std::vector<NodeId> targets =
         repair_targets(view, layout, old_targets, replica_count, evicted_nodes);
     if (targets == old_targets || !can_change_targets(view, assignment, targets)) return;
+    const Move move{group, old_targets, targets};
+    if (!find_move_blocker(view, move).empty() ||
+        (!is_forced && should_await_better_rack(view, layout, move, evicted_nodes, unusable_nodes)))
+      return;
     // A layout has no sealed groups.
     if (!assignment.is_sealed) {
       const auto position = std::ranges::lower_bound(layout.groups, group, {}, &Layout::Group::id);
       layout.set_targets(position - layout.groups.begin(), targets);
     }
-    moves.push_back({group, old_targets, std::move(targets)});
+    moves.push_back(move);
   });
   view.change_targets(moves);
   return moves.size();
+}
+
+void record_lost_nodes(ClusterView& view, const std::vector<NodeId>& nodes) {
+  TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
+  for (const NodeId node : nodes)
+    topic.settings[make_lost_node_key(node)] = std::to_string(view.get_metadata().find_node(node)->registration_version.value);
+  view.change_metadata({.topics = {std::move(topic)}});
 }
 
 std::optional<GroupId> find_abandoned_move(const ClusterView& view) {

@@ -1,0 +1,8 @@
+# Bug 451: a rebalance with moves to a dead node never ends
+
+- **Found by** the `runbooks` tester.
+- **Symptom:** The rebalance still ran after `rereplication_delay`.
+- **Cause:** A pending move was dropped only if its destination was being decommissioned.
+- **Fix:** It is also dropped once that node has been down for `rereplication_delay`.
+- **Test:** `tests/regressions/test_451_*.py`.
+- **Cost:** None known.
