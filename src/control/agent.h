@@ -51,6 +51,8 @@ class AgentHost {
   virtual void confirm_topic_settings() {}
   // A control primary is reachable, but its release cannot confirm the metadata of this process.
   virtual void expect_metadata() {}
+  // The partition counts in a peer's metadata, which is newer than the published one.
+  virtual void publish_partition_counts(std::map<TopicId, std::uint32_t> /*counts*/) {}
   // Each element replaces the leader table's entry for its group.
   virtual void publish_leaders(std::vector<LeaderInfo> changes) = 0;
   // Replaces the set of nodes that the control primary considers down. It is empty while no control

@@ -36,6 +36,8 @@ struct TopicInfo {
   bool is_mirror_target = false;
   // compression.type, unless that keeps the codec of each producer.
   std::optional<partition::Compression> compression;
+  // A peer with newer metadata has reported more than partition_count partitions.
+  bool has_unknown_partitions = false;
 };
 
 struct PartitionInfo {

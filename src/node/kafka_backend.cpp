@@ -51,6 +51,27 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
     has_recompressing_topic_ |= info.compression.has_value();
     topics_by_name_[info.name] = &info;
   }
+  record_partition_counts(std::exchange(peer_partition_counts_, {}));
+}
+
+void KafkaBackend::record_partition_counts(const std::map<TopicId, std::uint32_t>& counts) {
+  for (const auto& [id, count] : counts) {
+    const auto topic = topics_.find(id);
+    if (topic == topics_.end() || topic->second.partition_count >= count) continue;
+    topic->second.has_unknown_partitions = true;
+    peer_partition_counts_[id] = count;
+    ++cache_expiry_count_;
+  }
+}
+
+void KafkaBackend::confirm_metadata(MonotonicTime deadline) {
+  confirmation_deadline_ = deadline;
+  first_new_topic_ = first_new_topic_.value_or(view_.metadata->next_topic_id);
+  // The peer may have been in a history that a restore has replaced.
+  for (const auto& [id, count] : std::exchange(peer_partition_counts_, {})) {
+    topics_.at(id).has_unknown_partitions = false;
+    ++cache_expiry_count_;
+  }
 }
 
 void KafkaBackend::expect_metadata() { load_start_time_ = loop_.get_monotonic_time(); }
@@ -183,11 +204,10 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   if (const control::LeaderInfo* leader = view_.find_leader(group)) {
     info.leader = leader->leader;
     info.leader_epoch = leader->leader_epoch;
-    info.in_sync_replicas = leader->in_sync_nodes;
   } else {
     info.leader = info.replicas.front();
-    info.in_sync_replicas = info.replicas;
   }
+  info.in_sync_replicas = list_in_sync_nodes(group, *assignment);
   std::ranges::copy_if(info.replicas, std::back_inserter(info.offline_replicas),
                        [this](NodeId node) { return is_offline(node); });
   for (const NodeId node : info.offline_replicas) std::erase(info.in_sync_replicas, node);
@@ -202,6 +222,26 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   info.can_preferred_replica_lead =
       info.replicas.front() == preferred && preferred_node != nullptr && preferred_node->can_lead();
   return info;
+}
+
+std::vector<NodeId> KafkaBackend::list_in_sync_nodes(GroupId group,
+                                                     const control::Assignment& assignment) const {
+  const control::LeaderInfo* leader = view_.find_leader(group);
+  if (leader == nullptr) {
+    // A group that has never had a primary has no records.
+    const bool is_new = first_new_topic_ && group.topic >= *first_new_topic_;
+    return is_new ? assignment.list_member_nodes() : std::vector<NodeId>();
+  }
+  std::vector<NodeId> nodes = leader->in_sync_nodes;
+  // Without the control group, no report replaces that of a group which has lost its majority.
+  std::erase_if(nodes, [&](NodeId node) {
+    const auto refusal = view_.refusal_times.find(node);
+    return node != leader->leader && refusal != view_.refusal_times.end() &&
+           confirmation_deadline_ &&
+           refusal->second > *confirmation_deadline_ - options_.control.session_timeout &&
+           get_metadata_state() == kafka::MetadataState::kUnconfirmed;
+  });
+  return nodes;
 }
 
 // Clients refresh their metadata when a leader's connection breaks, which is before the view change

@@ -29,7 +29,9 @@ class KafkaBackend final : public kafka::Backend {
   void redirect_clients() { is_redirecting_ = true; }
 
   // The control group has confirmed the metadata, which counts as current until deadline.
-  void confirm_metadata(MonotonicTime deadline) { confirmation_deadline_ = deadline; }
+  void confirm_metadata(MonotonicTime deadline);
+  // counts are from a peer's newer metadata.
+  void record_partition_counts(const std::map<TopicId, std::uint32_t>& counts);
   // Unconfirmed metadata counts as kLoading for a short time from now.
   void expect_metadata();
   // Precedes each change of the view's leaders.
@@ -38,6 +40,8 @@ class KafkaBackend final : public kafka::Backend {
     load_start_time_ = source.load_start_time_;
     confirmation_deadline_ = source.confirmation_deadline_;
     is_redirecting_ = source.is_redirecting_;
+    first_new_topic_ = source.first_new_topic_;
+    record_partition_counts(source.peer_partition_counts_);
   }
 
   // Whether node has just exited or is reported as down. After a crash, either can come first.
@@ -91,6 +95,8 @@ class KafkaBackend final : public kafka::Backend {
   bool is_offline(NodeId node) const;
   // Whether a Metadata response from time can be outdated although the view has not changed.
   bool can_have_changed_since(MonotonicTime time) const;
+  std::vector<NodeId> list_in_sync_nodes(GroupId group,
+                                         const control::Assignment& assignment) const;
   // Returns the replica to name in place of the unavailable info.leader.
   NodeId choose_substitute_leader(const kafka::PartitionInfo& info) const;
   void send_change(const ControlCall& call, control::MetadataVersion base_version,
@@ -111,6 +117,9 @@ class KafkaBackend final : public kafka::Backend {
   std::vector<GroupId> described_groups_;
   MonotonicTime load_start_time_ = loop_.get_monotonic_time();
   std::optional<MonotonicTime> confirmation_deadline_;
+  // The topics from this ID on were created while this process had current metadata.
+  std::optional<TopicId> first_new_topic_;
+  std::map<TopicId, std::uint32_t> peer_partition_counts_;
   mutable MonotonicTime cache_check_time_ = load_start_time_;
   mutable std::uint64_t cache_expiry_count_ = 0;
   bool is_redirecting_ = false;

@@ -475,6 +475,11 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     all_shards_.post_to_all([](Shard& shard) { shard.get_backend().expect_metadata(); });
   }
 
+  void publish_partition_counts(std::map<TopicId, std::uint32_t> counts) override {
+    all_shards_.post_to_all(
+        [counts](Shard& shard) { shard.get_backend().record_partition_counts(counts); });
+  }
+
   void publish_leaders(std::vector<control::LeaderInfo> changes) override {
     all_shards_.post_to_all([shared = std::make_shared<const decltype(changes)>(std::move(
                                  changes))](Shard& shard) { shard.apply_leaders(*shared); });

@@ -2,15 +2,11 @@
 
 import time
 
-import pytest
-
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 
 GROUPS = {f"group-{index}" for index in range(12)}
 
 
-@pytest.mark.known_bug(221, is_race=True)
 def test_complete_report_after_failover_has_all_groups(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=1)
     cluster.produce_lines("events", ["value"])
@@ -28,5 +24,4 @@ def test_complete_report_after_failover_has_all_groups(start_fault_cluster, conn
     for _ in range(12):
         time.sleep(0.25)
         groups = list_groups_if_complete()
-        with check_symptom():
-            assert groups in (None, GROUPS)
+        assert groups in (None, GROUPS)

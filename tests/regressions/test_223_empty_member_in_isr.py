@@ -3,13 +3,10 @@
 import contextlib
 import time
 
-import pytest
 from kafka.protocol.metadata import MetadataRequest
 
-from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(223, is_race=True)
 def test_wiped_member_is_not_in_isr(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=1)
     cluster.wipe_node(3)
@@ -20,5 +17,4 @@ def test_wiped_member_is_not_in_isr(start_fault_cluster, connect_client):
         time.sleep(0.25)
         with contextlib.suppress(ConnectionError):
             topics = connect_client(cluster, 1).call_api(MetadataRequest[1](["events"])).topics
-            with check_symptom():
-                assert 3 not in [node_id for *_, isr in topics[0][-1] for node_id in isr]
+            assert 3 not in [node_id for *_, isr in topics[0][-1] for node_id in isr]

@@ -57,15 +57,12 @@ def test_second_group_deletion_keeps_first_copy(start_fault_cluster, connect_cli
         assert 100 in restored_offsets
 
 
-@pytest.mark.known_bug(241)
 def test_move_from_unknown_node_is_refused(start_fault_cluster):
     result = start_fault_cluster(1, 1, 1).run_admin(
         "partition", "move", "events", 0, "--from", 99, "--to", 1, expected_status=None)
-    with check_symptom():
-        assert result.returncode != 0
+    assert result.returncode != 0
 
 
-@pytest.mark.known_bug(241)
 def test_description_during_rebalance_lists_all_members(start_fault_cluster, connect_client):
     def count_members():
         return len(client.call_api(DescribeGroupsRequest[0](["group"])).groups[0][-1])
@@ -77,15 +74,12 @@ def test_description_during_rebalance_lists_all_members(start_fault_cluster, con
     connect_client(cluster, 1).send_request(make_join("group"))
     wait_until(lambda: count_members() == 2, "the second member")
     connect_client(cluster, 1).send_request(make_join("group"))
-    with check_symptom():
-        wait_until(lambda: count_members() == 3, "the third member", timeout=5)
+    wait_until(lambda: count_members() == 3, "the third member", timeout=5)
 
 
-@pytest.mark.known_bug(241)
 def test_user_without_rights_has_no_cluster_operation(start_fault_cluster, connect_client):
     cluster = start_secure_node(start_fault_cluster)
     set_password(cluster, "nobody")
     client = connect_client(cluster, 1, "nobody")
     response = client.call_api(ClusterOperationsRequest([], False, True, False))
-    with check_symptom():
-        assert not response.cluster_operations & (1 << DESCRIBE_OPERATION)
+    assert not response.cluster_operations & (1 << DESCRIBE_OPERATION)

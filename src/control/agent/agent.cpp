@@ -8,6 +8,7 @@
 #include "control/agent/clone_check.h"
 #include "control/agent/founding.h"
 #include "control/agent/metadata_recovery.h"
+#include "control/agent/partition_survey.h"
 #include "control/agent/producer_ids.h"
 #include "control/agent/version_survey.h"
 #include "control/primary/primary.h"
@@ -316,6 +317,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       context_.host.report_load(*nodes, [on_reply = std::move(on_reply)](std::string text) mutable {
         on_reply(AdminReply{.result_json = std::move(text)});
       });
+    } else if (request.operation == PartitionSurvey::kOperation) {
+      on_reply(partition_survey_.make_reply(request));
     } else if (request.operation == MetadataFollower::kWaitOperation) {
       cache_.expedite_version(request.base_version);
       cache_.wait_for_version(
@@ -342,6 +345,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   Founding founding_{context_, cache_, discovery_};
   LeaderTracker leaders_{context_, cache_};
   Session session_{context_, cache_, discovery_, leaders_};
+  PartitionSurvey partition_survey_{context_, cache_, session_};
   MetadataFollower follower_{context_, cache_, discovery_};
   AdminClient admin_{context_, cache_, discovery_, session_, follower_};
   bool is_creating_consumer_topic_ = false;

@@ -34,6 +34,7 @@ class ConsumerGroup {
   const GroupRecord& get_record() const { return record_; }
   // Returns whether the record must be replicated, and resets that.
   bool take_change() { return std::exchange(is_changed_, false); }
+  void mark_changed() { is_changed_ = true; }
   // Whether the record is all the state that the group has.
   bool is_idle() const { return sessions_.empty() && issued_member_ids_.empty(); }
 

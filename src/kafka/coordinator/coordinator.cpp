@@ -361,6 +361,12 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const DescribeQuery& query, Requester& requester) {
+    // The members that join during a rebalance are otherwise recorded only at its end.
+    const GroupContent* stored = state_.find_group(query.group_id);
+    if (const auto active = groups_.find(query.group_id);
+        active != groups_.end() && stored != nullptr &&
+        active->second.get_record().members.size() > stored->record.members.size())
+      get_group(query.group_id).mark_changed();
     replies_.add_read(std::move(requester),
                       [this, query] { return state_.describe_group(query.group_id); });
   }

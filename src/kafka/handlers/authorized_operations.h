@@ -17,8 +17,9 @@ inline constexpr std::int32_t kAlterConfigsOperation = 1 << 11;
 inline constexpr std::int32_t kIdempotentWriteOperation = 1 << 12;
 
 inline std::int32_t get_cluster_operations(const Call& call) {
-  std::int32_t operations =
-      kDescribeOperation | kDescribeConfigsOperation | kIdempotentWriteOperation;
+  std::int32_t operations = kDescribeConfigsOperation | kIdempotentWriteOperation;
+  if (call.has_right(Right::kDescribe, ResourceKind::kCluster, ""))
+    operations |= kDescribeOperation;
   if (call.has_right(Right::kCreate, ResourceKind::kCluster, "")) operations |= kCreateOperation;
   if (call.has_right(Right::kAdminister, ResourceKind::kCluster, ""))
     operations |= kClusterActionOperation | kAlterOperation | kAlterConfigsOperation;

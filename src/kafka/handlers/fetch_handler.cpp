@@ -333,12 +333,24 @@ class FetchOperation final : public FetchWaits::Listener,
     start_wait(cursor, std::min(cursor.remaining_size + size, max_size_));
   }
 
+  // The user or its right may have been removed while the request was waiting.
+  bool is_still_authorized(TopicId id) const {
+    if (!context_.has_access_control()) return true;
+    const SaslState& sasl = call_->get_connection().get_session().sasl;
+    const TopicInfo* topic = context_.backend.find_topic_by_id(id);
+    return topic != nullptr && call_->has_right(Right::kRead, ResourceKind::kTopic, topic->name) &&
+           (sasl.stage != SaslStage::kAuthenticated ||
+            context_.has_verifier(sasl.user_name, sasl.verifier_checksum));
+  }
+
   void send_response() {
     for (Cursor* cursor : idle_cursors_) {
       if (cursor->chunks.empty()) start_next_wait(*cursor);
     }
     std::int64_t response_size = 0;
     for (Cursor& cursor : cursors_) {
+      // The next request gets the error.
+      if (!cursor.chunks.empty() && !is_still_authorized(cursor.group.topic)) cursor.chunks.clear();
       if (cursor.chunks.empty()) continue;
       const Buffer batches = concatenate_buffers(cursor.chunks);
       cursor.chunks.clear();

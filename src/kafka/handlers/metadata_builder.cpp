@@ -115,9 +115,12 @@ void MetadataBuilder::add_brokers() {
 }
 
 void MetadataBuilder::add_topic(const TopicInfo& topic) {
-  pending_topics_.push_back({topic.id, topic.partition_count, response_.topics.size()});
+  if (!topic.has_unknown_partitions)
+    pending_topics_.push_back({topic.id, topic.partition_count, response_.topics.size()});
   response_.topics.push_back(
-      {.name = topic.name, .topic_id = call_->context.make_topic_uuid(topic.id)});
+      {.error = topic.has_unknown_partitions ? kLeaderNotAvailable : kNoError,
+       .name = topic.name,
+       .topic_id = call_->context.make_topic_uuid(topic.id)});
 }
 
 void MetadataBuilder::add_named_topics(const MetadataRequest& request) {

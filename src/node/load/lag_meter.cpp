@@ -9,7 +9,7 @@
 namespace vrlog::node {
 namespace {
 
-using States = std::vector<std::shared_ptr<const kafka::CoordinatorState>>;
+using States = std::map<GroupId, std::shared_ptr<const kafka::CoordinatorState>>;
 
 constexpr Duration kCacheLifetime = 5s;
 // The oldest result that replaces a measurement which takes longer than kMaxWait.
@@ -23,8 +23,8 @@ States freeze_led_coordinators(Shard& shard) {
   if (shard.get_replicas() == nullptr) return states;
   shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
     if (replica.get_group().topic != kConsumerGroupTopic || !replica.is_leading()) return;
-    states.push_back(std::static_pointer_cast<const kafka::CoordinatorState>(
-        replica.get_machine().freeze_state()));
+    states.emplace(replica.get_group(), std::static_pointer_cast<const kafka::CoordinatorState>(
+                                            replica.get_machine().freeze_state()));
   });
   return states;
 }
@@ -55,7 +55,7 @@ struct LagMeter::Measurement {
       });
       visit(group_id, content, topics);
     };
-    for (const auto& state : states) state->visit_groups("", SIZE_MAX, visit_group);
+    for (const auto& [partition, state] : states) state->visit_groups("", SIZE_MAX, visit_group);
   }
 
   std::vector<GroupId> list_partitions() const {
@@ -107,8 +107,10 @@ void LagMeter::measure_lags(Function<void(const GroupLags&)> on_done) {
   measurement_ = std::make_shared<Measurement>();
   measurement_->metadata = shards_.shards.front()->get_view().metadata;
   shards_.query_all(&freeze_led_coordinators, [this](const std::vector<States>& shards) {
-    for (const States& states : shards)
-      std::ranges::copy(states, std::back_inserter(measurement_->states));
+    for (const States& states : shards) {
+      measurement_->states.insert(states.begin(), states.end());
+      for (const auto& [partition, state] : states) measured_partitions_.insert(partition);
+    }
     list_partitions();
   });
 }
@@ -159,17 +161,29 @@ void LagMeter::compute_lags() {
       [this](GroupLags lags) {
         measurement_.reset();
         result_ = std::move(lags);
+        result_partitions_ = std::exchange(measured_partitions_, {});
         result_time_ = loop_.get_monotonic_time();
         answer_callers();
       });
 }
 
 void LagMeter::answer_callers() {
-  if (!has_result_within(kMaxResultAge)) result_ = {.is_complete = false};
+  if (!has_result_within(kMaxResultAge)) {
+    result_ = {.is_complete = false};
+    result_time_.reset();
+  }
   for (auto& on_done : std::exchange(callers_, {})) on_done(result_);
 }
 
 bool LagMeter::has_result_within(Duration max_age) const {
+  const Shard& shard = *shards_.shards.front();
+  const control::Topic* topic = shard.get_view().metadata->find_topic(kConsumerGroupTopic);
+  for (std::uint32_t index = 0; topic != nullptr && index < topic->partitions.size(); ++index) {
+    const control::LeaderInfo* leader = shard.get_view().find_leader({topic->id, index});
+    if (leader != nullptr && leader->leader == node_id_ &&
+        !result_partitions_.contains(leader->group))
+      return false;
+  }
   return result_time_ && loop_.get_monotonic_time() - *result_time_ < max_age;
 }
 

@@ -12,7 +12,7 @@ class LagMeter {
   // After this time, a caller gets the previous result or an incomplete one.
   static constexpr Duration kMaxWait = 1200ms;
 
-  explicit LagMeter(const ShardSet& shards) : shards_(shards) {}
+  LagMeter(NodeId node_id, const ShardSet& shards) : node_id_(node_id), shards_(shards) {}
 
   // on_done may run inside the call.
   void measure_lags(Function<void(const GroupLags&)> on_done);
@@ -24,8 +24,10 @@ class LagMeter {
   void query_next_partitions();
   void compute_lags();
   void answer_callers();
+  // False too if this node has become the leader of a partition that the result lacks.
   bool has_result_within(Duration max_age) const;
 
+  NodeId node_id_;
   const ShardSet& shards_;
   io::EventLoop& loop_ = shards_.loop;
   std::unique_ptr<io::DiskQueue> queue_ = loop_.create_disk_queue(io::DiskPriority::kSnapshot);
@@ -36,6 +38,9 @@ class LagMeter {
   std::shared_ptr<Measurement> measurement_;
   std::vector<Function<void(const GroupLags&)>> callers_;
   GroupLags result_;
+  // The coordinator partitions that measurement_ and result_ cover.
+  std::set<GroupId> measured_partitions_;
+  std::set<GroupId> result_partitions_;
   std::optional<MonotonicTime> result_time_;
 };
 

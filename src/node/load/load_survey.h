@@ -46,7 +46,7 @@ class LoadSurvey {
   std::unique_ptr<io::DiskQueue> queue_ =
       shards_.loop.create_disk_queue(io::DiskPriority::kSnapshot);
   TrafficSampler traffic_{shards_};
-  LagMeter lags_{shards_};
+  LagMeter lags_{options_.node_id, shards_};
   // Concurrent callers share one survey, and later ones reuse its result for a second.
   std::vector<Task> callers_;
   ReportPointer result_;

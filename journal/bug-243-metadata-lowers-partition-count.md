@@ -1,0 +1,13 @@
+# Bug 243: Metadata lowers a topic's partition count
+
+- **Found by** the `ledger` tester.
+- **Symptom:** A node that had missed the growth of a topic booted without a control quorum. A running producer then failed
+  records and sent keys to other partitions.
+- **Cause:** The node described known topics from its own file.
+- **Fix:** Without a session, a node asks three peers at a time for the partition counts of newer metadata (`PartitionSurvey`),
+  and answers `LEADER_NOT_AVAILABLE` for a topic that has grown. Two other designs were rejected by reasoning. Refusing all topics
+  once a peer has any newer version would end the service without a control quorum. Adopting a peer's metadata would let a
+  restored disk found replicas before the control group has checked it.
+- **Test:** `tests/regressions/test_242_boot_with_old_metadata.py`.
+- **Cost:** Three small requests every 0.7 s (10 s at 1,000 nodes) from each node without a session.
+- **What remains:** The old count is reported until a peer of this release with newer metadata has answered.

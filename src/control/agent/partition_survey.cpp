@@ -1,0 +1,65 @@
+#include "control/agent/partition_survey.h"
+
+#include "control/admin/arguments.h"
+#include "control/policy/layout.h"
+
+namespace vrlog::control {
+namespace {
+
+// The first survey after a boot precedes the first Metadata response without a session.
+constexpr Duration kMinInterval = 700ms;
+constexpr Duration kIntervalPerNode = 10ms;
+constexpr std::size_t kMaxPeerCount = 3;
+
+}  // namespace
+
+PartitionSurvey::PartitionSurvey(AgentContext& context, const MetadataCache& cache,
+                                 const Session& session)
+    : context_(context), cache_(cache), session_(session) {
+  timer_->start_timer(kMinInterval);
+}
+
+AdminReply PartitionSurvey::make_reply(const AdminRequest& request) const {
+  const ClusterMetadata& metadata = cache_.get_latest();
+  Json counts = Json::object();
+  if (metadata.version > request.base_version) {
+    for (const auto& [id, topic] : metadata.topics) {
+      if (topic->partitions.size() > 1) counts[std::to_string(id.value)] = topic->partitions.size();
+    }
+  }
+  return {metadata.version, serialize_json(counts)};
+}
+
+void PartitionSurvey::query_peers() {
+  if (context_.is_stopped) return;
+  const ClusterMetadata& metadata = cache_.get_latest();
+  timer_->start_timer(std::max(kMinInterval, kIntervalPerNode * std::ssize(metadata.nodes)));
+  if (metadata.nodes.empty() || session_.is_recently_confirmed()) return;
+  std::vector<NodeId> peers = list_active_nodes(metadata);
+  // The nodes of a cluster start at different peers.
+  std::ranges::rotate(peers, std::ranges::upper_bound(peers, context_.get_node_id()));
+  std::erase(peers, context_.get_node_id());
+  for (std::size_t count = 0; count < std::min(peers.size(), kMaxPeerCount); ++count) {
+    context_.transport.call_node<AdminReply>(
+        peers[query_count_++ % peers.size()],
+        AdminRequest{std::string(kOperation), "{}", std::max(surveyed_version_, metadata.version)},
+        context_.options.control.session_timeout,
+        std::bind_front(&PartitionSurvey::handle_reply, this));
+  }
+}
+
+void PartitionSurvey::handle_reply(const Result<AdminReply>& reply) {
+  const ClusterMetadata& metadata = cache_.get_latest();
+  if (!reply || reply->version <= std::max(surveyed_version_, metadata.version)) return;
+  const Result<Json> json = parse_json(reply->result_json);
+  if (!json || !json->is_object()) return;
+  surveyed_version_ = reply->version;
+  std::map<TopicId, std::uint32_t> counts;
+  for (const auto& [id, topic] : metadata.topics) {
+    const Json count = json->value(std::to_string(id.value), Json());
+    if (count.is_number_unsigned() && count > topic->partitions.size()) counts[id] = count;
+  }
+  if (!counts.empty()) context_.host.publish_partition_counts(std::move(counts));
+}
+
+}  // namespace vrlog::control
