@@ -18,7 +18,8 @@ bool is_lost(const ClusterView& view, const NodeInfo& node) {
   if (!view.is_down(node.id)) return false;
   const TopicSettings& settings = view.get_metadata().find_topic(kControlTopic)->settings;
   const auto setting = settings.find(make_lost_node_key(node.id));
-  return setting != settings.end() && setting->second == std::to_string(node.registration_version.value);
+  return setting != settings.end() &&
+         setting->second == std::to_string(node.registration_version.value);
 }
 
 void forget_returned_nodes(ClusterView& view) {
@@ -164,7 +165,8 @@ std::size_t repair_assignments(ClusterView& view, bool is_forced) {
 void record_lost_nodes(ClusterView& view, const std::vector<NodeId>& nodes) {
   TopicDefinition topic = *view.get_metadata().find_topic(kControlTopic);
   for (const NodeId node : nodes)
-    topic.settings[make_lost_node_key(node)] = std::to_string(view.get_metadata().find_node(node)->registration_version.value);
+    topic.settings[make_lost_node_key(node)] =
+        std::to_string(view.get_metadata().find_node(node)->registration_version.value);
   view.change_metadata({.topics = {std::move(topic)}});
 }
 
