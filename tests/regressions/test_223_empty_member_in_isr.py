@@ -6,7 +6,6 @@ import time
 from kafka.protocol.metadata import MetadataRequest
 
 
-
 def test_wiped_member_is_not_in_isr(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=1)
     cluster.wipe_node(3)
