@@ -189,6 +189,8 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     context_.state.producers.load_rows(std::move(state.producers));
     const Result<> adopted = segments_.adopt_checkpoint({log_.start_offset, log_.end_offset});
     if (!adopted) return handle_segment_error(adopted.error());
+    // A revert checks only these layouts.
+    for (const auto& [layout, start] : log_.layouts) segments_.restore_lost_segment(start, layout);
     if (segments_.has_expired_segments()) context_.host.request_checkpoint();
   }
 

@@ -20,5 +20,6 @@ def test_returning_node_serves_while_its_other_replicas_catch_up(start_fault_clu
         wait_until(lambda: not cluster.has_primary([1], "orders"), "the end of node 1's view")
     wait_until(lambda: cluster.has_primary([1], "orders"), "the preferred primary")
 
-    wait_for_append(cluster, 1, "orders")
+    for _ in range(30):
+        wait_for_append(cluster, 1, "orders", LARGE_BATCH)
     assert all(replica["commit_op"] < 60 for replica in cluster.list_replicas(1, "bulk"))

@@ -1,7 +1,5 @@
 """After an accepted revert to format 4, release 1.3.0 opens a disk with a repaired segment."""
 
-import pytest
-
 from faults.damage import SEGMENTS
 from faults.node_faults import stop_nodes
 from harness.commands import wait_until
@@ -13,7 +11,6 @@ from regressions.formats import revert_to_format
 from release_binaries import get_binary
 
 
-@pytest.mark.known_bug(512, is_race=True)
 def test_repaired_node_rolls_back(start_fault_cluster, connect_client):
     def wait_for_success(*arguments):
         wait_until(lambda: cluster.run_admin(*arguments, expected_status=None).returncode == 0,

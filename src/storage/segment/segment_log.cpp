@@ -73,6 +73,8 @@ std::vector<Offset> SegmentLog::list_base_offsets() const {
 
 void SegmentLog::remove_unlisted_segments(const std::vector<Offset>& base_offsets, Offset end) {
   if (base_offsets.empty()) return;
+  std::ranges::set_difference(base_offsets, table_.list_base_offsets(),
+                              std::back_inserter(lost_base_offsets_));
   // The writer removes the later files, in order with the writes that replace them.
   if (!boot_runs_.empty()) end = boot_runs_.front().start;
   for (const Offset offset : table_.list_base_offsets()) {

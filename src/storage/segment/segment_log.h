@@ -47,6 +47,10 @@ class SegmentLog {
   // The same, but at boot the carried runs replace whatever the files hold from their start on. It
   // blocks if a run is damaged.
   Result<> adopt_checkpoint(OffsetInterval range);
+  // Follows adopt_checkpoint. If the checkpoint lists a segment at base_offset whose files are
+  // gone, its records are repaired into a file of layout, and not into a predecessor with a newer
+  // layout.
+  void restore_lost_segment(Offset base_offset, SegmentLayout layout);
   // Starts no more writes or deletions, and reports when those in flight have ended.
   void close_segments(Task on_closed);
 
@@ -154,6 +158,8 @@ class SegmentLog {
   bool is_start_unconfirmed_ = false;
   // The segments that boot found with no data file. adopt_range learns where the last one ends.
   std::vector<Offset> missing_base_offsets_;
+  // The segments that the checkpoint lists, and of which boot found no file at all.
+  std::vector<Offset> lost_base_offsets_;
   // The offsets of the expiry markers on disk, in increasing order.
   std::vector<Offset> expiry_markers_;
   // From set_carried_runs until adopt_checkpoint.

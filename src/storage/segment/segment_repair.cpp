@@ -198,6 +198,14 @@ void SegmentLog::replace_first_segment() {
   damage_.add_range(table_.find_segment(table_.get_start()));
 }
 
+void SegmentLog::restore_lost_segment(Offset base_offset, SegmentLayout layout) {
+  if (std::erase(lost_base_offsets_, base_offset) == 0 || base_offset <= table_.get_start() ||
+      base_offset >= table_.get_end() || table_.get_name(base_offset).layout <= layout)
+    return;
+  table_.insert_segment(base_offset, layout);
+  damage_.add_range(table_.find_segment(base_offset));
+}
+
 void SegmentLog::scrub_batches(Offset limit, std::size_t max_size,
                                Function<void(std::size_t)> on_done) {
   const Offset offset = std::max(scrub_offset_, table_.get_start());
