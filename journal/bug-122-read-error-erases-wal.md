@@ -9,7 +9,8 @@ their WALs, and the cluster acknowledged offset 0 again.
 **Fix.** `ReadErrors` (`src/storage/read_errors.h`) collects the blocks that a read did not deliver. The read-only phase of
 boot ends with `confirm_bad_blocks`, which fails unless each of them stays unreadable in eight rounds, 400 ms apart, while
 another block is readable. More than 32 such blocks fail the boot at once. A confirmed block counts as damage, but the WAL
-keeps it: it is not erased, and the head goes past an unreadable last write.
+keeps it: it is not erased, and the head goes past an unreadable last write. My first version let a clean stop move the tail
+past it; the tail now stays there while any replica is damaged and the ring has space.
 
 | Rejected | Why |
 |---|---|

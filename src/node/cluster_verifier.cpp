@@ -2,12 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/reports.h"
 #include "node/completion.h"
 
 namespace vrlog::node {
 namespace {
 
 constexpr std::size_t kConcurrentGroupCount = 32;
+constexpr std::uint32_t kMaxListedGroupCount = 1000;
 constexpr std::uint64_t kMaxBytesPerCall = 16 << 20;
 // How long a member may be unreachable, behind or under repair before that counts as a difference.
 constexpr Duration kRetryTimeout = 10s;
@@ -27,6 +29,23 @@ struct ClusterVerifier::Run {
   std::uint64_t replica_count = 0;
   std::int64_t record_count = 0;
   nlohmann::json differences = nlohmann::json::array();
+  nlohmann::json unhealthy_groups;
+
+  void add_remaining_forks() {
+    for (const nlohmann::json& group : unhealthy_groups) {
+      const auto is_same_group = [&](const nlohmann::json& other) {
+        return other.at("topic") == group.at("topic") &&
+               other.at("partition") == group.at("partition");
+      };
+      const std::string reason = group.value("reason", "");
+      if (reason.find(control::kForkProblemPrefix) == std::string::npos ||
+          std::any_of(differences.begin(), differences.end(), is_same_group)) {
+        continue;
+      }
+      differences.push_back(
+          {{"topic", group.at("topic")}, {"partition", group.at("partition")}, {"reason", reason}});
+    }
+  }
 };
 
 // Compares the members of one group up to the highest end offset that any of them had at the start.
@@ -177,7 +196,8 @@ ClusterVerifier::ClusterVerifier(io::EventLoop& loop, ReplicaCaller& caller,
 
 ClusterVerifier::~ClusterVerifier() = default;
 
-void ClusterVerifier::verify_cluster(Function<void(Result<nlohmann::json>)> on_done) {
+void ClusterVerifier::verify_cluster(control::Agent& agent,
+                                     Function<void(Result<nlohmann::json>)> on_done) {
   if (view_.metadata->cluster_id == ClusterId{}) {
     on_done(make_error(ErrorCode::kUnavailable, "the node has joined no cluster"));
     return;
@@ -187,12 +207,19 @@ void ClusterVerifier::verify_cluster(Function<void(Result<nlohmann::json>)> on_d
     if (!is_purged(*view_.metadata, group)) run->groups.push_back(group);
   });
   const Completion completion([run, on_done = std::move(on_done)]() mutable {
+    run->add_remaining_forks();
     on_done(nlohmann::json{{"is_consistent", run->differences.empty()},
                            {"group_count", run->groups.size()},
                            {"replica_count", run->replica_count},
                            {"record_count", run->record_count},
                            {"differences", run->differences}});
   });
+  agent.call_admin(
+      "cluster.status", {{"max_groups", kMaxListedGroupCount}},
+      [run, part = completion.add_part()](const Result<nlohmann::json>& status) mutable {
+        if (status) run->unhealthy_groups = status->value("unhealthy_groups", nlohmann::json());
+        part();
+      });
   for (std::size_t count = 0; count < kConcurrentGroupCount; ++count) {
     compare_next_group(run, completion.add_part());
   }

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "control/agent.h"
 #include "node/cluster_view.h"
 #include "node/replica/replica_caller.h"
 
@@ -16,8 +17,9 @@ class ClusterVerifier {
   ClusterVerifier(io::EventLoop& loop, ReplicaCaller& caller, const ClusterView& view);
   ~ClusterVerifier();
 
-  // Reports the response of `cluster.verify`.
-  void verify_cluster(Function<void(Result<nlohmann::json>)> on_done);
+  // Reports the response of `cluster.verify`. Only the control primary, which agent asks, knows of
+  // a replica that has stopped at a fork and is no longer a member.
+  void verify_cluster(control::Agent& agent, Function<void(Result<nlohmann::json>)> on_done);
 
  private:
   class GroupComparison;

@@ -190,7 +190,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     } else if (operation == "cluster.top") {
       load_survey_->survey_cluster(arguments, std::move(on_done));
     } else if (operation == "cluster.verify") {
-      verifier_->verify_cluster(std::move(on_done));
+      verifier_->verify_cluster(*agent_, std::move(on_done));
     } else if (operation == "partition.read_replica") {
       read_replica(get_shard(0).get_caller(), *agent_->get_metadata(), arguments,
                    std::move(on_done));

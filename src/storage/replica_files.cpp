@@ -48,10 +48,11 @@ Buffer encode_checkpoint_file(const CheckpointFile& checkpoint, FormatVersion ve
   return bytes.finish();
 }
 
-Buffer read_checkpoint_annex(io::Disk& disk, const std::string& replica_path,
-                             const format::CheckpointId& id) {
+Result<Buffer> read_checkpoint_annex(io::Disk& disk, const std::string& replica_path,
+                                     const format::CheckpointId& id) {
   const Result<CheckpointFile> second =
       read_second_frame(disk, replica_path + '/' + get_checkpoint_name(id));
+  if (!second && second.error().code == ErrorCode::kIo) return tl::make_unexpected(second.error());
   return second && second->id == id ? second->content : Buffer();
 }
 

@@ -12,8 +12,9 @@ namespace vrlog::storage {
 Buffer encode_checkpoint_file(const CheckpointFile& checkpoint, FormatVersion version,
                               const Buffer& annex);
 // Returns no bytes if the annex is missing or damaged.
-Buffer read_checkpoint_annex(io::Disk& disk, const std::string& replica_path,
-                             const format::CheckpointId& id);
+// A read error is returned, because the annex may be intact.
+Result<Buffer> read_checkpoint_annex(io::Disk& disk, const std::string& replica_path,
+                                     const format::CheckpointId& id);
 // Reads the file from the device. An error says nothing about the file.
 Result<bool> is_checkpoint_intact(io::Disk& disk, const std::string& replica_path,
                                   const format::CheckpointId& id);

@@ -58,7 +58,7 @@ void ShardStore::repair_wal(WalPosition damaged_position) {
   log_warning("event=file_damaged path={:?} wal_position={}", get_wal_path(context_.path),
               damaged_position);
   scrub_range_.start = context_.wal.get_head();
-  reclaimer_.purge_wal([] {});
+  if (!reclaimer_.is_keeping_unreadable_block()) reclaimer_.purge_wal([] {});
 }
 
 }  // namespace vrlog::storage

@@ -38,6 +38,7 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
           }),
       max_entry_size_(context_.wal.get_max_entry_size()) {
   context_.record_version(checkpoints_.get_log().get_newest_version());
+  reclaimer_.set_unreadable_position(image->scan.first_unreadable_position);
   overflow_.open_files(image->overflow_files);
   for (const ScannedEntry& scanned : image->scan.entries) {
     ReplicaSlot& slot = catalog_.get_live_slot(scanned.entry.group);

@@ -167,8 +167,17 @@ bool WalReclaimer::needs_space_now() const {
              geometry.get_capacity();
 }
 
+bool WalReclaimer::is_keeping_unreadable_block() const {
+  return unreadable_position_ >= context_.record.wal.tail &&
+         std::ranges::any_of(catalog_.get_slots(), [](const auto& item) {
+           return item.second.live && item.second.live->durable.damage != format::LogDamage{};
+         });
+}
+
 WalPosition WalReclaimer::find_oldest_position() const {
   WalPosition oldest = std::min(context_.wal.get_head(), catalog_.get_pinned_position());
+  if (is_keeping_unreadable_block() && !needs_space_now())
+    oldest = std::min(oldest, unreadable_position_);
   for (const auto& [slot_index, applied] : applied_groups_)
     oldest = std::min(oldest, applied.position);
   for (const auto& [slot, min_position, is_scheduled] : tracked_slots_) {

@@ -38,6 +38,10 @@ class WalReclaimer {
   // Whether the work that follows a checkpoint can wait for that of other groups.
   bool can_batch_checkpoints() const { return has_many_active_groups_ && !needs_space_now(); }
   WalPosition find_oldest_position() const;
+  // Boot could not read all of the write at position. While any replica is damaged, the tail passes
+  // it only if the space is needed, so that the next boot reads it again.
+  void set_unreadable_position(WalPosition position) { unreadable_position_ = position; }
+  bool is_keeping_unreadable_block() const;
 
  private:
   // A group with applied entries in the WAL, or with a recent checkpoint request.
@@ -87,6 +91,7 @@ class WalReclaimer {
   bool has_many_active_groups_ = false;
   bool is_reclaim_scheduled_ = false;
   std::unique_ptr<io::Timer> reclaim_timer_;
+  WalPosition unreadable_position_ = 0;
   Lifetime lifetime_;
 };
 

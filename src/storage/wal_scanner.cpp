@@ -336,12 +336,22 @@ class WalScanner {
     scan_.damaged_writes.push_back(std::move(damaged));
   }
 
+  WalPosition find_write_start(WalPosition block) const {
+    const auto write = std::ranges::find_if(
+        suspect_writes_, [&](const ScannedWrite& other) { return block < other.range.end; });
+    return write == suspect_writes_.end() ? block : std::min(block, write->range.start);
+  }
+
   void find_erasable_ranges() {
     std::vector<WalRange>& ranges = scan_.erasable_ranges;
     for (WalPosition block = record_.tail; block < get_scanned_end(); block += io::kBlockSize) {
       const BlockState state = get_block_state(block);
       if (state.has_current ? block < scan_.head : !state.has_damaged) continue;
-      if (block < scan_.head && is_unreadable(block)) continue;
+      if (block < scan_.head && is_unreadable(block)) {
+        if (scan_.first_unreadable_position == 0)
+          scan_.first_unreadable_position = find_write_start(block);
+        continue;
+      }
       if (ranges.empty() || ranges.back().end != block) ranges.push_back({.start = block});
       ranges.back().end = block + io::kBlockSize;
     }

@@ -34,6 +34,8 @@ struct WalScan {
   // Everything beyond head that is not from an earlier lap, and wholly damaged blocks before it.
   // An unreadable block before head stays, because a later boot may be able to read it.
   std::vector<WalRange> erasable_ranges;
+  // The start of the first write with such a block, or 0.
+  WalPosition first_unreadable_position = 0;
   WalWriteHeads last_write;
   // The highest WalSummary::record_sequence.
   std::uint64_t record_sequence = 0;

@@ -106,11 +106,11 @@ std::string Replica::describe_wait() const {
   if (is_primary() ? announced_.is_serving : current_.is_normal && !suspects_primary()) return "";
   if (!may_vote_after_damage() && is_member() && !is_restored()) {
     return fmt::format(
-        "its WAL has lost writes that may have held records from offset={}: it needs a primary or "
+        "{} that may have held records from offset={}: it needs a primary or "
         "an undamaged majority; without one, `vrlog node confirm-restore` accepts the loss of "
         "those "
         "records, and reuses their offsets",
-        log_.get_end_offset(log_.get_head().op));
+        kLostWritesPrefix, log_.get_end_offset(log_.get_head().op));
   }
   if (needs_epoch_confirmation() || is_restored()) return describe_old_disk();
   if (recovery_.is_head_unknown())

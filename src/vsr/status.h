@@ -9,6 +9,9 @@
 // What a Replica reports to its host.
 namespace vrlog::vsr {
 
+// Starts the wait reason of a member that has lost completed writes of unknown content.
+inline constexpr std::string_view kLostWritesPrefix = "its WAL has lost writes";
+
 enum class Role : std::uint8_t {
   kPrimary,
   kBackup,

@@ -29,6 +29,15 @@ def test_majority_waits(start_fault_cluster):
         wal_records.wait_for_reason(cluster, node_id, "it needs")
 
 
+def test_dev_command_accepts_no_loss_by_itself(start_fault_cluster):
+    cluster = start_fault_cluster(1, 1, 1, **wal_records.SETTINGS)
+    wal_records.append_on_majority(cluster)
+    cluster.run_dev("kill", 1)
+    damage.overwrite_bytes(*wal_records.find_wal_block(cluster, 1), bytes(2 * damage.BLOCK_SIZE))
+    cluster.run_dev("start", 1, expected_status=None)
+    assert append_record(cluster, 1) != 0
+
+
 def test_sole_member_waits_until_the_loss_is_confirmed(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, replica_count=1, **wal_records.SETTINGS)
     node_id, = boot_with_lost_writes(cluster)

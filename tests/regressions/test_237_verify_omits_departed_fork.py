@@ -1,13 +1,10 @@
 """`cluster verify` reports a replica that has stopped at a fork, also after it left its group."""
 
-import pytest
-
 from harness.symptoms import check_symptom
 from regressions.cluster_setups import start_forked_cluster
 from regressions.restores import wait_for_cluster_status
 
 
-@pytest.mark.known_bug(237)
 def test_replaced_forked_replica_is_a_difference(start_fault_cluster):
     cluster = start_forked_cluster(start_fault_cluster)
     cluster.run_dev("up", "--nodes", 4, "--timeout=3s", expected_status=None)

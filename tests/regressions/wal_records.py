@@ -18,7 +18,7 @@ def append_on_majority(cluster):
     """
     # The first append reserves offsets, and so puts its entry's ID into the durable record.
     cluster.produce_lines("events", ["first"])
-    cluster.create_topic("other")
+    cluster.create_topic("other", replica_count=len(cluster.node_ids))
     member_ids, = cluster.list_members("events")
     if len(member_ids) > 1:
         cluster.run_dev("kill", member_ids.pop())

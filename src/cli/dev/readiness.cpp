@@ -4,6 +4,7 @@
 
 #include "cli/progress.h"
 #include "node/config/config.h"
+#include "vsr/status.h"
 
 namespace vrlog::cli {
 namespace {
@@ -67,6 +68,14 @@ Result<> confirm_restore_if_alone(const std::vector<LocalNode>& nodes, NodeLaunc
   if (TRY(node::load_config({nodes[0].config_path})).options.seeds.size() > 1) return {};
   return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {
     AdminClient client = TRY(create_admin_client(nodes[0]));
+    const nlohmann::json replicas = TRY(client.call_operation("node.status")).at("replicas");
+    if (replicas.empty()) return "the node has started no replica";
+    for (const nlohmann::json& replica : replicas) {
+      // Nobody has chosen this loss, as they have that of a restore.
+      const std::string reason = replica.value("wait_reason", "");
+      if (reason.starts_with(vsr::kLostWritesPrefix))
+        return make_error(ErrorCode::kFailedPrecondition, "a replica waits because {}", reason);
+    }
     TRY(client.call_operation("node.confirm_restore"));
     return "";
   });

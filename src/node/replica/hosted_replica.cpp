@@ -42,9 +42,9 @@ Result<std::unique_ptr<HostedReplica>> HostedReplica::open_replica(
     const Buffer bytes =
         checkpoint->annex
             ? *checkpoint->annex
-            : storage::read_checkpoint_annex(
+            : TRY(storage::read_checkpoint_annex(
                   context.loop.get_disk(), context.store.get_replica_directory(boot.durable.group),
-                  boot.durable.checkpoint);
+                  boot.durable.checkpoint));
     annex = format::decode_value<CheckpointAnnex>(bytes, checkpoint->version).value_or(annex);
     snapshot.lineage = annex.lineage;
   }

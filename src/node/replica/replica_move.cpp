@@ -17,8 +17,8 @@ Result<storage::RecoveredCheckpoint> read_checkpoint_file(io::Disk& disk, const 
   const auto file = TRY(format::decode_frame<storage::CheckpointFile>(frame));
   if (file.id != id)
     return make_error(ErrorCode::kCorruption, "path={} has op={}", path, file.id.entry.op);
-  return storage::RecoveredCheckpoint{
-      {file.content, frame.envelope.version}, {}, storage::read_checkpoint_annex(disk, path, id)};
+  const Buffer annex = TRY(storage::read_checkpoint_annex(disk, path, id));
+  return storage::RecoveredCheckpoint{{file.content, frame.envelope.version}, {}, annex};
 }
 
 // Returns the entries above the checkpoint, if all are in memory and they fit in max_size.

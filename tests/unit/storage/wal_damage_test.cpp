@@ -132,6 +132,7 @@ TEST_F(WalDamageTest, UnreadableLastWriteReturnsOnceItIsReadable) {
   get_files().mark_unreadable(kWalPath, position);
   restart_node();
   write_entries({1});
+  close_store();
   get_files().find_inode(kWalPath)->unreadable_sectors.clear();
   machine.power_off();
   const DataDirectory inspected =
