@@ -19,6 +19,9 @@ My first version summed disks whose change was complete with disks whose change 
 of 600 seeds. Only the shards that all disks have are compared now. New WALs that continue the old positions were rejected on
 paper: the positions of removed shards are then never checked.
 
+A later seed showed another false restore: the stored positions included a disk that the next boot lacked. The checksum
+therefore includes the DiskId (`BootPositionsTest.AreVoidForAnotherDiskIdOrMetadata`).
+
 ## Test
 
 `test_127_boot_change_hides_restore.py` covers more shards, fewer shards and a new disk, each with and without a restore, and with

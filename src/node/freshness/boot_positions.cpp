@@ -10,7 +10,7 @@ namespace {
 
 using Positions = BootPositions::Positions;
 
-// Its content is a list of integers: the positions, and then get_metadata_checksum.
+// Its content is a list of integers: the positions, and then get_validity_checksum.
 constexpr const char* kFileName = "boot-positions";
 
 // After an interrupted change of shard_count, only the shards that all directories have can be
@@ -27,10 +27,13 @@ Positions sum_positions(std::span<const storage::DataDirectory> directories) {
   return positions;
 }
 
-// Releases before 1.5.0 ignore the file. If one of them has registered, the metadata has changed.
-std::uint64_t get_metadata_checksum(const storage::DataDirectory& directory) {
+// The file is void for another DiskId, which has other disks. It is also void once the metadata has
+// changed: releases before 1.5.0 register without removing it.
+std::uint64_t get_validity_checksum(const storage::DataDirectory& directory) {
   const auto file = directory.files.find(std::string(control::kMetadataFileName));
-  return file == directory.files.end() ? 0 : compute_checksum(file->second.content).value;
+  return compute_checksum(file == directory.files.end() ? Buffer() : file->second.content,
+                          Checksum{directory.node.disk_id.value})
+      .value;
 }
 
 Positions read_positions(const storage::DataDirectory& directory) {
@@ -38,7 +41,7 @@ Positions read_positions(const storage::DataDirectory& directory) {
   if (file == directory.files.end()) return {};
   Positions positions =
       format::decode_value<Positions>(file->second.content, format::kFormat1).value_or(Positions());
-  if (positions.empty() || positions.back() != get_metadata_checksum(directory)) return {};
+  if (positions.empty() || positions.back() != get_validity_checksum(directory)) return {};
   positions.pop_back();
   return positions;
 }
@@ -53,13 +56,11 @@ void BootPositions::record_positions(io::Disk& disk,
                                      std::span<storage::DataDirectory> directories) {
   const storage::DataDirectory& first = directories.front();
   initial_positions_ = sum_positions(directories);
-  positions_ = read_positions(first);
-  if (!positions_.empty() || first.is_empty || first.has_proof() ||
+  if (!read_positions(first).empty() || first.is_empty || first.has_proof() ||
       std::ranges::none_of(directories, will_raise_positions))
     return;
-  positions_ = initial_positions_;
-  Positions values = positions_;
-  values.push_back(get_metadata_checksum(first));
+  Positions values = initial_positions_;
+  values.push_back(get_validity_checksum(first));
   const storage::VersionedContent file{format::encode_value(values, format::kFormat1),
                                        first.node.format_level};
   const Buffer frame =
@@ -77,6 +78,7 @@ void BootPositions::record_positions(io::Disk& disk,
 
 void BootPositions::finish_boot(std::span<const storage::DataDirectory> directories) {
   has_file_ = directories.front().files.contains(kFileName);
+  positions_ = read_positions(directories.front());
   is_pinned_ = !positions_.empty();
   if (!is_pinned_) positions_ = sum_positions(directories);
 }
