@@ -66,6 +66,10 @@ class ShardInspector {
     }
     TRY(read_overflow_files());
     for (const ScannedEntry& scanned : image_.scan.entries) add_entry(scanned.entry);
+    for (RecoveredReplica& replica : shard_.replicas) {
+      if (!replica.state || replica.is_checkpoint_lost)
+        replica.orphaned_contents = log_scan_.copy_all_contents(replica.group);
+    }
     shard_.wal_position = image_.scan.head + image_.record.wal.discarded_size;
     return read_errors_.confirm_bad_blocks(disk_);
   }
