@@ -3,9 +3,8 @@
 - **Found by** the `control` tester.
 - **Symptom:** A node was removed after `rack undrain` had called it active.
 - **Cause:** The waiting command polled by repeating its operation, which started it again.
-- **Fix:** A decommission, drain, move, promotion or demotion reports `has_started`. The command then passes `is_poll`, with which
-  the operation fails instead of starting again. It omits the argument for a node of an older release.
-- **Test:** `tests/regressions/test_214_undrain_during_decommission.py`.
+- **Fix:** A decommission, drain, move, promotion, demotion, finalize or revert reports `has_started`. The command then passes
+  `is_poll`, with which the operation fails instead of starting again. It omits the argument for a node of an older release.
+- **Test:** `tests/regressions/test_214_undrain_during_decommission.py`; `EndedProcess.*` covers each such operation.
 - **Cost:** None known.
-- **What remains:** A program that polls without `is_poll` starts the operation again, and so do the polls of `upgrade finalize`
-  and `upgrade revert`.
+- **What remains:** A program that polls without `is_poll` starts the operation again.

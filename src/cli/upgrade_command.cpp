@@ -3,6 +3,7 @@
 
 #include "cli/admin_command.h"
 #include "cli/commands.h"
+#include "control/admin/operations.h"
 #include "format/version.h"
 #include "node/config/toml.h"
 #include "node/process/build_info.h"
@@ -87,7 +88,9 @@ Result<Json> call_revert(AdminCall& call) {
       call.request["format_version"] = std::min(floor - 1, highest);
   }
   Result<Json> result = call_until_complete(call);
-  if (result || result.error().code != ErrorCode::kFailedPrecondition) return result;
+  if (result || result.error().code != ErrorCode::kFailedPrecondition ||
+      result.error().message.starts_with(control::kEndedProcessPrefix))
+    return result;
   // Primaries report periodically, so a refusal can name a feature whose use has just ended.
   std::this_thread::sleep_for(2s);
   result = call_until_complete(call);

@@ -57,9 +57,9 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"upgrade.resume", resume_upgrade, kIdempotent, ""},
     {"upgrade.abort", abort_upgrade, kIdempotent, ""},
     {"upgrade.status", get_upgrade_status, kRead, ""},
-    {"upgrade.finalize", finalize_upgrade, kIdempotent, "topics format_version"},
+    {"upgrade.finalize", finalize_upgrade, kIdempotent, "topics format_version is_poll"},
     // Without format_version, a repetition goes back one more version.
-    {"upgrade.revert", revert_upgrade, kNonIdempotent, "topics format_version"},
+    {"upgrade.revert", revert_upgrade, kNonIdempotent, "topics format_version is_poll"},
     {"user.set", set_user, kIdempotent, "name verifiers keep_other_verifiers"},
     {"user.delete_verifier", delete_verifier, kNonIdempotent, "name mechanism"},
     {"user.delete", delete_user, kNonIdempotent, "name"},
@@ -152,8 +152,7 @@ Json make_progress_json(const std::string& waiting_for) {
 
 Result<> check_may_start(const Arguments& arguments, std::string_view process_name) {
   if (!TRY(arguments.get_value("is_poll", false))) return {};
-  return make_error(ErrorCode::kFailedPrecondition, "a later change has ended the {}",
-                    process_name);
+  return make_error(ErrorCode::kFailedPrecondition, "{}{}", kEndedProcessPrefix, process_name);
 }
 
 }  // namespace vrlog::control

@@ -181,7 +181,19 @@ Result<Json> finalize_upgrade(ClusterView& view, const Arguments& arguments) {
   const std::set<TopicId> topics = TRY(get_selected_topics(view, arguments));
   const FormatVersion version =
       TRY(arguments.get_value("format_version", get_newest_version(view)));
-  return make_format_progress_json(view, version, TRY(finalize_format(view, version, topics)));
+  const auto has_started = [&, &metadata = view.get_metadata()] {
+    return metadata.formats.pending_finalize
+               ? metadata.formats.pending_finalize->version == version &&
+                     metadata.formats.pending_finalize->topics == topics
+               : get_active_versions(metadata, topics).min >= version;
+  };
+  // finalize_format names the blocker that has cancelled a finalize.
+  if (!view.get_metadata().formats.pending_finalize && !has_started() &&
+      list_finalize_blockers(view, version).empty())
+    TRY(check_may_start(arguments, "finalize"));
+  Json json = make_format_progress_json(view, version, TRY(finalize_format(view, version, topics)));
+  json["has_started"] = has_started();
+  return json;
 }
 
 Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
@@ -197,7 +209,14 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot revert: no format version precedes {}", format::kFormat1);
   }
-  return make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));
+  const auto has_started = [&] {
+    return !metadata.formats.pending_finalize &&
+           get_active_versions(metadata, topics).max <= version;
+  };
+  if (!has_started()) TRY(check_may_start(arguments, "revert"));
+  Json json = make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));
+  json["has_started"] = has_started();
+  return json;
 }
 
 }  // namespace vrlog::control

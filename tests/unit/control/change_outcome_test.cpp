@@ -142,9 +142,11 @@ class ChangeOutcome : public testing::TestWithParam<Change> {
   NodeCluster cluster{5, 5};
 };
 
-INSTANTIATE_TEST_SUITE_P(, ChangeOutcome, testing::ValuesIn(list_changes()), [](const auto& entry) {
+std::string get_test_name(const testing::TestParamInfo<Change>& entry) {
   return absl::StrReplaceAll(entry.param.call.operation, {{".", "_"}});
-});
+}
+
+INSTANTIATE_TEST_SUITE_P(, ChangeOutcome, testing::ValuesIn(list_changes()), get_test_name);
 
 TEST_P(ChangeOutcome, IsNotRefusedAfterALostReply) {
   set_link_blocked(1, 5);
@@ -166,6 +168,44 @@ TEST_P(ChangeOutcome, UndoesNoLaterChangeAfterAPauseOfItsNode) {
   abandon_call();
   cluster.get_node(5).process->set_paused(false);
   expect_not_done();
+}
+
+// later_call ends the process that the last of setup_calls has started.
+using EndedProcess = ChangeOutcome;
+
+std::vector<Change> list_processes() {
+  const auto make_change = [](const Call& call, Call later_call, std::vector<Call> calls = {}) {
+    calls.push_back(call);
+    return Change{call, std::move(later_call), std::move(calls)};
+  };
+  const std::string events = R"({"name":"events"})";
+  const std::string node = R"({"node_id":4})";
+  const std::string rack = R"({"rack":"rack-3"})";
+  return {
+      make_change({"node.drain", node}, {"rack.undrain", rack}),
+      make_change({"rack.drain", rack}, {"node.undrain", node}),
+      make_change({"node.decommission", node}, {"rack.undrain", rack}),
+      make_change({"rack.decommission", rack}, {"node.undrain", node}),
+      make_change({"topic.demote", events}, {"topic.promote", events}),
+      make_change({"topic.promote", events}, {"topic.demote", events}, {{"topic.demote", events}}),
+      make_change({"partition.move", R"({"topic":"events","partition":0,"nodes":[4,3,2]})"},
+                  {"partition.move", R"({"topic":"events","partition":0,"nodes":[4,2,1]})"}),
+      make_change({"cluster.set_control_nodes", R"({"control_nodes":[1,2,4]})"},
+                  {"cluster.set_control_nodes", R"({"control_nodes":[1,2,3]})"}),
+      make_change({"upgrade.finalize", R"({"format_version":6})"},
+                  {"upgrade.revert", R"({"format_version":5})"}),
+      make_change({"upgrade.revert", R"({"format_version":4})"}, {"upgrade.finalize"})};
+}
+
+INSTANTIATE_TEST_SUITE_P(, EndedProcess, testing::ValuesIn(list_processes()), get_test_name);
+
+TEST_P(EndedProcess, IsNotStartedAgainByAPoll) {
+  const auto& [call, later_call, setup_calls] = GetParam();
+  cluster.poll_admin(2, later_call.operation, Json::parse(later_call.arguments));
+  Json arguments = Json::parse(call.arguments);
+  arguments["is_poll"] = true;
+  EXPECT_TRUE(has_error(cluster.try_admin(5, call.operation, arguments),
+                        ErrorCode::kFailedPrecondition, "has ended"));
 }
 
 }  // namespace
