@@ -23,3 +23,12 @@ past it; the tail now stays there while any replica is damaged and the ring has 
 
 **Cost.** A boot takes 3.2 s longer for each shard with a bad block. A disk with more than 32 of them in one shard's
 WAL, tables and checkpoints must be replaced; 1.4.0 overwrote them. The ring does reuse a bad block in its next lap.
+
+## What the `sectors` tester found in the fix
+
+| Find | Repair | Test |
+|---|---|---|
+| The head went past the unreadable first block of a torn write. Once readable, that block claimed the later writes' range, and their offsets were reused. | A write's range ends at a sector of another write. | `WalDamageTest.TornWriteThatBecomesReadableHidesNoLaterWrite` |
+| A torn sector that reads as an error made a majority wait for an operator. | Beyond an exact [end position](bug-111-damaged-last-writes.md) it is discarded. | `WalDamageTest.UnreadableBlockBeyondTheEndPositionLosesNothing` |
+| The flag of lost writes stayed after the blocks were readable again. | The shard record keeps the position of the loss, and a boot that finds no damage from there on clears the flag. | `WalDamageTest.HeadIsKnownAgainOnlyIfEveryLostWriteIsReadable` |
+| A bad sector in a value of 0xa5 bytes was never rewritten, because the filler of unreadable bytes matched it. | A patch over a read error is not trimmed. | `TornPage.RepairsUnreadableBytesThatEqualTheFiller` |

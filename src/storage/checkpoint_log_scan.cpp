@@ -67,12 +67,8 @@ SharedPart CheckpointLogScan::retain_part(GroupId group, const ScannedPart& scan
   return part;
 }
 
-void CheckpointLogScan::retain_unreadable_files() const {
-  for (const std::shared_ptr<LogFile>& file : unreadable_files_) file->is_retained = true;
-}
-
 std::vector<SharedPart> CheckpointLogScan::retain_all_parts(GroupId group) const {
-  retain_unreadable_files();
+  for (const std::shared_ptr<LogFile>& file : unreadable_files_) file->is_retained = true;
   std::vector<SharedPart> retained;
   if (const auto parts = parts_.find(group); parts != parts_.end()) {
     for (const ScannedPart& part : parts->second) retained.push_back(retain_part(group, part));
@@ -112,9 +108,12 @@ Result<RecoveredCheckpoint> CheckpointLogScan::open_checkpoint(GroupId group,
     if (const ScannedPart* run = find_part(group, reference.checksum)) {
       recovered.runs.back().batches = run->content;
       part = retain_part(group, *run);
+    } else if (!unreadable_files_.empty()) {
+      // The next checkpoint of a running replica would give up a run that may be intact.
+      return make_error(ErrorCode::kCorruption, "the run at offset={} is unreadable",
+                        reference.start);
     } else {
       hit_probe<"storage.record_run_lost">();
-      retain_unreadable_files();
       part = std::make_shared<LogPart>(group, reference.checksum, opened.version);
       part->is_damaged = true;
     }

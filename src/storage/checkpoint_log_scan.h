@@ -20,7 +20,7 @@ class CheckpointLogScan {
     return find_part(group, complement_checksum(id.content_checksum)) != nullptr;
   }
   // Fills in the parts of stored.id. A missing root or link is kCorruption. A missing run is
-  // returned without batches.
+  // returned without batches, unless an unreadable block may hold it.
   Result<RecoveredCheckpoint> open_checkpoint(GroupId group, StoredCheckpoint& stored) const;
   // Also retains the files that may hold an unreadable part of group.
   std::vector<SharedPart> retain_all_parts(GroupId group) const;
@@ -41,7 +41,6 @@ class CheckpointLogScan {
   const ScannedPart* find_part(GroupId group, Checksum checksum) const;
   Result<const ScannedPart*> get_part(GroupId group, Checksum checksum) const;
   SharedPart retain_part(GroupId group, const ScannedPart& scanned) const;
-  void retain_unreadable_files() const;
 
   LogFiles files_;
   std::vector<std::shared_ptr<LogFile>> unreadable_files_;

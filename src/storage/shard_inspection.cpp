@@ -11,6 +11,10 @@ namespace {
 
 constexpr std::uint32_t kMaxSlotCount = 1 << 17;
 
+// In WalRecord::reported_damage, this value plus a position states that only the declared writes
+// from that position on have made any head unknown.
+constexpr std::uint64_t kLossPositionBase = std::uint64_t{1} << 63U;
+
 bool is_valid_shard_record(const ShardRecord& record) {
   const WalRecord& wal = record.wal;
   return record.slot_count > 0 && record.slot_count <= kMaxSlotCount &&
@@ -195,6 +199,7 @@ class ShardInspector {
     if (std::ranges::count(wal.reported_damage, kWalEndFileFlag) > 0)
       wal_end_ = TRY(read_wal_end(disk_, image_.path, wal.salt, read_errors_));
     options.completed_position = find_completed_position();
+    options.is_completed_position_exact = wal_end_ && wal_end_->is_exact;
     for (const auto& [group, replica] : image_.replicas) {
       if (!replica.record) continue;
       wal.durable_position = std::max(wal.durable_position, replica.record->durable_wal_position);
@@ -208,7 +213,9 @@ class ShardInspector {
       return {};
     }
     TRY(detect_restore());
+    const bool has_all_evidence = has_scanned_earlier_losses();
     apply_damage();
+    if (has_all_evidence) review_unknown_heads();
     return {};
   }
 
@@ -230,11 +237,46 @@ class ShardInspector {
     return {};
   }
 
+  // Returns whether this scan covers every write that has made a head unknown before this boot.
+  bool has_scanned_earlier_losses() const {
+    const WalRecord& wal = image_.record.wal;
+    const auto is_scanned_position = [&](Checksum value) {
+      const WalPosition position = value.value - kLossPositionBase;
+      return wal.tail <= position && position < image_.scan.head;
+    };
+    return std::ranges::any_of(wal.reported_damage, is_scanned_position) ||
+           std::ranges::none_of(image_.replicas, [](const auto& item) {
+             return item.second.record && item.second.record->state.damage.is_head_unknown;
+           });
+  }
+
+  // Blocks that an earlier boot could not read may be intact.
+  void review_unknown_heads() {
+    const WalScan& scan = image_.scan;
+    const bool has_exact_end = wal_end_ && wal_end_->is_exact;
+    if (image_.is_restored || (scan.undecidable_writes && !has_exact_end) ||
+        wal_end_.value_or(WalEnd{}).position > scan.head) {
+      return;
+    }
+    if (!scan.damaged_writes.empty()) {
+      image_.record.wal.reported_damage.emplace_back(kLossPositionBase +
+                                                     scan.damaged_writes.front().range.start);
+      return;
+    }
+    for (auto& [group, replica] : image_.replicas) {
+      if (!replica.record) continue;
+      format::LogDamage& damage = replica.record->state.damage;
+      replica.is_changed |= std::exchange(damage.is_head_unknown, false);
+      std::erase(damage.lost_heads, format::kUnknownLostWrites);
+    }
+  }
+
   void apply_damage() {
     std::vector<Checksum>& reported = image_.record.wal.reported_damage;
     const std::vector<Checksum> reported_before = std::exchange(reported, {});
     for (const DamagedWrite& write : image_.scan.damaged_writes) {
-      if (reported.size() + 1 < kMaxReportedDamageCount) reported.push_back(write.fingerprint);
+      // The flag of the end file and the position of the losses follow.
+      if (reported.size() + 2 < kMaxReportedDamageCount) reported.push_back(write.fingerprint);
       if (std::ranges::count(reported_before, write.fingerprint) == 0) apply_loss(write, true);
     }
     if (const std::optional<DamagedWrite>& writes = image_.scan.undecidable_writes) {

@@ -140,8 +140,7 @@ class WalScanner {
       const std::optional<SectorHeader> header = classify_block(position);
       position += io::kBlockSize;
       if (!header) continue;
-      const WalRange range{header->write_position,
-                           header->write_position + header->get_write_size()};
+      WalRange range{header->write_position, header->write_position + header->get_write_size()};
       if (range.start < gap_start || range.end > get_ring_end()) continue;
       if (gap_start < range.start)
         suspect_writes_.push_back({.range = {gap_start, range.start}, .is_gap = true});
@@ -156,11 +155,18 @@ class WalScanner {
     return {};
   }
 
-  // The payload includes bad sectors: the frame checksums decide what can be used.
-  Buffer read_payload(WalRange range, bool& is_intact) {
+  // The payload includes bad sectors: the frame checksums decide what can be used. range ends at a
+  // later write, which a boot put there if it could not read this one.
+  Buffer read_payload(WalRange& range, bool& is_intact) {
     BufferBuilder payload((range.end - range.start) / io::kBlockSize * kBlockPayloadSize);
     for (WalPosition position = range.start; position < range.end; position += io::kBlockSize) {
-      if (position >= get_scanned_end()) classify_block(position);
+      if (const auto header =
+              position >= get_scanned_end() ? classify_block(position) : std::nullopt;
+          header && header->write_position != range.start) {
+        range.end = position;
+        is_intact = false;
+        break;
+      }
       const BlockState state = get_block_state(position);
       if (state.has_old || state.has_damaged) is_intact = false;
       const Bytes block = read_block(position);
@@ -171,7 +177,7 @@ class WalScanner {
     return payload.finish();
   }
 
-  Result<> read_write(WalRange range, bool is_marker) {
+  Result<> read_write(WalRange& range, bool is_marker) {
     bool is_intact = true;
     const Buffer payload = read_payload(range, is_intact);
     ScannedWrite write{.range = range};
@@ -300,7 +306,7 @@ class WalScanner {
   void discard_undecidable_writes() {
     declared_position_ =
         std::max(declared_position_, std::min(options_.completed_position, scan_.head));
-    declare_unreadable_writes();
+    if (!options_.is_completed_position_exact) declare_unreadable_writes();
     const WalPosition end = scan_.head;
     const auto first = std::ranges::find_if(suspect_writes_, [&](const ScannedWrite& write) {
       return write.range.end > declared_position_ &&

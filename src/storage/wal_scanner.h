@@ -54,6 +54,8 @@ struct WalScanOptions {
   Function<bool(const ScannedEntry&) const> is_needed;
   // No write below this position is torn.
   WalPosition completed_position = 0;
+  // No entry from completed_position on has counted as durable.
+  bool is_completed_position_exact = false;
 };
 
 // Reads the ring from its tail and classifies what it finds. It changes no byte. A missing or short

@@ -25,7 +25,7 @@ def test_bad_block_is_not_overwritten(read_faults, start_fault_cluster):
     with read_faults.fail_reads({str(path): range(position, position + damage.BLOCK_SIZE)
                                  for path, position in blocks}):
         cluster.start_nodes(cluster.node_ids)
-        cluster.run_dev("kill", *cluster.node_ids)
+        cluster.run_dev("stop", *cluster.node_ids)
     assert all("event=storage_damage_found" in cluster.read_log(node_id) for node_id in node_ids)
     cluster.start_nodes(cluster.node_ids)
     assert cluster.consume_lines("events") == ["first", wal_records.VALUE]

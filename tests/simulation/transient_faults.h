@@ -21,8 +21,9 @@ class TransientFaults {
       awaited_kind_ = operation.kind == Kind::kRead ? std::optional(Kind::kSyncData) : std::nullopt;
       if (!awaited_kind_) return true;
     }
-    return operation.kind == Kind::kRead && remaining_read_count_ > 0 &&
-           --remaining_read_count_ < failure_count_;
+    if (operation.kind != Kind::kRead || remaining_read_count_ == 0) return false;
+    --remaining_read_count_;
+    return remaining_read_count_ < failure_count_;
   }
 
  private:

@@ -27,6 +27,7 @@ Result<> write_entry(io::File& file, std::uint64_t entry_position, std::uint64_t
 // Returns patch without the leading and trailing bytes that the file already has.
 SegmentPatch trim_patch(BlockScanner& scanner, SegmentPatch patch) {
   const Bytes stored = scanner.read_bytes(patch.position, patch.bytes.size());
+  if (scanner.has_read_error(patch.position, patch.position + patch.bytes.size())) return patch;
   const std::size_t start = std::ranges::mismatch(patch.bytes, stored).in1 - patch.bytes.begin();
   std::size_t end = patch.bytes.size();
   while (end > start && end <= stored.size() && patch.bytes[end - 1] == stored[end - 1]) --end;

@@ -1,3 +1,4 @@
+#include "storage/read_errors.h"
 #include "test_replica.h"
 
 namespace vrlog::partition {
@@ -77,6 +78,20 @@ TEST_P(TornPage, RepairsUnreadableLastPage) {
   primary.run_scrub_pass();
   EXPECT_TRUE(primary.repair_chunk(chunk));
   primary.machine.set_disk_hook(nullptr);
+  primary.restart_replica();
+  EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches());
+}
+
+TEST_P(TornPage, RepairsUnreadableBytesThatEqualTheFiller) {
+  const std::string value(2000, static_cast<char>(storage::kUnreadableByte));
+  const Record record{.value = value};
+  primary.append_batch(build_batch({&record, 1}, {}));
+  ASSERT_TRUE(primary.write_checkpoint());
+  const vsr::RecordChunk chunk = primary.read_chunk(Offset{0}, 1 << 20).value();
+  const std::string path = primary.list_files().at(0);
+  primary.file_system.mark_unreadable(path, primary.file_system.get_file_size(path) / 2);
+  primary.run_scrub_pass();
+  EXPECT_TRUE(primary.repair_chunk(chunk));
   primary.restart_replica();
   EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches());
 }

@@ -210,6 +210,19 @@ TEST_F(CheckpointLogTest, BootIgnoresTheCachedPagesOfAFailedSync) {
   verify_restart();
 }
 
+TEST_F(CheckpointLogTest, RunThatMayBeUnreadableIsNotGivenUp) {
+  create_groups(1);
+  for (int count = 0; count < 2; ++count) write_checkpoints(1);
+  verify_restart();
+  damage_log_bytes(get_recovered(0).checkpoint->runs.at(0).batches);
+  const std::string path = list_log_files().at(0);
+  const std::uint64_t size = get_files().get_file_size(path);
+  damage_block(path, size);
+  get_files().mark_unreadable(path, size);
+  restart_node();
+  EXPECT_TRUE(get_recovered(0).is_checkpoint_lost);
+}
+
 TEST_F(CheckpointLogTest, ScrubDeletesNoFileThatItCannotRead) {
   create_groups(kGroupCount);
   write_checkpoints();

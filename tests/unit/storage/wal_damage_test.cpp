@@ -140,6 +140,43 @@ TEST_F(WalDamageTest, UnreadableLastWriteReturnsOnceItIsReadable) {
   EXPECT_EQ(inspected.shards.at(0).replicas.at(0).entries.size(), 1U);
 }
 
+TEST_F(WalDamageTest, HeadIsKnownAgainOnlyIfEveryLostWriteIsReadable) {
+  for (const bool has_other_damage : {false, true}) {
+    for (int count = 0; count < 2; ++count)
+      get_files().mark_unreadable(kWalPath, write_entries({0}));
+    for (int count = 0; count < 2 && has_other_damage; ++count)
+      damage_block(kWalPath, write_entries({1}));
+    restart_node();
+    EXPECT_TRUE(get_damage(2).has_unknown_lost_writes());
+    restart_node();
+    get_files().find_inode(kWalPath)->unreadable_sectors.clear();
+    restart_node();
+    EXPECT_EQ(get_damage(2) != LogDamage{}, has_other_damage);
+    verify_promises(directory.shards[0], expected, has_other_damage);
+  }
+}
+
+TEST_F(WalDamageTest, UnreadableBlockBeyondTheEndPositionLosesNothing) {
+  get_files().mark_unreadable(kWalPath, write_entries({0}) + io::kBlockSize);
+  restart_node();
+  verify_promises(directory.shards[0], expected, false);
+}
+
+TEST_F(WalDamageTest, TornWriteThatBecomesReadableHidesNoLaterWrite) {
+  constexpr std::size_t kLostSize = 3 * io::kBlockSize;
+  const Buffer before = get_files().read_file(kWalPath);
+  const std::uint64_t position = write_entries({0}, 12'000);
+  clear_end_file_flag();
+  get_files().overwrite_bytes(kWalPath, position + io::kBlockSize,
+                              before.slice(position + io::kBlockSize, kLostSize));
+  get_files().mark_unreadable(kWalPath, position);
+  restart_node();
+  write_entries({1});
+  get_files().find_inode(kWalPath)->unreadable_sectors.clear();
+  restart_node();
+  EXPECT_THAT(get_recovered_ops(1), ElementsAre(1));
+}
+
 TEST_F(WalDamageTest, IdleMarkerMakesTheLastWriteDecidable) {
   const std::uint64_t position = write_entries({0});
   world.run_for(10s);
