@@ -1,4 +1,4 @@
-"""A takeover keeps the requests that a TLS client has sent before its close_notify."""
+"""A takeover keeps the held requests of a client that has closed only if they have acks=0."""
 
 import contextlib
 import ssl
@@ -14,6 +14,12 @@ from harness.upgrade import upgrade_node
 RECORD_COUNT = 12
 
 
+def send_close_notify(client):
+    client.socket.setblocking(False)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        client.socket.unwrap()
+
+
 def test_takeover_stores_throttled_requests_of_a_closed_client(start_fault_cluster, connect_client):
     def get_end_offset():
         return cluster.list_replicas(1, "events")[0]["end_offset"]
@@ -27,9 +33,21 @@ def test_takeover_stores_throttled_requests_of_a_closed_client(start_fault_clust
     # The node then reads the requests and close_notify together.
     with pause_nodes(cluster, [3]):
         client.socket.sendall(client.protocol.send_bytes())
-        client.socket.setblocking(False)
-        with contextlib.suppress(ssl.SSLWantReadError):
-            client.socket.unwrap()
+        send_close_notify(client)
     wait_until(get_end_offset, "the first record")
     upgrade_node(cluster, 3, VRLOG)
     wait_until(lambda: get_end_offset() == RECORD_COUNT, "all records", 30)
+
+
+def test_takeover_drops_throttled_request_that_its_client_has_abandoned(start_fault_cluster,
+                                                                        connect_client):
+    cluster = start_fault_cluster(partition_count=1, is_secure=True)
+    cluster.call_node(3, "quota.set", user=USER_NAME, limits={"producer_byte_rate": 1500})
+    with connect_client(cluster, 3) as client, pause_nodes(cluster, [3]):
+        client.protocol.send_request(
+            ProduceRequest[7](None, 0, 30_000, [("events", [(0, make_batch([bytes(20_000)]))])]))
+        client.send_batch(make_batch([b"abandoned"]))
+        send_close_notify(client)
+    wait_until(lambda: cluster.list_replicas(1, "events")[0]["end_offset"], "the first record")
+    upgrade_node(cluster, 3, VRLOG)
+    assert connect_client(cluster, 3).append_batch(make_batch([b"later"])) == (0, 1)

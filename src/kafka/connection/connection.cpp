@@ -25,6 +25,21 @@ bool is_bulk_request(Bytes frame) {
          boost::endian::load_big_s16(&frame[kSizePrefixLength]) == ProduceRequest::kApi.key;
 }
 
+// Returns whether the first complete Produce request of input has acks other than 0.
+bool has_awaited_produce(Bytes input) {
+  while (peek_frame_size(input).value_or(SIZE_MAX) <= input.size()) {
+    const Bytes bytes = input.first(*peek_frame_size(input));
+    input = input.subspan(bytes.size());
+    if (bytes.size() < kSizePrefixLength + sizeof(std::int16_t) ||
+        boost::endian::load_big_s16(&bytes[kSizePrefixLength]) != ProduceRequest::kApi.key)
+      continue;
+    const Result<RequestFrame> frame = parse_request_frame(Buffer::copy_from(bytes));
+    ProduceRequest request;
+    return frame && decode_request(*frame, request) && request.acks != 0;
+  }
+  return false;
+}
+
 }  // namespace
 
 Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner& owner,
@@ -89,6 +104,8 @@ std::size_t Connection::handle_input(Bytes input) {
   const std::size_t consumed_size = is_closing_ ? input.size() : dispatch_frames(input);
   is_dispatching_ = false;
 
+  holds_awaited_produce_ = (is_awaiting_metadata_ || (throttle_ && throttle_->is_throttled())) &&
+                           has_awaited_produce(input.subspan(consumed_size));
   set_buffered_input_size(input.size() - consumed_size);
   if (consumed_size > 0) release_input_reservation();
   if (incomplete_frame_size_ != 0 && (consumed_size > 0 || !was_incomplete)) {
@@ -175,9 +192,15 @@ void Connection::apply_quotas(std::string_view client_id) {
   throttle_->start_request(session_.sasl.user_name, client_id);
 }
 
+// A client that has timed out sends its unanswered requests again on another connection.
+void Connection::drop_abandoned_input() {
+  if (stream_ && (pipeline_.expects_responses() || holds_awaited_produce_) &&
+      stream_->has_peer_closed())
+    close_stream();
+}
+
 void Connection::resume_after_throttle() {
-  // A client that has timed out sends its unanswered requests again on another connection.
-  if (stream_ && pipeline_.expects_responses() && stream_->has_peer_closed()) close_stream();
+  drop_abandoned_input();
   update_state();
 }
 
@@ -267,7 +290,10 @@ std::size_t Connection::get_read_limit() const {
 
 void Connection::retry_input() {
   is_input_retry_scheduled_ = false;
-  if (is_awaiting_metadata_) check_access_metadata();
+  if (is_awaiting_metadata_) {
+    check_access_metadata();
+    if (!is_awaiting_metadata_) drop_abandoned_input();
+  }
   update_state();
 }
 
@@ -388,6 +414,7 @@ void Connection::close_stream() {
 
 void Connection::start_export() {
   is_exporting_ = true;
+  drop_abandoned_input();
   if (call_) call_->export_start_time = context_.loop.get_monotonic_time();
   if (pipeline_.is_validating()) session_.unanswered_request = pipeline_.cancel_validation();
   if (call_ && call_->is_repeatable) {

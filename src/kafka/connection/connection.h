@@ -114,6 +114,7 @@ class Connection final : public io::StreamHandler {
   Result<> start_request(Buffer bytes);
   void apply_quotas(std::string_view client_id);
   void resume_after_throttle();
+  void drop_abandoned_input();
   // Makes the input wait while the node expects newer users and grants.
   void check_access_metadata();
   void schedule_input_retry();
@@ -162,6 +163,8 @@ class Connection final : public io::StreamHandler {
   // A Call ended while the output budget was low, and the socket has had no room since then.
   bool is_awaiting_room_ = false;
   bool is_awaiting_metadata_ = false;
+  // The first Produce request that a quota or old metadata holds has acks other than 0.
+  bool holds_awaited_produce_ = false;
   bool is_dispatching_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;
