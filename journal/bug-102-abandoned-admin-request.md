@@ -10,6 +10,8 @@
   common subject. A call whose earlier attempt may have run never adopts a newer version, because it could then take effect before
   and after another change. The primary recognizes a repetition of the last change of a subject, so that a lost reply alone still
   ends in success.
+- **Second fix:** The `handover` tester showed that an abandoned decommission still ran after an `undrain` that had changed
+  nothing. A completed operation without effect now commits an empty delta, and so fences its subjects.
 - **Test:** `tests/regressions/test_102_abandoned_admin_request.py`; `ChangeOutcome.UndoesNoLaterChangeAfterAPauseOfItsNode`.
   `ChangeTable.HasEveryChangingOperation` fails for an operation that the table lacks.
 - **Cost:** A client that closes its sending side before the response gets `unavailable` for a change, because TCP shows that like

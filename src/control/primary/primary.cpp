@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "control/admin/arguments.h"
 #include "control/admin/operations.h"
 #include "control/decoy_key.h"
 #include "control/policy/formats.h"
@@ -22,6 +23,17 @@ constexpr Duration kWitnessInterval = 10s;
 constexpr std::size_t kMaxInlineReadNodeCount = 32;
 // In a large cluster, the requests of kProposalInterval share one round of the control group.
 constexpr Duration kProposalInterval = 20ms;
+
+// Returns whether result_json tells an operator that a setting or state is now as requested.
+bool confirms_change(const AdminRequest& request, const std::string& result_json) {
+  if (request.operation.starts_with("permit.") || request.operation == "topic.confirm_deletions" ||
+      list_change_subjects(request.operation, request.arguments_json).empty())
+    return false;
+  Json arguments = parse_json(request.arguments_json).value_or(Json());
+  Json result = parse_json(result_json).value_or(Json());
+  return arguments["dry_run"] != Json(true) && arguments["is_poll"] != Json(true) &&
+         result["is_complete"] != Json(false);
+}
 
 }  // namespace
 
@@ -114,6 +126,9 @@ void Primary::handle_admin(NodeId caller, const AdminRequest& request,
   }
   const Result<std::string> result =
       run_operation(view_, request.operation, request.arguments_json);
+  // Setting the present value is how an operator cancels a request that may still be under way.
+  if (result && view_.get_metadata().version == old_version && confirms_change(request, *result))
+    view_.change_metadata({});
   const MetadataVersion version = view_.get_metadata().version;
   if (version != old_version) {
     change_fence_.record_change(view_.get_metadata(), request);
