@@ -11,6 +11,9 @@
   beside a primary that has. Two other designs were rejected by reasoning. A barrier before each commit would make commits need a
   control quorum. Omitting the offsets of deleted topics would hide them just after an undelete. No format changes: a node of
   release 1.4.0 takes the marker for an unknown topic, and catches up.
+- **Second fix:** The `handover` tester showed that a group without old offsets had no marker, so the node denied the new topic's
+  offset, and that OffsetDelete accepted the old ID. Without current metadata, any offset of an unknown live topic now gives an
+  error. The coordinator refuses OffsetDelete like a commit.
 - **Test:** `tests/regressions/test_103_recreated_topic_offsets.py`.
 - **Cost:** Reusing a name waits for `session_timeout` beside a silent coordinator member, and for as long as a coordinator
   partition with such a member has no primary (`--purge --force` ends that wait).

@@ -391,6 +391,10 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const DeleteOffsetsQuery& query, Requester& requester) {
+    for (const auto& [name, partitions] : query.partitions) {
+      if (!partitions.empty() && get_topic_status_(partitions.front().topic) != TopicStatus::kLive)
+        return replies_.add_response(requester, DeleteOffsetsResponse{.error = kDeletedTopicId});
+    }
     OffsetDeletion deletion = plan_offset_deletion(query, get_group(query.group_id).get_record(),
                                                    find_latest_offsets(query.group_id));
     if (!deletion.offsets.empty()) {

@@ -27,14 +27,15 @@ using AdminRequests =
 using PartitionRequests = boost::mp11::mp_list<ListOffsetsRequest, OffsetForLeaderEpochRequest,
                                                OffsetCommitRequest, OffsetDeleteRequest>;
 // Their handlers take only the user's rights from it.
-using OtherChanges = boost::mp11::mp_list<CreateTopicsRequest, AlterClientQuotasRequest,
-                                          DeleteGroupsRequest, OffsetDeleteRequest>;
+using OtherChanges =
+    boost::mp11::mp_list<CreateTopicsRequest, AlterClientQuotasRequest, DeleteGroupsRequest>;
 
 // Metadata and OffsetFetch decide in their handlers. Clients retry Produce and Fetch.
 template <typename Request>
 bool needs_current_metadata(const ServerContext& context, const Request& request) {
   if (boost::mp11::mp_contains<OtherChanges, Request>::value && context.has_access_control())
     return true;
+  if (std::same_as<Request, OffsetDeleteRequest>) return true;
   if constexpr (boost::mp11::mp_contains<PartitionRequests, Request>::value) {
     return names_missing_partition(context.backend, request.topics);
   }

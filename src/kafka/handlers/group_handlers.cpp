@@ -196,7 +196,7 @@ void send_offsets(const CallPointer& call, const std::optional<TopicList<std::in
     return call->context.backend.find_topic_by_id(entry.first.topic) != nullptr;
   });
   auto send = [call, topics, committed = std::move(committed)]() mutable {
-    if (call->has_stale_metadata && !topics && has_unknown_live_topic(*call, committed.offsets))
+    if (call->has_stale_metadata && has_unknown_live_topic(*call, committed.offsets))
       committed.error = kCoordinatorLoadInProgress;
     call->send_response<OffsetFetchRequest>(build_offsets(
         *call, topics ? *topics : list_visible_partitions(*call, committed.offsets), committed));
