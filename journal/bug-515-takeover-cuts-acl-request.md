@@ -3,8 +3,9 @@
 - **Found by** the `access` tester.
 - **Symptom:** A request for 1,000 users was closed after 15 s, with 154 to 182 of them created.
 - **Cause:** The takeover waits 15 s for a connection. The predecessor also searched for the control primary at each change.
-- **Fix:** With the fix of [bug 310](bug-310-takeover-ignores-revocations.md) alone, 757 users were created before the close. A
-  CreateAcls that has held up a takeover for 4 s now starts again in the successor. DeleteAcls and AlterUserScramCredentials
-  would get another response there, so they answer their remaining elements with `REQUEST_TIMED_OUT`.
+- **Fix:** With the fix of [bug 310](bug-310-takeover-ignores-revocations.md) alone, 757 users were created before the close.
+  Starting the request again in the successor was built and removed: the `handover` tester showed that it restores a user who was
+  deleted meanwhile. Waiting 65 s failed, because a successor waits only 30 s for a message. A large request now changes up to 16
+  users at a time, and the takeover waits 25 s. After 14 s the request answers its remaining elements with `REQUEST_TIMED_OUT`.
 - **Test:** `tests/regressions/test_515_takeover_cuts_acl_request.py`.
-- **Cost:** The client has to repeat those elements.
+- **Cost:** Such a request prolongs `node upgrade` by about 14 s at most. From 100 changes on, only those of one user keep their order.

@@ -1,5 +1,7 @@
 #include "kafka/handlers/user_changes.h"
 
+#include <deque>
+
 #include "kafka/handlers/change_log.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/security/acl_mapping.h"
@@ -12,7 +14,10 @@ using namespace protocol;
 constexpr std::size_t kMaxChangeCount = 1000;
 constexpr std::size_t kMaxLoggedSize = 2048;
 // With the last change, this stays below the time for which a takeover waits for a connection.
-constexpr Duration kMaxExportDelay = 4s;
+constexpr Duration kMaxExportDelay = 14s;
+// A large request changes several users at a time, which then share rounds of the control group.
+constexpr std::size_t kChangesPerQueue = 100;
+constexpr std::size_t kMaxQueueCount = 16;
 
 struct ChangeSequence {
   CallPointer call;
@@ -20,6 +25,9 @@ struct ChangeSequence {
   std::vector<UserChange> changes;
   Function<void(std::vector<Outcome>)> on_done;
   std::vector<Outcome> outcomes;
+  // The indexes of the unfinished changes. Those of one user are in one queue, in their order.
+  std::vector<std::deque<std::size_t>> queues;
+  std::size_t finished_queue_count = 0;
 };
 
 bool is_grant_change(const UserChange& change) {
@@ -49,25 +57,31 @@ Outcome make_outcome(const UserChange& change, const Result<>& result) {
   return {is_grant_change(change) ? kInvalidRequest : kUnacceptableCredential, error.message};
 }
 
-void apply_next_change(const std::shared_ptr<ChangeSequence>& sequence) {
-  Call& call = *sequence->call;
+void apply_next_change(const std::shared_ptr<ChangeSequence>& sequence,
+                       std::deque<std::size_t>& queue) {
+  const Call& call = *sequence->call;
+  if (!call.is_active()) return;
   if (call.export_start_time &&
       call.context.loop.get_monotonic_time() - *call.export_start_time > kMaxExportDelay) {
-    // The successor can repeat grants, but would answer differently for what is already deleted.
-    call.is_repeatable = sequence->changes.front().kind == UserChange::Kind::kGrant;
-    if (call.is_repeatable) return call.get_connection().start_export();
-    sequence->outcomes.resize(sequence->changes.size(),
-                              {kRequestTimedOut, "the node is being upgraded; repeat the request"});
+    for (const std::size_t index : std::exchange(queue, {}))
+      sequence->outcomes[index] = {kRequestTimedOut,
+                                   "the node is being upgraded; repeat the request"};
   }
-  if (sequence->outcomes.size() == sequence->changes.size())
-    return sequence->on_done(std::move(sequence->outcomes));
-  const UserChange& change = sequence->changes[sequence->outcomes.size()];
-  sequence->call->context.backend.change_user(
+  if (queue.empty()) {
+    if (++sequence->finished_queue_count == sequence->queues.size())
+      sequence->on_done(std::move(sequence->outcomes));
+    return;
+  }
+  const UserChange& change = sequence->changes[queue.front()];
+  call.context.backend.change_user(
       change, [sequence] { return sequence->call->is_client_connected(); },
-      [sequence, &change](const Result<>& result) {
-        sequence->outcomes.push_back(make_outcome(change, result));
-        sequence->log.log_change(describe_change(change), sequence->outcomes.back().error);
-        sequence->call->start_timer(Duration::zero(), [sequence] { apply_next_change(sequence); });
+      [sequence, &queue, &change](const Result<>& result) {
+        const Outcome& outcome = sequence->outcomes[queue.front()] = make_outcome(change, result);
+        queue.pop_front();
+        sequence->log.log_change(describe_change(change), outcome.error);
+        if (!sequence->call->is_active()) return;
+        sequence->call->context.loop.post_task(
+            [sequence, &queue] { apply_next_change(sequence, queue); });
       });
 }
 
@@ -120,8 +134,16 @@ Outcome check_user_changes(const Call& call, std::string_view operation,
 void apply_user_changes(const CallPointer& call, std::string_view operation,
                         std::vector<UserChange> changes,
                         Function<void(std::vector<Outcome>)> on_done) {
-  apply_next_change(std::make_shared<ChangeSequence>(
-      ChangeSequence{call, ChangeLog(*call, operation), std::move(changes), std::move(on_done)}));
+  const auto sequence = std::make_shared<ChangeSequence>(
+      ChangeSequence{call, ChangeLog(*call, operation), std::move(changes), std::move(on_done)});
+  const std::size_t change_count = sequence->changes.size();
+  sequence->outcomes.resize(change_count);
+  sequence->queues.resize(std::min(1 + (change_count / kChangesPerQueue), kMaxQueueCount));
+  for (std::size_t index = 0; index < change_count; ++index) {
+    const Checksum checksum = compute_checksum(to_bytes(sequence->changes[index].user_name));
+    sequence->queues[checksum.value % sequence->queues.size()].push_back(index);
+  }
+  for (std::deque<std::size_t>& queue : sequence->queues) apply_next_change(sequence, queue);
 }
 
 }  // namespace vrlog::kafka

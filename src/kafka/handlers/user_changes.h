@@ -12,8 +12,8 @@ protocol::Outcome check_anonymous_user_access(const Call& call);
 protocol::Outcome check_user_changes(const Call& call, std::string_view operation,
                                      std::size_t element_count);
 
-// Makes and logs changes one at a time, because the control group would make concurrent changes of
-// a user start again. It stops, without calling on_done, once call is inactive.
+// Makes and logs each user's changes one at a time, because the control group would make concurrent
+// changes of a user start again. It stops, without calling on_done, once call is inactive.
 void apply_user_changes(const CallPointer& call, std::string_view operation,
                         std::vector<UserChange> changes,
                         Function<void(std::vector<protocol::Outcome>)> on_done);

@@ -12,7 +12,8 @@ namespace vrlog::node {
 namespace {
 
 constexpr Duration kHealthCheckTimeout = 500ms;
-constexpr Duration kTransferTimeout = 15s;
+// The successor of every release waits 30 s for a message.
+constexpr Duration kTransferTimeout = 25s;
 constexpr Duration kFallbackTimeout = 120s;
 constexpr Duration kStopGracePeriod = 60s;
 
@@ -153,7 +154,7 @@ class Upgrade {
   }
 
   Result<> hand_over_node(bool must_catch_up, Duration timeout) {
-    const MonotonicTime deadline = get_current_time() + timeout;
+    MonotonicTime deadline = get_current_time() + timeout;
     TRY(send_boot_request(must_catch_up));
     TRY(successor_->wait_for_step(TakeoverStep::kAcceptingClients, deadline));
     if (!connections_) {
@@ -166,8 +167,11 @@ class Upgrade {
             [sender] { sender->finish_connections(); });
       });
     }
+    const MonotonicTime transfer_start_time = get_current_time();
     TRY(connections_->send_connections(successor_->get_channel(),
-                                       get_current_time() + kTransferTimeout));
+                                       transfer_start_time + kTransferTimeout));
+    // A client's long request is no fault of the successor.
+    deadline += get_current_time() - transfer_start_time;
     report_progress("the new process has the clients and is catching up");
     TRY(successor_->wait_for_step(TakeoverStep::kCaughtUp, deadline));
     // Until now systemd watched this process, so a failed successor did not end the service.
