@@ -20,7 +20,8 @@ their effect depends on timing. The list is deleted, and each product defect on 
 | An old disk led an ended epoch | `ForgottenEpoch.*`, `StaleMessages.BootedReplicaDoesNotLeadTheFirstViewOfTheNextEpoch` |
 | Endless repair before an unreadable sector | `Damage.RepairsEachUnreadableSectorOfCompactSegment` |
 | A repeated producer ID | `AgentFiles.ProducerIdsAreUniqueAfterARollbackWithNoControlGroup` |
-| A replica stayed suspended after a view change; a misleading wait reason | No script |
+| A replica stayed suspended after a view change | `LifecycleScenario.RestoredReplicaResumes*` (new) |
+| A misleading wait reason | No script |
 
 Each new test was seen to fail without its fix. The first version of the state transfer script did not: a backup stores
 entries during a transfer only if another peer still has the missing ones.

@@ -40,16 +40,21 @@ void Inode::set_size(std::uint64_t size) {
   file_changes_.push_back({.position = size});
 }
 
-void Inode::change_entries(Entries changes, Outcome is_kept) {
+void Inode::change_entries(Entries changes, std::shared_ptr<Outcome> outcome) {
   apply_entry_changes(changes, entries_);
-  directory_changes_.emplace_back(std::move(changes), std::move(is_kept));
+  directory_changes_.emplace_back(std::move(changes), std::move(outcome));
 }
 
 void Inode::sync_changes() {
   for (const FileChange& change : std::exchange(file_changes_, {})) persist_change(change);
-  for (const auto& [changes, is_kept] : std::exchange(directory_changes_, {})) {
-    *is_kept = true;
-    apply_entry_changes(changes, durable_entries_);
+  for (auto& [changes, outcome] : std::exchange(directory_changes_, {})) {
+    if (outcome->source_directory != this) outcome->is_kept = true;
+    // The changes after an undecided one stay queued, so that a power loss applies them in order.
+    if (outcome->is_kept.has_value() && directory_changes_.empty()) {
+      apply_entry_changes(changes, durable_entries_);
+    } else {
+      directory_changes_.emplace_back(std::move(changes), std::move(outcome));
+    }
   }
 }
 
@@ -124,9 +129,9 @@ void Inode::lose_power(PowerLossMode mode, Random& random) {
   device_content_.reset();
   file_changes_.clear();
 
-  for (const auto& [changes, is_kept] : std::exchange(directory_changes_, {})) {
-    if (!is_kept->has_value()) *is_kept = should_keep_change(mode, random);
-    if (**is_kept) apply_entry_changes(changes, durable_entries_);
+  for (const auto& [changes, outcome] : std::exchange(directory_changes_, {})) {
+    if (!outcome->is_kept.has_value()) outcome->is_kept = should_keep_change(mode, random);
+    if (*outcome->is_kept) apply_entry_changes(changes, durable_entries_);
   }
   entries_ = durable_entries_;
   is_linked = true;

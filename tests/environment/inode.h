@@ -49,10 +49,15 @@ class Inode {
 
   void write_at(std::uint64_t position, Bytes bytes, bool is_durable);
   void set_size(std::uint64_t size);
-  // Sets the entries in changes atomically. A null inode removes the name.
   // Changes of two directories that share an outcome survive a power loss together or not at all.
-  using Outcome = std::shared_ptr<std::optional<bool>>;
-  void change_entries(Entries changes, Outcome is_kept = std::make_shared<std::optional<bool>>());
+  struct Outcome {
+    // The source of a rename. Only a sync of the other directory makes that durable.
+    const Inode* source_directory = nullptr;
+    std::optional<bool> is_kept;
+  };
+  // Sets the entries in changes atomically. A null inode removes the name.
+  void change_entries(Entries changes,
+                      std::shared_ptr<Outcome> outcome = std::make_shared<Outcome>());
   void sync_changes();
   // As on Linux, the unsynced writes stay in the page cache, and no later sync stores them.
   void fail_sync();
@@ -87,7 +92,7 @@ class Inode {
   std::vector<FileChange> file_changes_;
   Entries entries_;
   Entries durable_entries_;
-  std::vector<std::pair<Entries, Outcome>> directory_changes_;
+  std::vector<std::pair<Entries, std::shared_ptr<Outcome>>> directory_changes_;
 };
 
 }  // namespace vrlog::environment

@@ -186,9 +186,9 @@ Result<> ProcessDisk::rename_path(const std::string& from, const std::string& to
   if (source.directory == target.directory) {
     target.directory->change_entries({{source.name, nullptr}, {target.name, source.inode}});
   } else {
-    const auto is_kept = std::make_shared<std::optional<bool>>();
-    source.directory->change_entries({{source.name, nullptr}}, is_kept);
-    target.directory->change_entries({{target.name, source.inode}}, is_kept);
+    const auto outcome = std::make_shared<Inode::Outcome>(source.directory.get());
+    source.directory->change_entries({{source.name, nullptr}}, outcome);
+    target.directory->change_entries({{target.name, source.inode}}, outcome);
   }
   return {};
 }

@@ -4,7 +4,8 @@
 # it and passes without it. MAX_SEEDS bounds the search.
 # SAMPLE_SIZE selects that many patches, different ones for each commit. A sample omits those whose
 # description ends in "(rare)", which need too many seeds.
-# A patch with a "Scenario:" line must fail that test of vsr_test instead.
+# A patch with a line "Scenario: TEST [TARGET]" must fail that test instead. TARGET is vsr_test,
+# storage_test or control_test, and defaults to the first.
 set -euo pipefail
 
 jobs=${1:?usage: run_mutations.sh JOBS [PATCH...]}
@@ -47,17 +48,18 @@ rm -r "$copy/src/cli"
 cp -r "$root"/tests/{environment,simulation} "$copy/tests"
 # With paths relative to the copy, ccache has the objects of the checkout's own build.
 export CCACHE_BASEDIR=$copy CCACHE_NOHASHDIR=1
-cp -r "$root/tests/unit/vsr" "$copy/tests/unit"
+cp -r "$root"/tests/unit/{vsr,storage,control,kafka,*.h} "$copy/tests/unit"
+rm "$copy/tests/unit/kafka/CMakeLists.txt"
 cmake -S "$copy" --preset release >/dev/null
 
 missed_count=0
 for patch in "$@"; do
   name=$(basename "$patch" .patch)
-  scenario=$(sed -n 's/^Scenario: //p' "$patch")
+  read -r scenario target <<<"$(sed -n 's/^Scenario: //p' "$patch")"
   if [ -n "$scenario" ]; then
-    build_mutant "$patch" vsr_test
-    if ! "$copy/build/release/vsr_test" --gtest_filter="$scenario" >"$copy/run.log" 2>&1 &&
-      "$copy/unchanged-vsr_test" --gtest_filter="$scenario" >/dev/null 2>&1; then
+    build_mutant "$patch" "${target:=vsr_test}"
+    if ! "$copy/build/release/$target" --gtest_filter="$scenario" >"$copy/run.log" 2>&1 &&
+      "$copy/unchanged-$target" --gtest_filter="$scenario" >/dev/null 2>&1; then
       echo "caught $name by $scenario"
     else
       echo "MISSED $name: $scenario"

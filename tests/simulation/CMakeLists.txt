@@ -8,7 +8,8 @@ if(NOT VRLOG_FUZZERS)
   add_test(NAME simulation_crash_everywhere
            COMMAND vrlog-simulator --crash-everywhere --count 300 --reach vsr.log_truncated
                    node.state_transfer_completed vsr.holes_repaired vsr.unknown_head_recovered
-                   storage.record_copy_repaired node.records_repaired node.replica_reincarnated)
+                   storage.record_copy_repaired node.records_repaired node.replica_reincarnated
+                   storage.checkpoint_log_purged segment.runs_restored)
   # Every fourth seed ends with a finalize, a revert and a rollback.
   add_test(NAME simulation_crash_in_format_change COMMAND vrlog-simulator --seed 4 --crash-everywhere)
 endif()

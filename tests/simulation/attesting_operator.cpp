@@ -15,11 +15,11 @@ bool has_lost_entries(const storage::RecoveredReplica& replica) {
          find_missing_op(replica);
 }
 
-bool has_lost_peer(SimulatedNode& node, SimulatedNode& damaged_node) {
-  if (!node.is_running() || !damaged_node.is_running()) return false;
+std::uint64_t count_groups_with_lost_peer(SimulatedNode& node, SimulatedNode& damaged_node) {
+  if (!node.is_running() || !damaged_node.is_running()) return 0;
   const std::map<GroupId, storage::RecoveredReplica> remaining_replicas =
       damaged_node.read_usable_replicas();
-  return std::ranges::any_of(node.read_usable_replicas(), [&](const auto& item) {
+  return std::ranges::count_if(node.read_usable_replicas(), [&](const auto& item) {
     const format::Member* member = item.second.state->membership.find_member(damaged_node.get_id());
     const auto found = remaining_replicas.find(item.first);
     return member != nullptr &&
@@ -64,13 +64,17 @@ void return_failed_volumes(environment::World& world, SimulatedNode& node) {
 void resolve_freshness_wait(environment::World& world, SimulatedNode& node,
                             SimulatedNode& damaged_node) {
   const auto on_statistics = [&](const node::NodeStatistics& statistics) {
-    const auto is_waiting = [&](const node::ShardStatistics& shard) {
-      const auto& counts = shard.replicas.unproven_counts_by_awaited_node;
-      return counts.contains(damaged_node.get_id()) || counts.at(NodeId{}) > 0;
-    };
-    if (std::ranges::none_of(statistics.shards, is_waiting)) return;
-    world.schedule_event({}, [&] {
-      if (has_lost_peer(node, damaged_node)) {
+    std::uint64_t waiting_count = 0;
+    for (const node::ShardStatistics& shard : statistics.shards) {
+      for (const auto& [awaited_node, count] : shard.replicas.unproven_counts_by_awaited_node) {
+        if (awaited_node == damaged_node.get_id() || awaited_node == NodeId{})
+          waiting_count += count;
+      }
+    }
+    if (waiting_count == 0) return;
+    world.schedule_event({}, [&, waiting_count] {
+      // An attestation covers the whole node, so it would also hide a wait without a lost peer.
+      if (waiting_count <= count_groups_with_lost_peer(node, damaged_node)) {
         attest_disk(node);
       } else if (has_outdated_peer(node, damaged_node)) {
         reinstall_new_build(damaged_node);

@@ -133,6 +133,26 @@ TEST_F(LifecycleScenario, LearnerOutlivesARetargetedMoveWhoseEntryIsPending) {
   EXPECT_TRUE(cluster.find_replica(5).is_null());
 }
 
+TEST_F(LifecycleScenario, RestoredReplicaResumesWhenAViewChangeInterruptsItsReincarnation) {
+  create_topic();
+  append_record();
+  cluster.get_node(4).kill_process();
+  get_files(4).restore_image(get_files(4).capture_image(), RestoreLevel::kFile);
+  for (const int node : {2, 3}) cluster.set_partitioned(4, node, true);
+  cluster.get_node(4).start_process();
+  world.run_for(3s);
+  // The reincarnation starts, and waits for its checkpoint.
+  cluster.get_node(4).machine.stall_disk(5s);
+  world.get_fabric().heal_partitions();
+  world.run_for(3s);
+  for (const int node : {2, 3}) cluster.get_node(node).machine.power_off();
+  for (const int node : {2, 3}) cluster.get_node(node).start_process();
+  world.run_for(10s);
+  EXPECT_EQ(append_record().base_offset, 1);
+  cluster.wait_until_healthy();
+  EXPECT_EQ(cluster.find_replica(4).at("membership_epoch"), 1);
+}
+
 TEST_F(LifecycleScenario, RollbackThatRacesWithFinalizeLeavesTheOldBuildRunning) {
   create_topic();
   TestNode& node = cluster.get_node(4);

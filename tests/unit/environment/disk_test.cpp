@@ -43,6 +43,21 @@ TEST_F(DiskTest, KillKeepsUnsyncedWritesAndPowerLossDropsThem) {
   EXPECT_EQ(read_text("/file"), "synced");
 }
 
+TEST(PowerLoss, RenameBetweenDirectoriesNeedsASyncOfTheTarget) {
+  const auto rename_and_lose_power = [](const std::string& synced_path) {
+    DiskFixture fixture;
+    fixture.machine.get_options().power_loss_mode = PowerLossMode::kDropAll;
+    fixture.files.create_directories("/target");
+    fixture.create_file("/file");
+    EXPECT_TRUE(fixture.disk.rename_path("/file", "/target/file"));
+    EXPECT_TRUE(fixture.disk.sync_directory(synced_path));
+    fixture.machine.power_off();
+    return fixture.files.list_files();
+  };
+  EXPECT_THAT(rename_and_lose_power("/"), testing::ElementsAre("/file"));
+  EXPECT_THAT(rename_and_lose_power("/target"), testing::ElementsAre("/target/file"));
+}
+
 TEST(PowerLoss, DropsKeepsReordersAndTearsAnInFlightWrite) {
   std::set<std::string> outcomes;
   for (std::uint64_t seed = 0; seed < 200; ++seed) {

@@ -12,6 +12,15 @@ TEST(LogSelection, OffersOnlyTheHighestIntactLog) {
               testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
 }
 
+TEST(LogSelection, LogOfALaterViewOutranksALongerOne) {
+  std::vector<Vote> votes{{.node = kNode1, .message = {.head = {.op = Op{9}}}},
+                          {.node = kNode2, .message = {.head = {.op = Op{5}}}}};
+  for (Vote& vote : votes) vote.scope = VoteScope::kMajority;
+  votes.back().message.log_view.view = View{1};
+  EXPECT_THAT(select_logs(votes, make_membership(0)),
+              testing::ElementsAre(testing::Field(&Vote::node, kNode2)));
+}
+
 TEST(LogSelection, RecoveringVoteCannotOutvoteALogWithHoles) {
   std::vector<Vote> votes{{.node = kNode1, .message = {.head = {.op = Op{9}}, .has_holes = true}},
                           {.node = kNode2, .message = {.head = {.op = Op{5}}}},
