@@ -9,10 +9,8 @@ scrubber and the compaction made the same mistake at run time: a part that they 
 for the life of the process if the boot missed any checkpoint or run. A part that the scrubber or a compaction cannot read
 keeps its file until a newer checkpoint releases it.
 
-The `sectors` tester then lost carried records: a replica ran without an unreadable run, and its next checkpoint released the file.
-Such a checkpoint now counts as lost.
+The fix missed [carried records](bug-150-unreadable-run-given-up.md).
 
-**Tests.** `CheckpointLogTest.RunThatMayBeUnreadableIsNotGivenUp`, `test_125_read_error_deletes_checkpoints.py`, `CheckpointLogTest.ScrubDeletesNoFileThatItCannotRead`.
+**Tests.** `test_125_read_error_deletes_checkpoints.py`, `CheckpointLogTest.ScrubDeletesNoFileThatItCannotRead`.
 
-**Cost.** Such files use their space longer. A bad block in a run costs a refill of the replica instead of a repair, and stops a partition
-that has no intact majority.
+**Cost.** Such files use their space longer.

@@ -12,6 +12,12 @@ namespace {
 // The supervisor kills a process that takes longer to stop.
 constexpr Duration kStopTimeout = 3s;
 
+bool has_unreadable_sector(const environment::FileSystem& files) {
+  return std::ranges::any_of(files.list_files(), [&](const std::string& path) {
+    return !files.find_inode(path)->unreadable_sectors.empty();
+  });
+}
+
 }  // namespace
 
 FormatVersion get_old_version(const node::NodeOptions& new_build_options) {
@@ -167,7 +173,10 @@ void SimulatedNode::boot_process() {
   } else if (directory.error().code != ErrorCode::kUnsupportedVersion) {
     // The operator follows the advice of the error.
     const ErrorCode code = directory.error().code;
-    CHECK(!disk_observer_.is_intact() && (code == ErrorCode::kRefused || code == ErrorCode::kIo),
+    const bool has_read_fault =
+        !failing_path_.empty() || has_unreadable_sector(machine_.get_file_system());
+    CHECK(!disk_observer_.is_intact() &&
+              (code == ErrorCode::kRefused || (code == ErrorCode::kIo && has_read_fault)),
           "node={} cannot boot: {}", get_id(), directory.error().message);
     wipe_directories();
   }

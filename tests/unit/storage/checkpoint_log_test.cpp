@@ -183,6 +183,7 @@ TEST_F(CheckpointLogTest, ScrubReportsOnlyTheDamagedGroup) {
 }
 
 TEST_F(CheckpointLogTest, BootIgnoresTheCachedPagesOfAFailedSync) {
+  machine.get_options().power_loss_mode = environment::PowerLossMode::kDropAll;
   create_groups(kGroupCount);
   write_checkpoints();
   // Only a compaction writes the checkpoint of the last group again.
