@@ -1,7 +1,5 @@
 """A static member that restarts with another subscription gets a new assignment."""
 
-import pytest
-
 from harness.symptoms import check_symptom
 
 
@@ -14,7 +12,6 @@ def consume_as_static_member(cluster, start_driver, topic):
     return consumer.get_events("consumed")[0]["value"]
 
 
-@pytest.mark.known_bug(228)
 def test_restarted_static_member_reads_its_new_topic(start_cluster, start_driver):
     cluster = start_cluster(1)
     for topic in ("old", "new"):

@@ -17,6 +17,8 @@ constexpr std::size_t kMaxMemberCount = 10'000;
 constexpr std::size_t kMaxProtocolCount = 16;
 // ListGroups returns the type of every group to every client.
 constexpr std::size_t kMaxProtocolTypeSize = 255;
+// Stands for the former ID of a static member, which the group does not keep.
+constexpr std::string_view kReplacedMemberId = "replaced";
 
 MemberRecord make_member(const JoinQuery& query) {
   return {.instance_id = query.instance_id,
@@ -137,6 +139,12 @@ void ConsumerGroup::join_member(const JoinQuery& query, Requester requester) {
     return replies_.add_response(
         requester, JoinGroupResponse{.error = kMemberIdRequired, .member_id = member_id});
   }
+  // A node repeats the join of a restarted static member after a takeover or a failover.
+  if (is_known && query.member_id.empty() && query.instance_id &&
+      record_.phase == GroupPhase::kStable) {
+    extend_session(member_id);
+    return answer_static_join(kReplacedMemberId, member_id, std::move(requester));
+  }
   // An unchanged member has missed its response. A stable group's leader asks for a rebalance.
   if (is_known &&
       (record_.phase == GroupPhase::kCompletingRebalance ||
@@ -156,17 +164,25 @@ void ConsumerGroup::join_member(const JoinQuery& query, Requester requester) {
 void ConsumerGroup::replace_static_member(const std::string& old_id, const std::string& new_id,
                                           MemberRecord member, Requester requester) {
   member.assignment = record_.members.at(old_id).assignment;
+  const bool has_other_topics =
+      record_.protocol_type == "consumer" &&
+      member.list_subscribed_topics() != record_.members.at(old_id).list_subscribed_topics();
   erase_member(old_id, kFencedInstanceId);
   store_member(new_id, member);
-  const std::string previous_leader_id = record_.leader_id;
   if (record_.leader_id == old_id) record_.leader_id = new_id;
-  if (record_.phase != GroupPhase::kStable || select_protocol() != record_.protocol_name) {
+  if (record_.phase != GroupPhase::kStable || has_other_topics ||
+      select_protocol() != record_.protocol_name) {
     return wait_for_join(new_id, std::move(member), std::move(requester));
   }
+  answer_static_join(old_id, new_id, std::move(requester));
+}
+
+void ConsumerGroup::answer_static_join(std::string_view old_id, const std::string& member_id,
+                                       Requester requester) {
   // The response names the previous leader ID, so that the member computes no new assignment. A
   // leader's response has the members, from which its node derives that of JoinGroup version 9.
-  JoinGroupResponse response = make_join_response(new_id);
-  response.leader_id = previous_leader_id;
+  JoinGroupResponse response = make_join_response(member_id);
+  if (response.leader_id == member_id) response.leader_id = old_id;
   replies_.add_response(requester, std::move(response));
 }
 

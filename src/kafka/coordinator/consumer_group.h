@@ -63,6 +63,8 @@ class ConsumerGroup {
 
   void replace_static_member(const std::string& old_id, const std::string& new_id,
                              MemberRecord member, Requester requester);
+  void answer_static_join(std::string_view old_id, const std::string& member_id,
+                          Requester requester);
   void wait_for_join(const std::string& member_id, MemberRecord member, Requester requester);
   void store_member(const std::string& member_id, MemberRecord member);
   void erase_record(const std::string& member_id);

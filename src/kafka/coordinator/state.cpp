@@ -13,17 +13,25 @@ const Buffer* MemberRecord::find_metadata(std::string_view protocol_name) const 
   return match == protocols.end() ? nullptr : &match->metadata;
 }
 
+std::optional<std::set<std::string>> MemberRecord::list_subscribed_topics() const {
+  std::set<std::string> topics;
+  for (const protocol::GroupProtocol& supported : protocols) {
+    // Every version of ConsumerProtocolSubscription starts with its version and the topics.
+    protocol::Decoder decoder(supported.metadata, 0, 0, /*is_flexible=*/false);
+    decoder.read_as<std::int16_t>();
+    const auto names = decoder.read_as<std::vector<std::string>>();
+    if (!decoder.get_result()) return std::nullopt;
+    topics.insert(names.begin(), names.end());
+  }
+  return topics;
+}
+
 std::optional<std::set<std::string>> GroupRecord::list_subscribed_topics() const {
   std::set<std::string> topics;
   for (const auto& [member_id, member] : members) {
-    for (const protocol::GroupProtocol& supported : member.protocols) {
-      // Every version of ConsumerProtocolSubscription starts with its version and the topics.
-      protocol::Decoder decoder(supported.metadata, 0, 0, /*is_flexible=*/false);
-      decoder.read_as<std::int16_t>();
-      const auto names = decoder.read_as<std::vector<std::string>>();
-      if (!decoder.get_result()) return std::nullopt;
-      topics.insert(names.begin(), names.end());
-    }
+    auto names = member.list_subscribed_topics();
+    if (!names) return std::nullopt;
+    topics.merge(*names);
   }
   return topics;
 }

@@ -33,6 +33,8 @@ struct MemberRecord {
 
   // Returns null if the member does not support the protocol.
   const Buffer* find_metadata(std::string_view protocol_name) const;
+  // Returns nothing if the subscription is malformed.
+  std::optional<std::set<std::string>> list_subscribed_topics() const;
 
   static void visit_fields(auto& self, auto& field) {
     field("instance_id", self.instance_id);
