@@ -24,7 +24,9 @@ void FetchHandler::handle_request(const FetchRequest& request, Responder respond
                      .deadline = context_.loop.get_monotonic_time() + wait};
   fetch.request.max_size = std::min(request.max_size, kMaxFetchSize);
   fetch.request.min_size = std::min(request.min_size, fetch.request.max_size);
-  run_fetch(fetches_.emplace(FetchId{request.wait_token, ++fetch_count_}, std::move(fetch)).first);
+  const FetchId id{request.wait_token, ++fetch_count_};
+  const auto added = fetches_.emplace(id, std::move(fetch)).first;
+  request.min_size == 0 ? confirm_end_offset(id) : run_fetch(added);
 }
 
 void FetchHandler::handle_request(const CancelFetchRequest& request, Responder responder) {
@@ -58,6 +60,7 @@ void FetchHandler::run_fetch(Iterator fetch) {
   const LogState& log = context_.state.log;
   const FetchRequest request = fetch->second.request;
   if (request.offset > log.end_offset && !fetch->second.is_leadership_confirmed) {
+    hit_probe<"partition.fetch_beyond_end">();
     return confirm_end_offset(fetch->first);
   }
   // The start only rises, so even a deposed primary is right about an offset below it.
@@ -76,7 +79,6 @@ void FetchHandler::run_fetch(Iterator fetch) {
 }
 
 void FetchHandler::confirm_end_offset(FetchId id) {
-  hit_probe<"partition.fetch_beyond_end">();
   context_.host.confirm_leadership(lifetime_.guard_callback([this, id](vsr::Outcome outcome) {
     const auto fetch = fetches_.find(id);
     if (fetch == fetches_.end()) return;

@@ -75,7 +75,8 @@ struct FetchRequest {
   Offset offset;
   // The first batch is returned even if it is larger. 0 returns only the offsets, at once.
   std::uint32_t max_size = 1U << 20U;
-  // The request waits up to max_wait_ms for min_size bytes.
+  // The request waits up to max_wait_ms for min_size bytes. With 0 it gets current offsets,
+  // because from release 1.5 a majority first confirms the primary.
   std::uint32_t min_size = 1;
   std::uint32_t max_wait_ms = 0;
   // Unless it is 0, a later FetchRequest or CancelFetchRequest with the same token ends the wait,

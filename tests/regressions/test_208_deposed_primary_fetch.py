@@ -1,14 +1,11 @@
 """A Fetch that does not wait gets current offsets or an error, also from a deposed primary."""
 
-import pytest
-
 from faults.network import add_reverse_links, drop_packets, make_links
 from faults.node_faults import pause_nodes
 from harness.symptoms import check_symptom
 from regressions.appends import append_values
 
 
-@pytest.mark.known_bug(208, is_race=True)
 def test_resumed_primary_reports_no_stale_offsets(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=1, has_private_network=True)
     append_values(cluster, 1, [b"first"])

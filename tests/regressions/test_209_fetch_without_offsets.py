@@ -2,13 +2,10 @@
 
 import time
 
-import pytest
-
 from faults.node_faults import pause_nodes
 from harness.symptoms import check_symptom
 
 
-@pytest.mark.known_bug(209, is_race=True)
 def test_late_partition_has_offsets_or_error(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=3, failure_timeout="1500ms")
     for partition in range(3):

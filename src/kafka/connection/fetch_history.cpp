@@ -9,6 +9,7 @@ constexpr Duration kMinQueryTimeout = 20ms;
 constexpr Duration kMaxQueryTimeout = 1s;
 // Bounds the entries of deleted topics on a long-lived connection.
 constexpr std::size_t kMaxTopicCount = 50'000;
+constexpr std::size_t kMaxPartitionCount = 100'000;
 
 void update_estimate(std::int64_t& estimate, std::int64_t sample) {
   estimate = std::max(sample, (estimate + sample) / 2);
@@ -45,6 +46,30 @@ void FetchHistory::record_query(Duration latency) {
 
 Duration FetchHistory::take_query_timeout() {
   return std::clamp(2 * std::exchange(max_query_latency_, {}), kMinQueryTimeout, kMaxQueryTimeout);
+}
+
+FetchHistory::PartitionOffsets& FetchHistory::get_partition(GroupId group) {
+  if (partitions_.size() > kMaxPartitionCount) partitions_.clear();
+  return partitions_[group];
+}
+
+void FetchHistory::record_offsets(GroupId group, const partition::FetchReply& offsets,
+                                  MonotonicTime now) {
+  get_partition(group) = {.offsets = offsets, .reply_time = now};
+}
+
+std::optional<partition::FetchReply> FetchHistory::find_offsets(GroupId group, Offset fetch_offset,
+                                                                MonotonicTime min_time) const {
+  const auto found = partitions_.find(group);
+  if (found == partitions_.end() || found->second.reply_time <= min_time) return std::nullopt;
+  const partition::FetchReply& offsets = found->second.offsets;
+  if (fetch_offset < offsets.start_offset || fetch_offset > offsets.end_offset) return std::nullopt;
+  return offsets;
+}
+
+MonotonicTime FetchHistory::record_silence(GroupId group, MonotonicTime query_time) {
+  MonotonicTime& start = get_partition(group).silence_start;
+  return start = std::min(start, query_time);
 }
 
 bool FetchHistory::claim_redirection(GroupId group, MonotonicTime start_time) {

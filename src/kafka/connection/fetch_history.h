@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "partition/requests.h"
 
 namespace vrlog::kafka {
 
@@ -27,6 +28,13 @@ class FetchHistory {
   // partition is served, and one without a primary delays the others little.
   Duration take_query_timeout();
 
+  void record_offsets(GroupId group, const partition::FetchReply& offsets, MonotonicTime now);
+  // Returns the latest offsets of group, if they arrived after min_time and include fetch_offset.
+  std::optional<partition::FetchReply> find_offsets(GroupId group, Offset fetch_offset,
+                                                    MonotonicTime min_time) const;
+  // A query of query_time is late. Returns the time of the first such query since record_offsets.
+  MonotonicTime record_silence(GroupId group, MonotonicTime query_time);
+
   // Returns false if the client has already been redirected for group since start_time.
   bool claim_redirection(GroupId group, MonotonicTime start_time);
 
@@ -37,7 +45,16 @@ class FetchHistory {
     std::int64_t batch_size = 0;
   };
 
+  struct PartitionOffsets {
+    partition::FetchReply offsets;
+    MonotonicTime reply_time = MonotonicTime::min();
+    MonotonicTime silence_start = MonotonicTime::max();
+  };
+
+  PartitionOffsets& get_partition(GroupId group);
+
   absl::flat_hash_map<TopicId, TopicSizes> topics_;
+  absl::flat_hash_map<GroupId, PartitionOffsets> partitions_;
   Duration max_query_latency_{};
   std::map<GroupId, MonotonicTime> redirections_;
 };

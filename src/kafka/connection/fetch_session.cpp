@@ -138,9 +138,7 @@ void FetchSession::reduce_response(FetchResponse& response) {
       partition.had_records = !result.records.empty();
       auto sent_offsets = std::tie(partition.high_watermark, partition.log_start_offset);
       const std::tuple offsets(result.high_watermark, result.log_start_offset);
-      // A partition that has not answered in time has no offsets.
-      const bool has_changed = result.high_watermark >= 0 && offsets != sent_offsets;
-      if (epoch_ != 0 && !partition.had_records && !has_changed) continue;
+      if (epoch_ != 0 && !partition.had_records && offsets == sent_offsets) continue;
       sent_offsets = offsets;
       changes.push_back(std::move(result));
     }

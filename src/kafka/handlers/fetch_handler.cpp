@@ -1,5 +1,7 @@
 #include <absl/container/inlined_vector.h>
 
+#include <ranges>
+
 #include "base/concatenate.h"
 #include "base/probe.h"
 #include "kafka/connection/connection.h"
@@ -19,6 +21,9 @@ constexpr std::int32_t kMaxWaitMs = 60'000;
 // Partitions wait this much longer than the client asked, so that the connection's later Fetch
 // requests can adopt the waits. It also bounds the age of a reported log start offset.
 constexpr std::uint32_t kWaitExtensionMs = 10'000;
+// How long a partition without known offsets can delay the others before it gets an error. It
+// covers a change of primary.
+constexpr Duration kMaxOffsetsWait = 1s;
 constexpr Duration kBudgetRetryInterval = 5ms;
 // A longer wait closes stalled clients. Reads in progress can fill the budget for a shorter time.
 constexpr Duration kMaxBudgetWait = 200ms;
@@ -33,6 +38,18 @@ constexpr std::int64_t kMaxUnbudgetedSize = 32 * 1024;
 // A partition that returned more gets no wait until the next Fetch: its records would probably
 // arrive before that Fetch and be read twice.
 constexpr std::int64_t kMaxTailingSize = 16 * 1024;
+
+// Removes the batches of epochs above client_epoch, and returns kFencedLeaderEpoch if none remains.
+// librdkafka would take them for a truncation at the end of client_epoch, and skip other records.
+KafkaError remove_later_epochs(Buffer& records, std::int32_t client_epoch) {
+  Bytes batches = records;
+  while (const auto batch = storage::take_batch(batches)) {
+    if (batch->get_leader_epoch().value <= client_epoch) continue;
+    records = records.slice(0, records.size() - batches.size() - batch->get_size());
+    return records.empty() ? kFencedLeaderEpoch : kNoError;
+  }
+  return kNoError;
+}
 
 // One Fetch request. A partition without a wait to adopt is first asked for its offsets, which
 // takes no memory. If it has records, they are read within the budgets; otherwise a wait is
@@ -63,6 +80,7 @@ class FetchOperation final : public FetchWaits::Listener,
     for (Cursor& cursor : cursors_) {
       if (is_long_poll() && adopt_wait(cursor)) continue;
       ++query_count_;
+      cursor.is_query_pending = true;
       submit_fetch(cursor, Step::kQuery, 0);
     }
     advance_operation();
@@ -83,6 +101,7 @@ class FetchOperation final : public FetchWaits::Listener,
     std::int64_t remaining_size = 0;
     FetchPartitionResponse* result = nullptr;
     std::int64_t reserved_size = 0;
+    bool is_query_pending = false;
     // From the partition's latest successful reply.
     partition::FetchReply offsets;
     absl::InlinedVector<Buffer, 1> chunks;
@@ -155,7 +174,7 @@ class FetchOperation final : public FetchWaits::Listener,
     // Clients that use versions below 6 do not know kStorageError.
     if (error == kStorageError && call_->frame.version < 6) error = kNotLeaderOrFollower;
     result.error = error;
-    if (error == kNotLeaderOrFollower &&
+    if ((error == kNotLeaderOrFollower || error == kFencedLeaderEpoch) &&
         !call_->get_connection().get_hints().is_refresh_expected()) {
       result.current_leader = context_.add_leader_hint(group, response_.node_endpoints);
     }
@@ -185,9 +204,11 @@ class FetchOperation final : public FetchWaits::Listener,
   }
 
   void submit_fetch(Cursor& cursor, Step step, std::int64_t max_size) {
-    const partition::FetchRequest request{.offset = cursor.offset,
-                                          .max_size = static_cast<std::uint32_t>(max_size),
-                                          .wait_token = wait_token_};
+    const partition::FetchRequest request{
+        .offset = cursor.offset,
+        .max_size = static_cast<std::uint32_t>(max_size),
+        .min_size = step == Step::kQuery && !is_long_poll() ? 0U : 1U,
+        .wait_token = wait_token_};
     context_.router.submit_request(cursor.group, partition::make_request(request),
                                    [self = shared_from_this(), &cursor, step](vsr::Reply reply) {
                                      self->handle_reply(cursor, step, std::move(reply));
@@ -195,17 +216,24 @@ class FetchOperation final : public FetchWaits::Listener,
   }
 
   void handle_reply(Cursor& cursor, Step step, vsr::Reply reply) {
+    const MonotonicTime now = loop_.get_monotonic_time();
     if (step == Step::kQuery && reply.outcome == vsr::Outcome::kCompleted) {
-      history_->record_query(loop_.get_monotonic_time() - start_time_);
+      history_->record_query(now - start_time_);
     }
+    partition::FetchReply body;
+    KafkaError error = parse_read_reply(reply, cursor.client_epoch, body);
+    if (error == kNoError || error == kOffsetOutOfRange)
+      history_->record_offsets(cursor.group, body, now);
     if (!call_->is_active()) return;
+    cursor.is_query_pending = false;
     query_count_ -= step == Step::kQuery;
     read_count_ -= step == Step::kRead;
     reserved_size_ -= std::exchange(cursor.reserved_size, 0);
     schedule_advance();
 
-    partition::FetchReply body;
-    const KafkaError error = parse_read_reply(reply, cursor.client_epoch, body);
+    if (error == kNoError && cursor.client_epoch >= 0 &&
+        cursor.client_epoch < body.leader_epoch.value)
+      error = remove_later_epochs(reply.data, cursor.client_epoch);
     FetchPartitionResponse& result = *cursor.result;
     if (error == kNoError || error == kOffsetOutOfRange) set_offsets(cursor, body);
     if (error != kNoError && cursor.chunks.empty()) return set_error(cursor.group, error, result);
@@ -299,6 +327,34 @@ class FetchOperation final : public FetchWaits::Listener,
     schedule_advance_after(kBudgetRetryInterval);
   }
 
+  // Returns the trailing offsets that a long poll may report for a partition that is late.
+  std::optional<partition::FetchReply> find_recent_offsets(const Cursor& cursor) const {
+    if (!is_long_poll()) return std::nullopt;
+    return history_->find_offsets(cursor.group, cursor.offset,
+                                  start_time_ - (kWaitExtensionMs * 1ms));
+  }
+
+  // Sends the response once each partition that is late has recent offsets, or is due for an error.
+  void abandon_queries() {
+    const MonotonicTime now = loop_.get_monotonic_time();
+    auto late_cursors = cursors_ | std::views::filter(&Cursor::is_query_pending);
+    MonotonicTime deadline = now;
+    for (const Cursor& cursor : late_cursors) {
+      const MonotonicTime silence_start = history_->record_silence(cursor.group, start_time_);
+      if (!find_recent_offsets(cursor))
+        deadline = std::max(deadline, silence_start + kMaxOffsetsWait);
+    }
+    if (deadline > now) return schedule_advance_after(deadline - now);
+    for (Cursor& cursor : late_cursors) {
+      if (const auto offsets = find_recent_offsets(cursor)) {
+        set_offsets(cursor, *offsets);
+      } else {
+        set_error(cursor.group, kNotLeaderOrFollower, *cursor.result);
+      }
+    }
+    send_response();
+  }
+
   void advance_operation() {
     if (!call_->is_active()) return;
     const Duration age = loop_.get_monotonic_time() - start_time_;
@@ -313,10 +369,11 @@ class FetchOperation final : public FetchWaits::Listener,
     const bool has_result = should_stop_waiting_ || record_size_ > 0;
     const bool is_due = should_stop_waiting_ || record_size_ >= min_size_ || age >= max_wait ||
                         !readable_cursors_.empty();
-    if (is_due && (query_count_ == 0 || (has_result && age >= query_timeout_))) {
-      return send_response();
+    if (is_due && query_count_ == 0) return send_response();
+    if (is_due && has_result) {
+      return age < query_timeout_ ? schedule_advance_after(query_timeout_ - age)
+                                  : abandon_queries();
     }
-    if (is_due && has_result) return schedule_advance_after(query_timeout_ - age);
     for (Cursor* cursor : std::exchange(idle_cursors_, {})) {
       start_wait(*cursor, std::min(cursor->remaining_size, max_size_ - record_size_));
     }

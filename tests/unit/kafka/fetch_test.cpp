@@ -107,7 +107,25 @@ TEST_F(Fetch, IsNotDelayedByPartitionWithoutPrimary) {
   producer.call_broker(make_produce(1, "value"));
   world.run_for(5ms);
   ASSERT_FALSE(consumer.frames.empty());
-  EXPECT_THAT(get_values(consumer.receive_response<FetchRequest>()), ElementsAre("value"));
+  FetchResponse response = consumer.receive_response<FetchRequest>();
+  auto& results = response.topics.at(0).partitions;
+  EXPECT_EQ(results.at(0).error, kNotLeaderOrFollower);
+  results.erase(results.begin());
+  EXPECT_THAT(get_values(response), ElementsAre("value"));
+}
+
+TEST_F(Fetch, ReportsRecentOffsetsOfLatePartitionAndThenAnError) {
+  for (const std::int32_t index : {0, 1}) producer.call_broker(make_produce(index, "value"));
+  consumer.call_broker(make_fetch(100));
+  router.held_groups = {get_partition(0)};
+  for (const auto& expected : {std::pair(kNoError, 1L), std::pair(kNotLeaderOrFollower, -1L)}) {
+    consumer.send_request(make_fetch(100));
+    world.run_for(50ms);
+    ASSERT_FALSE(consumer.frames.empty());
+    const auto result = get_first_partition(consumer.receive_response<FetchRequest>());
+    EXPECT_EQ(std::pair(result.error, result.high_watermark), expected);
+    world.run_for(10s);
+  }
 }
 
 TEST_F(Fetch, ServesStaleLeaderEpochAndReportsErrors) {

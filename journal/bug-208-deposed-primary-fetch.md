@@ -1,0 +1,11 @@
+# Bug 208: A deposed primary answers a Fetch with stale offsets
+
+- **Found by** the `history` tester.
+- **Symptom:** A primary resumed while it was cut off. A Fetch with `max_wait_ms=0` got its old offsets, and deleted records.
+- **Cause:** Only a Fetch beyond the end waited for a confirmation of leadership.
+- **Fix:** A Fetch that is no long poll asks for its offsets with `min_size=0`, and the primary then confirms its leadership with a
+  majority. That needs no format, and an older primary answers as before. Confirming only after a detected pause was rejected
+  because it rests on a timer.
+- **Test:** `tests/regressions/test_208_deposed_primary_fetch.py`.
+- **Cost:** One round trip to a majority for such a Fetch, which `vrlog consume` uses. Long polls are unchanged, so a deposed primary
+  can serve them its committed records for two failure timeouts.
