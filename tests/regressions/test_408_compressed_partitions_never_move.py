@@ -1,14 +1,11 @@
 """Compressed partitions move from a nearly full disk to one with space for their files."""
 
-import pytest
-
 from harness.commands import wait_until
 from harness.filler import make_filler_lines
 from harness.symptoms import check_symptom
 from regressions.two_disks import run_two_disk_cluster, set_available_size
 
 
-@pytest.mark.known_bug(408, is_race=True)
 def test_partition_leaves_nearly_full_disk(tmp_path):
     with run_two_disk_cluster(tmp_path, 128 << 20) as (cluster, disks):
         cluster.create_topic("events", 4)

@@ -1,6 +1,7 @@
 #include "node/replica/volume_balancer.h"
 
 #include "node/replica/replica_move.h"
+#include "storage/files.h"
 
 namespace vrlog::node {
 namespace {
@@ -22,6 +23,16 @@ std::uint64_t compute_movable_size(const ReplicaContext& source, const ReplicaCo
       (get_available_fraction(to) - get_available_fraction(from)) /
       (1 / static_cast<double>(from.total_bytes + 1) + 1 / static_cast<double>(to.total_bytes + 1));
   return std::min(static_cast<std::uint64_t>(size), to.available_bytes - kept_size);
+}
+
+Result<std::uint64_t> measure_files(io::Disk& disk, const std::string& directory) {
+  std::uint64_t size = 0;
+  for (const std::string& name : TRY(disk.list_directory(directory))) {
+    const std::unique_ptr<io::File> file =
+        TRY(disk.open_file(fmt::format("{}/{}", directory, name), {}));
+    size += TRY(file->get_size());
+  }
+  return size;
 }
 
 }  // namespace
@@ -55,7 +66,9 @@ void VolumeBalancer::start_move(ReplicaSet& source, ReplicaSet& target) {
   std::pair<std::uint64_t, GroupId> largest;
   source.for_each_replica([&](const HostedReplica& replica) {
     const vsr::RecordStore* records = replica.get_machine().get_record_store();
-    const std::uint64_t size = records != nullptr ? records->get_stored_size() : 0;
+    std::uint64_t size = records != nullptr ? records->get_stored_size() : 0;
+    // Compression can make the files much smaller than their records.
+    if (size > max_size) size = poll_file_size(source, replica.get_group());
     if (size > largest.first && size <= max_size && ReplicaMove::can_move(replica))
       largest = {size, replica.get_group()};
   });
@@ -67,6 +80,19 @@ void VolumeBalancer::start_move(ReplicaSet& source, ReplicaSet& target) {
   if (is_taken) return;
   target_volume_ = &target.get_volume();
   move_ = std::make_unique<ReplicaMove>(largest.second, source, target);
+}
+
+std::uint64_t VolumeBalancer::poll_file_size(ReplicaSet& set, GroupId group) {
+  const auto size = std::make_shared<std::uint64_t>();
+  set.get_context().store.submit_replica_work(
+      group,
+      [size](io::Disk& disk, const std::string& path) {
+        *size = measure_files(disk, storage::get_segment_path(path)).value_or(UINT64_MAX);
+        return Result<>();
+      },
+      [sizes = file_sizes_, group, size] { (*sizes)[group] = *size; });
+  const auto previous = file_sizes_->extract(group);
+  return previous ? previous.mapped() : UINT64_MAX;
 }
 
 void VolumeBalancer::check_source() {

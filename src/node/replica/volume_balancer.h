@@ -22,10 +22,15 @@ class VolumeBalancer {
 
  private:
   void start_move(ReplicaSet& source, ReplicaSet& target);
+  // Returns the size of the group's segment files at the last call, and measures it again.
+  std::uint64_t poll_file_size(ReplicaSet& set, GroupId group);
 
   std::unique_ptr<ReplicaMove> move_;
   // That of move_.
   Volume* target_volume_ = nullptr;
+  // The results that poll_file_size has not returned yet.
+  std::shared_ptr<std::map<GroupId, std::uint64_t>> file_sizes_ =
+      std::make_shared<std::map<GroupId, std::uint64_t>>();
   MonotonicTime next_search_time_ = MonotonicTime::min();
 };
 
