@@ -180,6 +180,8 @@ void ReplicaMove::write_target() {
 
 void ReplicaMove::mark_source() {
   step_ = Step::kMarkingSource;
+  // disk_failure_timeout applies to the write of a record, and not to that of the marker.
+  source_->get_context().store.write_state(boot_.durable, [] {});
   source_->get_context().store.submit_replica_work(
       group_,
       [placeholder = placeholder_](io::Disk& disk, const std::string& path) {
