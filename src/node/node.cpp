@@ -580,7 +580,10 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
        .has_voting_predecessor = environment.has_voting_predecessor()},
       options.list_data_directories(),
       [&](const auto& directory) { return check_replicas(loop.get_disk(), directory); },
-      [&](auto directories) { boot_positions.record_positions(loop.get_disk(), directories); }));
+      [&](auto directories) {
+        check_peer_generations(directories);
+        boot_positions.record_positions(loop.get_disk(), directories);
+      }));
   auto node = std::make_unique<RunningNode>(options, loop, environment);
   TRY(node->start_shards(loops, volumes, std::move(boot_positions)));
   return node;

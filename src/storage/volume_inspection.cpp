@@ -82,18 +82,6 @@ bool are_from_same_boot(const std::vector<DataDirectory>& directories) {
          });
 }
 
-// The boot then starts a new generation. If it kept a proof with a new DiskId or generation, peers
-// could not refuse volumes whose copies have served on another machine.
-void discard_proofs(DataDirectory& directory) {
-  for (RecoveredShard& shard : directory.shards) {
-    if (shard.has_proof())
-      shard.image->unproven_reason =
-          "the node's data directories differ from those of its last boot";
-    shard.is_current = false;
-    for (RecoveredReplica& replica : shard.replicas) replica.is_fresh = false;
-  }
-}
-
 Result<> check_new_volume(io::Disk& disk, const DataDirectory& directory, const NodeRecord& node) {
   if (!is_formatting_allowed(disk, directory.options.path)) {
     return make_error(ErrorCode::kRefused,
@@ -109,6 +97,16 @@ Result<> check_new_volume(io::Disk& disk, const DataDirectory& directory, const 
 }
 
 }  // namespace
+
+void discard_proofs(std::span<DataDirectory> directories, std::string_view reason) {
+  for (DataDirectory& directory : directories) {
+    for (RecoveredShard& shard : directory.shards) {
+      if (shard.has_proof()) shard.image->unproven_reason = reason;
+      shard.is_current = false;
+      for (RecoveredReplica& replica : shard.replicas) replica.is_fresh = false;
+    }
+  }
+}
 
 Result<VolumeSet> inspect_volumes(io::Disk& disk, const DirectoryOptions& options,
                                   const std::vector<std::string>& paths,
@@ -157,7 +155,9 @@ Result<VolumeSet> inspect_volumes(io::Disk& disk, const DirectoryOptions& option
   }
   if (!are_from_same_boot(directories)) {
     hit_probe<"storage.volume_set_changed">();
-    std::ranges::for_each(directories, discard_proofs);
+    // If the boot kept a proof with a new DiskId or generation, peers could not refuse volumes
+    // whose copies have served on another machine.
+    discard_proofs(directories, "the node's data directories differ from those of its last boot");
   }
   return volumes;
 }

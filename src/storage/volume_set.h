@@ -25,6 +25,9 @@ Result<VolumeSet> inspect_volumes(io::Disk& disk, const DirectoryOptions& option
                                   const std::vector<std::string>& paths,
                                   VolumeFailures known_failures = {});
 
+// Makes the start of inspected volumes count as a reboot, which begins a new generation.
+void discard_proofs(std::span<DataDirectory> directories, std::string_view reason);
+
 // Receives the accepted volumes before each attempt to start them.
 using VolumePreparer = std::function<void(std::span<DataDirectory>)>;
 

@@ -1,7 +1,5 @@
 """A node that has lost its *.frame files forms no majority with the original of a cloned disk."""
 
-import pytest
-
 from faults.damage import damage_directory
 from faults.loop_disk import DISK_SIZE
 from faults.node_faults import kill_nodes
@@ -10,7 +8,6 @@ from harness.commands import wait_until
 from regressions.appends import append_values, check_offset_not_reused
 
 
-@pytest.mark.known_bug(110, is_race=True)
 def test_original_does_not_reuse_offset_of_clone(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, digest_interval=None)
     with kill_nodes(cluster, [1]), clone_node_1(cluster) as clone:

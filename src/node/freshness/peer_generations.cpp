@@ -9,7 +9,24 @@ constexpr const char* kFileName = "peer-generations";
 // The protocol repeats the frames that are dropped beyond this size.
 constexpr std::size_t kMaxHeldSize = 1 << 20;
 
+// A commit takes a message of a peer, which follows the write of the file.
+bool has_heard_peer(const storage::DataDirectory& directory) {
+  return directory.node.format_level >= PeerGenerations::kFirstVersion &&
+         std::ranges::any_of(directory.shards, [](const storage::RecoveredShard& shard) {
+           return std::ranges::any_of(shard.replicas, [](const storage::RecoveredReplica& replica) {
+             return replica.state && replica.state->membership.members.size() > 1 &&
+                    std::max(replica.state->commit, replica.known_commit.op) > Op{};
+           });
+         });
+}
+
 }  // namespace
+
+void check_peer_generations(std::span<storage::DataDirectory> directories) {
+  if (!directories.front().files.contains(kFileName) &&
+      std::ranges::any_of(directories, has_heard_peer))
+    storage::discard_proofs(directories, "peer-generations.frame is missing or damaged");
+}
 
 std::optional<DiskGeneration> PeerGenerations::find_generation(NodeId node, DiskId disk) const {
   const auto disks = nodes.find(node);

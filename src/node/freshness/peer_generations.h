@@ -25,6 +25,10 @@ struct PeerGenerations {
 // A missing file is empty. One that is intact and does not decode is kUnsupportedVersion.
 Result<PeerGenerations> read_peer_generations(const storage::DataDirectory& directory);
 
+// A node that has lost the file could count the original of a cloned disk, so its replicas must
+// hear the other members before they are fresh again.
+void check_peer_generations(std::span<storage::DataDirectory> directories);
+
 // Writes the file, on shard 0.
 class PeerGenerationStore {
  public:
