@@ -25,6 +25,7 @@ bool is_waiting_for_operator(const vsr::Replica& protocol) {
 Json confirm_shard(Shard& shard) {
   Json confirmed = Json::array();
   if (shard.get_replicas() == nullptr) return confirmed;
+  shard.get_replicas()->for_each_set(std::mem_fn(&ReplicaSet::confirm_restore));
   shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
     const vsr::Replica& protocol = replica.get_protocol();
     const control::Topic* topic = shard.get_view().metadata->find_topic(replica.get_group().topic);
@@ -39,7 +40,6 @@ Json confirm_shard(Shard& shard) {
     if (protocol.needs_loss_confirmation())
       replica.send_event(std::mem_fn(&vsr::Replica::confirm_loss));
   });
-  shard.get_replicas()->for_each_set(std::mem_fn(&ReplicaSet::confirm_restore));
   return confirmed;
 }
 

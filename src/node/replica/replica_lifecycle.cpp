@@ -107,6 +107,8 @@ void ReplicaSet::start_replica(Slot& slot) {
   running_[slot.replica->get_group()] = {slot.replica.get(), &slot};
   ticks_.set_needs_every_tick(slot.replica->get_group(), true);
   running_groups_.insert(slot.replica->get_group());
+  // The confirmations of the other members can make this one the primary.
+  if (slot.replica->get_protocol().needs_loss_confirmation()) skip_lost_leader_epochs(slot);
   configure_partition(slot);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.start_protocol(now);
@@ -304,7 +306,8 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
        .is_deleted = config.deletion.has_value(),
        .is_mirror_target = config.is_mirror_target,
        .may_have_predecessor = topic_names_.has_predecessor(*metadata_->find_topic(group.topic)),
-       .min_leader_epoch = metadata_->find_topic(group.topic)->min_leader_epoch});
+       .min_leader_epoch =
+           std::max(slot.min_leader_epoch, metadata_->find_topic(group.topic)->min_leader_epoch)});
   slot.replica->set_fenced_nodes(config.deletion ? config.deletion->fenced_nodes
                                                  : std::set<NodeId>());
 }
@@ -352,9 +355,22 @@ void ReplicaSet::confirm_restore() {
   for (auto& [group, slot] : slots_) {
     if (slot.state != SlotState::kRunning) continue;
     const vsr::Replica& protocol = slot.replica->get_protocol();
+    if (protocol.needs_loss_confirmation()) skip_lost_leader_epochs(slot);
     if (!protocol.needs_epoch_confirmation()) continue;
     slot.operator_confirmed_epoch = protocol.get_membership().epoch;
   }
+}
+
+// A consumer detects a truncation only if the records after it have an epoch that it has not seen.
+void ReplicaSet::skip_lost_leader_epochs(Slot& slot) const {
+  // Covers the view changes that a restored control group has forgotten too.
+  constexpr std::int32_t kLostEpochMargin = 10'000;
+  const control::LeaderInfo* leader = dependencies_.view.find_leader(slot.replica->get_group());
+  const LeaderEpoch epoch = std::max(
+      leader != nullptr ? leader->leader_epoch : LeaderEpoch{},
+      slot.replica->get_machine().find_client_epoch().value_or(slot.replica->get_leader_epoch()));
+  slot.min_leader_epoch = std::min(epoch, LeaderEpoch{INT32_MAX / 2}) + kLostEpochMargin;
+  configure_partition(slot);
 }
 
 void ReplicaSet::create_learner(GroupId group) {
