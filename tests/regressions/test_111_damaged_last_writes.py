@@ -1,25 +1,11 @@
 """Damage in the last WAL writes is not taken for a torn write, also after a reboot."""
 
-import struct
-
 import pytest
 
 from faults import damage
 from faults.produce_connection import append_record
 from harness.reboot import clear_machine_memory
 from regressions import wal_records
-
-
-def zero_writes_from(path, start):
-    """Zeroes the blocks from start on, up to the first one of an earlier lap."""
-    content = path.read_bytes()
-
-    def get_write_position(block_start):
-        return struct.unpack_from("<Q", content, block_start + 4)
-
-    end = next(end for end in range(start, len(content), damage.BLOCK_SIZE)
-               if get_write_position(end) < get_write_position(start))
-    damage.overwrite_bytes(path, start, bytes(end - start))
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
@@ -30,7 +16,8 @@ def test_group_reuses_no_offset(start_fault_cluster, replica_count):
     cluster.run_dev("kill", *cluster.node_ids)
     clear_machine_memory(cluster, cluster.node_ids)
     for node_id in node_ids:
-        zero_writes_from(*wal_records.find_wal_block(cluster, node_id))
+        path, start = wal_records.find_wal_block(cluster, node_id)
+        damage.overwrite_bytes(path, start, bytes(wal_records.find_wal_head(path, start) - start))
     cluster.start_nodes(cluster.node_ids)
     for _ in range(2):
         assert append_record(cluster, node_ids[0]) != 0

@@ -1,5 +1,7 @@
 """A majority that has lost completed WAL writes of unknown content waits for the operator."""
 
+import pytest
+
 from faults import damage, node_faults
 from faults.produce_connection import append_record
 from harness.reboot import clear_machine_memory
@@ -21,8 +23,11 @@ def boot_with_lost_writes(cluster):
     return node_ids
 
 
-def test_majority_waits(start_fault_cluster):
-    cluster = start_fault_cluster(partition_count=1, **wal_records.SETTINGS)
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_majority_waits(start_fault_cluster, replica_count):
+    """A later entry of the group can name the lost one, so the reason has two forms."""
+    cluster = start_fault_cluster(partition_count=1, replica_count=replica_count,
+                                  **wal_records.SETTINGS)
     node_ids = boot_with_lost_writes(cluster)
     for node_id in node_ids:
         assert append_record(cluster, node_id) != 0
@@ -39,8 +44,14 @@ def test_dev_command_accepts_no_loss_by_itself(start_fault_cluster):
 
 
 def test_sole_member_waits_until_the_loss_is_confirmed(start_fault_cluster):
+    """The damage hits no entry, but leaves no proof of that."""
     cluster = start_fault_cluster(partition_count=1, replica_count=1, **wal_records.SETTINGS)
-    node_id, = boot_with_lost_writes(cluster)
+    node_id, = wal_records.append_on_majority(cluster)
+    with node_faults.kill_nodes(cluster, [node_id]):
+        path, start = wal_records.find_wal_block(cluster, node_id)
+        zeros = bytes(damage.BLOCK_SIZE)
+        damage.overwrite_bytes(path, wal_records.find_wal_head(path, start), zeros)
+        damage.overwrite_bytes(path.with_name("end-position"), 0, zeros)
     assert append_record(cluster, node_id) != 0
     wal_records.wait_for_reason(cluster, node_id, "confirm-restore")
     cluster.run_admin("node", "confirm-restore", node_id=node_id)

@@ -1,5 +1,7 @@
 """Acknowledged records that only the WALs of some members hold."""
 
+import struct
+
 from faults import damage
 from harness.commands import wait_until
 
@@ -32,6 +34,17 @@ def find_wal_block(cluster, node_id):
     """Returns the path of the WAL, and the position of the block that holds VALUE."""
     path = cluster.get_data_directory(node_id) / "shard-0/wal"
     return path, path.read_bytes().index(MARKER.encode()) // damage.BLOCK_SIZE * damage.BLOCK_SIZE
+
+
+def find_wal_head(path, start):
+    """Returns the position of the first block after start that is from an earlier lap."""
+    content = path.read_bytes()
+
+    def get_write_position(block_start):
+        return struct.unpack_from("<Q", content, block_start + 4)
+
+    return next(end for end in range(start, len(content), damage.BLOCK_SIZE)
+                if get_write_position(end) < get_write_position(start))
 
 
 def wait_for_reason(cluster, node_id, expected_text):

@@ -234,6 +234,9 @@ TEST_F(CheckpointLogTest, ScrubDeletesNoFileThatItCannotRead) {
   for (std::size_t size = 1; size > 0; world.run_for(1s))
     host->get_store().scrub_checkpoint_log([&](std::size_t value) { size = value; });
   machine.set_disk_hook(nullptr);
+  // A batch makes the log look for unused files.
+  write_checkpoints(1);
+  world.run_for(1s);
   verify_restart();
 }
 
