@@ -1,0 +1,47 @@
+"""A send() of KafkaJS that names several partitions succeeds only if all records are stored."""
+
+import signal
+import time
+
+import pytest
+
+from faults.node_faults import send_signal
+from harness.symptoms import check_symptom
+from kafka_clients import Driver, build_driver
+
+PARTITION_COUNT = 6
+# Each input line goes to every partition in one call.
+PRODUCER_PROGRAM = """
+const { Kafka } = require("kafkajs");
+(async (bootstrap, length) => {
+  const producer = new Kafka({ brokers: bootstrap.split(","), logLevel: 0 }).producer();
+  await producer.connect();
+  for await (const value of require("readline").createInterface({ input: process.stdin })) {
+    const messages = Array.from({ length }, (_, partition) => ({ partition, value }));
+    const error = await producer.send({ topic: "events", messages }).then(() => null, String);
+    console.log(JSON.stringify({ kind: "sent", error }));
+  }
+})(...process.argv.slice(1));
+"""
+
+
+@pytest.mark.known_bug(148, is_race=True)
+def test_successful_send_after_crash_stores_all_records(start_fault_cluster,
+                                                        driver_build_directory, request):
+    build_driver("kafkajs", driver_build_directory)
+    cluster = start_fault_cluster(partition_count=PARTITION_COUNT)
+    producer = Driver(["node", "-e", PRODUCER_PROGRAM, cluster.bootstrap, str(PARTITION_COUNT)],
+                      {"NODE_PATH": str(driver_build_directory / "node_modules")})
+    request.addfinalizer(producer.kill_process)
+    producer.write_lines(["first"])
+    producer.wait_for_events("sent")
+    primary_id = cluster.get_primary("events")
+    send_signal(cluster, [primary_id], signal.SIGSTOP)
+    producer.write_lines(["second"])
+    # The other nodes answer their parts meanwhile.
+    time.sleep(1)
+    cluster.run_dev("kill", primary_id)
+    producer.wait_for_events("sent", 2)
+    stored_count = cluster.consume_lines("events").count("second")
+    with check_symptom():
+        assert producer.events[1]["error"] or stored_count >= PARTITION_COUNT
