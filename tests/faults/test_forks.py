@@ -33,6 +33,11 @@ def fork_history(cluster, absence):
     append_batches(cluster, LOST)
     wait_until(lambda: cluster.list_replicas(2, "events")[0]["end_offset"] == len(SHARED + LOST),
                "the commit on node 2")
+    # The metadata forks too only if node 2 has the registration of node 1.
+    wait_until(lambda: cluster.call_node(1, "node.status")["is_registered"], "the registration")
+    version = cluster.call_node(1, "node.status")["metadata_version"]
+    wait_until(lambda: cluster.call_node(2, "node.status")["metadata_version"] >= version,
+               f"metadata {version=} on node 2")
     if absence == "pause":
         node_faults.send_signal(cluster, [2], signal.SIGSTOP)
     else:
