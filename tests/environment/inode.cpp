@@ -58,11 +58,9 @@ void Inode::sync_changes() {
   }
 }
 
-void Inode::fail_sync() {
-  std::erase_if(file_changes_, [](const FileChange& change) {
-    return !change.is_durable && !change.bytes.empty();
-  });
-  sync_changes();
+void Inode::fail_sync(PowerLossMode mode, Random& random) {
+  decide_file_changes(mode, random);
+  file_changes_.clear();
   durable_content_.set_size(content_.get_size());
   device_content_ = durable_content_;
 }
@@ -108,7 +106,7 @@ void Inode::persist_torn_write(const FileChange& change, PowerLossMode mode, Ran
   }
 }
 
-void Inode::lose_power(PowerLossMode mode, Random& random) {
+void Inode::decide_file_changes(PowerLossMode mode, Random& random) {
   for (const FileChange& change : file_changes_) {
     if (mode == PowerLossMode::kGarbleFirstByte && !change.is_durable && !change.bytes.empty()) {
       persist_change(change);
@@ -125,6 +123,10 @@ void Inode::lose_power(PowerLossMode mode, Random& random) {
       persist_torn_write(change, mode, random);
     }
   }
+}
+
+void Inode::lose_power(PowerLossMode mode, Random& random) {
+  decide_file_changes(mode, random);
   if (!file_changes_.empty() || device_content_) content_ = durable_content_;
   device_content_.reset();
   file_changes_.clear();

@@ -60,7 +60,8 @@ class Inode {
                       std::shared_ptr<Outcome> outcome = std::make_shared<Outcome>());
   void sync_changes();
   // As on Linux, the unsynced writes stay in the page cache, and no later sync stores them.
-  void fail_sync();
+  // mode decides what the device has of them.
+  void fail_sync(PowerLossMode mode, Random& random);
 
   // Decides the outcome of every unsynced change at or below this inode.
   void lose_power(PowerLossMode mode, Random& random);
@@ -81,6 +82,7 @@ class Inode {
     bool is_durable = false;
   };
 
+  void decide_file_changes(PowerLossMode mode, Random& random);
   void persist_change(const FileChange& change);
   void persist_torn_write(const FileChange& change, PowerLossMode mode, Random& random);
   void garble_sector(std::uint64_t sector, Random& random);

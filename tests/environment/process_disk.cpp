@@ -66,7 +66,10 @@ class ProcessDisk::OpenFile final : public io::File {
 
   Result<> sync_data() override {
     if (Result<> result = disk_.begin_operation({Kind::kSyncData, path_}); !result) {
-      if (disk_.process_.is_alive() && !options_.is_direct) inode_->fail_sync();
+      if (disk_.process_.is_alive() && !options_.is_direct) {
+        inode_->fail_sync(disk_.machine_.get_options().power_loss_mode,
+                          disk_.machine_.get_scheduler().get_random());
+      }
       return result;
     }
     ++disk_.sync_count_;
