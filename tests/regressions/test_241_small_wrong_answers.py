@@ -74,7 +74,7 @@ def test_description_during_rebalance_lists_all_members(start_fault_cluster, con
     connect_client(cluster, 1).send_request(make_join("group"))
     wait_until(lambda: count_members() == 2, "the second member")
     connect_client(cluster, 1).send_request(make_join("group"))
-    wait_until(lambda: count_members() == 3, "the third member", timeout=5)
+    wait_until(lambda: count_members() == 3, "the third member")
 
 
 def test_user_without_rights_has_no_cluster_operation(start_fault_cluster, connect_client):

@@ -15,4 +15,4 @@ def test_all_partitions_leave_lost_control_node(start_fault_cluster):
     cluster.run_dev("kill", 3)
     wait_until(lambda: "error" not in cluster.call_node(1, "rack.confirm_loss", rack="rack-2"),
                "the confirmation of the loss")
-    wait_until(lambda: not has_lost_target(), "new targets of all partitions", timeout=8)
+    wait_until(lambda: not has_lost_target(), "new targets of all partitions")

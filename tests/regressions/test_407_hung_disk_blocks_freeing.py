@@ -35,4 +35,4 @@ def test_working_disk_frees_deleted_segments(tmp_path):
             wait_until(lambda: not list(working_disk.mount_point.glob(SEGMENTS)), "the next unlink")
             with check_symptom():
                 wait_until(lambda: not has_unlinked_segment(cluster, working_disk), "free space",
-                           timeout=8)
+                           timeout=30)

@@ -17,4 +17,4 @@ def test_partition_leaves_nearly_full_disk(tmp_path):
                 cluster.produce_lines("events", lines, "--partition", replica["partition"])
         set_available_size(disks[0], 20 << 20)
         with check_symptom():
-            wait_until(lambda: "event=replica_moved " in cluster.read_log(1), "a move", timeout=15)
+            wait_until(lambda: "event=replica_moved " in cluster.read_log(1), "a move")

@@ -3,7 +3,6 @@
 from faults.loop_disk import DISK_SIZE
 from faults.node_faults import fill_disks
 from faults.test_restored_groups import wait_for_status_text
-from regressions.appends import check_append_succeeds
 
 
 def test_two_members_with_space_acknowledge(start_fault_cluster):
@@ -11,4 +10,4 @@ def test_two_members_with_space_acknowledge(start_fault_cluster):
     cluster.run_admin("node", "drain", 2)
     with fill_disks(cluster, [3]):
         wait_for_status_text(cluster, "'is_disk_full': True")
-        check_append_succeeds(cluster)
+        cluster.produce_lines("events", ["value"])

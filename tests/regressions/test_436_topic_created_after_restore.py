@@ -26,4 +26,4 @@ def test_topics_created_during_confirmation_get_primaries(start_fault_cluster):
         topics = list(creations)
     with check_symptom():
         wait_until(lambda: all(cluster.has_primary(node_ids, topic) for topic in topics),
-                   "primaries of the new topics", timeout=8)
+                   "primaries of the new topics")

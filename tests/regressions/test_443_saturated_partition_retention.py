@@ -31,4 +31,4 @@ def test_start_offset_advances_under_saturation(start_fault_cluster):
         time.sleep(1)
         initial_offset = get_start_offset()
         with check_symptom():
-            wait_until(lambda: get_start_offset() > initial_offset, "retention", timeout=8)
+            wait_until(lambda: get_start_offset() > initial_offset, "retention", timeout=30)

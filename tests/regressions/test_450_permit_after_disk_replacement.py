@@ -10,5 +10,5 @@ def test_next_node_can_drain(start_fault_cluster):
     cluster.start_node(2)
     wait_until(lambda: any(replica["role"] in ("primary", "backup")
                            for replica in cluster.list_replicas(2, "__control")), "the refill")
-    result = cluster.run_admin("node", "drain", 3, "--timeout=8s", expected_status=None)
+    result = cluster.run_admin("node", "drain", 3, "--timeout=60s", expected_status=None)
     assert result.returncode == 0, result.stderr

@@ -18,4 +18,4 @@ def test_rebalance_ends_after_rereplication_delay(start_fault_cluster):
     cluster.run_dev("kill", 4)
     wait_for_cluster_status(cluster, live_node_count=3)
     wait_until(lambda: cluster.call_node(1, "rebalance.status").get("is_complete"),
-               "the end of the rebalance", timeout=12)
+               "the end of the rebalance")
