@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -68,11 +69,25 @@ struct Reply {
 
 using ReplyCallback = Function<void(Reply)>;
 
+struct TimePeriod {
+  MonotonicTime start;
+  MonotonicTime end;
+
+  Duration get_duration() const { return start < end ? end - start : Duration{}; }
+  Duration measure_overlap(TimePeriod other) const {
+    return TimePeriod{std::max(start, other.start), std::min(end, other.end)}.get_duration();
+  }
+};
+
 // When a client's request reached this node.
 struct Arrival {
   // That of the client's connection.
   MonotonicTime accept_time;
   MonotonicTime receive_time;
+  // The request may have waited before receive_time while its connection had unread input, and
+  // while nothing arrived on it.
+  TimePeriod backlog;
+  TimePeriod silence;
 };
 
 // Delivers requests to the primary of a group, on whichever shard or node it is.

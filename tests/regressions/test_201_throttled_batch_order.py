@@ -1,12 +1,9 @@
 """A batch that waits for a quota is not stored behind one that its producer sent later."""
 
-import pytest
-
 from faults.node_client import make_batch
 from regressions.appends import append_values, check_not_overtaken
 
 
-@pytest.mark.known_bug(201, is_race=True)
 def test_throttled_batch_is_not_overtaken_after_drain(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=1)
     cluster.run_admin("quota", "set", "--default-client-id", "--producer-byte-rate", "10KiB")

@@ -2,14 +2,11 @@
 
 import time
 
-import pytest
-
 from faults.network import replace_chain
 from faults.node_client import make_batch
 from regressions.appends import append_values, check_not_overtaken
 
 
-@pytest.mark.known_bug(202, is_race=True)
 def test_retransmitted_batch_is_not_overtaken_after_drain(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(partition_count=1, has_private_network=True)
     primary_id = cluster.get_primary("events")

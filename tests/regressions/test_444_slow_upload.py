@@ -3,7 +3,6 @@
 import contextlib
 import time
 
-import pytest
 from kafka.protocol.produce import ProduceRequest
 
 from faults.node_client import make_batch
@@ -12,7 +11,6 @@ from harness.symptoms import check_symptom
 CHUNK_SIZE = 20_000
 
 
-@pytest.mark.known_bug(444)
 def test_steady_upload_outlasts_incomplete_request_timeout(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, 1, 1, incomplete_request_timeout="2s")
     client = connect_client(cluster, 1)

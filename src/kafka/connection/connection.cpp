@@ -15,6 +15,8 @@ constexpr std::size_t kMaxUnauthenticatedRequestSize = 4096;
 constexpr std::size_t kMaxUnsentOutputSize = 256 * 1024;
 // Input and output up to this size are exempt from the shard's budgets.
 constexpr std::size_t kSmallBufferSize = 16 * 1024;
+// This much more of a request restarts incomplete_request_timeout.
+constexpr std::size_t kMinInputProgress = 4096;
 // How long a client may hold memory that the shard has run out of.
 constexpr Duration kEvictionTimeout = 5s;
 // Some consumers read only when the application polls, by default at least every 5 minutes.
@@ -51,6 +53,7 @@ Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner
       stream_(context.loop.get_network().attach_socket(std::move(state.socket), *this)),
       accept_time_(state.accept_time),
       metadata_time_(state.metadata_time),
+      input_delays_(state.input_delays),
       hints_(std::move(state.hints).value_or(ClientHints(context, session_, accept_time_))) {
   hints_.set_owners(context, session_);
   if (state.fetch_session) get_fetch_waits().get_session() = std::move(state.fetch_session);
@@ -100,6 +103,7 @@ bool Connection::can_dispatch() const {
 
 std::size_t Connection::handle_input(Bytes input) {
   const bool was_incomplete = std::exchange(incomplete_frame_size_, 0) != 0;
+  input_delays_.record_input(context_.get_coarse_time());
   is_dispatching_ = true;
   const std::size_t consumed_size = is_closing_ ? input.size() : dispatch_frames(input);
   is_dispatching_ = false;
@@ -110,7 +114,11 @@ std::size_t Connection::handle_input(Bytes input) {
   if (consumed_size > 0) release_input_reservation();
   if (incomplete_frame_size_ != 0 && (consumed_size > 0 || !was_incomplete)) {
     incomplete_since_ = context_.loop.get_monotonic_time();
+    progress_size_ = buffered_input_size_;
     schedule_timeout_check();
+  } else if (buffered_input_size_ >= progress_size_ + kMinInputProgress) {
+    progress_size_ = buffered_input_size_;
+    progress_time_ = context_.get_coarse_time();
   }
   update_state();
   return consumed_size;
@@ -205,6 +213,7 @@ void Connection::resume_after_throttle() {
 }
 
 void Connection::write_bytes(Bytes bytes) {
+  input_delays_.record_produce_response(context_.get_coarse_time());
   has_new_output_ = true;
   if (stream_) stream_->write_bytes(bytes);
 }
@@ -244,6 +253,11 @@ void Connection::update_state() {
     return;
   }
   const bool should_pause = !can_dispatch() || pipeline_.is_full() || !has_input_budget();
+  if (should_pause) {
+    input_delays_.start_backlog(context_.get_coarse_time());
+  } else if (buffered_input_size_ == 0) {
+    input_delays_.end_backlog_if_drained(*stream_, context_.get_coarse_time());
+  }
   if (should_pause == is_input_paused_) return;
   is_input_paused_ = should_pause;
   stream_->set_input_paused(should_pause);
@@ -348,11 +362,13 @@ std::string_view Connection::find_expired_timeout(bool is_output_stalled) const 
       now - accept_time_ - stream_->get_handshake_delay() >= options.authentication_timeout) {
     return "the client did not authenticate in time";
   }
-  const Duration input_timeout = statistics.incomplete_input_size > options.input_budget
-                                     ? kEvictionTimeout
-                                     : options.incomplete_request_timeout;
-  if (incomplete_frame_size_ != 0 && !is_input_paused_ &&
-      now - incomplete_since_ >= input_timeout) {
+  const bool is_input_full = statistics.incomplete_input_size > options.input_budget;
+  const Duration input_timeout =
+      is_input_full ? kEvictionTimeout : options.incomplete_request_timeout;
+  // Progress does not entitle a slow client to memory for which others wait.
+  const MonotonicTime input_start =
+      is_input_full ? incomplete_since_ : std::max(incomplete_since_, progress_time_);
+  if (incomplete_frame_size_ != 0 && !is_input_paused_ && now - input_start >= input_timeout) {
     return "the client did not complete its request in time";
   }
   if (pipeline_.is_validating() && now - incomplete_since_ >= input_timeout) {
@@ -454,6 +470,7 @@ bool Connection::finish_removal(Server::ExportCallback& on_exported) {
   auto state =
       std::make_unique<ConnectionState>(std::move(socket), std::move(session_), accept_time_);
   state->metadata_time = metadata_time_;
+  state->input_delays = input_delays_;
   state->hints = std::move(hints_);
   if (fetch_waits_) state->fetch_session = fetch_waits_->get_session();
   (*on_detached_.lock())(std::move(state));

@@ -3,6 +3,7 @@
 #include "base/lifetime.h"
 #include "kafka/connection/client_hints.h"
 #include "kafka/connection/client_throttle.h"
+#include "kafka/connection/input_delays.h"
 #include "kafka/connection/response_pipeline.h"
 
 namespace vrlog::kafka {
@@ -38,6 +39,7 @@ struct ConnectionState final : DetachedConnection {
   Session session;
   MonotonicTime accept_time;
   std::optional<MonotonicTime> metadata_time;
+  InputDelays input_delays{accept_time};
   std::optional<ClientHints> hints;
   std::shared_ptr<FetchSession> fetch_session;
 };
@@ -70,6 +72,10 @@ class Connection final : public io::StreamHandler {
   ClientThrottle* get_throttle() { return throttle_.get(); }
   bool is_authenticated() const;
   MonotonicTime get_accept_time() const { return accept_time_; }
+  // Describes the request that is being dispatched.
+  vsr::Arrival make_arrival() {
+    return input_delays_.make_arrival(accept_time_, context_.get_coarse_time());
+  }
   // Records a Metadata response, and returns the time of the previous one.
   std::optional<MonotonicTime> exchange_metadata_time(MonotonicTime now) {
     return std::exchange(metadata_time_, now);
@@ -152,11 +158,15 @@ class Connection final : public io::StreamHandler {
   std::size_t undelivered_size_ = 0;
   // The declared size of the request that is partly received, or 0.
   std::size_t incomplete_frame_size_ = 0;
+  // How much of that request had arrived at progress_time_.
+  std::size_t progress_size_ = 0;
 
   MonotonicTime accept_time_;
   MonotonicTime incomplete_since_;
+  MonotonicTime progress_time_;
   MonotonicTime output_queued_since_;
   std::optional<MonotonicTime> metadata_time_;
+  InputDelays input_delays_;
   ClientHints hints_;
 
   bool has_new_output_ = false;

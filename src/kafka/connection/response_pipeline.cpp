@@ -193,9 +193,10 @@ void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& bat
   };
   if (batch.producer_id >= 0)
     return context_.router.submit_request(batch.group, std::move(request), on_reply);
-  context_.router.submit_unsequenced_request(
-      batch.group, std::move(request), {connection_.get_accept_time(), context_.get_coarse_time()},
-      on_reply);
+  vsr::Arrival arrival = connection_.make_arrival();
+  // With acks=0 the client would not learn of a refusal, so a mere quota would lose its records.
+  if (context_.produce_request.acks == 0) arrival.backlog = arrival.silence = {};
+  context_.router.submit_unsequenced_request(batch.group, std::move(request), arrival, on_reply);
 }
 
 void ResponsePipeline::encode_response(const RequestFrame& frame, std::size_t first_append_index) {

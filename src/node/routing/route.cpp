@@ -158,6 +158,7 @@ void Route::requeue_request(PendingRequest& pending) {
 bool Route::is_stale(const PendingRequest& pending) {
   if (!pending.arrival || !pending.on_reply) return false;
   const vsr::Arrival& arrival = *pending.arrival;
+  if (has_waited_during_remote_leadership(arrival)) return true;
   const bool is_local = primary_.node == context_.options.node_id;
   // A local primary stores nothing in an epoch that has ended, so only a new one needs a check.
   if (is_local &&
@@ -172,6 +173,28 @@ bool Route::is_stale(const PendingRequest& pending) {
   if (is_local || has_missed_primary) return has_missed_primary;
   return known_epoch_time_ < cutoff ||
          interruptions_.was_silent_since(primary_.node, arrival.receive_time);
+}
+
+bool Route::has_waited_during_remote_leadership(const vsr::Arrival& arrival) const {
+  const Duration max_delay = interruptions_.get_max_delay();
+  if (remote_leadership_.measure_overlap(arrival.backlog) > max_delay) return true;
+  // An idle client is silent too, so silence counts only if the client's leader is out of date.
+  return remote_leadership_.end == MonotonicTime::max() &&
+         remote_leadership_.start > arrival.accept_time &&
+         remote_leadership_.measure_overlap(arrival.silence) > max_delay;
+}
+
+void Route::record_leader(NodeId node) {
+  const bool is_remote = node != context_.options.node_id;
+  if (is_remote == (remote_leadership_.end == MonotonicTime::max())) return;
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  if (is_remote) {
+    remote_leadership_ = {now, MonotonicTime::max()};
+  } else {
+    // A new route does not know for how long this node has been leading.
+    remote_leadership_.end =
+        remote_leadership_.start == MonotonicTime::min() ? MonotonicTime::min() : now;
+  }
 }
 
 void Route::fail_stale_requests() {
@@ -254,7 +277,9 @@ void Route::handle_disconnection(const net::Disconnection& disconnection) {
 }
 
 void Route::handle_primary_hint(NodeId node) {
-  if (node == NodeId{} || node == primary_.node || node == probed_node_) return;
+  if (node == NodeId{}) return;
+  record_leader(node);
+  if (node == primary_.node || node == probed_node_) return;
   // A hint can be stale, so the current primary stays in use until node confirms that it leads.
   if (is_idle()) {
     primary_ = {};
@@ -289,6 +314,7 @@ void Route::handle_location(PrimaryLocation location) {
     candidate_index_ = 0;
     resume_checks();
     if (location.leader_epoch >= primary_.leader_epoch) primary_ = location;
+    if (location.leader_epoch >= known_epoch_) record_leader(location.node);
     if (location.leader_epoch > known_epoch_) {
       if (std::exchange(known_epoch_, location.leader_epoch) != LeaderEpoch{} ||
           context_.has_moved_clients)

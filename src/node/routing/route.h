@@ -83,6 +83,9 @@ class Route {
   void requeue_request(PendingRequest& pending);
   // Whether later requests of the same client may have reached a primary through another node.
   bool is_stale(const PendingRequest& pending);
+  // Whether the request may have waited for its dispatch while another node was leading.
+  bool has_waited_during_remote_leadership(const vsr::Arrival& arrival) const;
+  void record_leader(NodeId node);
   void fail_stale_requests();
   void watch_candidates();
   void remove_answered_requests();
@@ -109,6 +112,9 @@ class Route {
   MonotonicTime known_epoch_time_;
   // When one known epoch last replaced another.
   MonotonicTime epoch_change_time_ = MonotonicTime::min();
+  // The latest period in which other nodes led. It starts at min() unless this node led before it,
+  // and ends at max() while it lasts.
+  vsr::TimePeriod remote_leadership_{MonotonicTime::min(), MonotonicTime::max()};
 
   RingQueue<PendingRequest> ordered_;
   std::uint32_t first_ordered_sequence_ = 0;

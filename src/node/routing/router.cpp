@@ -48,6 +48,8 @@ void Router::handle_replies(std::vector<RoutedReply>& replies) {
 }
 
 void Router::handle_primary_hint(GroupId group, NodeId node) {
+  // The route must know when this node stops leading, even if its first request comes later.
+  if (node == context_.options.node_id) return get_route(group).handle_primary_hint(node);
   const auto found = routes_by_group_.find(group);
   if (found != routes_by_group_.end()) found->second->handle_primary_hint(node);
 }

@@ -88,6 +88,19 @@ TEST_F(StaleAppend, FormerPrimaryRefusesLateRetransmission) {
   });
 }
 
+TEST_F(StaleAppend, FormerPrimaryForwardsUntilTheConnectionFallsSilent) {
+  kafka::TestConnection connection = connect_to(leader);
+  cluster.call_admin(1, "node.drain", {{"node_id", leader}});
+  for (int index = 0; index < 30; ++index) {
+    connection.send_request(make_request());
+    ASSERT_EQ(receive_error(connection), protocol::kNoError);
+    world.run_for(100ms);
+  }
+  world.run_for(1s);
+  connection.send_request(make_request());
+  EXPECT_EQ(receive_error(connection), protocol::kRequestTimedOut);
+}
+
 TEST_F(StaleAppend, PausedPrimaryForwardsIdempotentBatch) {
   kafka::TestConnection plain = connect_to(leader);
   kafka::TestConnection idempotent = connect_to(leader);
