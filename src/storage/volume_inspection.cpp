@@ -59,7 +59,7 @@ void order_by_authority(std::vector<DataDirectory>& directories) {
   const VolumeList newest = std::ranges::max_element(directories, {}, get_record_age)->node.volumes;
   std::ranges::sort(directories, std::greater{}, [&](const DataDirectory& directory) {
     const auto known = newest.records.find(directory.node.directory_id);
-    return std::tuple(!directory.is_restored,
+    return std::tuple(directory.node.cluster_id != ClusterId{}, !directory.is_restored,
                       known != newest.records.end() && !known->second.is_stale,
                       directory.has_proof(), directory.findings.empty(), get_record_age(directory),
                       directory.options.path);

@@ -125,6 +125,20 @@ TEST_F(Volumes, OneBootAddsAVolumeAndChangesTheShardCount) {
   EXPECT_THAT(find_paths(1, "/shard-1/wal"), testing::SizeIs(3));
 }
 
+TEST_F(Volumes, OneThatJoinedNoClusterIsNoSourceOfMetadata) {
+  for (const int index : {1, 2, 3}) cluster.get_node(index).machine.power_off();
+  const environment::DiskImage image = files.capture_image();
+  for (const std::string& path : node.options.data_directories) files.wipe_directory(path);
+  // The formatted volumes get a higher boot count than the original.
+  for (int count = 0; count < 3; ++count) {
+    start_nodes({1});
+    node.machine.power_off();
+  }
+  files.restore_directory(image, "/disk-2", RestoreLevel::kBlock);
+  start_nodes({1});
+  EXPECT_GT(cluster.call_admin(1, "node.status").at("metadata_version"), 0);
+}
+
 TEST_F(Volumes, FailureOfTheLastOneStopsTheNode) {
   fail_volume("/disk-1");
   inject_errors("/disk-2");
