@@ -114,3 +114,147 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [independent-check](independent-check.md): the fault tests, the defects that they found, and their soaks.
 - [fault-runs](fault-runs.md): release 1.2.3 in hour-long soaks, on separate machines and in the simulator.
 - [old-disk-check](old-disk-check.md): the proof of freshness under random restores.
+
+## Bugs
+
+- [101](bug-101-refused-change-takes-effect.md): a change that was answered with "nothing changed" takes effect.
+- [102](bug-102-abandoned-admin-request.md): an admin command that timed out runs later.
+- [103](bug-103-recreated-topic-offsets.md): a lagging node uses the offsets of a recreated topic's predecessor.
+- [104](bug-104-deletion-copies-applied-offsets.md): `group undelete` lacks acknowledged commits.
+- [105](bug-105-repair-destroys-correctable-block.md): a partial repair overwrote the only correctable block.
+- [106](bug-106-vote-below-acknowledgement.md): a replica voted with less than it had acknowledged.
+- [108](bug-108-commit-goes-back.md): a committed offset goes back.
+- [109](bug-109-old-copy-after-move.md): an interrupted move between disks left the same member on both disks.
+- [110](bug-110-lost-peer-generations.md): a node without peer-generations.frame accepted the original of a cloned disk.
+- [111](bug-111-damaged-last-writes.md): damage in the last WAL writes was taken for a torn write.
+- [112](bug-112-damage-beyond-parity.md): different damage on each replica loses a whole block.
+- [122](bug-122-read-error-erases-wal.md): read errors at boot erased an intact WAL.
+- [123](bug-123-wal-damage-reuses-offsets.md): damage in the middle of the WAL dropped a record silently.
+- [124](bug-124-torn-sector-destroys-records.md): a torn sector of an append destroyed checkpointed records.
+- [125](bug-125-read-error-deletes-checkpoints.md): read errors at boot deleted an intact checkpoint log.
+- [126](bug-126-failed-sync-loses-checkpoints.md): after a failed sync, boot trusted the page cache.
+- [127](bug-127-boot-change-hides-restore.md): a change of shard_count hid a restore.
+- [128](bug-128-sole-member-old-copy.md): a partition that shrank to one replica during a move lost records.
+- [129](bug-129-deleted-topic-not-counted.md): replacing disks one at a time destroys a restorable topic.
+- [130](bug-130-recover-metadata-deletes-topic.md): recover-metadata deleted a live topic, or aborted the control primary.
+- [131](bug-131-recover-metadata-retention.md): recover-metadata shortened a retention at once.
+- [132](bug-132-salvage-correctable-block.md): salvage omitted a block that its parity could correct.
+- [133](bug-133-salvage-wal-hole.md): salvage copied nothing beside one damaged WAL entry.
+- [134](bug-134-salvage-without-checkpoint.md): salvage could not read a survivor without its checkpoint.
+- [135](bug-135-recreated-source-expires-backup.md): a recreated source topic's settings expire the backup.
+- [136](bug-136-failback-omits-records.md): a failback to an emptied partition omits records.
+- [137](bug-137-takeover-drops-closed-tls-connection.md): a takeover discards a closed TLS client's buffered records.
+- [138](bug-138-decommission-after-unreported-move.md): a decommission removes every member of a group whose move was not reported.
+- [139](bug-139-leftover-expiry-marker.md): a leftover expiry marker made intact replicas delete records.
+- [140](bug-140-salvage-outdated-start.md): salvage started at a lagging survivor's start offset.
+- [141](bug-141-removal-skips-restorable-records.md): a removal deleted the last readable copy of restorable records.
+- [142](bug-142-purge-of-ambiguous-name.md): a purge destroys every deleted topic of a name.
+- [143](bug-143-salvage-copied-settings.md): the settings that salvage copied deleted the salvaged records.
+- [144](bug-144-repeated-record-deletion.md): a resumed node repeats an abandoned DeleteRecords.
+- [145](bug-145-mirror-changes-promoted-topic.md): the mirror changes a promoted topic.
+- [146](bug-146-reset-to-timestamp-skips-records.md): `group reset --to TIMESTAMP` skips newer records.
+- [147](bug-147-fetch-with-stale-epoch.md): A librdkafka consumer skips records after a change of primary.
+- [149](bug-149-clean-stop-gives-up-unreadable-write.md): a clean stop or a scrub gave up an unreadable WAL write.
+- [150](bug-150-unreadable-run-given-up.md): carried records that one boot could not read were lost.
+- [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
+- [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
+- [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
+- [204](bug-204-two-connections-order.md): Batches without idempotence on two connections can be reordered (open).
+- [206](bug-206-retry-within-search-limit.md): A retry within the last 128 MiB gets a sequence error.
+- [207](bug-207-retry-beyond-search-limit.md): A retry beyond the last 128 MiB gets a sequence error.
+- [208](bug-208-deposed-primary-fetch.md): A deposed primary answers a Fetch with stale offsets.
+- [209](bug-209-fetch-without-offsets.md): A Fetch reports the offsets -1 without an error.
+- [210](bug-210-existing-topic-called-unknown.md): a node with old metadata calls an existing topic unknown.
+- [211](bug-211-repeated-group-deletion.md): DeleteGroups deletes a group and answers `GROUP_ID_NOT_FOUND`.
+- [212](bug-212-drained-nodes-become-majority.md): two drained nodes become the majority of a partition.
+- [213](bug-213-repeated-drain-skips-check.md): a repeated `node drain` says "safe to restart" without a check.
+- [214](bug-214-poll-restarts-decommission.md): `undrain` succeeds, but the decommission completes.
+- [215](bug-215-format-command-wrong-version.md): finalize and revert report a format that is not active.
+- [216](bug-216-mirror-skips-expired-records.md): the mirror skips expired records silently.
+- [217](bug-217-lowered-commit-not-copied.md): a new mirror process never copies a lowered commit.
+- [218](bug-218-restored-records-not-mirrored.md): records restored by `undelete-records` are never mirrored.
+- [219](bug-219-truncated-header-key.md): the mirror truncates a header key at U+0000.
+- [220](bug-220-mirror-mixes-histories.md): the mirror can mix two histories.
+- [221](bug-221-lag-complete-after-failover.md): `top` omits groups after a failover and calls the lags complete.
+- [223](bug-223-empty-member-in-isr.md): Metadata lists a member with an empty disk as in sync.
+- [224](bug-224-takeover-answers-from-old-metadata.md): during a roll, a node acknowledges a change and then denies it.
+- [225](bug-225-undelete-records-reports-not-found.md): `partition undelete-records` restores the records and answers `not_found`.
+- [226](bug-226-large-batch-false-disk-full.md): a large batch during a format change gives other producers KAFKA_STORAGE_ERROR.
+- [227](bug-227-list-groups-after-pause.md): ListGroups omits groups after a pause of their coordinator.
+- [228](bug-228-static-member-subscription.md): A static member that restarts with another subscription keeps its assignment.
+- [229](bug-229-consume-recreated-topic.md): `consume --follow` continues a recreated topic at the old offset.
+- [230](bug-230-restore-reuses-leader-epoch.md): a confirmed restore used a lost leader epoch again.
+- [231](bug-231-recover-metadata-renames-topic.md): recover-metadata renamed a topic whose name nothing took.
+- [232](bug-232-recover-metadata-format-floor.md): recover-metadata lowered the format floor below a topic's format.
+- [233](bug-233-recover-metadata-cluster-settings.md): recover-metadata undid cluster alter.
+- [234](bug-234-dump-archive-after-damage.md): dump-archive omitted the rest of a damaged segment.
+- [235](bug-235-salvage-replaces-timestamps.md): salvage into a topic with LogAppendTime replaced the timestamps.
+- [236](bug-236-storage-check-of-running-node.md): storage check reported damage on a healthy running node.
+- [237](bug-237-verify-omits-departed-fork.md): `cluster verify` omitted a stopped replica that had left its group.
+- [238](bug-238-read-error-refuses-boot.md): read errors gave the advice to empty an intact disk.
+- [239](bug-239-mirror-reports-stale-lag.md): the mirror reports a lag of 1 while it copies nothing.
+- [240](bug-240-foreign-source-offset-header.md): the mirror takes an earlier copy's header for its own.
+- [241](bug-241-small-wrong-answers.md): five small wrong answers.
+- [242](bug-242-offset-fetch-omits-unknown-topic.md): OffsetFetch for all topics omits offsets on a node with old metadata.
+- [243](bug-243-metadata-lowers-partition-count.md): Metadata lowers a topic's partition count.
+- [244](bug-244-verify-omissions.md): `cluster verify` passed an empty learner and skipped restorable topics.
+- [245](bug-245-commit-metadata-with-nul.md): the mirror writes its own memory into commit metadata.
+- [246](bug-246-groups-of-other-protocol-types.md): the mirror omits groups of other protocol types.
+- [247](bug-247-consume-added-partition.md): `consume --follow` never reads an added partition.
+- [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
+- [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
+- [303](bug-303-denied-change-not-logged.md): denied changes are not logged.
+- [308](bug-308-http-trailer-aborts-node.md): one HTTP request without a certificate aborts a node.
+- [309](bug-309-unbounded-chunk-extension.md): the admin port buffers a chunk extension of any size.
+- [310](bug-310-takeover-ignores-revocations.md): a node ignores `user delete` during `node upgrade`.
+- [311](bug-311-booting-node-accepts-deleted-user.md): a booting node serves a user that was deleted while it was down.
+- [312](bug-312-resumed-node-ignores-revocation.md): a node that has just resumed deletes a topic for a deleted user.
+- [313](bug-313-describe-configs-spellings.md): any user can stall a node with DescribeConfigs.
+- [314](bug-314-quadratic-json-parsing.md): one JSON body blocks the admin port.
+- [315](bug-315-plaintext-after-enabling-tls.md): connections stay in plaintext after `node upgrade` turns on TLS.
+- [316](bug-316-log-line-without-subject.md): log lines lack their subject.
+- [317](bug-317-waiting-fetch-outlives-revocation.md): a waiting Fetch outlives a revocation.
+- [401](bug-401-revert-aborts-forwarding-node.md): a revert to format 3 aborts a node that forwards appends.
+- [402](bug-402-unreadable-sector-exit-loop.md): one unreadable sector put a node into an exit loop.
+- [403](bug-403-failed-takeover-node-down.md): a `node upgrade` that fails because of node.toml leaves the node down.
+- [404](bug-404-confirm-loss-forgotten.md): `cluster confirm-loss` rebuilds only 256 or 512 replicas.
+- [405](bug-405-decommission-rack-diversity.md): a decommission without `--force` puts majorities in one rack.
+- [406](bug-406-blocked-later-repairs.md): one range without a reachable copy blocked all later repairs.
+- [407](bug-407-hung-disk-blocks-freeing.md): a hung disk stopped the freeing of deleted segments on other disks.
+- [408](bug-408-compressed-partitions-never-move.md): compressed partitions never moved to an added disk.
+- [411](bug-411-torn-sector-stops-refill.md): a torn sector beside a refill stopped the group.
+- [421](bug-421-wal-deadlock.md): a short outage between racks deadlocks every WAL.
+- [422](bug-422-stalled-groups-block-others.md): partitions without a majority stop the other groups of their primary.
+- [423](bug-423-returning-node-blocks-groups.md): a node that returns from a partition takes back healthy groups, and stops them.
+- [424](bug-424-superseded-move-deletes-members.md): a superseded move deletes its learners, and then commits them as members.
+- [425](bug-425-revert-aborts-control-primary.md): a node that was down during a revert to format 3 aborts every control primary.
+- [426](bug-426-revert-aborts-offset-delete.md): an OffsetDelete in progress during a revert to format 4 aborts its node.
+- [427](bug-427-format-change-exceeds-entry.md): with many topics, finalize and revert end the control primary.
+- [428](bug-428-recover-metadata-older-release.md): recover-metadata aborted its node beside an older control node.
+- [429](bug-429-bulk-topic-creation.md): one large CreateTopics deposes each control primary.
+- [430](bug-430-dry-run-creation.md): one validate-only CreateTopics causes hundreds of view changes.
+- [432](bug-432-large-batch-on-slow-link.md): on a slow link a large batch is never acknowledged.
+- [434](bug-434-drained-member-beside-full-disk.md): a drained member and a full disk refuse appends.
+- [436](bug-436-topic-created-after-restore.md): a topic created just after confirm-restore never had a primary.
+- [438](bug-438-salvage-seals-intact-partition.md): salvage sealed a partition whose majority was intact.
+- [443](bug-443-saturation-starves-commands.md): producers that saturate a partition hold off its retention.
+- [444](bug-444-slow-upload.md): A producer on a slow link never delivers a batch.
+- [445](bug-445-encrypted-key-file.md): a key with a passphrase blocks a node.
+- [446](bug-446-attest-unknown-nodes.md): `node.attest_disk` with many IDs blocks the node.
+- [447](bug-447-mirror-never-ends.md): a mirror without `--follow` never ends when its source dies.
+- [449](bug-449-partitions-on-dead-nodes.md): new partitions go to dead nodes after a control failover.
+- [450](bug-450-permit-held-by-sole-replica.md): a partition of one replica holds a restart permit forever.
+- [451](bug-451-rebalance-waits-for-dead-node.md): a rebalance with moves to a dead node never ends.
+- [452](bug-452-mirror-waits-for-dead-broker.md): a following mirror stops copying commits after a source node dies.
+- [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
+- [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
+- [504](bug-504-salvage-large-record.md): salvage stopped at a record above a lowered max.message.bytes.
+- [505](bug-505-repeated-topic-setting.md): CreateTopics accepts a setting that is named twice.
+- [508](bug-508-produce-long-line.md): `vrlog produce` refuses lines over 1 MB.
+- [512](bug-512-repair-blocks-rollback.md): after an accepted revert, 1.3.0 refuses a node that repaired a segment.
+- [513](bug-513-decommissioned-node-rejoins.md): a decommissioned node with a failed disk rejoined.
+- [514](bug-514-node-operations-ignore-arguments.md): node.confirm_restore ignored dry_run.
+- [515](bug-515-takeover-cuts-acl-request.md): `node upgrade` closes a connection whose CreateAcls is in progress.
+- [516](bug-516-static-leader-rejoin-during-roll.md): A roll rebalances a group whose static leader is rejoining.
+- [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
+- [restored-tests](restored-tests.md): Tests that had been weakened.

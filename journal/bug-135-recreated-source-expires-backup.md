@@ -10,3 +10,7 @@
   `--from-config`. The identity is therefore the cluster ID and a record's checksum.
 - **Test:** `test_recreated_source_changes_nothing_in_backup` in `tests/integration/mirror/test_mirror_progress.py`.
 - **Cost:** up to two fetches of the source for each partition, in each `--sync-interval`.
+
+The `lastcopy` tester broke the first fix with `--renumber`: a recreated source that had expired past the copy's end passed without any
+comparison. Such a gap is now stored, and the retention is not copied while older records remain. By reading, a recreated source that starts
+exactly at the copy's end in every partition still passes.

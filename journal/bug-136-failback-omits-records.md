@@ -10,3 +10,6 @@
   reports nor raises the count; while it runs, only an unchanged end is accepted.
 - **Test:** `test_failback_without_common_record_needs_stored_progress` in `tests/integration/mirror/test_mirror_progress.py`.
 - **Cost:** the mirror needs a right on its groups. A target of 1.4.0 with a partition that has no proof must be copied anew.
+
+The `lastcopy` tester broke the first fix by promoting under 1.4.0. The demotion now raises the count too. The case remains if 1.4.0
+executes both.

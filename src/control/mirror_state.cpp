@@ -29,7 +29,8 @@ std::uint64_t load_promotion_count(const TopicSettings& settings) {
 }
 
 void store_mirror_state(MirrorState state, TopicSettings& settings) {
-  if (state == MirrorState::kPromoted)
+  // The end of a promotion counts too, because release 1.4.0 may have executed its start.
+  if (state == MirrorState::kPromoted || load_mirror_state(settings) == MirrorState::kPromoted)
     settings[kPromotionCountKey] = std::to_string(load_promotion_count(settings) + 1);
   settings.erase(kStateKey);
   if (state != MirrorState::kNone) settings[kStateKey] = get_mirror_state_name(state);

@@ -23,6 +23,8 @@ struct CopyProgress {
   std::int64_t source_offset = 0;
   // The target's records from this offset on end with the mirror's own kSourceOffsetHeader.
   std::optional<std::int64_t> first_renumbered_offset;
+  // Retention overtook the copy here, so the target's earlier records may be those of another log.
+  std::optional<std::int64_t> last_gap_offset;
   // The last record that was compared. It stands for that record once the target has deleted it.
   std::optional<RecordIdentity> anchor;
 

@@ -35,18 +35,23 @@ class Mirror {
   }
 
  private:
-  Result<> run_session() {
+  Result<> create_source_client() {
     Properties properties = context_.options.source_properties;
     // This client reads no record. Its end offsets include the records behind an open transaction.
     properties["isolation.level"] = "read_uncommitted";
     context_.source = TRY(SourceClient::create_client(std::move(properties)));
+    return {};
+  }
+
+  Result<> run_session() {
+    TRY(create_source_client());
     const TopicSizes topics = TRY(topics_.prepare_topics());
     is_finished_ = topics.empty();
     if (is_finished_) return {};
     promotion_counts_ = context_.promotion_counts;
     ProgressTracker tracker(context_);
     const CopyPositions positions = TRY(tracker.find_copy_positions(topics));
-    if (TRY(topics_.sync_topics()) != topics) return {};
+    if (TRY(topics_.sync_topics(tracker.list_topics_with_gap())) != topics) return {};
     CopierPool copiers;
     TRY(copiers.start_copiers(context_, unconnected_target_, positions));
     context_.status.set_problem("");
@@ -65,6 +70,8 @@ class Mirror {
       if (is_unchanged && !*is_unchanged) return {};
       context_.status.set_problem(
           is_unchanged ? "" : TRY(describe_transient_error(is_unchanged.error())));
+      // librdkafka never forgets a broker, and its ListGroups waits for each one that it knows.
+      if (!is_unchanged) TRY(create_source_client());
       TRY(copiers.wait_for_completion(context_.options.sync_interval));
     }
   }
@@ -76,7 +83,7 @@ class Mirror {
       return false;
     const Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
     TRY(tracker.update_progress(topics));
-    if (TRY(topics_.sync_topics()) != topics) return false;
+    if (TRY(topics_.sync_topics(tracker.list_topics_with_gap())) != topics) return false;
     TRY(commits.and_then([&](const SourceCommits& fetched) {
       return groups_.sync_groups(topics, fetched, tracker.get_progress());
     }));

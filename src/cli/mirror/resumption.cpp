@@ -51,6 +51,7 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
           fmt::format("{}: the source deleted offsets [{}, {}), of which no record was copied",
                       id.describe_partition(), progress.source_offset, start));
       progress.first_source_offset = progress.source_offset = start;
+      progress.last_gap_offset = progress.target_end;
     }
     progress.source_cluster_id = context_.source->get_cluster_id();
     progress.promotion_count = context_.promotion_counts.at(id.topic);
@@ -81,6 +82,14 @@ Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
   }
   progress_ = std::move(advanced);
   return store_progress();
+}
+
+std::set<std::string> ProgressTracker::list_topics_with_gap() const {
+  std::set<std::string> topics;
+  for (const auto& [id, progress] : progress_) {
+    if (target_ranges_.at(id).start < progress.last_gap_offset) topics.insert(id.topic);
+  }
+  return topics;
 }
 
 Result<> ProgressTracker::fetch_ranges(const TopicSizes& topics) {

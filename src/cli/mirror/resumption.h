@@ -30,6 +30,8 @@ class ProgressTracker {
   // Repeats the proof, after find_copy_positions with the same topics. Copiers may be running.
   Result<> update_progress(const TopicSizes& topics);
   const ProgressMap& get_progress() const { return progress_; }
+  // Returns the topics of which the target retains a record from before a last_gap_offset.
+  std::set<std::string> list_topics_with_gap() const;
 
  private:
   Result<> fetch_ranges(const TopicSizes& topics);

@@ -1,6 +1,7 @@
 #include "cli/mirror/topic_sync.h"
 
 #include "control/topic_settings.h"
+#include "control/topic_state.h"
 
 namespace vrlog::cli {
 namespace {
@@ -40,7 +41,18 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
   return target_sizes;
 }
 
-Result<TopicSizes> TopicSynchronizer::sync_topics() {
+Result<TopicSizes> TopicSynchronizer::sync_topics(const std::set<std::string>& topics_with_gap) {
+  for (const std::string& name : topics_with_gap) {
+    for (const char* key : control::kRetentionKeys) {
+      if (context_.options.setting_overrides.contains(key) ||
+          source_settings_.at(name).erase(key) == 0)
+        continue;
+      context_.status.print_notice(
+          fmt::format("topic {:?}: {} is not copied while the target has records from before the "
+                      "source's deletion; --config sets it",
+                      name, key));
+    }
+  }
   // A request to the source can take long, and a promoted topic must not change.
   const std::map<std::string, Json> targets = TRY(list_targets());
   std::erase_if(source_sizes_, [&](const auto& entry) {

@@ -13,8 +13,9 @@ class TopicSynchronizer {
   // of the topics that are still to be copied, which excludes the promoted ones.
   Result<TopicSizes> prepare_topics();
   // Applies what prepare_topics has read, so the source must be verified between the two calls.
-  // Returns the resulting sizes of the topics that are still targets.
-  Result<TopicSizes> sync_topics();
+  // Returns the resulting sizes of the topics that are still targets. topics_with_gap keep their
+  // retention.
+  Result<TopicSizes> sync_topics(const std::set<std::string>& topics_with_gap);
   // Returns whether a topic that was still to be copied is now promoted.
   Result<bool> remove_promoted_topics();
 

@@ -8,7 +8,7 @@ from kafka.protocol.admin import ListGroupsRequest
 from kafka.protocol.offset import OffsetRequest
 
 from compatibility.releases.release_binaries import get_binary
-from harness.commands import run_command, wait_until
+from harness.commands import VRLOG, run_command, wait_until
 from harness.mock_kafka import EARLIEST_TIMESTAMP, MockLog
 from mirroring import (API_VERSION, TOPIC, Follower, commit_offsets, get_refusal, make_lines,
                        make_mirror_command, open_consumer, read_commits, read_values, run_mirror)
@@ -95,7 +95,8 @@ def test_failback_without_common_record_needs_stored_progress(source, target, em
         assert active.consume_lines(TOPIC, "--from", 10) == make_lines("second", 10)
 
 
-def test_stored_progress_covers_later_appends_only_until_a_promotion(kafka, target):
+@pytest.mark.parametrize("promoting_binary", [VRLOG, get_binary("1.4.0")], ids=["current", "1.4.0"])
+def test_stored_progress_covers_appends_only_until_a_promotion(kafka, target, promoting_binary):
     kafka.topics[TOPIC] = [log := create_log([b"a"])]
     run_mirror(kafka, target)
     # Like a mirror that is killed after an append, 1.4.0 leaves the stored progress behind.
@@ -106,7 +107,11 @@ def test_stored_progress_covers_later_appends_only_until_a_promotion(kafka, targ
     run_mirror(kafka, target)
     assert read_values(target) == [(2, b"c")]
 
+    target.run_dev("stop", 1)
+    target.run_dev("up", "--binary", promoting_binary)
     target.run_admin("topic", "promote", TOPIC)
+    target.run_dev("stop", 1)
+    target.run_dev("up", "--binary", VRLOG)
     target.produce_lines(TOPIC, ["own"])
     delete_records(target, 4)
     target.run_admin("topic", "demote", TOPIC)
@@ -237,6 +242,30 @@ def test_copies_commits_of_other_protocol_types(kafka, target):
     kafka.handlers[ListGroupsRequest[0]] = lambda _: (0, [("workers", "fleet")])
     run_mirror(kafka, target)
     assert read_commits(target, "workers") == {0: 1}
+
+
+def test_source_that_overtook_renumbered_copy_does_not_shorten_its_retention(kafka, target):
+    """Bug 135."""
+    kafka.topics[TOPIC] = [create_log([b"old"])]
+    run_mirror(kafka, target, "--renumber")
+    kafka.topics[TOPIC] = [log := MockLog(5)]
+    kafka.settings = {"retention.ms": "1"}
+    for _ in range(2):
+        log.append_values([b"new"])
+        assert "retention.ms is not copied" in run_mirror(kafka, target, "--renumber").stderr
+    assert not target.query_admin("topic", "describe", TOPIC)["config"]
+
+
+def test_commits_are_copied_after_a_source_node_died(cluster, target):
+    """Bug 452."""
+    cluster.create_topic(TOPIC)
+    cluster.produce_lines(TOPIC, ["a", "b"])
+    with Follower(cluster, target):
+        commit_offsets(cluster, "billing", {0: 1})
+        wait_until(lambda: read_commits(target, "billing") == {0: 1}, "the first commit")
+        cluster.run_dev("kill", 3)
+        cluster.run_client("group", "reset", "billing", "--topic", TOPIC, "--to", 2)
+        wait_until(lambda: read_commits(target, "billing") == {0: 2}, "the second commit", 120)
 
 
 def test_lag_is_unknown_while_target_partition_is_unavailable(kafka, start_cluster):

@@ -1,0 +1,8 @@
+# Bug 452: a following mirror stops copying commits after a source node dies
+
+- **Found by** the `lastcopy` tester.
+- **Symptom:** records were copied, but no commit for 150 s; `problem` named a timeout of ListGroups.
+- **Cause:** librdkafka keeps asking a broker that it once knew, and the mirror retried with the same handle.
+- **Fix:** each failed pass creates a new handle.
+- **Test:** `tests/integration/mirror/test_mirror_progress.py::test_commits_are_copied_after_a_source_node_died`.
+- **Cost:** new connections after each failed pass.
