@@ -19,6 +19,10 @@ waits for the other disk. The guard that turned moves off for sole members and f
 Two designs were rejected on paper. `is_restored` as the mark lets the source rejoin under the same incarnation, which makes the
 target the old copy. A learner's identity as the mark loses a sole member if 1.4.0 boots between the two writes.
 
+The `lastcopy` tester broke the first version: 1.4.0 booted after the mark, deleted the placeholder and ran the source, and the
+next upgrade stopped that sole member for good. The marker now names the source's view, and is void once the source has a later
+one (`Volumes.MoveMarkerOfAnEarlierViewIsVoid`).
+
 ## Test
 
 `MoveOnFailingDisk.LeavesOneCopyThatCanRunAtAnyWrite` fails the source or the target disk at each write of a move, and then boots

@@ -8,7 +8,7 @@ The check counted the members that are in sync with a primary, so a group that w
 
 ## Fix
 
-It counts each member whose node is not down and does not report a learner.
+It counts each member whose node is not down and does not report a learner or a lost checkpoint.
 
 ## Test
 
@@ -16,4 +16,4 @@ It counts each member whose node is not down and does not report a learner.
 
 ## Cost
 
-A running majority that can never serve, such as one without checkpoints, needs `--force`.
+A running majority that can never serve for another reason needs `--force`.

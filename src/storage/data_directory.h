@@ -20,6 +20,13 @@
 //   ShardStore shard_store(shard_loop, directory.shards[index], listener);
 namespace vrlog::storage {
 
+// The name of an empty file in the source of a move between data directories. See move_marker.h.
+struct MoveMarker {
+  Incarnation placeholder;
+  // The source's view when it was closed.
+  format::EpochView view;
+};
+
 struct RecoveredReplica {
   GroupId group;
   // Includes the damage that this boot found. Absent if the durable record is lost: the replica
@@ -40,8 +47,7 @@ struct RecoveredReplica {
   bool has_lost_writes = false;
   // An entry that an earlier process knew to be committed. The log need not contain it.
   format::EntryId known_commit;
-  // From the marker of a move to another data directory. See move_marker.h.
-  std::optional<Incarnation> move_placeholder;
+  std::optional<MoveMarker> move_marker;
   // The target of that move may have run as this member, so this copy must not.
   bool is_moved = false;
 

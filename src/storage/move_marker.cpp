@@ -1,6 +1,7 @@
 #include "storage/move_marker.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "storage/files.h"
 #include "storage/shard_recovery.h"
@@ -8,10 +9,11 @@
 namespace vrlog::storage {
 namespace {
 
-constexpr std::string_view kMarkerPrefix = "moved-";
+constexpr std::string_view kMarkerPrefix = "moved";
 
-std::string get_marker_path(const std::string& replica_path, Incarnation placeholder) {
-  return fmt::format("{}/{}{}", replica_path, kMarkerPrefix, placeholder);
+std::string get_marker_path(const std::string& replica_path, const MoveMarker& marker) {
+  return fmt::format("{}/{}-{}-{}-{}", replica_path, kMarkerPrefix, marker.placeholder,
+                     marker.view.epoch, marker.view.view);
 }
 
 bool has_incarnation(const DataDirectory& directory, GroupId group, Incarnation incarnation) {
@@ -25,34 +27,40 @@ bool has_incarnation(const DataDirectory& directory, GroupId group, Incarnation 
 }  // namespace
 
 Result<> write_move_marker(io::Disk& disk, const std::string& replica_path,
-                           Incarnation placeholder) {
-  TRY(disk.open_file(get_marker_path(replica_path, placeholder),
+                           const MoveMarker& marker) {
+  TRY(disk.open_file(get_marker_path(replica_path, marker),
                      {.is_writable = true, .should_create = true}));
   return disk.sync_directory(replica_path);
 }
 
 Result<> remove_move_marker(io::Disk& disk, const std::string& replica_path,
-                            Incarnation placeholder) {
-  TRY(remove_tree(disk, get_marker_path(replica_path, placeholder)));
+                            const MoveMarker& marker) {
+  TRY(remove_tree(disk, get_marker_path(replica_path, marker)));
   return disk.sync_directory(replica_path);
 }
 
-std::optional<Incarnation> parse_move_marker(std::string_view file_name) {
-  Incarnation placeholder;
-  const bool is_marker =
-      file_name.starts_with(kMarkerPrefix) &&
-      absl::SimpleAtoi(std::string(file_name.substr(kMarkerPrefix.size())), &placeholder.value);
-  return is_marker ? std::optional(placeholder) : std::nullopt;
+std::optional<MoveMarker> parse_move_marker(std::string_view file_name) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(file_name), '-');
+  MoveMarker marker;
+  const bool is_marker = parts.size() == 4 && parts[0] == kMarkerPrefix &&
+                         absl::SimpleAtoi(parts[1], &marker.placeholder.value) &&
+                         absl::SimpleAtoi(parts[2], &marker.view.epoch.value) &&
+                         absl::SimpleAtoi(parts[3], &marker.view.view.value);
+  return is_marker ? std::optional(marker) : std::nullopt;
 }
 
 void resume_unfinished_moves(std::span<DataDirectory> directories) {
   for (DataDirectory& directory : directories) {
     for (RecoveredShard& shard : directory.shards) {
       for (RecoveredReplica& replica : shard.replicas) {
-        if (!replica.move_placeholder) continue;
-        replica.is_moved = std::ranges::none_of(directories, [&](const DataDirectory& other) {
-          return has_incarnation(other, replica.group, *replica.move_placeholder);
-        });
+        if (!replica.move_marker) continue;
+        const bool has_run_since =
+            replica.move_marker->view <
+            format::EpochView{replica.state->membership.epoch, replica.state->view};
+        replica.is_moved =
+            !has_run_since && std::ranges::none_of(directories, [&](const DataDirectory& other) {
+              return has_incarnation(other, replica.group, replica.move_marker->placeholder);
+            });
       }
     }
   }
@@ -61,9 +69,9 @@ void resume_unfinished_moves(std::span<DataDirectory> directories) {
 Result<> remove_resumed_markers(io::Disk& disk, const DataDirectory& directory) {
   for (const RecoveredShard& shard : directory.shards) {
     for (const RecoveredReplica& replica : shard.replicas) {
-      if (!replica.move_placeholder || replica.is_moved) continue;
+      if (!replica.move_marker || replica.is_moved) continue;
       TRY(remove_move_marker(disk, get_replica_path(shard.image->path, replica.group),
-                             *replica.move_placeholder));
+                             *replica.move_marker));
     }
   }
   return {};

@@ -8,15 +8,14 @@
 namespace vrlog::storage {
 
 Result<> write_move_marker(io::Disk& disk, const std::string& replica_path,
-                           Incarnation placeholder);
+                           const MoveMarker& marker);
 // A missing marker is no error.
 Result<> remove_move_marker(io::Disk& disk, const std::string& replica_path,
-                            Incarnation placeholder);
-// Returns the placeholder's incarnation if file_name is that of a marker.
-std::optional<Incarnation> parse_move_marker(std::string_view file_name);
+                            const MoveMarker& marker);
+std::optional<MoveMarker> parse_move_marker(std::string_view file_name);
 
 // Clears RecoveredReplica::is_moved where another directory still has the placeholder, which proves
-// that the target never ran. It changes no file.
+// that the target never ran, or where release 1.4.0 has run the source since. It changes no file.
 void resume_unfinished_moves(std::span<DataDirectory> directories);
 // Makes that durable. It must precede the removal of the placeholders.
 Result<> remove_resumed_markers(io::Disk& disk, const DataDirectory& directory);

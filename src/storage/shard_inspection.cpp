@@ -343,8 +343,8 @@ class ShardInspector {
     const std::string checkpoint_name = get_checkpoint_name(id);
     for (const std::string& name : TRY(list_names(path))) {
       std::string file_path = fmt::format("{}/{}", path, name);
-      if (const auto placeholder = parse_move_marker(name)) {
-        recovered.move_placeholder = placeholder;
+      if (const auto marker = parse_move_marker(name)) {
+        recovered.move_marker = marker;
         recovered.is_moved = true;
       }
       replica.has_directories |= file_path == get_segment_path(path);

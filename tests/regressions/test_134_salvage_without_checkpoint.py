@@ -2,6 +2,8 @@
 
 from faults.damage import CHECKPOINTS, zero_file
 from faults.node_faults import kill_nodes
+from faults.test_restored_groups import wait_for_status_text
+from harness.commands import wait_until
 from harness.symptoms import check_symptom
 from regressions.checkpoints import wait_for_checkpoint
 from regressions.restores import wait_for_cluster_status
@@ -23,4 +25,17 @@ def test_survivor_with_damaged_checkpoint_is_salvaged(start_fault_cluster):
     result = run_salvage(cluster, cluster)
     with check_symptom():
         assert "no replica answers" not in result.stderr
+    assert cluster.consume_lines("saved") == VALUES
+
+
+def test_sole_member_without_checkpoint_needs_no_force(start_fault_cluster):
+    cluster = start_fault_cluster(4, 1, 1, rack_count=3, checkpoint_interval="1s")
+    cluster.run_admin("partition", "move", "events", 0, "--nodes", 4)
+    cluster.produce_lines("events", VALUES)
+    wait_until(lambda: cluster.list_replicas(4, "events")[0]["checkpoint_op"], "a checkpoint")
+    with kill_nodes(cluster, [4]):
+        for path in cluster.get_data_directory(4).glob(CHECKPOINTS):
+            zero_file(path, None)
+    wait_for_status_text(cluster, "checkpoint is lost")
+    assert run_salvage(cluster, cluster).stderr == ""
     assert cluster.consume_lines("saved") == VALUES

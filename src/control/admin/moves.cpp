@@ -122,7 +122,8 @@ bool may_have_replica(const ClusterView& view, GroupId group, NodeId node) {
   const auto& problems = view.get_observation(node).replica_problems;
   const auto problem = problems.find(group);
   return !view.is_down(node) &&
-         (problem == problems.end() || !problem->second.starts_with(vsr::kLearnerWaitReason));
+         (problem == problems.end() || (!problem->second.starts_with(vsr::kLearnerWaitReason) &&
+                                        problem->second != vsr::kUnusableWaitReason));
 }
 
 }  // namespace

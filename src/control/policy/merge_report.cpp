@@ -1,6 +1,7 @@
 #include "control/policy/merge_report.h"
 
 #include "control/cluster_settings.h"
+#include "control/text.h"
 #include "format/encoder.h"
 
 namespace vrlog::control {
@@ -55,6 +56,26 @@ void describe_topic(const ClusterView& view, const Topic* previous, const Topic*
   }
 }
 
+// Both histories can have added a partition of the same index. The merge keeps only one of the
+// groups.
+void describe_displaced_groups(const Topic* source, const Topic& topic, Lines& lines) {
+  for (std::size_t index = 0; source != nullptr && index < source->partitions.size(); ++index) {
+    const Assignment& displaced = *source->partitions[index];
+    const format::Membership& kept = topic.partitions.at(index)->membership;
+    const auto is_kept = [&](const format::Member& member) { return kept.contains(member); };
+    const std::vector<format::Member>& members = displaced.membership.members;
+    if (displaced.membership.epoch == kept.epoch ? std::ranges::all_of(members, is_kept)
+                                                 : std::ranges::any_of(members, is_kept))
+      continue;
+    lines.push_back(fmt::format(
+        "topic {:?}: partition {} is on nodes [{}], and the other history has it on nodes [{}]; if "
+        "both appended to it, copy the records of the latter with `vrlog partition salvage "
+        "--from-node`",
+        topic.name, index, join_values(topic.partitions[index]->list_member_nodes(), ", "),
+        join_values(displaced.list_member_nodes(), ", ")));
+  }
+}
+
 void describe_users(const ClusterMetadata& previous, const ClusterMetadata& metadata,
                     Lines& lines) {
   for (const auto& [name, user] : previous.users) {
@@ -81,8 +102,10 @@ Lines describe_merge(const ClusterView& view, const ClusterMetadata& previous,
   const ClusterMetadata& metadata = view.get_metadata();
   Lines lines;
   for (const auto& [id, topic] : metadata.topics) {
-    if (id != kControlTopic)
-      describe_topic(view, previous.find_topic(id), copy.find_topic(id), *topic, lines);
+    if (id == kControlTopic) continue;
+    describe_topic(view, previous.find_topic(id), copy.find_topic(id), *topic, lines);
+    describe_displaced_groups(previous.find_topic(id), *topic, lines);
+    describe_displaced_groups(copy.find_topic(id), *topic, lines);
   }
   describe_users(previous, metadata, lines);
   const auto get_quotas = [](const ClusterMetadata& source) {

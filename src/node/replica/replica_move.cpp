@@ -71,9 +71,9 @@ ReplicaMove::ReplicaMove(GroupId group, ReplicaSet& source, ReplicaSet& target)
     preparation_deadline_ = loop.get_monotonic_time() + kPreparationTimeout;
   };
   format_version_ = state.format_version;
-  placeholder_ = Incarnation{context.loop.generate_random()};
+  marker_.placeholder = Incarnation{context.loop.generate_random()};
   format::DurableState placeholder = vsr::make_learner_state(
-      group, {state.identity.node, placeholder_}, state.membership, state.format_version);
+      group, {state.identity.node, marker_.placeholder}, state.membership, state.format_version);
   placeholder.offset_limit = state.offset_limit;
   // The second pass copies what was written during the first.
   context.store.create_replica(
@@ -159,6 +159,7 @@ void ReplicaMove::close_source(const HostedReplica& replica) {
            .entries = collect_entries(protocol, SIZE_MAX).value(),
            .is_fresh = true,
            .known_commit = protocol.get_commit_id()};
+  marker_.view = {boot_.durable.membership.epoch, boot_.durable.view};
   source_->close_replica(group_, guard_step([this] {
                            step_ = Step::kWritingTarget;
                            if (target_ == nullptr) return cancel_move("the target has failed");
@@ -184,8 +185,8 @@ void ReplicaMove::mark_source() {
   source_->get_context().store.write_state(boot_.durable, [] {});
   source_->get_context().store.submit_replica_work(
       group_,
-      [placeholder = placeholder_](io::Disk& disk, const std::string& path) {
-        return storage::write_move_marker(disk, path, placeholder);
+      [marker = marker_](io::Disk& disk, const std::string& path) {
+        return storage::write_move_marker(disk, path, marker);
       },
       guard_step([this] { activate_target(); }));
 }
@@ -257,8 +258,8 @@ void ReplicaMove::cancel_move(std::string_view reason) {
   };
   store.submit_replica_work(
       group_,
-      [placeholder = placeholder_](io::Disk& disk, const std::string& path) {
-        return storage::remove_move_marker(disk, path, placeholder);
+      [marker = marker_](io::Disk& disk, const std::string& path) {
+        return storage::remove_move_marker(disk, path, marker);
       },
       guard_step([=, this, &store] {
         // This waits until the entries of boot_ are durable.

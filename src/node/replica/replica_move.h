@@ -62,7 +62,7 @@ class ReplicaMove {
   ReplicaSet* target_;
   Step step_ = Step::kCopying;
   FormatVersion format_version_;
-  Incarnation placeholder_;
+  storage::MoveMarker marker_;
   MonotonicTime preparation_deadline_;
   std::unique_ptr<SegmentCopier> copier_;
   vsr::BootState boot_;

@@ -1,6 +1,7 @@
 #include "node/replica/replica_set.h"
 
 #include "format/entry_limits.h"
+#include "vsr/wait_reasons.h"
 
 namespace vrlog::node {
 namespace {
@@ -203,8 +204,7 @@ void ReplicaSet::report_group(Slot& slot) {
 std::string ReplicaSet::describe_problem(const Slot& slot) {
   if (slot.state == SlotState::kUnusable && slot.is_moved)
     return "its move between disks was interrupted, and it waits for the other disk or a primary";
-  if (slot.state == SlotState::kUnusable)
-    return "its durable record or checkpoint is lost, and it waits for a primary";
+  if (slot.state == SlotState::kUnusable) return vsr::kUnusableWaitReason;
   if (slot.state != SlotState::kRunning) return "its files are being created or removed";
   const vsr::Replica& protocol = slot.replica->get_protocol();
   if (const std::optional<vsr::Fork>& fork = protocol.get_fork()) return describe_fork(*fork);

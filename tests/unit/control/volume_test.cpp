@@ -2,6 +2,7 @@
 #include "history_fixture.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
+#include "storage/move_marker.h"
 
 namespace vrlog::control {
 namespace {
@@ -462,6 +463,20 @@ TEST_P(MoveOnFailingDisk, LeavesOneCopyThatCanRunAtAnyWrite) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DoesSourceFail, MoveOnFailingDisk, testing::Bool());
+
+// Release 1.4.0 deletes the placeholder, and runs the source with its marker.
+TEST_F(Volumes, MoveMarkerOfAnEarlierViewIsVoid) {
+  const std::string path = find_directory() + "/shard-0/16-0";
+  start_nodes({1, 2, 3});
+  append_records("next", 1);
+  expect_records("first0 next0");
+  node.kill_process();
+  ASSERT_TRUE(storage::write_move_marker(node.machine.start_process().get_loop().get_disk(), path,
+                                         {Incarnation{1}}));
+  start_nodes({1});
+  EXPECT_FALSE(cluster.find_replica(1).is_null());
+  EXPECT_THAT(find_paths(1, "/moved-"), testing::IsEmpty());
+}
 
 TEST_F(LostVolume, SoleMemberMoves) {
   cluster.poll_admin(1, "topic.alter", {{"name", "events"}, {"replicas", 1}, {"force", true}},
