@@ -7,9 +7,11 @@ from kafka.protocol.group import SyncGroupRequest
 
 from faults.node_client import make_join
 from faults.node_faults import pause_nodes
+from harness.symptoms import check_symptom
 
 
-@pytest.mark.parametrize("later_offset, pause_seconds", [(29, 0), (5, 2)])
+@pytest.mark.parametrize("later_offset, pause_seconds", [
+    (29, 0), (5, 2), pytest.param(5, 0, marks=pytest.mark.known_bug(108, is_race=True))])
 def test_first_commit_of_a_connection_keeps_later_commit(start_fault_cluster, connect_client,
                                                          later_offset, pause_seconds):
     cluster = start_fault_cluster(partition_count=1)
@@ -28,4 +30,6 @@ def test_first_commit_of_a_connection_keeps_later_commit(start_fault_cluster, co
         time.sleep(pause_seconds)
         client.commit_offsets("group", {0: later_offset}, **member)
     delayed_client.read_commit_error()
-    assert client.fetch_committed_offset("group") == (0, later_offset)
+    result = client.fetch_committed_offset("group")
+    with check_symptom():
+        assert result == (0, later_offset)

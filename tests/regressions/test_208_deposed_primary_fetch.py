@@ -1,9 +1,12 @@
 """A Fetch that does not wait gets current offsets or an error, also from a deposed primary."""
 
+import pytest
+from kafka.protocol.fetch import FetchRequest
+
 from faults.network import add_reverse_links, drop_packets, make_links
 from faults.node_faults import pause_nodes
 from harness.symptoms import check_symptom
-from regressions.appends import append_values
+from regressions.appends import append_values, delete_records
 
 
 def test_resumed_primary_reports_no_stale_offsets(start_fault_cluster, connect_client):
@@ -18,3 +21,20 @@ def test_resumed_primary_reports_no_stale_offsets(start_fault_cluster, connect_c
         result = client.read_fetch()[0]
     with check_symptom():
         assert result.error != 0 or result.high_watermark > last_offset
+
+
+@pytest.mark.known_bug(208, is_race=True)
+def test_waiting_fetch_of_deposed_primary_has_no_deleted_record(start_fault_cluster,
+                                                                connect_client):
+    cluster = start_fault_cluster(partition_count=1, has_private_network=True)
+    append_values(cluster, 1, [b"deleted"])
+    primary_id = cluster.get_primary("events")
+    client = connect_client(cluster, primary_id)
+    with drop_packets(cluster, add_reverse_links(make_links([primary_id], cluster.node_ids))):
+        with pause_nodes(cluster, [primary_id]):
+            delete_records(connect_client(cluster, primary_id % 3 + 1), 1)
+            client.send_request(
+                FetchRequest[5](-1, 500, 1, 1 << 20, 0, [("events", [(0, 0, -1, 1 << 20)])]))
+        results = client.read_fetch().values()
+    with check_symptom():
+        assert not any(result.values for result in results)

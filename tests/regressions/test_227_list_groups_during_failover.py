@@ -3,10 +3,12 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from kafka.protocol.admin import ApiVersionRequest, ListGroupsRequest
 
 from faults.node_client import NodeClient
 from faults.node_faults import pause_nodes
+from harness.symptoms import check_symptom
 
 
 def test_listing_during_pause_is_complete_or_fails(start_fault_cluster, connect_client):
@@ -25,3 +27,18 @@ def test_listing_during_pause_is_complete_or_fails(start_fault_cluster, connect_
         time.sleep(2)
     responses = list(calls)
     assert any(response.error_code or response.groups for response in responses)
+
+
+@pytest.mark.known_bug(227, is_race=True)
+def test_listing_across_handover_is_complete_or_fails(start_fault_cluster, connect_client):
+    def list_groups(node_id):
+        return connect_client(cluster, node_id).call_api(ListGroupsRequest[0]())
+
+    cluster = start_fault_cluster(partition_count=1)
+    connect_client(cluster, 1).commit_offsets("group", {0: 0})
+    coordinator_id = connect_client(cluster, 1).find_coordinator("group")
+    responses = [list_groups(node_id) for node_id in cluster.node_ids if node_id != coordinator_id]
+    cluster.run_admin("node", "drain", coordinator_id)
+    responses.append(list_groups(coordinator_id))
+    with check_symptom():
+        assert any(response.error_code or response.groups for response in responses)
