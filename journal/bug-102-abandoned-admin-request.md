@@ -16,3 +16,6 @@
   `ChangeTable.HasEveryChangingOperation` fails for an operation that the table lacks.
 - **Cost:** A client that closes its sending side before the response gets `unavailable` for a change, because TCP shows that like
   a close. A change whose reply is lost in a control failover gets `timeout` instead of a second execution.
+
+The `guards` tester found that a `rebalance pause` during a move fenced no abandoned `rebalance start`, because its result is not complete.
+It does now (`test_102_abandoned_rebalance_start.py`).

@@ -7,3 +7,7 @@
   without the permit holders. New partitions avoid several drained nodes, as they avoid down ones.
 - **Test:** `tests/regressions/test_212_drained_nodes_become_majority.py`.
 - **Cost:** Such a move, and so a rebalance or a decommission, waits until a permit has ended.
+
+The `guards` tester found three faults in the first fix: it could put a majority of five in one rack, it blocked the move of a sole replica
+to a drained node, and it used all drained nodes once a whole rack was drained. Drained nodes are now left out one by one while the
+diversity holds, and groups of one are exempt. The other files `tests/regressions/test_212_*.py` show these.

@@ -9,3 +9,6 @@
 - **Test:** `tests/regressions/test_405_decommission_rack_diversity.py`.
 - **Cost:** The wait lasts until that node is usable, or has been down for `rereplication_delay`. `node decommission --force`
   skips it.
+
+The `guards` tester found that `--force` also forced the waiting decommissions of other nodes. It now applies to the groups of its own nodes
+(`test_405_force_of_other_decommission.py`).

@@ -67,7 +67,7 @@ Result<> start_decommission(ClusterView& view, std::vector<NodeId> nodes, bool i
   TRY(check_decommission(view, nodes, is_forced));
   for (const NodeId node : nodes)
     view.change_node(node, [](NodeInfo& info) { info.state = NodeState::kDecommissioning; });
-  repair_assignments(view, is_forced);
+  repair_assignments(view, is_forced ? nodes : std::vector<NodeId>());
   return {};
 }
 
@@ -120,7 +120,7 @@ Result<Json> decommission_nodes(ClusterView& view, const std::vector<NodeId>& no
     TRY(check_may_start(arguments, "decommission"));
     TRY(start_decommission(view, nodes, is_forced));
   } else if (is_forced) {
-    repair_assignments(view, is_forced);
+    repair_assignments(view, nodes);
   }
   std::size_t remaining_count = 0;
   Json json = advance_nodes(nodes, [&](NodeId node) {

@@ -1,5 +1,7 @@
 #include "control/policy/layout.h"
 
+#include "control/policy/redundancy.h"
+
 namespace vrlog::control {
 namespace {
 
@@ -8,24 +10,40 @@ std::vector<NodeId> subtract_nodes(std::vector<NodeId> nodes, const std::vector<
   return nodes;
 }
 
+// Several drained nodes could become the majority of a new group. Keeps those that the replica
+// count or the rack diversity needs.
+std::vector<NodeId> remove_drained_nodes(const ClusterMetadata& metadata, std::vector<NodeId> nodes,
+                                         std::size_t replica_count) {
+  std::vector<NodeId> drained_nodes = nodes;
+  std::erase_if(drained_nodes, [&](NodeId node) { return !metadata.find_node(node)->is_draining; });
+  if (replica_count == 0 || drained_nodes.size() <= 1) return nodes;
+  const auto get_diversity = [&](const std::vector<NodeId>& candidates) {
+    return std::tuple(std::min(replica_count, candidates.size()),
+                      std::min(replica_count, count_racks(metadata, candidates)),
+                      can_survive_rack_loss(list_racks(metadata, candidates), replica_count));
+  };
+  const auto diversity = get_diversity(nodes);
+  for (const NodeId node : drained_nodes) {
+    std::vector<NodeId> remaining_nodes = nodes;
+    std::erase(remaining_nodes, node);
+    if (get_diversity(remaining_nodes) == diversity) nodes = std::move(remaining_nodes);
+  }
+  return nodes;
+}
+
 std::vector<NodeId> list_eligible_nodes(const ClusterView& view, std::size_t replica_count) {
   const ClusterMetadata& metadata = view.get_metadata();
   std::vector<NodeId> data_nodes = list_data_nodes(metadata);
   std::vector<NodeId> usable_nodes = data_nodes;
-  const auto is_draining = [&](NodeId node) { return metadata.find_node(node)->is_draining; };
-  // Several drained nodes could become the majority of a new group.
-  const bool avoids_drained =
-      replica_count > 0 && std::ranges::count_if(data_nodes, is_draining) > 1;
   std::erase_if(usable_nodes, [&](NodeId node) {
-    return (avoids_drained && is_draining(node)) || view.is_down(node) ||
-           view.get_observation(node).report.is_disk_full;
+    return view.is_down(node) || view.get_observation(node).report.is_disk_full;
   });
   if (usable_nodes.size() < replica_count ||
       count_racks(metadata, usable_nodes) <
           std::min(replica_count, count_racks(metadata, data_nodes))) {
     return data_nodes;
   }
-  return usable_nodes;
+  return remove_drained_nodes(metadata, std::move(usable_nodes), replica_count);
 }
 
 // Shifts primaries along chains of groups, from a node with many to one with few. When no such

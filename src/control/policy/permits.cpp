@@ -188,6 +188,8 @@ std::string find_restart_blocker(const ClusterView& view, NodeId node) {
 }
 
 std::string find_move_blocker(const ClusterView& view, const Move& move) {
+  // Permits do not protect a group of one.
+  if (move.old_targets.size() == 1 && move.new_targets.size() == 1) return {};
   std::vector<NodeId> holders;
   std::size_t absent_count = 0;
   bool is_less_safe = move.new_targets.size() < move.old_targets.size();

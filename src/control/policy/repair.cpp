@@ -122,7 +122,7 @@ std::set<std::string> list_down_racks(const ClusterView& view) {
   return down_racks;
 }
 
-std::size_t repair_assignments(ClusterView& view, bool is_forced) {
+std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& forced_nodes) {
   forget_returned_nodes(view);
   const ClusterMetadata& metadata = view.get_metadata();
   const std::set<NodeId> evicted_nodes = list_evicted_nodes(view);
@@ -147,6 +147,8 @@ std::size_t repair_assignments(ClusterView& view, bool is_forced) {
     std::vector<NodeId> targets =
         repair_targets(view, layout, old_targets, replica_count, evicted_nodes);
     if (targets == old_targets || !can_change_targets(view, assignment, targets)) return;
+    const bool is_forced =
+        std::ranges::find_first_of(old_targets, forced_nodes) != old_targets.end();
     const Move move{group, old_targets, targets};
     if (!find_move_blocker(view, move).empty() ||
         (!is_forced && should_await_better_rack(view, layout, move, evicted_nodes, unusable_nodes)))

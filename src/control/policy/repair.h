@@ -16,8 +16,9 @@ std::set<std::string> list_down_racks(const ClusterView& view);
 // Replaces targets that are being decommissioned or have been down for too long, and brings groups
 // to their topic's replica count. Returns how many groups changed; one call changes a bounded
 // number.
-// Unless is_forced, a planned change waits for a down or full node of a better rack.
-std::size_t repair_assignments(ClusterView& view, bool is_forced = false);
+// Unless it moves a group off one of forced_nodes, a planned change waits for a down or full node
+// of a better rack.
+std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& forced_nodes = {});
 
 // Their replicas are rebuilt without rereplication_delay, until they return.
 void record_lost_nodes(ClusterView& view, const std::vector<NodeId>& nodes);

@@ -32,7 +32,7 @@ bool confirms_change(const AdminRequest& request, const std::string& result_json
   Json arguments = parse_json(request.arguments_json).value_or(Json());
   Json result = parse_json(result_json).value_or(Json());
   return arguments["dry_run"] != Json(true) && arguments["is_poll"] != Json(true) &&
-         result["is_complete"] != Json(false);
+         (result["is_complete"] != Json(false) || request.operation == "rebalance.pause");
 }
 
 }  // namespace

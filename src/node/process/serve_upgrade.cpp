@@ -198,9 +198,10 @@ class Upgrade {
     publish_process_id(runtime_.get_config());
     // The peers have accepted this binary until now.
     preflight_.peer_addresses.clear();
-    // A change of node.toml may have caused the failure.
-    TRY(start_successor(find_own_binary().value_or(kOwnBinary),
-                        runtime_.get_config().file_content));
+    // A change of node.toml may have caused the failure, or the old one may name a file that has
+    // moved. A failed preflight changes nothing.
+    const std::string binary = find_own_binary().value_or(kOwnBinary);
+    if (!start_successor(binary, runtime_.get_config().file_content)) TRY(start_successor(binary));
     return hand_over_node(false, kFallbackTimeout);
   }
 
