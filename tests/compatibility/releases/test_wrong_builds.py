@@ -101,9 +101,11 @@ def test_crashing_release_is_rolled_back_without_a_control_quorum(start_release)
 
     cluster = start_release(RELEASE_1_0, 6)
     control_nodes = cluster.query_admin("cluster", "status")["control_nodes"]
-    node_ids = control_nodes[:2] + [max(set(cluster.node_ids) - set(control_nodes))]
+    # The control primary survives, because one that crashes may not tell the third node the topic.
+    node_ids = control_nodes[1:] + [max(set(cluster.node_ids) - set(control_nodes))]
     assert len(control_nodes) == 3
     cluster.roll_nodes(get_binary("1.1.0", "crashing"), *node_ids)
+    cluster.wait_for_status(is_healthy=True, control_primary=control_nodes[0])
     cluster.run_admin("topic", "create", "crash", "--timeout=3s", expected_status=None)
     wait_until(lambda: all(map(has_crashed, node_ids)), f"nodes {node_ids} to crash")
     cluster.run_dev("start", *node_ids, expected_status=1)
