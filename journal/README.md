@@ -246,6 +246,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [450](bug-450-permit-held-by-sole-replica.md): a partition of one replica holds a restart permit forever.
 - [451](bug-451-rebalance-waits-for-dead-node.md): a rebalance with moves to a dead node never ends.
 - [452](bug-452-mirror-waits-for-dead-broker.md): a following mirror stops copying commits after a source node dies.
+- [453](bug-453-offset-fetch-in-mixed-cluster.md): OffsetFetch fails in a mixed cluster without a control quorum.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
 - [504](bug-504-salvage-large-record.md): salvage stopped at a record above a lowered max.message.bytes.
@@ -256,5 +257,6 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [514](bug-514-node-operations-ignore-arguments.md): node.confirm_restore ignored dry_run.
 - [515](bug-515-takeover-cuts-acl-request.md): `node upgrade` closes a connection whose CreateAcls is in progress.
 - [516](bug-516-static-leader-rejoin-during-roll.md): A roll rebalances a group whose static leader is rejoining.
+- [517](bug-517-retriable-errors-in-a-roll.md): a roll gives DeleteRecords and idle producers a retriable error.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

@@ -11,3 +11,4 @@
 The `guards` tester found three faults in the first fix: it could put a majority of five in one rack, it blocked the move of a sole replica
 to a drained node, and it used all drained nodes once a whole rack was drained. Drained nodes are now left out one by one while the
 diversity holds, and groups of one are exempt. The other files `tests/regressions/test_212_*.py` show these.
+A repair whose first choice would give drained nodes a majority chooses again without them.

@@ -133,6 +133,7 @@ std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& for
            !(view.is_down(node) || view.get_observation(node).report.is_disk_full);
   });
   std::map<TopicId, Layout> layouts;
+  std::map<std::pair<TopicId, std::size_t>, Layout> undrained_layouts;
   std::vector<Move> moves;
   metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
     const std::vector<NodeId>& old_targets = assignment.target_nodes;
@@ -146,6 +147,19 @@ std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& for
                          .first->second;
     std::vector<NodeId> targets =
         repair_targets(view, layout, old_targets, replica_count, evicted_nodes);
+    if (!find_move_blocker(view, {group, old_targets, targets}).empty()) {
+      // The layout for new groups avoids drained nodes, but can include unusable ones.
+      const Layout& undrained_layout =
+          undrained_layouts
+              .try_emplace({std::min(group.topic, kFirstUserTopic), replica_count}, view,
+                           group.topic, replica_count)
+              .first->second;
+      targets = repair_targets(view, undrained_layout, old_targets, replica_count, evicted_nodes);
+      if (std::ranges::any_of(targets, [&](NodeId node) {
+            return !layout.find_ring_index(node) && std::ranges::count(old_targets, node) == 0;
+          }))
+        return;
+    }
     if (targets == old_targets || !can_change_targets(view, assignment, targets)) return;
     const bool is_forced =
         std::ranges::find_first_of(old_targets, forced_nodes) != old_targets.end();
