@@ -6,7 +6,7 @@ from harness.commands import wait_until
 
 
 @pytest.mark.parametrize("is_drained", [False, True], ids=["control", "drained"])
-def test_sole_replicas_move_to_undrained_nodes(start_fault_cluster, is_drained):
+def test_node_with_sole_replicas_is_decommissioned(start_fault_cluster, is_drained):
     cluster = start_fault_cluster(5, 25, 1, rack_count=3)
     if is_drained:
         cluster.run_admin("node", "drain", 4)

@@ -43,6 +43,15 @@ class Mirror {
     return {};
   }
 
+  // librdkafka never forgets a broker, and its ListGroups waits for each one that it knows. A new
+  // client knows only --from, so the old one stays while those brokers are down.
+  Result<> renew_source_client(const std::string& topic) {
+    std::unique_ptr<SourceClient> old_client = std::move(context_.source);
+    TRY(create_source_client());
+    if (!context_.source->fetch_partition_count(topic)) context_.source = std::move(old_client);
+    return {};
+  }
+
   Result<> run_session() {
     TRY(create_source_client());
     const TopicSizes topics = TRY(topics_.prepare_topics());
@@ -70,8 +79,7 @@ class Mirror {
       if (is_unchanged && !*is_unchanged) return {};
       context_.status.set_problem(
           is_unchanged ? "" : TRY(describe_transient_error(is_unchanged.error())));
-      // librdkafka never forgets a broker, and its ListGroups waits for each one that it knows.
-      if (!is_unchanged) TRY(create_source_client());
+      if (!is_unchanged) TRY(renew_source_client(topics.begin()->first));
       TRY(copiers.wait_for_completion(context_.options.sync_interval));
     }
   }

@@ -190,14 +190,15 @@ void Layout::set_targets(std::size_t group_index, std::vector<NodeId> targets) {
   }
 }
 
-std::optional<NodeId> Layout::choose_additional_node(const std::vector<NodeId>& targets) const {
+std::optional<NodeId> Layout::choose_additional_node(const std::vector<NodeId>& targets,
+                                                     const std::set<NodeId>& avoided_nodes) const {
   std::vector<std::size_t> rack_counts(rack_sizes_.size());
   for (const NodeId target : targets) ++rack_counts[get_rack_index(target)];
   const std::size_t origin = targets.empty() ? 0 : find_ring_index(targets.front()).value_or(0);
   const auto get_cost = [&](const Node& node) {
     const std::size_t distance = (&node - ring.data() + ring.size() - origin) % ring.size();
     return std::tuple(std::ranges::count(targets, node.id), rack_counts[node.rack_index],
-                      node.groups.size(), node.stored_size,
+                      avoided_nodes.contains(node.id), node.groups.size(), node.stored_size,
                       std::min(distance, ring.size() - distance));
   };
   const auto best = std::ranges::min_element(ring, {}, get_cost);

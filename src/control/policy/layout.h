@@ -40,9 +40,10 @@ class Layout {
   std::size_t get_rack_limit(std::size_t replica_count) const;
 
   void set_targets(std::size_t group_index, std::vector<NodeId> targets);
-  // Returns the best node to add to targets: by rack, replica count, bytes, and distance in the
-  // ring.
-  std::optional<NodeId> choose_additional_node(const std::vector<NodeId>& targets) const;
+  // Returns the best node to add to targets: by rack, absence from avoided_nodes, replica count,
+  // bytes, and distance in the ring.
+  std::optional<NodeId> choose_additional_node(const std::vector<NodeId>& targets,
+                                               const std::set<NodeId>& avoided_nodes = {}) const;
   // Reorders the targets of the groups from first_group_index on, to even out first their own
   // primaries and then those of all groups.
   void balance_primaries(std::size_t first_group_index);

@@ -16,10 +16,6 @@ constexpr Duration kRequestLifetime = 5s;
 constexpr Duration kPermitInterval = 50ms;
 constexpr int kMaxPermitBurstCount = 25;
 
-bool has_permit(const ClusterMetadata& metadata, NodeId node) {
-  return metadata.find_node(node)->permit.has_value();
-}
-
 // Returns true only if every group of node is known to work without it.
 bool is_voting_nowhere(const ClusterView& view, NodeId node) {
   if (view.is_down(node)) return true;
@@ -177,6 +173,10 @@ void update_automatic_pause(ClusterView& view) {
 }
 
 }  // namespace
+
+bool has_permit(const ClusterMetadata& metadata, NodeId node) {
+  return metadata.find_node(node)->permit.has_value();
+}
 
 std::string find_restart_blocker(const ClusterView& view, NodeId node) {
   if (is_voting_nowhere(view, node)) return {};

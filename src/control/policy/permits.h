@@ -11,6 +11,7 @@ namespace vrlog::control {
 std::string acquire_permit(ClusterView& view, NodeId node, const std::string& target_build_id,
                            const std::string& target_build_version = {});
 
+bool has_permit(const ClusterMetadata& metadata, NodeId node);
 // Returns why a restart of node would now leave a group without a majority, or an empty string.
 std::string find_restart_blocker(const ClusterView& view, NodeId node);
 // Returns the same for the restart of the permit holders after a change of a group's targets.

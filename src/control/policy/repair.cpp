@@ -73,7 +73,8 @@ std::set<NodeId> list_evicted_nodes(const ClusterView& view) {
 
 std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout,
                                    std::vector<NodeId> targets, std::size_t replica_count,
-                                   const std::set<NodeId>& evicted_nodes) {
+                                   const std::set<NodeId>& evicted_nodes,
+                                   const std::set<NodeId>& avoided_nodes = {}) {
   const auto get_removal_priority = [&](NodeId node) {
     const std::optional<std::size_t> index = layout.find_ring_index(node);
     return std::tuple(evicted_nodes.contains(node), !view.is_up(node), node != targets.front(),
@@ -87,10 +88,10 @@ std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout
     if (!evicted_nodes.contains(target)) continue;
     std::vector<NodeId> remaining = targets;
     std::erase_if(remaining, [&](NodeId node) { return evicted_nodes.contains(node); });
-    target = layout.choose_additional_node(remaining).value_or(target);
+    target = layout.choose_additional_node(remaining, avoided_nodes).value_or(target);
   }
   while (targets.size() < replica_count) {
-    const std::optional<NodeId> node = layout.choose_additional_node(targets);
+    const std::optional<NodeId> node = layout.choose_additional_node(targets, avoided_nodes);
     if (!node) break;
     targets.push_back(*node);
   }
@@ -133,7 +134,10 @@ std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& for
            !(view.is_down(node) || view.get_observation(node).report.is_disk_full);
   });
   std::map<TopicId, Layout> layouts;
-  std::map<std::pair<TopicId, std::size_t>, Layout> undrained_layouts;
+  std::set<NodeId> permit_holders;
+  for (const auto& [id, node] : metadata.nodes) {
+    if (has_permit(metadata, id)) permit_holders.insert(id);
+  }
   std::vector<Move> moves;
   metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
     const std::vector<NodeId>& old_targets = assignment.target_nodes;
@@ -147,19 +151,9 @@ std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& for
                          .first->second;
     std::vector<NodeId> targets =
         repair_targets(view, layout, old_targets, replica_count, evicted_nodes);
-    if (!find_move_blocker(view, {group, old_targets, targets}).empty()) {
-      // The layout for new groups avoids drained nodes, but can include unusable ones.
-      const Layout& undrained_layout =
-          undrained_layouts
-              .try_emplace({std::min(group.topic, kFirstUserTopic), replica_count}, view,
-                           group.topic, replica_count)
-              .first->second;
-      targets = repair_targets(view, undrained_layout, old_targets, replica_count, evicted_nodes);
-      if (std::ranges::any_of(targets, [&](NodeId node) {
-            return !layout.find_ring_index(node) && std::ranges::count(old_targets, node) == 0;
-          }))
-        return;
-    }
+    if (!find_move_blocker(view, {group, old_targets, targets}).empty())
+      targets =
+          repair_targets(view, layout, old_targets, replica_count, evicted_nodes, permit_holders);
     if (targets == old_targets || !can_change_targets(view, assignment, targets)) return;
     const bool is_forced =
         std::ranges::find_first_of(old_targets, forced_nodes) != old_targets.end();

@@ -1,6 +1,7 @@
 """A mirror changes the target only for a verified source, and status 0 means a complete copy."""
 
 import threading
+from types import SimpleNamespace
 
 import pytest
 from kafka import KafkaProducer, OffsetAndMetadata, TopicPartition
@@ -256,11 +257,13 @@ def test_source_that_overtook_renumbered_copy_does_not_shorten_its_retention(kaf
     assert not target.query_admin("topic", "describe", TOPIC)["config"]
 
 
-def test_commits_are_copied_after_a_source_node_died(cluster, target):
+@pytest.mark.parametrize("is_only_address", [False, True])
+def test_commits_are_copied_after_a_source_node_died(cluster, target, is_only_address):
     """Bug 452."""
     cluster.create_topic(TOPIC)
     cluster.produce_lines(TOPIC, ["a", "b"])
-    with Follower(cluster, target):
+    source = SimpleNamespace(bootstrap=cluster.get_kafka_address(3)) if is_only_address else cluster
+    with Follower(source, target, *["--group=billing"] * is_only_address):
         commit_offsets(cluster, "billing", {0: 1})
         wait_until(lambda: read_commits(target, "billing") == {0: 1}, "the first commit")
         cluster.run_dev("kill", 3)
