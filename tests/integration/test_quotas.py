@@ -56,7 +56,8 @@ def test_quota_blocks_revert_and_needs_format_5(start_cluster):
     change = ("quota", "set", "--default-user", "--request-rate=100")
     revert = ("upgrade", "revert", "--format-version", 4)
     cluster.run_admin(*change)
-    cluster.run_admin("upgrade", "revert", "--format-version", 5)
+    for version in (6, 5):
+        cluster.run_admin("upgrade", "revert", "--format-version", version)
     assert "client quotas" in cluster.run_admin(*revert, expected_status=1).stderr
     cluster.run_admin("quota", "delete", "--default-user")
     cluster.run_admin(*revert)

@@ -94,7 +94,8 @@ def test_denial_applies_without_sasl_and_blocks_a_revert(start_cluster):
         return cluster.run_client("produce", topic, input_text="a\n", expected_status=None)
 
     cluster = start_cluster(1)
-    cluster.run_admin("upgrade", "revert", "--format-version=5")
+    for version in (6, 5):
+        cluster.run_admin("upgrade", "revert", "--format-version", version)
     for topic in ("events", "other"):
         cluster.create_topic(topic, replica_count=1)
     denial = ("User:*", "write", "--deny", "--name=events")

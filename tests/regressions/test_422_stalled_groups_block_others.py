@@ -23,6 +23,7 @@ def test_groups_with_a_majority_commit_beside_stalled_ones(start_fault_cluster):
 
 def test_rollback_waits_until_the_overflow_files_are_deleted(start_fault_cluster):
     cluster = start_fault_cluster(5, 1, failure_timeout="1s", **SETTINGS)
+    cluster.run_admin("upgrade", "revert", "--format-version", 6)
     old_binary = get_binary("1.4.0")
     with stall_partitions(cluster, [[1, 4, 5]] * 12, network.make_links([1, 2, 3], [4, 5])):
         wait_until(lambda: list(cluster.get_data_directory(1).glob("shard-0/overflow-*[!p]")),

@@ -10,7 +10,8 @@ def test_format_changes_take_several_entries(start_fault_cluster):
         assert "error" not in result, result
     cluster.wait_until_recovered()
 
-    for command, version in [("revert", 5), ("revert", 4), ("revert", 3), ("finalize", 6)]:
+    reverts = [("revert", version) for version in (6, 5, 4, 3)]
+    for command, version in [*reverts, ("finalize", 7)]:
         cluster.run_admin("upgrade", command, "--format-version", version, "--timeout=30s")
         topics = cluster.query_admin("upgrade", "status")["topics"]
         assert {topic["format_version"] for topic in topics} == {version}
