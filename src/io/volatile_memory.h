@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -18,6 +19,9 @@ class VolatileRegion {
   // Returns all words of the region, after growing it to at least min_word_count. New words are 0.
   // It does not block. Success invalidates the result of an earlier call.
   virtual Result<std::span<std::uint64_t>> map_words(std::size_t min_word_count) = 0;
+  // Returns a value that every restore of the owner directory's block device changes, if there is
+  // one. It is not 0.
+  virtual std::optional<std::uint64_t> get_mount_id() const { return 1; }
 };
 
 class VolatileMemory {

@@ -19,7 +19,8 @@ Result<> consult_witness(io::Disk& disk, DataDirectory& directory, RecoveredShar
   ShardImage& image = *shard.image;
   if (image.is_restored) return {};
   const ShardWitness& witness = image.table->get_witness();
-  const WitnessVerdict verdict = witness.compare_positions(TRY(read_positions(disk, image)));
+  const WitnessVerdict verdict =
+      witness.compare_positions(TRY(read_positions(disk, image)), directory.node.format_floor);
   if (verdict.kind == WitnessVerdict::Kind::kRolledBack) {
     hit_probe<"storage.rollback_witnessed">();
     directory.findings.push_back(

@@ -9,6 +9,8 @@ namespace {
 
 // A build that changes the meaning of any word needs another value.
 constexpr std::uint64_t kLayoutVersion = 1;
+// Every release that supports this format updates the witness.
+constexpr FormatVersion kFirstWitnessVersion{4};
 
 // Indexes of words. kLayoutWord is 0 while the other positions are invalid.
 constexpr std::size_t kLayoutWord = 0;
@@ -18,6 +20,8 @@ constexpr std::size_t kStartedWalHeadWord = 3;
 constexpr std::size_t kCompletedWalPositionWord = 4;
 constexpr std::size_t kStartedSequenceWord = 5;
 constexpr std::size_t kFoundingProofWord = 6;
+// Releases before 1.5.0 leave it unchanged.
+constexpr std::size_t kMountIdWord = 7;
 constexpr std::size_t kFirstChangeTimeWord = 8;
 constexpr std::size_t kFirstSlotWord = kFirstChangeTimeWord + kCopyCount;
 
@@ -60,7 +64,8 @@ WalPosition ShardWitness::get_completed_wal_position(std::uint64_t directory_id)
   return has_positions(directory_id) ? load_word(kCompletedWalPositionWord) : 0;
 }
 
-WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files) const {
+WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files,
+                                               FormatVersion format_floor) const {
   using enum WitnessVerdict::Kind;
   if (!has_positions(files.directory_id))
     return {kUnknown, "this machine has no witness of the directory, as after a reboot"};
@@ -71,7 +76,13 @@ WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files) cons
       files.wal_head > load_word(kStartedWalHeadWord)) {
     return {kUnknown, "a process that did not update the witness has written to the directory"};
   }
-  // A restore that undoes all writes of such a process rewrites every copy.
+  // A restore that undoes all writes of such a process needs a new mount, or rewrites every copy.
+  if (format_floor < kFirstWitnessVersion && region_->get_mount_id() != load_word(kMountIdWord)) {
+    return {kUnknown,
+            fmt::format("the file system may have been mounted again, and format_floor={} admits "
+                        "releases that keep no witness",
+                        format_floor)};
+  }
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
     const auto change_time = static_cast<std::int64_t>(load_word(kFirstChangeTimeWord + copy));
     const io::FileTimes& times = files.change_times[copy];
@@ -124,6 +135,7 @@ void ShardWitness::record_positions(const ShardPositions& files) {
     record_slot_completion(index, index < files.slots.size() ? files.slots[index] : SlotStamp{});
   }
   record_change_times(files.change_times);
+  if (is_available()) store_word(kMountIdWord, region_->get_mount_id().value_or(0));
   store_word(kLayoutWord, kLayoutVersion);
 }
 

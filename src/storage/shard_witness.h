@@ -70,7 +70,8 @@ class ShardWitness {
                std::uint32_t shard_index);
 
   bool is_available() const { return !words_.empty(); }
-  WitnessVerdict compare_positions(const ShardPositions& files) const;
+  // format_floor is that of the node record, and decides which releases can open the files.
+  WitnessVerdict compare_positions(const ShardPositions& files, FormatVersion format_floor) const;
 
   // Returns the ShardPositions::wal_position up to which all writes have completed, or 0.
   WalPosition get_completed_wal_position(std::uint64_t directory_id) const;

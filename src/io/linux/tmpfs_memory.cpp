@@ -15,6 +15,7 @@
 #include "base/checksum.h"
 #include "io/linux/linux_event_loop.h"
 #include "io/linux/linux_file.h"
+#include "io/linux/mount_id.h"
 
 namespace vrlog::io {
 namespace {
@@ -94,9 +95,11 @@ Result<> remove_unused_files(const std::string& directory, const auto& matches_o
 
 class TmpfsRegion final : public VolatileRegion {
  public:
-  TmpfsRegion(Descriptor descriptor, std::string path)
-      : file_(std::move(descriptor), std::move(path)) {}
+  TmpfsRegion(Descriptor descriptor, std::string path, std::optional<std::uint64_t> mount_id)
+      : file_(std::move(descriptor), std::move(path)), mount_id_(mount_id) {}
   ~TmpfsRegion() override { unmap_file(); }
+
+  std::optional<std::uint64_t> get_mount_id() const override { return mount_id_; }
 
   Result<> reset_file(const Header& header) {
     TRY(file_.set_size(0));
@@ -124,6 +127,7 @@ class TmpfsRegion final : public VolatileRegion {
   }
 
   LinuxFile file_;
+  std::optional<std::uint64_t> mount_id_;
   std::span<std::uint64_t> mapping_;
 };
 
@@ -137,8 +141,8 @@ Result<std::unique_ptr<VolatileRegion>> TmpfsMemory::open_region(const std::stri
   const std::string path =
       fmt::format("{}/{:016x}-{}{}", directory_, compute_checksum(to_bytes(header.owner_directory)),
                   region_index, kFileSuffix);
-  auto region =
-      std::make_unique<TmpfsRegion>(TRY(open_locked_file(path, O_CREAT, kLockTimeout)), path);
+  auto region = std::make_unique<TmpfsRegion>(TRY(open_locked_file(path, O_CREAT, kLockTimeout)),
+                                              path, find_mount_id(header.owner_directory));
   // A file of another kernel boot was restored from a backup of the whole machine.
   if (read_header(path) != header) TRY(region->reset_file(header));
   return region;
