@@ -106,6 +106,17 @@ const Assignment* ClusterMetadata::find_assignment(GroupId group) const {
   return topic->partitions[group.partition].get();
 }
 
+bool ClusterMetadata::is_displaced(GroupId group, const format::Member& member) const {
+  const Topic* topic = find_topic(group.topic);
+  return topic != nullptr && topic->config.displaced_replicas.contains(member.incarnation);
+}
+
+bool ClusterMetadata::is_displaced(GroupId group, const format::Membership& membership) const {
+  return std::ranges::any_of(membership.members, [&](const format::Member& member) {
+    return is_displaced(group, member);
+  });
+}
+
 const User* ClusterMetadata::find_user(std::string_view name) const {
   return find_record(users, name);
 }

@@ -42,6 +42,9 @@ struct ClusterMetadata {
   const Topic* find_topic(TopicId topic) const;
   const Topic* find_topic(std::string_view name) const;
   const Assignment* find_assignment(GroupId group) const;
+  // Whether a merge of two histories has replaced the group of member by another with its ID.
+  bool is_displaced(GroupId group, const format::Member& member) const;
+  bool is_displaced(GroupId group, const format::Membership& membership) const;
   const User* find_user(std::string_view name) const;
 
   // Returns the largest command that the WAL of every node can hold.

@@ -14,7 +14,8 @@ TopicConfig make_topic_config(const TopicSettings& settings) {
       .uses_log_append_time = get_setting(settings, "message.timestamp.type") == "LogAppendTime",
       .is_mirror_target = load_mirror_state(settings) == MirrorState::kTarget,
       .has_mirror_change = load_mirror_change(settings).has_value(),
-      .deletion = load_deletion(settings)};
+      .deletion = load_deletion(settings),
+      .displaced_replicas = load_displaced_replicas(settings)};
 }
 
 }  // namespace vrlog::control

@@ -18,6 +18,7 @@ struct TopicConfig {
   bool has_mirror_change = false;
   // Set from `topic delete` until the topic leaves the metadata. Clients do not see such a topic.
   std::optional<TopicDeletion> deletion;
+  std::set<Incarnation> displaced_replicas;
 
   bool operator==(const TopicConfig&) const = default;
 };

@@ -13,6 +13,7 @@ constexpr const char* kVersionKey = "@deleted.version";
 constexpr const char* kRemainingTimeKey = "@deleted.remaining.ms";
 constexpr const char* kFencedNodesKey = "@deleted.fenced.nodes";
 constexpr const char* kStoppedKey = "@deleted.stopped";
+constexpr const char* kDisplacedReplicasKey = "@displaced.replicas";
 
 std::string make_previous_key(std::string_view name) { return fmt::format("@previous.{}", name); }
 
@@ -26,6 +27,17 @@ std::optional<std::int64_t> find_integer(const TopicSettings& settings, const st
   std::int64_t value = 0;
   if (found == settings.end() || !absl::SimpleAtoi(found->second, &value)) return std::nullopt;
   return value;
+}
+
+template <typename Id>
+std::set<Id> load_ids(const TopicSettings& settings, const std::string& key) {
+  std::set<Id> ids;
+  if (const auto found = settings.find(key); found != settings.end()) {
+    for (const auto text : absl::StrSplit(found->second, ',')) {
+      if (Id id; absl::SimpleAtoi(text, &id.value)) ids.insert(id);
+    }
+  }
+  return ids;
 }
 
 }  // namespace
@@ -44,15 +56,10 @@ std::optional<TopicDeletion> load_deletion(const TopicSettings& settings) {
   const std::optional<std::int64_t> version = find_integer(settings, kVersionKey);
   const std::optional<std::int64_t> remaining_ms = find_integer(settings, kRemainingTimeKey);
   if (!version || !remaining_ms) return std::nullopt;
-  TopicDeletion deletion{.version = static_cast<std::uint64_t>(*version),
-                         .remaining_time = std::chrono::milliseconds(*remaining_ms),
-                         .has_stopped = settings.contains(kStoppedKey)};
-  if (const auto nodes = settings.find(kFencedNodesKey); nodes != settings.end()) {
-    for (const auto text : absl::StrSplit(nodes->second, ',')) {
-      if (NodeId node; absl::SimpleAtoi(text, &node.value)) deletion.fenced_nodes.insert(node);
-    }
-  }
-  return deletion;
+  return TopicDeletion{.version = static_cast<std::uint64_t>(*version),
+                       .remaining_time = std::chrono::milliseconds(*remaining_ms),
+                       .fenced_nodes = load_ids<NodeId>(settings, kFencedNodesKey),
+                       .has_stopped = settings.contains(kStoppedKey)};
 }
 
 void store_deletion(const std::optional<TopicDeletion>& deletion, TopicSettings& settings) {
@@ -64,6 +71,16 @@ void store_deletion(const std::optional<TopicDeletion>& deletion, TopicSettings&
   if (!deletion->fenced_nodes.empty())
     settings[kFencedNodesKey] = join_values(deletion->fenced_nodes, ",");
   if (deletion->has_stopped) settings[kStoppedKey] = "true";
+}
+
+std::set<Incarnation> load_displaced_replicas(const TopicSettings& settings) {
+  return load_ids<Incarnation>(settings, kDisplacedReplicasKey);
+}
+
+void add_displaced_replicas(const std::set<Incarnation>& incarnations, TopicSettings& settings) {
+  std::set<Incarnation> displaced = load_displaced_replicas(settings);
+  displaced.insert(incarnations.begin(), incarnations.end());
+  if (!displaced.empty()) settings[kDisplacedReplicasKey] = join_values(displaced, ",");
 }
 
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name) {

@@ -38,6 +38,10 @@ std::string_view get_original_name(std::string_view name);
 std::optional<TopicDeletion> load_deletion(const TopicSettings& settings);
 void store_deletion(const std::optional<TopicDeletion>& deletion, TopicSettings& settings);
 
+// The members of each group that a merge of two histories has replaced by another with its ID.
+std::set<Incarnation> load_displaced_replicas(const TopicSettings& settings);
+void add_displaced_replicas(const std::set<Incarnation>& incarnations, TopicSettings& settings);
+
 // Returns the limit that partitions apply now for "retention.ms" or "retention.bytes".
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name);
 bool has_delayed_retention(const TopicSettings& settings);

@@ -96,7 +96,9 @@ void ClusterView::merge_reports(NodeId node, const ReportSet& reports) {
 }
 
 void ClusterView::merge_group_report(NodeId node, const GroupReport& report) {
-  if (metadata_.find_assignment(report.group) == nullptr) return;
+  if (metadata_.find_assignment(report.group) == nullptr ||
+      metadata_.is_displaced(report.group, report.membership))
+    return;
   std::shared_ptr<const GroupObservation>& observation = groups_[report.group];
   if (observation) {
     if (report.leader_epoch < observation->leader_epoch) return;

@@ -63,6 +63,26 @@ TopicDefinition merge_definitions(const Topic& known, const Topic& copied) {
   return topic;
 }
 
+// The kept groups skip the leader epochs of the displaced ones, which nodes and clients still know.
+void displace_groups(const ClusterView& view, const ClusterMetadata& copy, TopicDefinition& topic) {
+  constexpr std::int32_t kEpochMargin = 10'000;
+  const ClusterMetadata& metadata = view.get_metadata();
+  const Topic& known = *metadata.find_topic(topic.id);
+  std::set<Incarnation> incarnations = known.config.displaced_replicas;
+  for (GroupId group{topic.id}; group.partition < known.partitions.size(); ++group.partition) {
+    const Assignment* displaced = find_displaced_assignment(metadata, copy, group);
+    if (displaced == nullptr) continue;
+    for (const format::Member& member : displaced->membership.members)
+      incarnations.insert(member.incarnation);
+    const GroupObservation* report = view.find_last_report(group);
+    const LeaderEpoch epoch =
+        std::max({report != nullptr ? report->leader_epoch : LeaderEpoch{}, known.min_leader_epoch,
+                  copy.find_topic(topic.id)->min_leader_epoch});
+    topic.min_leader_epoch = std::max(topic.min_leader_epoch, epoch + kEpochMargin);
+  }
+  add_displaced_replicas(incarnations, topic.settings);
+}
+
 // Each history can have created a topic of the same name. The copy's topic keeps it.
 void rename_conflicting_topics(const ClusterMetadata& copy, std::vector<TopicDefinition>& topics) {
   std::set<std::string> copied_names;
@@ -86,6 +106,23 @@ bool has_registered_since_fork(const ClusterMetadata& metadata, const ClusterMet
           !is_common_version(metadata, copy, known->registration_version));
 }
 
+const Assignment* find_displaced_assignment(const ClusterMetadata& metadata,
+                                            const ClusterMetadata& copy, GroupId group) {
+  const Assignment* known = metadata.find_assignment(group);
+  const Assignment* copied = copy.find_assignment(group);
+  if (known == nullptr || copied == nullptr || group == kControlGroup) return nullptr;
+  if (metadata.is_displaced(group, copied->membership)) return copied;
+  const std::vector<format::Member>& members = copied->membership.members;
+  const auto is_shared = [&](format::Member member) { return known->membership.contains(member); };
+  if (known->membership.epoch != copied->membership.epoch ||
+      std::ranges::any_of(members, is_shared))
+    return nullptr;
+  const auto remaining_count = std::ranges::count_if(members, [&](format::Member member) {
+    return !has_registered_since_fork(metadata, copy, member.node);
+  });
+  return std::cmp_less(remaining_count, copied->membership.get_majority_size()) ? copied : known;
+}
+
 std::vector<TopicDefinition> merge_topics(const ClusterView& view, const ClusterMetadata& copy,
                                           MetadataVersion merge_version) {
   const ClusterMetadata& metadata = view.get_metadata();
@@ -97,7 +134,10 @@ std::vector<TopicDefinition> merge_topics(const ClusterView& view, const Cluster
     const Topic* copied = copy.find_topic(id);
     const bool is_in_both = known != nullptr && copied != nullptr;
     TopicDefinition topic = *either;
-    if (is_in_both) topic = merge_definitions(*known, *copied);
+    if (is_in_both) {
+      topic = merge_definitions(*known, *copied);
+      displace_groups(view, copy, topic);
+    }
     std::optional<TopicDeletion> deletion = either->config.deletion;
     const bool is_removed = metadata.is_topic_deleted(id) || copy.is_topic_deleted(id);
     if (is_removed && !has_remaining_replica(metadata, copy, *either)) continue;

@@ -14,4 +14,9 @@ bool has_registered_since_fork(const ClusterMetadata& metadata, const ClusterMet
 std::vector<TopicDefinition> merge_topics(const ClusterView& view, const ClusterMetadata& copy,
                                           MetadataVersion merge_version);
 
+// If the histories have two groups with this ID, returns the assignment of the one that the merge
+// replaces. That of copy stays if a majority of its members still follows that history.
+const Assignment* find_displaced_assignment(const ClusterMetadata& metadata,
+                                            const ClusterMetadata& copy, GroupId group);
+
 }  // namespace vrlog::control

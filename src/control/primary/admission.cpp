@@ -103,6 +103,7 @@ void record_memberships(ClusterView& view, const std::vector<GroupReport>& repor
     const Assignment* assignment = metadata.find_assignment(report.group);
     if (assignment == nullptr || report.membership.epoch <= assignment->membership.epoch ||
         report.membership.members.empty() ||
+        metadata.is_displaced(report.group, report.membership) ||
         !std::ranges::all_of(report.membership.members, is_registered)) {
       continue;
     }

@@ -141,7 +141,9 @@ void Primary::merge_reports(NodeId node, const ReportSet& reports) {
   if (reports.groups.empty()) return;
   record_memberships(view_, reports.groups);
   for (const GroupReport& report : reports.groups) {
-    if (view_.find_last_report(report.group) == nullptr) continue;
+    if (view_.find_last_report(report.group) == nullptr ||
+        view_.get_metadata().is_displaced(report.group, report.membership))
+      continue;
     const LeaderInfo* previous = leaders_.find_leader(report.group);
     const NodeId previous_leader = previous != nullptr ? previous->leader : NodeId{};
     const LeaderInfo leader = make_leader_info(node, report);

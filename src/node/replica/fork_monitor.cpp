@@ -91,6 +91,11 @@ void ForkMonitor::report_different_records(NodeId peer, Offset end) {
   });
 }
 
+void ForkMonitor::report_displacement(NodeId peer) {
+  is_displaced_ = true;
+  if (!replica_.get_protocol().get_fork()) stop_replica(peer);
+}
+
 void ForkMonitor::report_difference(NodeId peer, const Comparison& compare) {
   // A poll makes the other side report the fork, and poll in turn.
   const MonotonicTime now = context_.loop.get_monotonic_time();
@@ -207,7 +212,9 @@ void ForkMonitor::request_resolution() {
 }
 
 void ForkMonitor::resume_replica(const Tally& tally) {
-  if (tally.shared_count < replica_.get_protocol().get_membership().get_majority_size()) return;
+  if (is_displaced_ ||
+      tally.shared_count < replica_.get_protocol().get_membership().get_majority_size())
+    return;
   state_ = State::kResuming;
   context_.store.submit_replica_work(
       replica_.get_group(), &storage::remove_fork_markers, lifetime_.guard_callback([this] {

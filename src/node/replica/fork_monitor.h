@@ -25,6 +25,8 @@ class ForkMonitor {
   // Each stops the replica unless a majority shares its log, or its last records below end.
   void report_different_log(NodeId peer);
   void report_different_records(NodeId peer, Offset end);
+  // Stops the replica for good, because another group with its ID, on peer, has replaced its own.
+  void report_displacement(NodeId peer);
   HistoryComparer& get_comparer() { return comparer_; }
 
   // If may_poll, a replica that has no working view asks whether a fork is the cause.
@@ -36,7 +38,9 @@ class ForkMonitor {
   // The stopped replica is archived as soon as its group serves without it. Until then it resumes
   // if a majority shares its history. The request ends with the process.
   void request_resolution();
-  bool should_archive() const { return state_ == State::kArchiving; }
+  bool should_archive() const {
+    return state_ == State::kArchiving || (is_displaced_ && state_ == State::kResolving);
+  }
 
  private:
   enum class State : std::uint8_t { kRunning, kStopped, kResolving, kResuming, kArchiving };
@@ -63,6 +67,7 @@ class ForkMonitor {
   HostedReplica& replica_;
   HistoryComparer comparer_;
   State state_;
+  bool is_displaced_ = false;
   bool is_polling_ = false;
   MonotonicTime next_report_time_ = MonotonicTime::min();
   // Both are set while the replica waits. The interval doubles after each poll.
