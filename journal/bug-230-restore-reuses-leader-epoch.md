@@ -6,14 +6,20 @@ The `recovery` tester found it: OffsetForLeaderEpoch did not show the truncation
 
 The primary raised its epoch only up to the known one, and served meanwhile.
 
+## First fix
+
+A restored replica set its own minimum leader epoch 10,000 above the highest one that it knew, and as primary raised the epoch with the
+command of format 4. The minimum was not stored, and a member that was not restored had none. Such a member is the preferred first
+primary, because it is the only one that is not recovering.
+
 ## Fix
 
-A restored replica sets its own minimum leader epoch 10,000 above the highest one that it knows. As primary it raises the epoch
-before its first append, with the command that format 4 has for recreated topics. My first version did that only at the
-confirmation, and the test failed once: two confirmed members can make the third one the primary.
+The minimum is the view number. A member that votes only because of the confirmation first requests a view of that number. Every member
+stores it before it votes, so any later primary of the membership epoch has it, also after a restart. Below format 4 the primary
+commits one `kViewStart` entry for each skipped epoch before it serves, which every release applies alike.
 
-The minimum is not stored, and a member that was not restored has none. If such a member lags and becomes the first primary, an
-epoch can still be used again, as it can below format 4.
+From format 4 the number is also at least the seconds since the start of 2026. Two restores of a whole cluster from one backup would otherwise
+choose the same epoch. Below format 4 they still do, since that would take millions of entries. A first primary that runs 1.4.0 skips nothing.
 
 ## Test
 
@@ -21,4 +27,5 @@ epoch can still be used again, as it can below format 4.
 
 ## Cost
 
-Each restore uses up 10,000 of about two billion epochs.
+A restored partition's leader epoch is in the tens of millions, of about two billion. Below format 4 a restore writes 10,000 small entries
+for each partition, which displace its lineage, so an older replica is then compared by its records.

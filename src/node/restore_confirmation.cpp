@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "control/text.h"
+#include "node/replica/lost_epochs.h"
 
 namespace vrlog::node {
 namespace {
@@ -21,15 +22,38 @@ bool is_waiting_for_operator(const vsr::Replica& protocol) {
   return !protocol.needs_new_incarnation() && protocol.get_status().awaited_nodes.empty();
 }
 
+void confirm_loss(HostedReplica& replica, const ClusterView& view, WallTime wall_time) {
+  View min_view;
+  if (const std::optional<LeaderEpoch> epoch = replica.get_machine().find_client_epoch()) {
+    const control::LeaderInfo* leader = view.find_leader(replica.get_group());
+    min_view = choose_view_after_loss(
+        std::max(*epoch, leader != nullptr ? leader->leader_epoch : LeaderEpoch{}),
+        replica.get_protocol().get_format_version(), wall_time);
+  }
+  replica.send_event([min_view](vsr::Replica& protocol, MonotonicTime now) {
+    protocol.set_min_view_after_loss(min_view);
+    protocol.confirm_loss(now);
+  });
+}
+
 // Returns the confirmed replicas.
 Json confirm_shard(Shard& shard) {
   Json confirmed = Json::array();
   if (shard.get_replicas() == nullptr) return confirmed;
-  shard.get_replicas()->for_each_set(std::mem_fn(&ReplicaSet::confirm_restore));
+  std::size_t set_count = 0;
+  bool has_all_disks = false;
+  WallTime wall_time;
+  shard.get_replicas()->for_each_set([&](ReplicaSet& set) {
+    set.confirm_restore();
+    has_all_disks = ++set_count == set.get_context().options.list_data_directories().size();
+    wall_time = set.get_context().loop.get_wall_time();
+  });
   shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
     const vsr::Replica& protocol = replica.get_protocol();
     const control::Topic* topic = shard.get_view().metadata->find_topic(replica.get_group().topic);
     if (!protocol.needs_loss_confirmation() && !protocol.needs_epoch_confirmation()) return;
+    // A disk that is out of service can return with the member that this learner would replace.
+    if (protocol.get_role() == vsr::Role::kLearner && !has_all_disks) return;
     const Offset end_offset = get_log_end_offset(protocol);
     log_warning("event=restore_confirmed group={} is_restored={} end_offset={}",
                 replica.get_group(), protocol.is_restored(), end_offset);
@@ -37,8 +61,7 @@ Json confirm_shard(Shard& shard) {
                          {"partition", replica.get_group().partition},
                          {"end_offset", end_offset.value},
                          {"was_waiting", is_waiting_for_operator(protocol)}});
-    if (protocol.needs_loss_confirmation())
-      replica.send_event(std::mem_fn(&vsr::Replica::confirm_loss));
+    if (protocol.needs_loss_confirmation()) confirm_loss(replica, shard.get_view(), wall_time);
   });
   return confirmed;
 }

@@ -38,11 +38,13 @@ void AppendHandler::start_leading() {
 
 void AppendHandler::raise_leader_epoch() {
   vsr::StateMachineHost& host = context_.host;
-  if (leader_epoch_ >= context_.config.min_leader_epoch || !entry_.empty() ||
+  const LeaderEpoch min_epoch =
+      std::max(context_.config.min_leader_epoch, host.get_min_leader_epoch());
+  if (leader_epoch_ >= min_epoch || !entry_.empty() ||
       host.get_format_version() < RaiseEpochCommand::kFirstVersion || !host.can_propose()) {
     return;
   }
-  leader_epoch_ = context_.config.min_leader_epoch;
+  leader_epoch_ = min_epoch;
   host.propose_command(
       format::encode_value(Command(RaiseEpochCommand{leader_epoch_}), host.get_format_version()), 0,
       [](vsr::Outcome) {});

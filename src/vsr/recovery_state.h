@@ -52,7 +52,7 @@ class RecoveryState {
   void handle_epoch_entered() { is_head_unknown_ = false; }
   void raise_view_floor(format::EpochView view) { view_floor_ = std::max(view_floor_, view); }
   void confirm_epoch(MembershipEpoch epoch) { confirmed_epoch_ = epoch; }
-  void confirm_loss() { is_loss_confirmed_ = true; }
+  void set_loss_confirmed(bool is_confirmed) { is_loss_confirmed_ = is_confirmed; }
   void set_fork(std::optional<Fork> fork) { fork_ = fork; }
 
  private:

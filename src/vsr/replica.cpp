@@ -171,6 +171,7 @@ void Replica::advance_protocol() {
   needs_advance_ = true;
   while (std::exchange(needs_advance_, false) && !get_fork()) {
     prove_freshness();
+    advance_restore();
     if (is_primary()) step_down_unless_eligible();
     count_view_change_requests();
     if (!current_.is_normal) advance_view_change();

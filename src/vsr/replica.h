@@ -74,7 +74,7 @@ class Replica {
   // Returns whether offset_count more offsets fit below the durable limit. If not, it raises the
   // limit, and the host asks again after handle_state_durable.
   bool reserve_offsets(std::uint64_t offset_count, MonotonicTime now);
-  // Appends a kCommand, kBarrier or kDigest entry. It requires reserved offsets and can_propose(),
+  // Appends an entry that does not block the log. It requires reserved offsets and can_propose(),
   // except that the pipeline may be full: one check covers a series of calls.
   format::EntryId propose_entry(format::EntryKind kind, Buffer body, std::uint32_t offset_count,
                                 MonotonicTime now);
@@ -150,12 +150,16 @@ class Replica {
   void set_awaited_epoch_nodes(std::vector<NodeId> nodes);
   // The disk is restored, or has lost completed writes of unknown content. Until the host calls
   // confirm_loss, this member votes only after enough others to cover every committed entry. A
-  // group whose majority is in that state therefore reuses no offset.
-  bool needs_loss_confirmation() const {
-    return (is_restored() || recovery_.has_lost_completed_writes()) && is_member() &&
-           !recovery_.is_loss_confirmed();
-  }
+  // group whose majority is in that state therefore reuses no offset. It is also true if a group
+  // without a primary needs a member that this node has lost. This replica then replaces it.
+  bool needs_loss_confirmation() const;
+  // The confirmation lasts until the replica has recovered in a working view.
   void confirm_loss(MonotonicTime now);
+  bool is_loss_confirmed() const { return recovery_.is_loss_confirmed(); }
+  // A view that starts only because of confirm_loss has at least this number.
+  void set_min_view_after_loss(View view) { min_view_after_loss_ = view; }
+  // The membership hint names a later epoch, but a majority of its nodes has no entry of it.
+  bool is_hinted_epoch_lost() const;
   // The disk is restored and the group serves without this replica. The host replaces it with a
   // Replica built from make_reincarnated_state.
   bool needs_new_incarnation() const;
@@ -291,6 +295,7 @@ class Replica {
   // replica_log.cpp
   Op get_durable_op() const;
   bool is_backlogged() const;
+  bool ends_epoch(const format::Entry& entry) const;
   bool has_pending_reconfiguration() const;
   bool reserve_offsets_through(Offset end_offset);
   bool admit_entry(const format::Entry& entry);
@@ -338,6 +343,18 @@ class Replica {
   void adopt_opened_epoch();
   void mark_sealed();
 
+  // replica_restore.cpp
+  bool is_behind_hint() const { return membership_hint_.epoch > membership_.epoch; }
+  const format::Membership& get_latest_membership() const;
+  bool has_working_view() const;
+  bool is_local_member_lost() const;
+  bool have_commits_converged() const;
+  void replace_lost_member();
+  bool awaits_min_view() const;
+  bool may_vote_after_loss() const;
+  bool may_vote_with_earlier_log() const;
+  void advance_restore();
+
   // replica_freshness.cpp
   std::size_t count_reported_members() const;
   bool has_all_reports() const;
@@ -374,10 +391,11 @@ class Replica {
   const ReplicaOptions options_;
   Effects& effects_;
   const GroupId group_;
-  const format::Member identity_;
+  // Only replace_lost_member changes identity_ and boot_id_.
+  format::Member identity_;
   const bool is_new_;
   const bool has_lost_writes_;
-  const std::uint64_t boot_id_;
+  std::uint64_t boot_id_;
   // now_ starts at zero and leaves out pauses of this process, which say nothing about a peer.
   MonotonicTime now_;
   MonotonicTime host_time_;
@@ -419,6 +437,7 @@ class Replica {
   std::optional<ChainTarget> lost_head_;
   const Op recorded_commit_;
   RecoveryState recovery_;
+  View min_view_after_loss_;
   // See verify_shorter_log.
   Op commit_at_new_nonces_;
   bool is_sealed_;

@@ -93,7 +93,7 @@ void Replica::confirm_freshness(MonotonicTime now) {
 // reported.
 std::vector<NodeId> Replica::list_awaited_next_members(const format::Entry* head) const {
   if (!(is_restored() || needs_freshness_proof()) || !is_member() || head == nullptr ||
-      head->op <= commit_ || head->kind != format::EntryKind::kReconfigure) {
+      head->op <= commit_ || !ends_epoch(*head)) {
     return {};
   }
   const format::Membership next = get_next_membership(*head);

@@ -20,9 +20,14 @@ bool Replica::is_backlogged() const {
          is_saving_space() || effects_.should_defer_entries();
 }
 
+// The entry can be of a later epoch, if a restore has lost the one that opened that epoch.
+bool Replica::ends_epoch(const format::Entry& entry) const {
+  return entry.kind == format::EntryKind::kReconfigure && entry.prepared_in.epoch >= view_.epoch;
+}
+
 bool Replica::has_pending_reconfiguration() const {
   const Op head = log_.get_head().op;
-  return head > commit_ && log_.find_entry(head)->kind == format::EntryKind::kReconfigure;
+  return head > commit_ && ends_epoch(*log_.find_entry(head));
 }
 
 bool Replica::reserve_offsets(std::uint64_t offset_count, MonotonicTime now) {
@@ -87,7 +92,7 @@ void Replica::commit_through(Op op) {
   const format::Entry& entry = *log_.find_entry(op);
   if (op > recorded_commit_) set_format_version(get_next_format_version(entry));
 
-  if (entry.kind == format::EntryKind::kReconfigure && entry.prepared_in.epoch == view_.epoch) {
+  if (ends_epoch(entry)) {
     // No correct primary prepares an entry after this one.
     truncate_after(op);
     enter_epoch(get_next_membership(entry));

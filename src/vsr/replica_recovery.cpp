@@ -112,12 +112,6 @@ bool Replica::may_vote_after_restore() const {
           vote_count >= std::min(membership_.get_majority_size(), membership_.members.size() - 1));
 }
 
-void Replica::confirm_loss(MonotonicTime now) {
-  advance_clock(now);
-  recovery_.confirm_loss();
-  advance_protocol();
-}
-
 // A founder that was created in a later epoch has a log_view of epoch 0, and no vote, until it
 // holds the entry that opened that epoch. Its log has only committed entries, as in enter_epoch.
 void Replica::adopt_opened_epoch() {

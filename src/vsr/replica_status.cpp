@@ -103,7 +103,7 @@ std::string Replica::describe_wait() const {
       return fmt::format("it needs the entry at op={} from a peer", missing->op);
     }
   }
-  if (is_primary() ? announced_.is_serving : current_.is_normal && !suspects_primary()) return "";
+  if (has_working_view()) return "";
   if (!may_vote_after_damage() && is_member() && !is_restored()) {
     return fmt::format(
         "{} that may have held records from offset={}: it needs a primary or "
@@ -115,6 +115,12 @@ std::string Replica::describe_wait() const {
   if (needs_epoch_confirmation() || is_restored()) return describe_old_disk();
   if (recovery_.is_head_unknown())
     return "the end of its log is damaged: it needs a primary or every member";
+  if (needs_loss_confirmation() && (!is_member() || is_hinted_epoch_lost())) {
+    return fmt::format(
+        "{}; if a majority was restored or lost, `vrlog node confirm-restore` on this node accepts "
+        "the loss of the records that no member has",
+        kLearnerWaitReason);
+  }
   if (!is_member()) return kLearnerWaitReason;
   if (const std::vector<NodeId> nodes = list_unproven_nodes(); !nodes.empty()) {
     return fmt::format(

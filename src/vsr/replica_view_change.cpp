@@ -71,9 +71,9 @@ void Replica::leave_normal_status(std::string_view reason) {
 
 std::optional<DoViewChange> Replica::make_vote() const {
   if (log_view_ == view_ || !is_view_durable() || !is_member() ||
-      get_durable_state().log_view.epoch < view_.epoch ||
-      (is_restored() && !may_vote_after_restore()) || !may_vote_after_damage() ||
-      needs_epoch_confirmation()) {
+      (get_durable_state().log_view.epoch < view_.epoch && !may_vote_with_earlier_log()) ||
+      !may_vote_after_loss() || (is_restored() && !may_vote_after_restore()) ||
+      !may_vote_after_damage() || needs_epoch_confirmation()) {
     return std::nullopt;
   }
   DoViewChange vote{.log_view = log_view_,

@@ -35,6 +35,8 @@ class StateMachineHost {
   virtual FormatVersion get_format_version() const = 0;
   // The leader epoch as of the last applied entry.
   virtual LeaderEpoch get_leader_epoch() const = 0;
+  // Above the leader epochs of any history that a restore has lost.
+  virtual LeaderEpoch get_min_leader_epoch() const { return {}; }
   // While this is true the state machine refuses requests that add retained data.
   virtual bool is_disk_full() const = 0;
   // Once this is true the state machine acknowledges no append, not even a duplicate.

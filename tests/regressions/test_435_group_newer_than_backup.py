@@ -1,25 +1,37 @@
 """`node confirm-restore` also resumes the groups that were created after the backup."""
 
-import pytest
-
+from faults.produce_connection import append_record
 from faults.test_restored_groups import back_up_nodes
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
-from regressions.restores import confirm_restores, restore_nodes
+from regressions.restores import confirm_restores, confirm_until_recovered, restore_nodes
 
 
-@pytest.mark.known_bug(435)
-def test_topic_newer_than_backup_resumes(start_fault_cluster):
-    cluster = start_fault_cluster(partition_count=1)
+def test_groups_newer_than_backup_resume(start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(partition_count=1, consumer_group_partition_count=1)
     backups = back_up_nodes(cluster, [1, 2], "replace")
     cluster.create_topic("later")
     cluster.produce_lines("later", ["kept"])
-    cluster.wait_until_recovered()
+    connect_client(cluster, 3).commit_offsets("group", {0: 1}, topic="later")
+    cluster.verify_replicas()
     restore_nodes(cluster, [1, 2], backups)
-    confirm_restores(cluster, [1, 2])
-    # The restored nodes learn of the topic only from the resumed control group.
-    wait_until(lambda: all(cluster.list_replicas(node_id, "later") for node_id in (1, 2)),
-               "replicas of the later topic")
-    confirm_restores(cluster, [1, 2])
-    with check_symptom():
-        assert cluster.consume_lines("later", "--timeout=8s") == ["kept"]
+    assert {"later", "__consumer_offsets"} <= confirm_until_recovered(cluster)
+    cluster.produce_lines("later", ["new"])
+    assert cluster.consume_lines("later") == ["kept", "new"]
+    assert connect_client(cluster, 3).fetch_committed_offset("group", "later") == (0, 1)
+    cluster.verify_replicas()
+
+
+def test_sole_member_reuses_no_offset_until_it_is_confirmed(start_fault_cluster):
+    cluster = start_fault_cluster(4, 1, 1)
+    cluster.run_admin("partition", "move", "events", 0, "--nodes", 1)
+    wait_until(lambda: not cluster.list_replicas(4, "events"), "no replica on node 4")
+    backups = back_up_nodes(cluster, [4], "replace")
+    cluster.run_admin("partition", "move", "events", 0, "--nodes", 4)
+    wait_until(lambda: not cluster.list_replicas(1, "events"), "no replica on node 1")
+    cluster.produce_lines("events", ["lost"])
+    restore_nodes(cluster, [4], backups)
+    wait_until(lambda: "confirm-restore" in str(cluster.list_replicas(4, "events")), "the reason")
+    assert append_record(cluster, 4) != 0
+    confirm_restores(cluster, [4])
+    cluster.produce_lines("events", ["new"])
+    assert cluster.consume_lines("events")[-1] == "new"

@@ -76,7 +76,11 @@ Result<> confirm_restore_if_alone(const std::vector<LocalNode>& nodes, NodeLaunc
       if (reason.starts_with(vsr::kLostWritesPrefix))
         return make_error(ErrorCode::kFailedPrecondition, "a replica waits because {}", reason);
     }
-    TRY(client.call_operation("node.confirm_restore"));
+    // A learner stands for a replica whose files are lost, which no restore of this node explains.
+    const bool has_learner = std::any_of(
+        replicas.begin(), replicas.end(),
+        [](const nlohmann::json& replica) { return replica.value("role", "") == "learner"; });
+    if (!has_learner) TRY(client.call_operation("node.confirm_restore"));
     return "";
   });
 }

@@ -3,6 +3,8 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "node/replica/lost_epochs.h"
+#include "partition/command.h"
 #include "storage/replica_files.h"
 
 namespace vrlog::node {
@@ -347,7 +349,7 @@ void HostedReplica::advance_replica() {
   update_witness();
   apply_entries();
   if (is_closed()) return;
-  if (!is_leading() && can_start_leading()) {
+  if (!is_leading() && can_start_leading() && skip_lost_leader_epochs()) {
     leading_view_ = replica_.get_leading_view();
     led_epoch_ = leader_epoch_;
     if (vsr::RecordStore* records = machine_->get_record_store())
@@ -411,6 +413,28 @@ bool HostedReplica::can_start_leading() const {
   // After an isolation the view is the same, and its earlier proposals must be applied first.
   const std::optional<format::EpochView> view = replica_.get_leading_view();
   return view && !is_isolated_ && std::pair(*view, replica_.get_applied_id().op) >= last_proposal_;
+}
+
+LeaderEpoch HostedReplica::get_min_leader_epoch() const {
+  return derive_min_leader_epoch(replica_.get_view().view);
+}
+
+// Returns true once the replica may lead. A format without RaiseEpochCommand takes one kViewStart
+// entry for each epoch.
+bool HostedReplica::skip_lost_leader_epochs() {
+  constexpr std::int32_t kMaxEntryCount = 1000;
+  const std::optional<LeaderEpoch> epoch = machine_->find_client_epoch();
+  const FormatVersion version = replica_.get_format_version();
+  if (!epoch || *epoch >= get_min_leader_epoch() ||
+      version >= partition::RaiseEpochCommand::kFirstVersion)
+    return true;
+  if (!replica_.can_propose() || replica_.get_status().head > replica_.get_applied_id().op)
+    return false;
+  const Buffer body = format::encode_value(context_.loop.generate_random(), version);
+  const std::int32_t entry_count = std::min(get_min_leader_epoch() - *epoch, kMaxEntryCount);
+  for (std::int32_t index = 0; index < entry_count; ++index)
+    replica_.propose_entry(format::EntryKind::kViewStart, body, 0, get_time());
+  return false;
 }
 
 void HostedReplica::stop_leading() {

@@ -100,6 +100,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // The primary as far as this replica knows, or NodeId{}.
   NodeId get_primary() const { return admission_.get_location().node; }
   LeaderEpoch get_leader_epoch() const override { return leader_epoch_; }
+  LeaderEpoch get_min_leader_epoch() const override;
   bool can_propose() const override;
   const vsr::Replica& get_protocol() const { return replica_; }
   vsr::StateMachine& get_machine() const { return *machine_; }
@@ -158,6 +159,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void update_witness();
   void apply_entries();
   bool can_start_leading() const;
+  bool skip_lost_leader_epochs();
   void stop_leading();
   void publish_location();
   bool has_proposal_space() const;

@@ -68,8 +68,10 @@ void PrimaryReconciler::reconcile_group(const control::ClusterMetadata& metadata
   const control::Assignment* assignment = metadata.find_assignment(group);
   if (assignment == nullptr || assignment->target_nodes.empty()) return;
   reconcile_digests(metadata, progress, now);
-  // Older metadata could name the targets that the present epoch has already left.
-  if (assignment->membership.epoch == replica_.get_protocol().get_membership().epoch) {
+  if (is_assigned_epoch_lost(*assignment)) {
+    propose_members(replica_.get_protocol().get_membership().members);
+  } else if (assignment->membership.epoch == replica_.get_protocol().get_membership().epoch) {
+    // Older metadata could name the targets that the present epoch has already left.
     reconcile_members(*assignment, known_leader, progress);
   }
   rewrite_sole_state();
@@ -93,6 +95,15 @@ LeaderEpoch PrimaryReconciler::get_reported_epoch() const {
   return replica_.get_machine().find_client_epoch().value_or(replica_.get_leader_epoch());
 }
 
+// The group has resumed from a backup before its nodes had the assignment. The control group
+// records its members once their epoch is the higher one.
+bool PrimaryReconciler::is_assigned_epoch_lost(const control::Assignment& assignment) const {
+  const format::Membership& membership = replica_.get_protocol().get_membership();
+  return replica_.get_protocol().is_hinted_epoch_lost() ||
+         (membership.epoch > MembershipEpoch{} && membership.epoch == assignment.membership.epoch &&
+          membership != assignment.membership);
+}
+
 void PrimaryReconciler::reconcile_members(const control::Assignment& assignment,
                                           const control::LeaderInfo* known_leader,
                                           const Progress& progress) {
@@ -101,8 +112,9 @@ void PrimaryReconciler::reconcile_members(const control::Assignment& assignment,
   const bool has_learner = progress.size() > membership.members.size();
   // A new epoch with the same member proves to the control group that the move did not commit.
   // Each one also raises the leader epoch, which a restore of all members leaves below the one that
-  // nodes and clients know.
+  // nodes and clients know. Last, it replaces a lost kReconfigure entry, which other replicas need.
   const bool needs_new_epoch =
+      replica_.get_protocol().get_applied_state().membership.epoch < membership.epoch ||
       (assignment.has_abandoned_move && !assignment.is_moving()) ||
       (known_leader != nullptr && known_leader->leader_epoch > get_reported_epoch());
   if (!(has_learner || assignment.is_moving() || needs_new_epoch) || !replica_.can_propose())
@@ -115,6 +127,11 @@ void PrimaryReconciler::reconcile_members(const control::Assignment& assignment,
   if (members.empty() ||
       (!needs_new_epoch && std::ranges::is_permutation(members, membership.members)))
     return;
+  propose_members(members);
+}
+
+void PrimaryReconciler::propose_members(const std::vector<format::Member>& members) {
+  if (!replica_.can_propose()) return;
   replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     // It fails while too few of members are caught up, and the next call tries again.
     (void)protocol.propose_reconfiguration(members, now);

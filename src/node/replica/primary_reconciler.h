@@ -29,8 +29,10 @@ class PrimaryReconciler {
   using Progress = std::vector<vsr::ReplicaProgress>;
 
   LeaderEpoch get_reported_epoch() const;
+  bool is_assigned_epoch_lost(const control::Assignment& assignment) const;
   void reconcile_members(const control::Assignment& assignment,
                          const control::LeaderInfo* known_leader, const Progress& progress);
+  void propose_members(const std::vector<format::Member>& members);
   bool may_adopt_members(const std::vector<format::Member>& members, const Progress& progress);
   void rewrite_sole_state();
   void reconcile_format(FormatVersion version);

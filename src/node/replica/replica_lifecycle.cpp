@@ -107,8 +107,6 @@ void ReplicaSet::start_replica(Slot& slot) {
   running_[slot.replica->get_group()] = {slot.replica.get(), &slot};
   ticks_.set_needs_every_tick(slot.replica->get_group(), true);
   running_groups_.insert(slot.replica->get_group());
-  // The confirmations of the other members can make this one the primary.
-  if (slot.replica->get_protocol().needs_loss_confirmation()) skip_lost_leader_epochs(slot);
   configure_partition(slot);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.start_protocol(now);
@@ -246,6 +244,9 @@ void ReplicaSet::observe_departed_group(NodeId sender, const vsr::Heartbeat& hea
   slot.heard_epoch = std::max(slot.heard_epoch, heartbeat.view.epoch);
   const auto* start_view = heartbeat.find_message<vsr::StartView>();
   if (start_view == nullptr || !start_view->is_serving) return;
+  // A primary that a restore has left behind the assignment can still count on this replica.
+  const control::Assignment* assignment = metadata_->find_assignment(heartbeat.group);
+  if (assignment != nullptr && heartbeat.view.epoch < assignment->membership.epoch) return;
   const MonotonicTime now = context_.loop.get_monotonic_time();
   const Duration timeout = context_.options.replica.failure_timeout;
   slot.serving_node = sender;
@@ -270,8 +271,14 @@ void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignm
   // The replica can be a member of an epoch that no primary has reported yet.
   const NodeId node_id = context_.options.node_id;
   const format::Membership& membership = slot.replica->get_protocol().get_membership();
+  // The protocol has no hint while its epoch equals the assignment's.
+  slot.is_assigned_epoch_lost =
+      slot.replica->get_protocol().is_hinted_epoch_lost() ||
+      (slot.is_assigned_epoch_lost && membership.epoch == assignment.membership.epoch &&
+       membership != assignment.membership);
   const bool is_needed =
-      assignment.includes_node(node_id) || slot.replica->get_protocol().get_fork() ||
+      assignment.includes_node(node_id) || slot.is_assigned_epoch_lost ||
+      slot.replica->get_protocol().get_fork() ||
       slot.heard_epoch > std::max(assignment.membership.epoch, membership.epoch) ||
       (membership.epoch > assignment.membership.epoch &&
        membership.find_member(node_id) != nullptr);
@@ -306,8 +313,7 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
        .is_deleted = config.deletion.has_value(),
        .is_mirror_target = config.is_mirror_target,
        .may_have_predecessor = topic_names_.has_predecessor(*metadata_->find_topic(group.topic)),
-       .min_leader_epoch =
-           std::max(slot.min_leader_epoch, metadata_->find_topic(group.topic)->min_leader_epoch)});
+       .min_leader_epoch = metadata_->find_topic(group.topic)->min_leader_epoch});
   slot.replica->set_fenced_nodes(config.deletion ? config.deletion->fenced_nodes
                                                  : std::set<NodeId>());
 }
@@ -318,7 +324,7 @@ bool ReplicaSet::is_epoch_current(Slot& slot) const {
   const GroupId group = slot.replica->get_group();
   const vsr::Replica& protocol = slot.replica->get_protocol();
   const MembershipEpoch epoch = protocol.get_membership().epoch;
-  const bool is_asserted = slot.operator_confirmed_epoch == epoch;
+  const bool is_asserted = slot.operator_confirmed_epoch == epoch || protocol.is_loss_confirmed();
   // An old copy has lost the later records, even if its epoch is still the latest.
   if (protocol.is_restored() && !is_asserted) return false;
   const control::Assignment* assignment = metadata_->find_assignment(group);
@@ -355,22 +361,9 @@ void ReplicaSet::confirm_restore() {
   for (auto& [group, slot] : slots_) {
     if (slot.state != SlotState::kRunning) continue;
     const vsr::Replica& protocol = slot.replica->get_protocol();
-    if (protocol.needs_loss_confirmation()) skip_lost_leader_epochs(slot);
-    if (!protocol.needs_epoch_confirmation()) continue;
-    slot.operator_confirmed_epoch = protocol.get_membership().epoch;
+    if (protocol.needs_epoch_confirmation())
+      slot.operator_confirmed_epoch = protocol.get_membership().epoch;
   }
-}
-
-// A consumer detects a truncation only if the records after it have an epoch that it has not seen.
-void ReplicaSet::skip_lost_leader_epochs(Slot& slot) const {
-  // Covers the view changes that a restored control group has forgotten too.
-  constexpr std::int32_t kLostEpochMargin = 10'000;
-  const control::LeaderInfo* leader = dependencies_.view.find_leader(slot.replica->get_group());
-  const LeaderEpoch epoch = std::max(
-      leader != nullptr ? leader->leader_epoch : LeaderEpoch{},
-      slot.replica->get_machine().find_client_epoch().value_or(slot.replica->get_leader_epoch()));
-  slot.min_leader_epoch = std::min(epoch, LeaderEpoch{INT32_MAX / 2}) + kLostEpochMargin;
-  configure_partition(slot);
 }
 
 void ReplicaSet::create_learner(GroupId group) {

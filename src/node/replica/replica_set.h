@@ -196,8 +196,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     MembershipEpoch heard_epoch;
     // The epoch that confirm_restore declared to be the group's latest.
     std::optional<MembershipEpoch> operator_confirmed_epoch;
-    // Above the leader epochs of the history that a restore has lost.
-    LeaderEpoch min_leader_epoch;
+    // A restore has lost the assignment's epoch, so a node that has left can have the only copy.
+    bool is_assigned_epoch_lost = false;
     std::unique_ptr<EpochSurvey> epoch_survey;
     std::unique_ptr<UnusableSegments> unusable_segments;
   };
@@ -258,7 +258,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void configure_partition(const Slot& slot) const;
   bool is_epoch_current(Slot& slot) const;
   void confirm_current_epoch(Slot& slot) const;
-  void skip_lost_leader_epochs(Slot& slot) const;
   void create_learner(GroupId group);
   void reincarnate_replica(HostedReplica& replica);
   UnusableSegments& get_unusable_segments(GroupId group);

@@ -102,6 +102,7 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   if (!slot.replica->is_voting()) nonvoting_groups_.insert(group);
   update_reconciler(slot);
   if (slot.reconciler) {
+    if (slot.replica->get_protocol().is_hinted_epoch_lost()) reconcile_replica(group);
     reconcile_primary(group);
     if (refuses_new_producers(slot)) full_producer_group_ = group;
   } else if (slot.replica->get_protocol().get_fork()) {
@@ -112,6 +113,8 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
     reconcile_replica(group);
   } else if (slot.replica->get_protocol().needs_new_incarnation()) {
     reincarnate_replica(*slot.replica);
+  } else if (slot.is_assigned_epoch_lost) {
+    reconcile_replica(group);
   } else {
     // A view change with every member can make a started reincarnation unnecessary.
     slot.replica->set_suspended(false);

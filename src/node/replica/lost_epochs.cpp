@@ -1,0 +1,29 @@
+#include "node/replica/lost_epochs.h"
+
+#include "partition/command.h"
+
+namespace vrlog::node {
+namespace {
+
+// Covers the view changes that a restored control group has forgotten too.
+constexpr std::uint32_t kLostEpochMargin = 10'000;
+// Leaves room for later view changes.
+constexpr std::uint32_t kMaxMinEpoch = 2'000'000'000;
+constexpr std::chrono::sys_days kClockOrigin = std::chrono::year(2026) / 1 / 1;
+
+}  // namespace
+
+View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, WallTime now) {
+  std::int64_t epoch = known_epoch.value;
+  // Only the clock tells two restores of a whole cluster from the same backup apart.
+  if (version >= partition::RaiseEpochCommand::kFirstVersion)
+    epoch = std::max(epoch, std::min<std::int64_t>((now - kClockOrigin) / 1s, kMaxMinEpoch / 2));
+  return View{static_cast<std::uint32_t>(epoch) + kLostEpochMargin};
+}
+
+LeaderEpoch derive_min_leader_epoch(View view) {
+  if (view.value < kLostEpochMargin) return {};
+  return LeaderEpoch{static_cast<std::int32_t>(std::min(view.value, kMaxMinEpoch))};
+}
+
+}  // namespace vrlog::node
