@@ -9,11 +9,17 @@ A missing or damaged file counted as empty, and the node's replicas stayed fresh
 
 ## Fix
 
-A commit in a group with peers implies that the file was written. A boot that finds such a commit and no file discards its proofs,
-so its replicas must hear the other members, which know the clone. That needs format 4, where every peer has a generation.
+A commit in a group with peers implies that the file was written. A boot that finds such a commit and no file discards its proofs.
+That needs format 4, where every peer has a generation. Below it, a disk that 1.2.4 has written looks the same.
 
-Attesting that node removes the protection. With five members, it can also become fresh without hearing the clone, and then does
-not refuse the original itself.
+That first fix was incomplete. An attestation made the node fresh again, and so did members that knew the clone but never said so.
+
+The node now rebuilds the file. It holds the frames of each peer until it has merged that peer's file into its own. A replica becomes
+fresh after reports from a majority that does not count itself, and such a majority has stored the clone, so the two share a third node.
+An attestation is refused until each group has that many merged members. The file records the loss and the merged nodes under node ID 0,
+which older releases preserve, so a restart forgets neither.
+
+A peer that runs a release before 1.5.0 cannot report its file. It is heard without that, and does not count toward an attestation.
 
 ## Test
 
@@ -21,4 +27,5 @@ not refuse the original itself.
 
 ## Cost
 
-Such a boot counts as a reboot.
+Such a boot counts as a reboot, and the first contact with each peer takes one more request and one more write. Beside a member of three
+that never returns, the node cannot be attested, and needs one boot with `cold_start_quorum = "majority"`.

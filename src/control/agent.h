@@ -66,6 +66,8 @@ class AgentHost {
   virtual void handle_disk_rollback(const std::string& reason) = 0;
   // An operator states that this node's disk was not rolled back.
   virtual void attest_disk(Function<void(Result<>)> on_done) = 0;
+  // Returns the generations of other nodes' disks that this node has stored, as JSON text.
+  virtual Result<std::string> report_peer_generations() = 0;
   // Merges the recent load of nodes, which include this one, into JSON text.
   virtual void report_load(const std::vector<NodeId>& nodes,
                            Function<void(std::string)> on_done) = 0;
@@ -165,6 +167,9 @@ class Agent {
                                      MetadataVersion base_version, AdminCallback on_done) = 0;
   // Calls AgentHost::attest_disk on node, which may be this one. It needs no control quorum.
   virtual void request_attestation(NodeId node, Function<void(Result<>)> on_done) = 0;
+  // Calls AgentHost::report_peer_generations on node. It needs no control quorum.
+  virtual void request_peer_generations(NodeId node,
+                                        Function<void(Result<std::string>)> on_done) = 0;
   // Calls AgentHost::report_load on nodes.front(). It needs no control quorum.
   virtual void request_load(const std::vector<NodeId>& nodes, Duration timeout,
                             Function<void(Result<std::string>)> on_done) = 0;

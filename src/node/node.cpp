@@ -82,7 +82,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   }
 
   Result<> start_shards(const std::vector<io::EventLoop*>& loops, storage::VolumeSet& volumes,
-                        BootPositions boot_positions) {
+                        BootPositions boot_positions, bool are_generations_lost) {
     boot_positions_ = std::move(boot_positions);
     boot_positions_.finish_boot(volumes.directories);
     const storage::DataDirectory& directory = volumes.directories.front();
@@ -128,7 +128,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       shard->get_exchange().connect_shards(exchanges_);
       shard->set_format_level(directory.node.format_level);
     }
-    load_peer_generations(directory);
+    load_peer_generations(directory, are_generations_lost);
     problem_monitor_.emplace(all_shards_, volumes_, environment_, *agent_);
     readiness_.emplace(shards_, *problem_monitor_);
     client_migration_.emplace(options_, identity_.process_id, all_shards_);
@@ -327,14 +327,20 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
             .control = options_.control};
   }
 
-  void load_peer_generations(const storage::DataDirectory& directory) {
-    peer_generations_.emplace(directory, *store_, [this](const auto& generations) {
-      all_shards_.post_to_all(
-          [generations](Shard& shard) { shard.apply_peer_generations(generations); });
-    });
+  void load_peer_generations(const storage::DataDirectory& directory, bool is_lost) {
+    peer_generations_.emplace(
+        directory, is_lost, *store_, loop_, *agent_, [this](const auto& generations) {
+          all_shards_.post_to_all(
+              [generations](Shard& shard) { shard.apply_peer_generations(generations); });
+        });
     const auto stored =
         std::make_shared<const PeerGenerations>(peer_generations_->get_generations());
     for (Shard* shard : all_shards_.shards) shard->apply_peer_generations(stored);
+  }
+
+  Result<> check_storage_owned() const {
+    if (store_ != nullptr) return {};
+    return make_error(ErrorCode::kUnavailable, "the process has released its data directory");
   }
 
   Shard& create_shard(io::EventLoop& loop, std::uint32_t shard_count) {
@@ -508,7 +514,13 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
   void attest_disk(Function<void(Result<>)> on_done) override {
     if (const Result<> started = agent_->check_identity_verified(); !started)
       return on_done(started);
-    attest_local_disk(shards_, std::move(on_done));
+    if (const Result<> owned = check_storage_owned(); !owned) return on_done(owned);
+    attest_local_disk(shards_, peer_generations_->get_generations(), std::move(on_done));
+  }
+
+  Result<std::string> report_peer_generations() override {
+    TRY(check_storage_owned());
+    return peer_generations_->encode_report();
   }
 
   void report_load(const std::vector<NodeId>& nodes, Function<void(std::string)> on_done) override {
@@ -570,6 +582,7 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
   const auto shard_count = static_cast<std::uint32_t>(loops.size() - options.frontend_count);
   io::EventLoop& loop = *loops.front();
   BootPositions boot_positions;
+  bool are_generations_lost = false;
   storage::VolumeSet volumes = TRY(storage::start_volumes(
       loop,
       {.node_id = options.node_id,
@@ -581,11 +594,11 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
       options.list_data_directories(),
       [&](const auto& directory) { return check_replicas(loop.get_disk(), directory); },
       [&](auto directories) {
-        check_peer_generations(directories);
+        are_generations_lost = check_peer_generations(directories);
         boot_positions.record_positions(loop.get_disk(), directories);
       }));
   auto node = std::make_unique<RunningNode>(options, loop, environment);
-  TRY(node->start_shards(loops, volumes, std::move(boot_positions)));
+  TRY(node->start_shards(loops, volumes, std::move(boot_positions), are_generations_lost));
   return node;
 }
 

@@ -1,5 +1,6 @@
 """A node that has lost its *.frame files forms no majority with the original of a cloned disk."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,8 +13,7 @@ from harness.commands import wait_until
 from regressions.appends import append_values, check_offset_not_reused
 
 
-@pytest.mark.parametrize("is_attested", [
-    False, pytest.param(True, marks=pytest.mark.known_bug(110, is_race=True))])
+@pytest.mark.parametrize("is_attested", [False, True])
 def test_original_does_not_reuse_offset_of_clone(start_fault_cluster, is_attested):
     cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, digest_interval=None)
     with kill_nodes(cluster, [1]), clone_node_1(cluster) as clone:
@@ -30,3 +30,60 @@ def test_original_does_not_reuse_offset_of_clone(start_fault_cluster, is_atteste
         if is_attested:
             executor.submit(cluster.run_admin, "node", "attest-disk", 3, node_id=3)
         check_offset_not_reused(cluster, 1, offset)
+
+
+def test_attestation_is_refused_until_the_other_members_have_reported(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1)
+    cluster.produce_lines("events", ["value"])
+    cluster.verify_replicas()
+    cluster.run_dev("stop", 3)
+    cluster.run_dev("kill", 2)
+    (cluster.get_data_directory(3) / "peer-generations.frame").unlink()
+    cluster.start_node(3)
+    wait_until((cluster.get_data_directory(3) / "peer-generations.frame").exists, "a new file")
+
+    def attest_node_3():
+        return cluster.call_node(3, "node.attest_disk", node_ids=[3])
+
+    cluster.run_dev("kill", 3)
+    cluster.start_node(3)
+    wait_until(lambda: "the copies of nodes [2]" in str(attest_node_3()), "the refusal", 20)
+    cluster.start_node(2)
+    cluster.wait_until_recovered()
+    wait_until(lambda: attest_node_3()["attested_nodes"], "the attestation")
+
+
+def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster):
+    cluster = start_fault_cluster(6, 1, 5, disk_size=DISK_SIZE, digest_interval=None)
+    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=6", "--force")
+    cluster.run_admin("partition", "move", "events", 0, "--nodes", "2,1,3,4,5")
+    cluster.wait_until_recovered()
+
+    def wait_until_in_view(node_id):
+        wait_until(lambda: any(replica["role"] in ("primary", "backup")
+                               and replica["end_offset"] > offset
+                               for replica in cluster.list_replicas(node_id, "events")),
+                   f"the log on {node_id=}")
+
+    # Without the control group, the clone cannot register. Node 5 never hears it.
+    cluster.run_dev("kill", 1, 5, 6)
+    with clone_node_1(cluster) as clone:
+        # Peers connect only to the registered address.
+        shutil.copy(cluster.get_node_directory(1) / "node.toml", clone.get_node_directory(1))
+        offset = append_values(cluster, 2, [b"first"])
+        clone.start_node(1)
+        wait_until_in_view(1)
+        with kill_nodes(cluster, [3]):
+            offset = append_values(cluster, 2, [b"second"])
+            clone.run_dev("kill", 1)
+            (cluster.get_data_directory(3) / "peer-generations.frame").unlink()
+            cluster.start_node(5)
+        for node_id in (3, 5):
+            wait_until_in_view(node_id)
+        cluster.run_dev("kill", 3, 5)
+        clone.start_node(1)
+        offset = append_values(cluster, 2, [b"acknowledged"])
+        cluster.run_dev("kill", 2, 4)
+    cluster.start_nodes([1, 3, 5])
+    check_offset_not_reused(cluster, 3, offset)
+    wait_until(lambda: "event=process_restarting" in cluster.read_log(1), "the detection")

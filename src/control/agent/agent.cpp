@@ -19,6 +19,7 @@ namespace {
 // The only operations of an AdminRequest that any node executes, and not just the control primary.
 constexpr std::string_view kAttestationOperation = "node.attest_local_disk";
 constexpr std::string_view kLoadOperation = "node.report_load";
+constexpr std::string_view kGenerationsOperation = "node.report_peer_generations";
 
 Result<std::vector<NodeId>> parse_node_ids(const std::string& arguments_json) {
   const Json json = TRY(parse_json(arguments_json));
@@ -151,12 +152,14 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void request_load(const std::vector<NodeId>& nodes, Duration timeout,
                     Function<void(Result<std::string>)> on_done) override {
-    transport_.call_node<AdminReply>(
-        nodes.front(),
-        AdminRequest{std::string(kLoadOperation), serialize_json({{"node_ids", nodes}})}, timeout,
-        [on_done = std::move(on_done)](const Result<AdminReply>& reply) mutable {
-          on_done(reply.map([](const AdminReply& body) { return body.result_json; }));
-        });
+    request_json(nodes.front(),
+                 {std::string(kLoadOperation), serialize_json({{"node_ids", nodes}})}, timeout,
+                 std::move(on_done));
+  }
+
+  void request_peer_generations(NodeId node, Function<void(Result<std::string>)> on_done) override {
+    request_json(node, {.operation = std::string(kGenerationsOperation)},
+                 context_.options.control.session_timeout, std::move(on_done));
   }
 
   void stop_reporting() override {
@@ -226,6 +229,15 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   }
 
   bool is_primary() const { return primary_ && primary_->has_quorum(); }
+
+  void request_json(NodeId node, AdminRequest request, Duration timeout,
+                    Function<void(Result<std::string>)> on_done) {
+    transport_.call_node<AdminReply>(
+        node, std::move(request), timeout,
+        [on_done = std::move(on_done)](const Result<AdminReply>& reply) mutable {
+          on_done(reply.map([](const AdminReply& body) { return body.result_json; }));
+        });
+  }
 
   void dispatch_message(Sender sender, Message message) {
     std::visit([&](auto& value) { this->handle_message(sender, std::move(value)); }, message);
@@ -311,6 +323,10 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       context_.host.attest_disk([on_reply = std::move(on_reply)](const Result<>& result) mutable {
         on_reply(result ? ReplyBody(Acknowledgement{}) : make_failure(result.error()));
       });
+    } else if (request.operation == kGenerationsOperation) {
+      const Result<std::string> report = context_.host.report_peer_generations();
+      on_reply(report ? ReplyBody(AdminReply{.result_json = *report})
+                      : make_failure(report.error()));
     } else if (request.operation == kLoadOperation) {
       const Result<std::vector<NodeId>> nodes = parse_node_ids(request.arguments_json);
       if (!nodes) return on_reply(make_failure(nodes.error()));

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "control/admin/arguments.h"
+#include "control/text.h"
 
 namespace vrlog::node {
 namespace {
@@ -18,16 +19,47 @@ Result<std::vector<NodeId>> parse_node_ids(const nlohmann::json& json) {
                     nodes.size(), kMaxNodeCount);
 }
 
-Result<> check_attestable(Shard& shard) {
+// A majority of the members, not counting a clone, has stored its generation. Returns the members
+// that have not reported theirs, unless those that have must include one of that majority.
+std::vector<NodeId> list_unmerged_members(const vsr::Replica& protocol,
+                                          const PeerGenerations& generations) {
+  const format::Membership& membership = protocol.get_membership();
+  std::vector<NodeId> nodes;
+  std::size_t merged_count = 0;
+  for (const format::Member& member : membership.members) {
+    if (member.node == protocol.get_durable_state().identity.node) continue;
+    if (generations.needs_merge(member.node)) {
+      nodes.push_back(member.node);
+    } else {
+      ++merged_count;
+    }
+  }
+  // Each member of two has every acknowledged entry.
+  if (membership.members.size() <= 2 || merged_count >= membership.get_majority_size()) return {};
+  return nodes;
+}
+
+Result<> check_attestable(const PeerGenerations& generations, Shard& shard) {
   if (shard.get_replicas() == nullptr)
     return make_error(ErrorCode::kUnavailable, "the process has released its data directory");
   bool is_restored = false;
-  shard.get_replicas()->for_each_replica(
-      [&](const HostedReplica& replica) { is_restored |= replica.get_protocol().is_restored(); });
-  if (!is_restored) return {};
+  std::set<NodeId> unmerged_nodes;
+  shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
+    is_restored |= replica.get_protocol().is_restored();
+    for (const NodeId node : list_unmerged_members(replica.get_protocol(), generations))
+      unmerged_nodes.insert(node);
+  });
+  if (is_restored) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "its disk was restored from an older state; start the other members of its "
+                      "groups, from which it recovers");
+  }
+  if (unmerged_nodes.empty()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "its disk was restored from an older state; start the other members of its "
-                    "groups, from which it recovers");
+                    "it has lost peer-generations.frame and needs the copies of nodes [{}]; start "
+                    "those with release 1.5.0 or later, or, if no disk of any member was cloned or "
+                    "restored, boot it once with cold_start_quorum = \"majority\"",
+                    control::join_values(unmerged_nodes, ", "));
 }
 
 void attest_shard(Shard& shard, Task on_done) {
@@ -67,15 +99,17 @@ void attest_disks(control::Agent& agent, const nlohmann::json& arguments,
   completion.seal_parts();
 }
 
-void attest_local_disk(const ShardSet& shards, Function<void(Result<>)> on_done) {
-  shards.query_all(&check_attestable, [&shards, on_done = std::move(on_done)](
-                                          const std::vector<Result<>>& results) mutable {
-    for (const Result<>& result : results) {
-      if (!result) return on_done(result);
-    }
-    log_warning("event=disk_attested");
-    shards.run_on_all(&attest_shard, [on_done = std::move(on_done)]() mutable { on_done({}); });
-  });
+void attest_local_disk(const ShardSet& shards, const PeerGenerations& generations,
+                       Function<void(Result<>)> on_done) {
+  shards.query_all(
+      std::bind_front(&check_attestable, generations),
+      [&shards, on_done = std::move(on_done)](const std::vector<Result<>>& results) mutable {
+        for (const Result<>& result : results) {
+          if (!result) return on_done(result);
+        }
+        log_warning("event=disk_attested");
+        shards.run_on_all(&attest_shard, [on_done = std::move(on_done)]() mutable { on_done({}); });
+      });
 }
 
 }  // namespace vrlog::node

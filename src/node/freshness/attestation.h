@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/agent.h"
+#include "node/freshness/peer_generations.h"
 #include "node/shard_set.h"
 
 // An operator's statement that disks were not rolled back. Nothing of it is written to a disk.
@@ -10,7 +11,9 @@ namespace vrlog::node {
 void attest_disks(control::Agent& agent, const nlohmann::json& arguments,
                   control::Agent::AdminCallback on_done);
 
-// Makes every replica of this process fresh. It changes nothing if any is known to be restored.
-void attest_local_disk(const ShardSet& shards, Function<void(Result<>)> on_done);
+// Makes every replica of this process fresh. It changes nothing if any is known to be restored,
+// or may have forgotten the clone of another member.
+void attest_local_disk(const ShardSet& shards, const PeerGenerations& generations,
+                       Function<void(Result<>)> on_done);
 
 }  // namespace vrlog::node

@@ -1,5 +1,11 @@
 #include "node/freshness/peer_generations.h"
 
+#include <absl/strings/escaping.h>
+
+#include <cstring>
+
+#include "base/log.h"
+#include "control/admin/arguments.h"
 #include "storage/files.h"
 
 namespace vrlog::node {
@@ -8,6 +14,22 @@ namespace {
 constexpr const char* kFileName = "peer-generations";
 // The protocol repeats the frames that are dropped beyond this size.
 constexpr std::size_t kMaxHeldSize = 1 << 20;
+constexpr Duration kRetryDelay = 100ms;
+
+// Releases before 1.5.0 cannot report their file.
+bool awaits_report(const PeerGenerations& generations, const net::PeerIdentity& peer) {
+  return generations.needs_merge(peer.node_id) &&
+         (peer.build_version.empty() || strverscmp(peer.build_version.c_str(), "1.5.0") >= 0);
+}
+
+Result<PeerGenerations> decode_report(const std::string& report) {
+  const control::Json json = TRY(control::parse_json(report));
+  std::string bytes;
+  if (!json.is_string() || !absl::Base64Unescape(json.get<std::string>(), &bytes))
+    return make_error(ErrorCode::kCorruption, "the report of generations is no Base64 string");
+  return format::decode_value<PeerGenerations>(Buffer::copy_from(to_bytes(bytes)),
+                                               PeerGenerations::kFirstVersion);
+}
 
 // A commit takes a message of a peer, which follows the write of the file.
 bool has_heard_peer(const storage::DataDirectory& directory) {
@@ -22,10 +44,16 @@ bool has_heard_peer(const storage::DataDirectory& directory) {
 
 }  // namespace
 
-void check_peer_generations(std::span<storage::DataDirectory> directories) {
-  if (!directories.front().files.contains(kFileName) &&
-      std::ranges::any_of(directories, has_heard_peer))
-    storage::discard_proofs(directories, "peer-generations.frame is missing or damaged");
+bool check_peer_generations(std::span<storage::DataDirectory> directories) {
+  if (directories.front().files.contains(kFileName) ||
+      std::ranges::none_of(directories, has_heard_peer))
+    return false;
+  storage::discard_proofs(directories, "peer-generations.frame is missing or damaged");
+  return true;
+}
+
+bool PeerGenerations::needs_merge(NodeId node) const {
+  return nodes.contains(NodeId{}) && !find_generation(NodeId{}, DiskId{node.value});
 }
 
 std::optional<DiskGeneration> PeerGenerations::find_generation(NodeId node, DiskId disk) const {
@@ -46,16 +74,58 @@ Result<PeerGenerations> read_peer_generations(const storage::DataDirectory& dire
       generations.error());
 }
 
-PeerGenerationStore::PeerGenerationStore(const storage::DataDirectory& directory,
-                                         storage::MirroredNodeStore& store, Publisher publish)
-    : store_(store), publish_(std::move(publish)) {
-  const auto file = directory.files.find(kFileName);
-  if (file == directory.files.end()) return;
-  store.adopt_unversioned_file(kFileName, file->second);
-  generations_ = read_peer_generations(directory).value();
+PeerGenerationStore::PeerGenerationStore(const storage::DataDirectory& directory, bool is_file_lost,
+                                         storage::MirroredNodeStore& store, io::EventLoop& loop,
+                                         control::Agent& agent, Publisher publish)
+    : store_(store),
+      agent_(agent),
+      publish_(std::move(publish)),
+      generations_(read_peer_generations(directory).value()) {
+  if (const auto file = directory.files.find(kFileName); file != directory.files.end())
+    store.adopt_unversioned_file(kFileName, file->second);
+  if (is_file_lost) generations_.nodes.try_emplace(NodeId{});
+  durable_generations_ = std::make_shared<const PeerGenerations>(generations_);
+  // The shards then call record_peer for each peer whose frames they still hold.
+  retry_timer_ = loop.create_timer([this] {
+    is_retry_scheduled_ = false;
+    publish_(durable_generations_);
+  });
+}
+
+std::string PeerGenerationStore::encode_report() const {
+  const Buffer content = format::encode_value(generations_, PeerGenerations::kFirstVersion);
+  return control::serialize_json(absl::Base64Escape(std::string(to_string_view(content))));
+}
+
+void PeerGenerationStore::request_report(NodeId node) {
+  if (!requested_nodes_.insert(node).second) return;
+  agent_.request_peer_generations(
+      node, lifetime_.guard_callback([this, node](const Result<std::string>& report) {
+        requested_nodes_.erase(node);
+        if (report && merge_report(node, *report)) return;
+        if (!std::exchange(is_retry_scheduled_, true)) retry_timer_->start_timer(kRetryDelay);
+      }));
+}
+
+Result<> PeerGenerationStore::merge_report(NodeId node, const std::string& report) {
+  PeerGenerations reported = TRY(decode_report(report));
+  reported.nodes.erase(NodeId{});
+  for (const auto& [owner, disks] : reported.nodes) {
+    for (const auto& [disk, generation] : disks) {
+      const auto known = generations_.find_generation(owner, disk);
+      if (!known || get_boot_count(*known) < get_boot_count(generation))
+        generations_.nodes[owner][disk] = generation;
+    }
+  }
+  generations_.nodes[NodeId{}].try_emplace(DiskId{node.value});
+  log_info("event=peer_generations_merged source={}", node);
+  is_changed_ = true;
+  write_file();
+  return {};
 }
 
 void PeerGenerationStore::record_peer(const net::PeerIdentity& peer) {
+  if (awaits_report(generations_, peer)) return request_report(peer.node_id);
   const std::optional<DiskGeneration> generation = net::find_disk_generation(peer);
   const auto known = generations_.find_generation(peer.node_id, peer.disk_id);
   if (!generation || (known && get_boot_count(*known) >= get_boot_count(*generation))) return;
@@ -97,6 +167,7 @@ bool PeerGenerationFilter::is_disk_replaced(const net::PeerIdentity& peer,
 }
 
 bool PeerGenerationFilter::is_recorded(const net::PeerIdentity& peer) const {
+  if (awaits_report(*generations_, peer)) return false;
   const std::optional<DiskGeneration> generation = net::find_disk_generation(peer);
   return !generation || generation == generations_->find_generation(peer.node_id, peer.disk_id);
 }

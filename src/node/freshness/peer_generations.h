@@ -3,7 +3,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "base/lifetime.h"
+#include "control/agent.h"
 #include "control/metadata.h"
 #include "net/peer_network.h"
 #include "net/process_id.h"
@@ -15,9 +18,12 @@ namespace vrlog::node {
 struct PeerGenerations {
   static constexpr FormatVersion kFirstVersion{4};
 
+  // NodeId{} marks a file that replaces a lost one. Its keys are the IDs of the merged nodes.
   std::map<NodeId, std::map<DiskId, DiskGeneration>> nodes;
 
   std::optional<DiskGeneration> find_generation(NodeId node, DiskId disk) const;
+  // Whether the file was lost once, and node may have generations that are still missing here.
+  bool needs_merge(NodeId node) const;
 
   static void visit_fields(auto& self, auto& field) { field("nodes", self.nodes); }
 };
@@ -26,30 +32,42 @@ struct PeerGenerations {
 Result<PeerGenerations> read_peer_generations(const storage::DataDirectory& directory);
 
 // A node that has lost the file could count the original of a cloned disk, so its replicas must
-// hear the other members before they are fresh again.
-void check_peer_generations(std::span<storage::DataDirectory> directories);
+// hear the other members before they are fresh again. Returns whether it is lost.
+bool check_peer_generations(std::span<storage::DataDirectory> directories);
 
-// Writes the file, on shard 0.
+// Writes the file, on shard 0. After a loss, it merges the file of each peer before it records that
+// peer.
 class PeerGenerationStore {
  public:
   using Publisher = Function<void(std::shared_ptr<const PeerGenerations>)>;
 
   // publish receives each content once it is durable.
-  PeerGenerationStore(const storage::DataDirectory& directory, storage::MirroredNodeStore& store,
+  PeerGenerationStore(const storage::DataDirectory& directory, bool is_file_lost,
+                      storage::MirroredNodeStore& store, io::EventLoop& loop, control::Agent& agent,
                       Publisher publish);
 
   // Includes changes that are not durable yet.
   const PeerGenerations& get_generations() const { return generations_; }
   void record_peer(const net::PeerIdentity& peer);
+  // See control::AgentHost::report_peer_generations.
+  std::string encode_report() const;
 
  private:
+  void request_report(NodeId node);
+  Result<> merge_report(NodeId node, const std::string& report);
   void write_file();
 
   storage::MirroredNodeStore& store_;
+  control::Agent& agent_;
   Publisher publish_;
   PeerGenerations generations_;
+  std::shared_ptr<const PeerGenerations> durable_generations_;
+  std::set<NodeId> requested_nodes_;
+  std::unique_ptr<io::Timer> retry_timer_;
+  bool is_retry_scheduled_ = false;
   bool is_changed_ = false;
   bool is_writing_ = false;
+  Lifetime lifetime_;
 };
 
 // Holds the replication frames that one shard receives until their sender's generation is durable.

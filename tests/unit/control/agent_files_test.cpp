@@ -39,6 +39,7 @@ class FakeHost final : public AgentHost, public net::PeerHost {
   void handle_join_refusal(const Error& error) override { FAIL() << error.message; }
   void report_load(const std::vector<NodeId>& /*nodes*/,
                    Function<void(std::string)> /*on_done*/) override {}
+  Result<std::string> report_peer_generations() override { return {}; }
   void attest_disk(Function<void(Result<>)> on_done) override { on_done({}); }
   void handle_disk_rollback(const std::string& reason) override { FAIL() << reason; }
 
