@@ -3,6 +3,7 @@
 import socketserver
 import struct
 import time
+import uuid
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -20,6 +21,7 @@ OFFSET_OUT_OF_RANGE, UNKNOWN_TOPIC, UNSUPPORTED_VERSION = 1, 3, 35
 EARLIEST_TIMESTAMP = -2
 CONTROL_BIT = 0x20
 PRODUCER_ID = 7
+TOPIC_ID_METADATA_VERSION = 12
 
 
 @dataclass
@@ -29,6 +31,8 @@ class MockLog:
     batches: list[tuple[int, bytes]] = field(default_factory=list)
     # The first offset and the end offset of each.
     aborted_transactions: list[tuple[int, int]] = field(default_factory=list)
+    # That of partition 0 is the ID of the topic.
+    topic_id: uuid.UUID = field(default_factory=uuid.uuid4)
 
     @property
     def end_offset(self) -> int:
@@ -64,6 +68,7 @@ class MockKafka(socketserver.ThreadingTCPServer):
         self.bootstrap = f"127.0.0.1:{port}"
         self.broker = (1, "127.0.0.1", port)
         self.topics: dict[str, list[MockLog]] = {}
+        self.has_topic_ids = True
         self.settings: dict[str, str] = {}
         # The committed offsets by group and partition index.
         self.commits: dict[str, dict[int, int]] = {}
@@ -87,6 +92,12 @@ class MockKafka(socketserver.ThreadingTCPServer):
             (0 if name in self.topics else UNKNOWN_TOPIC, name, False,
              [(0, index, 1, [1], [1]) for index in range(len(self.topics.get(name, [])))])
             for name in (self.topics if request.topics is None else request.topics)]
+
+    def encode_topic_id(self, request: bytes) -> bytes:
+        """Answers Metadata version 12, which kafka-python lacks, for one short topic name."""
+        name = request[19:18 + request[18]]
+        return struct.pack(f">xiBxiBhB{len(name)}s16s?Bixx", 0, 1, 1, 2, 0, len(name) + 1, name,
+                           self.topics[name.decode()][0].topic_id.bytes, False, 1, 0)
 
     def list_offsets(self, request: Any) -> Any:
         def find_offset(log: MockLog, timestamp: int) -> int:
@@ -126,9 +137,16 @@ class RequestHandler(socketserver.StreamRequestHandler):
             frame = self.rfile.read(int.from_bytes(prefix, "big"))
             key, version, correlation_id, client_id_size = struct.unpack_from(">hhih", frame)
             request_type = next(known for known in self.server.handlers if known.API_KEY == key)
-            fields: Any = (UNSUPPORTED_VERSION, [])
+            request = frame[10 + client_id_size:]
+            encode_response = request_type.RESPONSE_TYPE.SCHEMA.encode
             if version == request_type.API_VERSION:
-                request = request_type.decode(frame[10 + client_id_size:])
-                fields = self.server.handlers[request_type](request)
-            body = request_type.RESPONSE_TYPE.SCHEMA.encode(fields)
+                body = encode_response(
+                    self.server.handlers[request_type](request_type.decode(request)))
+            elif key != MetadataRequest[0].API_KEY:
+                body = encode_response((UNSUPPORTED_VERSION, []))
+            elif version == TOPIC_ID_METADATA_VERSION and self.server.has_topic_ids:
+                body = self.server.encode_topic_id(request)
+            else:
+                # Kafka closes the connection.
+                return
             self.wfile.write(struct.pack(">ii", 4 + len(body), correlation_id) + body)

@@ -7,7 +7,6 @@
 
 #include "kafka/protocol/sasl.h"
 #include "kafka/security/sasl_client.h"
-#include "kafka/security/scram.h"
 #include "node/config/values.h"
 
 namespace vrlog::cli {
@@ -71,11 +70,11 @@ Result<> KafkaConnection::connect_socket(const std::string& ca_file) {
 
 Result<> KafkaConnection::authenticate_user(const KafkaCredentials& credentials) {
   const std::string subject = fmt::format("{}: user {:?}", address_, credentials.user);
-  const auto handshake = TRY(send_request(protocol::SaslHandshakeRequest{kafka::kScramSha256}));
+  const auto handshake = TRY(send_request(protocol::SaslHandshakeRequest{credentials.mechanism}));
   TRY(check_kafka_error(handshake.error, subject));
   std::array<std::uint8_t, 16> nonce{};
   CHECK(RAND_bytes(nonce.data(), nonce.size()) == 1);
-  kafka::SaslClient exchange(kafka::kScramSha256, credentials.user, credentials.password,
+  kafka::SaslClient exchange(credentials.mechanism, credentials.user, credentials.password,
                              fmt::format("{:02x}", fmt::join(nonce, "")));
   for (std::optional token = exchange.make_first_token(); token;) {
     const auto response =

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "io/network.h"
 #include "kafka/protocol/frame.h"
+#include "kafka/security/scram.h"
 
 namespace vrlog::cli {
 
@@ -15,9 +16,10 @@ namespace protocol = kafka::protocol;
 struct KafkaCredentials {
   // Enables TLS.
   std::string ca_file;
-  // Enables SASL SCRAM-SHA-256.
+  // Enables SASL.
   std::string user;
   std::string password;
+  std::string mechanism = kafka::kScramSha256;
 };
 
 // Returns kUnavailable for an error that is retriable, and kFailedPrecondition for any other.

@@ -16,6 +16,7 @@ Commit make_commit(const Json& metadata) {
 
 void visit_fields(auto& progress, auto visit_field) {
   visit_field("source_cluster_id", progress.source_cluster_id);
+  visit_field("source_topic_id", progress.source_topic_id);
   visit_field("promotion_count", progress.promotion_count);
   visit_field("first_source_offset", progress.first_source_offset);
   visit_field("target_end", progress.target_end);

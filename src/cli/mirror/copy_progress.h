@@ -14,6 +14,8 @@ inline constexpr const char* kPositionGroup = "vrlog-mirror";
 struct CopyProgress {
   // Absent in the progress of release 1.4.0.
   std::optional<std::string> source_cluster_id;
+  // Absent if the source reports none.
+  std::optional<std::string> source_topic_id;
   // How often the topic had been promoted. Absent if the target does not report it.
   std::optional<std::uint64_t> promotion_count;
   // The source's records below this offset were never copied.
@@ -23,7 +25,7 @@ struct CopyProgress {
   std::int64_t source_offset = 0;
   // The target's records from this offset on end with the mirror's own kSourceOffsetHeader.
   std::optional<std::int64_t> first_renumbered_offset;
-  // Retention overtook the copy here, so the target's earlier records may be those of another log.
+  // The source could not be identified here, so the target's earlier records may be of another log.
   std::optional<std::int64_t> last_gap_offset;
   // The last record that was compared. It stands for that record once the target has deleted it.
   std::optional<RecordIdentity> anchor;

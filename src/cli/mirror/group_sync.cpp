@@ -20,6 +20,13 @@ Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCo
                                         const ProgressMap& progress) {
   ranges_ = TRY(context_.target.list_ranges(topics));
   progress_ = progress;
+  // Repeating the unchanged commits keeps their groups from expiring in the target.
+  if (const MonotonicTime now = std::chrono::steady_clock::now(); now >= refresh_time_) {
+    constexpr int kSyncsPerRefresh = 1000;
+    refresh_time_ =
+        now + (kSyncsPerRefresh * std::min<Duration>(context_.options.sync_interval, 2s));
+    copied_commits_.clear();
+  }
   // Later records can be those of producers, after a promotion.
   for (auto& [id, range] : ranges_) {
     range.end = progress.at(id).target_end;

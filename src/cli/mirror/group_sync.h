@@ -42,6 +42,8 @@ class GroupSynchronizer {
   bool has_omission_ = false;
   // The last commits that this process has copied, by group.
   std::map<std::string, std::map<PartitionId, CopiedCommit>> copied_commits_;
+  // When copied_commits_ is next cleared.
+  MonotonicTime refresh_time_;
 };
 
 }  // namespace vrlog::cli

@@ -9,6 +9,8 @@
 namespace vrlog::cli {
 namespace {
 
+constexpr const char* kBootstrapKey = "bootstrap.servers";
+
 // Runs sessions. Each one finds its positions in the target, as a new process would, so a transient
 // error, a crash and a change of the partitions all take the same path.
 class Mirror {
@@ -35,6 +37,15 @@ class Mirror {
   }
 
  private:
+  // New clients can then reach the source while the brokers of --from are down.
+  void add_known_brokers() {
+    if (!context_.source || context_.source->get_brokers().empty()) return;
+    std::string& addresses = context_.options.source_properties.at(kBootstrapKey);
+    addresses = configured_addresses_;
+    for (const auto& [id, address] : context_.source->get_brokers())
+      addresses += fmt::format(",{}", address);
+  }
+
   Result<> create_source_client() {
     Properties properties = context_.options.source_properties;
     // This client reads no record. Its end offsets include the records behind an open transaction.
@@ -43,9 +54,10 @@ class Mirror {
     return {};
   }
 
-  // librdkafka never forgets a broker, and its ListGroups waits for each one that it knows. A new
-  // client knows only --from, so the old one stays while those brokers are down.
+  // librdkafka never forgets a broker, and its ListGroups waits for each one that it knows. The old
+  // client stays if the new one reaches no broker.
   Result<> renew_source_client(const std::string& topic) {
+    add_known_brokers();
     std::unique_ptr<SourceClient> old_client = std::move(context_.source);
     TRY(create_source_client());
     if (!context_.source->fetch_partition_count(topic)) context_.source = std::move(old_client);
@@ -53,6 +65,7 @@ class Mirror {
   }
 
   Result<> run_session() {
+    add_known_brokers();
     TRY(create_source_client());
     const TopicSizes topics = TRY(topics_.prepare_topics());
     is_finished_ = topics.empty();
@@ -99,6 +112,7 @@ class Mirror {
   }
 
   MirrorContext& context_;
+  const std::string configured_addresses_ = context_.options.source_properties.at(kBootstrapKey);
   // Its copies share no connection.
   const TargetCluster unconnected_target_ = context_.target;
   TopicSynchronizer topics_{context_};

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,11 @@ inline std::vector<PartitionId> list_partitions(const TopicSizes& topics) {
     for (std::int32_t index = 0; index < partition_count; ++index) ids.push_back({topic, index});
   }
   return ids;
+}
+
+inline bool contains_topic(const std::set<PartitionId>& ids, const std::string& topic) {
+  const auto first = ids.lower_bound({topic, 0});
+  return first != ids.end() && first->topic == topic;
 }
 
 struct Commit {

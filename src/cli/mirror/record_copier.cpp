@@ -27,8 +27,6 @@ std::map<PartitionId, RecordIdentity> AnchorTable::select_anchors(
     if (chunk.records.empty()) continue;
     const auto entry = anchors_.lower_bound(anchors_.contains(id) ? id : PartitionId{id.topic, 0});
     if (entry != anchors_.end() && entry->first.topic == id.topic) selected.insert(*entry);
-    // The first chunk of a partition can itself span two logs.
-    if (!selected.contains(id)) selected[id] = identify_record(chunk.records.front());
   }
   return selected;
 }
@@ -91,8 +89,25 @@ Result<> RecordCopier::check_no_gap(const PartitionId& id, const SourceChunk& ch
 }
 
 Result<> RecordCopier::verify_chunks(const SourceChunks& chunks) {
-  TRY(verifier_.verify_records(anchors_.select_anchors(chunks)));
-  // The source still has the old anchors, so what was read before this check continues them.
+  const std::map<PartitionId, RecordIdentity> anchors = anchors_.select_anchors(chunks);
+  std::map<PartitionId, RecordIdentity> expected = anchors;
+  std::map<std::string, std::optional<std::string>> topic_ids;
+  for (const auto& [id, chunk] : chunks) {
+    if (chunk.records.empty()) continue;
+    // The first chunk of a partition can itself span two logs.
+    if (!expected.contains(id)) expected[id] = identify_record(chunk.records.front());
+    topic_ids[id.topic] = positions_.at(id).source_topic_id;
+  }
+  for (const PartitionId& id : TRY(verifier_.verify_records(std::move(expected)))) {
+    if (anchors.contains(id)) topic_ids.erase(id.topic);
+  }
+  for (const auto& [topic, topic_id] : topic_ids) {
+    const auto anchor = anchors.lower_bound({topic, 0});
+    const bool has_anchor = anchor != anchors.end() && anchor->first.topic == topic;
+    if (topic_id ? TRY(verifier_.fetch_topic_id(topic)) == *topic_id : !has_anchor) continue;
+    return make_identification_error(topic);
+  }
+  // The source is still the log that was copied, so what was read before this check continues it.
   for (const auto& [id, chunk] : chunks) {
     if (!chunk.records.empty()) anchors_.set_anchor(id, identify_record(chunk.records.back()));
   }
@@ -104,6 +119,7 @@ void RecordCopier::advance_position(const PartitionId& id, std::size_t record_co
   CopyPosition& position = positions_.at(id);
   position.target_end += static_cast<std::int64_t>(record_count);
   position.source_offset = source_end;
+  status_.record_target_end(id, position.target_end);
   status_.record_copy(id, source_end, record_count);
 }
 
@@ -186,7 +202,15 @@ Result<> RecordCopier::adopt_target_ends(const std::vector<PartitionId>& ids) {
     position.target_end = end;
     position.source_offset = std::max(position.source_offset, last_records[id].source_offset + 1);
   }
-  return verifier_.verify_records(std::move(last_records));
+  const std::set<PartitionId> compared_ids = TRY(verifier_.verify_records(last_records));
+  for (const auto& [id, record] : last_records) {
+    if (!compared_ids.contains(id)) {
+      return make_error(ErrorCode::kUnavailable, "source: {} has no record at offset={} to compare",
+                        id.describe_partition(), record.source_offset);
+    }
+    status_.record_target_end(id, positions_.at(id).target_end);
+  }
+  return {};
 }
 
 }  // namespace vrlog::cli

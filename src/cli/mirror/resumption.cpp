@@ -13,6 +13,14 @@ tl::unexpected<Error> make_expiry_error(const PartitionId& id, std::int64_t copi
                     id.describe_partition(), copied_end, source_start, id.topic, kRenumberAdvice);
 }
 
+tl::unexpected<Error> make_missing_proof_error(const PartitionId& id, PartitionRange target_range) {
+  return make_divergence_error(
+      id, fmt::format("the {} no longer has the record before the copy's offset={}, and group {:?} "
+                      "does not show that it was copied",
+                      target_range.start < target_range.end ? "source" : "target", target_range.end,
+                      kPositionGroup));
+}
+
 Result<> skip_to_source_starts(TargetCluster& target, const TopicSizes& topics,
                                const OffsetMap& starts) {
   while (true) {
@@ -51,7 +59,6 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
           fmt::format("{}: the source deleted offsets [{}, {}), of which no record was copied",
                       id.describe_partition(), progress.source_offset, start));
       progress.first_source_offset = progress.source_offset = start;
-      progress.last_gap_offset = progress.target_end;
     }
     progress.source_cluster_id = context_.source->get_cluster_id();
     progress.promotion_count = context_.promotion_counts.at(id.topic);
@@ -59,7 +66,8 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
       progress.first_renumbered_offset = progress.target_end;
     target_ends[id] = progress.target_end;
     positions[id] = {progress.target_end, progress.source_offset, source_ends_.at(id),
-                     progress.anchor};
+                     identified_ids_.contains(id) ? progress.anchor : std::nullopt,
+                     progress.source_topic_id};
   }
   // A skip can take several batches, so its destination is stored first.
   TRY(store_progress());
@@ -80,6 +88,7 @@ Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
     }
     TRY(check_source_start(id, progress));
   }
+  TRY(identify_topics(topics, advanced));
   progress_ = std::move(advanced);
   return store_progress();
 }
@@ -130,15 +139,13 @@ Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
   resumed = TRY(advance_progress(std::move(resumed)));
   for (const auto& [id, progress] : resumed) {
     if (progress.target_end < target_ranges_.at(id).end) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "{} of the target retains no record, and group {:?} does not say what was "
-                        "copied. To copy the topic anew, run `vrlog topic delete {}` on the target",
-                        id.describe_partition(), kPositionGroup, id.topic);
+      return make_missing_proof_error(id, target_ranges_.at(id));
     }
     if (!context_.options.should_renumber && progress.source_offset < source_starts_.at(id))
       return make_expiry_error(id, progress.source_offset, source_starts_.at(id));
     TRY(check_source_start(id, progress));
   }
+  TRY(identify_topics(topics, resumed));
   return resumed;
 }
 
@@ -152,6 +159,7 @@ Result<ProgressMap> ProgressTracker::fetch_source_progress() {
   if (!commits && commits.error().code != ErrorCode::kUnavailable) return reversed;
   const ProgressMap stored = decode_progress(TRY(std::move(commits)).at(kPositionGroup));
   const std::string cluster_id = TRY(context_.target.fetch_cluster_id());
+  std::map<std::string, Result<std::string>> topic_ids;
   for (const auto& [id, progress] : stored) {
     const PartitionRange range = target_ranges_.at(id);
     if (progress.source_cluster_id != cluster_id || progress.target_end != range.end ||
@@ -161,6 +169,11 @@ Result<ProgressMap> ProgressTracker::fetch_source_progress() {
     }
     reversed[id] = progress;
     reversed[id].first_source_offset = std::min(range.start, source_starts_.at(id));
+    // Commits end with their topic, so the source's current topic is the one that was the copy.
+    if (!topic_ids.contains(id.topic))
+      topic_ids.emplace(id.topic, context_.source->fetch_topic_id(id.topic));
+    const Result<std::string>& topic_id = topic_ids.at(id.topic);
+    reversed[id].source_topic_id = topic_id ? std::optional(*topic_id) : std::nullopt;
   }
   return reversed;
 }
@@ -198,39 +211,95 @@ Result<CopyProgress> ProgressTracker::create_progress(const PartitionId& id) con
   if (should_renumber) progress.first_renumbered_offset = 0;
   if (progress.anchor && progress.source_offset > source_start) return progress;
   if (!should_renumber && end < source_start) return make_expiry_error(id, end, source_start);
-  return make_divergence_error(
-      id,
-      fmt::format("the {} no longer has the record before offset={}, and group {:?} does not "
-                  "show that it was copied",
-                  progress.anchor ? "source" : "target", progress.source_offset, kPositionGroup));
+  return make_missing_proof_error(id, target_ranges_.at(id));
 }
 
 Result<ProgressMap> ProgressTracker::advance_progress(ProgressMap progress) {
-  std::map<PartitionId, RecordIdentity> old_anchors;
-  std::map<PartitionId, RecordIdentity> new_anchors;
-  for (auto& [id, entry] : progress) {
-    if (entry.anchor) old_anchors[id] = *entry.anchor;
+  ProgressMap candidates;
+  for (auto [id, entry] : progress) {
     const auto [start, end] = target_ranges_.at(id);
-    if (end > entry.target_end && start < end) {
-      entry.anchor = TRY(context_.target.fetch_identity(id, end - 1, entry.is_renumbered(end - 1)));
+    if (end > entry.target_end && (start < end || !entry.is_renumbered(end - 1))) {
+      entry.anchor.reset();
+      if (start < end)
+        entry.anchor =
+            TRY(context_.target.fetch_identity(id, end - 1, entry.is_renumbered(end - 1)));
       entry.target_end = end;
-      entry.source_offset = entry.anchor->source_offset + 1;
-      new_anchors[id] = *entry.anchor;
-    } else if (end > entry.target_end && !entry.is_renumbered(end - 1)) {
-      entry.target_end = entry.source_offset = end;
+      entry.source_offset = entry.anchor ? entry.anchor->source_offset + 1 : end;
+      candidates[id] = entry;
     }
     TRY(check_source_end(id, entry.source_offset, source_ends_.at(id)));
   }
-  TRY(verify_anchors(new_anchors));
-  TRY(verify_anchors(old_anchors));
+  const std::set<PartitionId> compared_ids = TRY(verify_anchors(candidates));
+  identified_ids_ = TRY(verify_anchors(progress));
+  identified_ids_.insert(compared_ids.begin(), compared_ids.end());
+  for (const auto& [id, candidate] : candidates) {
+    if (compared_ids.contains(id) || TRY(is_copied_end(id, candidate))) progress[id] = candidate;
+  }
   return progress;
 }
 
-Result<> ProgressTracker::verify_anchors(const std::map<PartitionId, RecordIdentity>& anchors) {
+// An unchanged promotion_count is no proof, because release 1.4.0 does not raise it.
+Result<bool> ProgressTracker::is_copied_end(const PartitionId& id, const CopyProgress& progress) {
+  if (context_.status.get_target_end(id) == progress.target_end) return true;
+  const std::int64_t offset = progress.target_end - 1;
+  if (!progress.anchor || !progress.is_renumbered(offset)) return false;
+  // The two identities differ if the record has kSourceOffsetHeader.
+  return progress.anchor !=
+         TRY(context_.target.fetch_identity(id, offset, /*is_renumbered=*/false));
+}
+
+Result<std::set<PartitionId>> ProgressTracker::verify_anchors(const ProgressMap& progress) {
+  std::map<PartitionId, RecordIdentity> anchors;
+  for (const auto& [id, entry] : progress) {
+    if (entry.anchor) anchors[id] = *entry.anchor;
+  }
   if (!verifier_) verifier_ = TRY(SourceVerifier::create_verifier(context_.options));
-  Result<> result = verifier_->verify_records(anchors);
-  if (!result) verifier_.reset();
-  return result;
+  auto compared_ids = verifier_->verify_records(std::move(anchors));
+  if (!compared_ids) verifier_.reset();
+  return compared_ids;
+}
+
+Result<> ProgressTracker::identify_topics(const TopicSizes& topics, ProgressMap& progress) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  const bool is_refresh_due = now >= topic_id_refresh_time_;
+  for (const auto& [topic, partition_count] : topics) {
+    // A topic that was restored from its copy has the same records and another ID.
+    const bool is_identified = contains_topic(identified_ids_, topic);
+    if (is_identified && !is_refresh_due) continue;
+    const Result<std::string> topic_id = context_.source->fetch_topic_id(topic);
+    for (const PartitionId& id : list_partitions({{topic, partition_count}})) {
+      if (!is_identified) TRY(check_topic_id(id, topic_id, progress.at(id)));
+      if (topic_id) progress.at(id).source_topic_id = *topic_id;
+    }
+  }
+  if (!is_refresh_due) return {};
+  // A source that was recreated just before the refresh must not have its ID stored.
+  for (const std::set<PartitionId> compared_ids = TRY(verify_anchors(progress));
+       const PartitionId& id : identified_ids_) {
+    if (!contains_topic(compared_ids, id.topic)) return make_identification_error(id.topic);
+  }
+  topic_id_refresh_time_ = now + 1min;
+  return {};
+}
+
+Result<> ProgressTracker::check_topic_id(const PartitionId& id, const Result<std::string>& topic_id,
+                                         CopyProgress& progress) const {
+  const auto [start, end] = target_ranges_.at(id);
+  // The copy will have all records of whatever log the source is, and no others.
+  if (start == end && progress.source_offset <= source_starts_.at(id)) return {};
+  if (progress.source_topic_id) {
+    if (!topic_id) return tl::unexpected(topic_id.error());
+    if (*topic_id == *progress.source_topic_id) return {};
+    return make_divergence_error(id, fmt::format("the source has topic_id={}, and {} was copied",
+                                                 *topic_id, *progress.source_topic_id));
+  }
+  if (!context_.options.should_renumber) {
+    return make_divergence_error(id,
+                                 "the source has none of the topic's copied records and no "
+                                 "known topic ID, so only --renumber continues the copy");
+  }
+  progress.last_gap_offset = end;
+  return {};
 }
 
 Result<> ProgressTracker::check_source_start(const PartitionId& id,

@@ -15,6 +15,8 @@ struct CopyPosition {
   std::int64_t initial_source_end = 0;
   // A copied record, which the source must still have.
   std::optional<RecordIdentity> anchor;
+  // Identifies the source once it has deleted the anchors.
+  std::optional<std::string> source_topic_id;
 };
 
 using CopyPositions = std::map<PartitionId, CopyPosition>;
@@ -44,9 +46,18 @@ class ProgressTracker {
   Result<bool> is_current(const PartitionId& id, const CopyProgress& progress);
   // For a partition without a current progress.
   Result<CopyProgress> create_progress(const PartitionId& id) const;
-  // Moves progress to the ends of the target, and compares its old and new anchors with the source.
+  // Moves progress to each end of the target that is known to follow a copied record, and compares
+  // its old and new anchors with the source.
   Result<ProgressMap> advance_progress(ProgressMap progress);
-  Result<> verify_anchors(const std::map<PartitionId, RecordIdentity>& anchors);
+  // For a progress whose last record cannot be compared. Returns whether a mirror appended it.
+  Result<bool> is_copied_end(const PartitionId& id, const CopyProgress& progress);
+  Result<std::set<PartitionId>> verify_anchors(const ProgressMap& progress);
+  // Follows advance_progress. Requires a compared record or the stored ID of each topic, and
+  // updates that ID.
+  Result<> identify_topics(const TopicSizes& topics, ProgressMap& progress);
+  // For a partition of a topic of which no record was compared. topic_id is the source's answer.
+  Result<> check_topic_id(const PartitionId& id, const Result<std::string>& topic_id,
+                          CopyProgress& progress) const;
   Result<> check_source_start(const PartitionId& id, const CopyProgress& progress) const;
   Result<> store_progress();
 
@@ -56,6 +67,10 @@ class ProgressTracker {
   std::map<PartitionId, PartitionRange> target_ranges_;
   OffsetMap source_starts_;
   OffsetMap source_ends_;
+  // The partitions whose source the last advance_progress has identified by a record.
+  std::set<PartitionId> identified_ids_;
+  // Until then, a topic ID is fetched only if it is needed.
+  MonotonicTime topic_id_refresh_time_;
 };
 
 }  // namespace vrlog::cli

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "cli/mirror/topic_id.h"
 
 namespace vrlog::cli {
 namespace {
@@ -83,6 +84,7 @@ Result<std::unique_ptr<SourceClient>> SourceClient::create_client(Properties pro
   auto config = create_config();
   for (const auto& [name, value] : properties) TRY(set_property(config.get(), name, value));
   auto client = std::make_unique<SourceClient>();
+  client->properties_ = std::move(properties);
   rdkafka::rd_kafka_conf_set_opaque(config.get(), client.get());
   rdkafka::rd_kafka_conf_set_error_cb(
       config.get(), [](rd_kafka_t*, int error, const char* reason, void* opaque) {
@@ -150,6 +152,9 @@ Result<std::int32_t> SourceClient::fetch_partition_count(const std::string& topi
         rdkafka::rd_kafka_metadata(get_handle(), 0, get_topic(topic), &metadata, kSourceTimeoutMs),
         subject));
     const auto owner = own_object(metadata, rdkafka::rd_kafka_metadata_destroy);
+    brokers_.clear();
+    for (const auto& broker : std::span(metadata->brokers, metadata->broker_cnt))
+      brokers_[broker.id] = {broker.host, static_cast<std::uint16_t>(broker.port)};
     if (metadata->topic_cnt == 0 ||
         metadata->topics->err == RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART)
       continue;
@@ -161,6 +166,17 @@ Result<std::int32_t> SourceClient::fetch_partition_count(const std::string& topi
     return metadata->topics->partition_cnt;
   }
   return make_error(ErrorCode::kNotFound, "topic {:?} does not exist in the source", topic);
+}
+
+Result<std::string> SourceClient::fetch_topic_id(const std::string& topic) {
+  TRY(fetch_partition_count(topic));
+  if (!brokers_.contains(leader_id_))
+    return make_error(ErrorCode::kUnavailable, "source: topic {:?} has no leader", topic);
+  Result<std::string> id =
+      request_topic_id(brokers_.at(leader_id_), properties_, topic, kSourceTimeoutMs * 1ms);
+  if (id) return id;
+  return make_error(ErrorCode::kUnavailable, "source: the ID of topic {:?}: {}", topic,
+                    id.error().message);
 }
 
 std::string SourceClient::get_cluster_id() const {

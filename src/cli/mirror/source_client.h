@@ -3,6 +3,7 @@
 #include "cli/mirror/options.h"
 #include "cli/mirror/partition_id.h"
 #include "cli/mirror/rdkafka.h"
+#include "io/network.h"
 
 namespace vrlog::cli {
 
@@ -25,6 +26,10 @@ class SourceClient {
 
   // Returns kNotFound if the topic does not exist.
   Result<std::int32_t> fetch_partition_count(const std::string& topic);
+  // Asks a leader of the topic, as request_topic_id describes.
+  Result<std::string> fetch_topic_id(const std::string& topic);
+  // Returns the brokers of the last fetch_partition_count that got a response, by ID.
+  const std::map<std::int32_t, io::Address>& get_brokers() const { return brokers_; }
   // Returns an empty string if the source has sent none.
   std::string get_cluster_id() const;
   // position is RD_KAFKA_OFFSET_BEGINNING or RD_KAFKA_OFFSET_END.
@@ -46,6 +51,8 @@ class SourceClient {
   Result<RdkafkaPointer<rd_kafka_event_t>> wait_for_result(rd_kafka_queue_t* queue,
                                                            std::string_view subject);
 
+  Properties properties_;
+  std::map<std::int32_t, io::Address> brokers_;
   // The last connection error since a request succeeded.
   std::string connection_error_;
   // A broker that led a partition in the last fetch_partition_count, or -1.

@@ -11,6 +11,11 @@ tl::unexpected<Error> make_divergence_error(const PartitionId& id, const std::st
       id.describe_partition(), evidence, id.topic, id.topic);
 }
 
+tl::unexpected<Error> make_identification_error(const std::string& topic) {
+  return make_error(ErrorCode::kUnavailable, "source: topic {:?} has to be identified again",
+                    topic);
+}
+
 Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& options) {
   Properties properties = options.source_properties;
   properties["fetch.wait.max.ms"] = "1";
@@ -21,25 +26,27 @@ Result<SourceVerifier> SourceVerifier::create_verifier(const MirrorOptions& opti
   return verifier;
 }
 
-Result<> SourceVerifier::verify_records(std::map<PartitionId, RecordIdentity> expected) {
+Result<std::set<PartitionId>> SourceVerifier::verify_records(
+    std::map<PartitionId, RecordIdentity> expected) {
+  std::set<PartitionId> compared_ids;
   TRY(check_ranges(expected));
   for (const auto& [id, record] : expected) TRY(reader_->start_partition(id, record.source_offset));
   for (auto progress_time = std::chrono::steady_clock::now(); !expected.empty();) {
     for (const auto& [id, chunk] : TRY(reader_->read_chunks(100ms))) {
       // The high watermark of a new Kafka leader can be below the record for a moment.
       if (chunk.end_offset <= expected.at(id).source_offset) continue;
-      TRY(compare_record(id, expected.at(id), chunk));
+      if (TRY(compare_record(id, expected.at(id), chunk))) compared_ids.insert(id);
       reader_->stop_partition(id);
       expected.erase(id);
       progress_time = std::chrono::steady_clock::now();
     }
     if (!expected.empty() &&
         std::chrono::steady_clock::now() - progress_time > kSourceTimeoutMs * 1ms) {
-      return reader_->get_client().check_error(RD_KAFKA_RESP_ERR__TIMED_OUT,
-                                               expected.begin()->first.describe_partition());
+      TRY(reader_->get_client().check_error(RD_KAFKA_RESP_ERR__TIMED_OUT,
+                                            expected.begin()->first.describe_partition()));
     }
   }
-  return {};
+  return compared_ids;
 }
 
 Result<> SourceVerifier::check_ranges(std::map<PartitionId, RecordIdentity>& expected) {
@@ -64,11 +71,12 @@ Result<> check_source_end(const PartitionId& id, std::int64_t copied_end, std::i
                       copied_end));
 }
 
-Result<> SourceVerifier::compare_record(const PartitionId& id, RecordIdentity expected,
-                                        const SourceChunk& chunk) const {
+Result<bool> SourceVerifier::compare_record(const PartitionId& id, RecordIdentity expected,
+                                            const SourceChunk& chunk) const {
   const bool is_present =
       !chunk.records.empty() && chunk.records.front().offset.value == expected.source_offset;
-  if (is_present ? identify_record(chunk.records.front()) == expected : allows_gaps_) return {};
+  if (is_present ? identify_record(chunk.records.front()) == expected : allows_gaps_)
+    return is_present;
   return make_divergence_error(id,
                                fmt::format("the source's record at offset={} differs from its copy",
                                            expected.source_offset));

@@ -6,6 +6,8 @@
 namespace vrlog::cli {
 
 tl::unexpected<Error> make_divergence_error(const PartitionId& id, const std::string& evidence);
+// A transient error, after which all partitions of topic are compared again.
+tl::unexpected<Error> make_identification_error(const std::string& topic);
 // Fails if more is copied than the source has.
 Result<> check_source_end(const PartitionId& id, std::int64_t copied_end, std::int64_t source_end);
 
@@ -15,15 +17,20 @@ class SourceVerifier {
  public:
   static Result<SourceVerifier> create_verifier(const MirrorOptions& options);
 
-  // A record that retention has removed passes, as does one that compaction has removed if the
-  // mirror renumbers. Discard the verifier after an error.
-  Result<> verify_records(std::map<PartitionId, RecordIdentity> expected);
+  // Returns the partitions whose record it has compared. A record that retention has removed is no
+  // error, nor is one that compaction has removed if the mirror renumbers. Discard the verifier
+  // after an error.
+  Result<std::set<PartitionId>> verify_records(std::map<PartitionId, RecordIdentity> expected);
+  Result<std::string> fetch_topic_id(const std::string& topic) {
+    return reader_->get_client().fetch_topic_id(topic);
+  }
 
  private:
   // Removes the records below the source's start from expected, and fails for one beyond its end.
   Result<> check_ranges(std::map<PartitionId, RecordIdentity>& expected);
-  Result<> compare_record(const PartitionId& id, RecordIdentity expected,
-                          const SourceChunk& chunk) const;
+  // Returns whether chunk has a record to compare.
+  Result<bool> compare_record(const PartitionId& id, RecordIdentity expected,
+                              const SourceChunk& chunk) const;
 
   std::unique_ptr<SourceReader> reader_;
   bool allows_gaps_ = false;

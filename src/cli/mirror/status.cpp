@@ -13,6 +13,11 @@ void MirrorStatus::record_copy(const PartitionId& id, std::int64_t position,
   copied_record_count_ += record_count;
 }
 
+void MirrorStatus::record_target_end(const PartitionId& id, std::int64_t end_offset) {
+  const std::scoped_lock lock(mutex_);
+  partitions_[id].target_end = end_offset;
+}
+
 void MirrorStatus::record_source_end(const PartitionId& id, std::int64_t end_offset) {
   const std::scoped_lock lock(mutex_);
   std::int64_t& source_end = partitions_[id].source_end;
@@ -53,6 +58,11 @@ std::uint64_t MirrorStatus::get_copied_record_count() const {
 std::int64_t MirrorStatus::get_position(const PartitionId& id) const {
   const std::scoped_lock lock(mutex_);
   return partitions_.at(id).position;
+}
+
+std::int64_t MirrorStatus::get_target_end(const PartitionId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return partitions_.at(id).target_end;
 }
 
 Json MirrorStatus::make_report() const {

@@ -42,26 +42,36 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
 }
 
 Result<TopicSizes> TopicSynchronizer::sync_topics(const std::set<std::string>& topics_with_gap) {
-  for (const std::string& name : topics_with_gap) {
-    for (const char* key : control::kRetentionKeys) {
-      if (context_.options.setting_overrides.contains(key) ||
-          source_settings_.at(name).erase(key) == 0)
-        continue;
-      context_.status.print_notice(
-          fmt::format("topic {:?}: {} is not copied while the target has records from before the "
-                      "source's deletion; --config sets it",
-                      name, key));
-    }
-  }
   // A request to the source can take long, and a promoted topic must not change.
   const std::map<std::string, Json> targets = TRY(list_targets());
   std::erase_if(source_sizes_, [&](const auto& entry) {
     const auto target = targets.find(entry.first);
     return target == targets.end() || target->second.value("mirror_state", "") != "target";
   });
-  for (const auto& [name, partition_count] : source_sizes_)
+  for (const auto& [name, partition_count] : source_sizes_) {
+    if (topics_with_gap.contains(name)) remove_shorter_retention(targets.at(name));
     TRY(alter_target(targets.at(name), partition_count, source_settings_.at(name)));
+  }
   return source_sizes_;
+}
+
+void TopicSynchronizer::remove_shorter_retention(const Json& topic) {
+  const std::string name = topic.at("name");
+  Properties& settings = source_settings_.at(name);
+  for (const char* key : control::kRetentionKeys) {
+    // -1 means no limit.
+    const auto get_limit = [&](const control::TopicSettings& values) {
+      return static_cast<std::uint64_t>(control::get_integer_setting(values, key));
+    };
+    if (context_.options.setting_overrides.contains(key) || !settings.contains(key) ||
+        get_limit({{key, settings.at(key)}}) >= get_limit(topic.at("config")))
+      continue;
+    settings.erase(key);
+    context_.status.print_notice(
+        fmt::format("topic {:?}: the lower {} is not copied while the target has records from "
+                    "before the source's deletion; --config sets it",
+                    name, key));
+  }
 }
 
 Result<bool> TopicSynchronizer::remove_promoted_topics() {

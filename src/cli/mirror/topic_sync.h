@@ -13,8 +13,8 @@ class TopicSynchronizer {
   // of the topics that are still to be copied, which excludes the promoted ones.
   Result<TopicSizes> prepare_topics();
   // Applies what prepare_topics has read, so the source must be verified between the two calls.
-  // Returns the resulting sizes of the topics that are still targets. topics_with_gap keep their
-  // retention.
+  // Returns the resulting sizes of the topics that are still targets. topics_with_gap get no
+  // shorter retention.
   Result<TopicSizes> sync_topics(const std::set<std::string>& topics_with_gap);
   // Returns whether a topic that was still to be copied is now promoted.
   Result<bool> remove_promoted_topics();
@@ -23,6 +23,8 @@ class TopicSynchronizer {
   // Stops copying the promoted topics, and returns the other topics of the target by name.
   Result<std::map<std::string, Json>> list_targets();
   Result<Properties> fetch_settings(const std::string& name);
+  // Removes the source's retention limits that are below those of the target's topic.
+  void remove_shorter_retention(const Json& topic);
   Result<> check_cluster_ids();
   Result<Json> create_target(const std::string& name, std::int32_t partition_count,
                              Properties settings);

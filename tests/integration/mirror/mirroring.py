@@ -28,9 +28,9 @@ def get_refusal(source, target, *arguments):
 class Follower(subprocess.Popen):
     """A `vrlog mirror --follow` that is killed at the end of a with statement."""
 
-    def __init__(self, source, target, *arguments):
+    def __init__(self, source, target, *arguments, sync_interval="100ms"):
         super().__init__(make_mirror_command(source, target, "--follow", "--json",
-                                             "--sync-interval=100ms", *arguments),
+                                             f"--sync-interval={sync_interval}", *arguments),
                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
     def __exit__(self, *exception):

@@ -154,6 +154,10 @@ def test_uses_tls_and_sasl_on_both_sides(start_cluster, tmp_path):
         source, target, *arguments, *source_arguments, source.directory / "password").stdout
 
     source.produce_lines(TOPIC, ["c"], *credentials[source], "writer")
+    # Only the topic ID now identifies the source.
+    source.run_admin("user", "grant", "writer", "administer", "--name", TOPIC)
+    source.run_client("partition", "delete-records", TOPIC, 0, "--before", 2,
+                      *credentials[source], "writer")
     (path := tmp_path / "source.properties").write_text("\r\n".join([
         "\ufeff# The source", "security.protocol = SASL_SSL", "", "sasl.mechanism=PLAIN",
         "sasl.username=mirror", f"sasl.password={source.directory.name}",
@@ -180,6 +184,7 @@ def test_names_mistakes(source, target, tmp_path):
 
 
 def test_mirror_target_blocks_revert_to_format_4(kafka, target):
+    target.run_admin("upgrade", "revert", "--format-version", 6)
     kafka.topics[TOPIC] = [log := MockLog(1000)]
     log.append_values([b"value"])
     target.run_admin("upgrade", "revert")

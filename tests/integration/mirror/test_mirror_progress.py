@@ -97,12 +97,14 @@ def test_failback_without_common_record_needs_stored_progress(source, target, em
 
 
 @pytest.mark.parametrize("promoting_binary", [VRLOG, get_binary("1.4.0")], ids=["current", "1.4.0"])
-def test_stored_progress_covers_appends_only_until_a_promotion(kafka, target, promoting_binary):
+def test_stored_progress_covers_only_verified_appends(kafka, target, promoting_binary):
+    target.run_admin("upgrade", "revert", "--format-version", 6)
     kafka.topics[TOPIC] = [log := create_log([b"a"])]
     run_mirror(kafka, target)
     # Like a mirror that is killed after an append, 1.4.0 leaves the stored progress behind.
     log.append_values([b"b"])
     run_released_mirror(kafka, target)
+    run_mirror(kafka, target)
     delete_records(target, 2)
     log.append_values([b"c"])
     run_mirror(kafka, target)
@@ -247,6 +249,7 @@ def test_copies_commits_of_other_protocol_types(kafka, target):
 
 def test_source_that_overtook_renumbered_copy_does_not_shorten_its_retention(kafka, target):
     """Bug 135."""
+    kafka.has_topic_ids = False
     kafka.topics[TOPIC] = [create_log([b"old"])]
     run_mirror(kafka, target, "--renumber")
     kafka.topics[TOPIC] = [log := MockLog(5)]
@@ -255,15 +258,45 @@ def test_source_that_overtook_renumbered_copy_does_not_shorten_its_retention(kaf
         log.append_values([b"new"])
         assert "retention.ms is not copied" in run_mirror(kafka, target, "--renumber").stderr
     assert not target.query_admin("topic", "describe", TOPIC)["config"]
+    kafka.settings = {"retention.ms": "-1"}
+    run_mirror(kafka, target, "--renumber")
+    assert target.query_admin("topic", "describe", TOPIC)["config"] == kafka.settings
 
 
-@pytest.mark.parametrize("is_only_address", [False, True])
-def test_commits_are_copied_after_a_source_node_died(cluster, target, is_only_address):
+def test_source_without_topic_ids_needs_a_common_record(kafka, target):
+    """Bug 135."""
+    kafka.has_topic_ids = False
+    kafka.topics[TOPIC] = logs = [create_log([b"a"]), create_log([b"b"])]
+    run_mirror(kafka, target)
+    logs[0].append_values([b"c"])
+    logs[0].start_offset = 1
+    run_mirror(kafka, target)
+    logs[0].append_values([b"d"])
+    logs[0].start_offset, logs[1].start_offset = 2, 1
+    assert "only --renumber continues" in get_refusal(kafka, target)
+    run_mirror(kafka, target, "--renumber")
+    assert read_values(target) == [(0, b"a"), (1, b"c"), (2, b"d"), (0, b"b")]
+
+
+def test_follower_repeats_unchanged_commits(kafka, target):
+    """The deletion stands for the expiry of the group, which takes 35 days."""
+    kafka.topics[TOPIC] = [create_log([b"a", b"b"])]
+    kafka.commits = {"billing": {0: 1}}
+    run_mirror(kafka, target)
+    with Follower(kafka, target, sync_interval="1ms") as follower:
+        follower.wait_for_report(lambda report: report["group_count"] == 1)
+        target.run_client("group", "delete", "billing")
+        wait_until(lambda: read_commits(target, "billing") == {0: 1}, "the repeated commit")
+
+
+@pytest.mark.parametrize("is_only_address, arguments",
+                         [(False, []), (True, []), (True, ["--group=billing"])])
+def test_commits_are_copied_after_a_source_node_died(cluster, target, is_only_address, arguments):
     """Bug 452."""
     cluster.create_topic(TOPIC)
     cluster.produce_lines(TOPIC, ["a", "b"])
     source = SimpleNamespace(bootstrap=cluster.get_kafka_address(3)) if is_only_address else cluster
-    with Follower(source, target, *["--group=billing"] * is_only_address):
+    with Follower(source, target, *arguments):
         commit_offsets(cluster, "billing", {0: 1})
         wait_until(lambda: read_commits(target, "billing") == {0: 1}, "the first commit")
         cluster.run_dev("kill", 3)
