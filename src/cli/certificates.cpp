@@ -139,9 +139,20 @@ Result<> validate_name(const std::string& name) {
 
 Result<Path> create_authority(const Path& directory, Duration validity) {
   if (exists(directory / "ca.crt")) {
-    return make_error(ErrorCode::kAlreadyExists, "{} already has a CA", directory.string());
+    return make_error(ErrorCode::kAlreadyExists, "{} already has a CA; use a new directory",
+                      directory.string());
   }
   create_directories(directory);
+  // Keys are reused, so those of an earlier CA would keep their access.
+  for (const Path& path : std::filesystem::directory_iterator(directory)) {
+    const std::string stem = path.stem();
+    const std::string role = stem.substr(0, stem.find('-'));
+    if (path.extension() == ".key" &&
+        (stem == "ca" || role == "node" || role == "admin" || role == "monitor")) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "{} is a key of an earlier CA; use a new directory", path.string());
+    }
+  }
   const Subject subject{.file_stem = "ca",
                         .common_name = "vrlog cluster CA",
                         .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
