@@ -30,7 +30,7 @@ ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
   const ClusterView& view = shard.get_view();
   shard.get_replicas()->for_each_replica([&](const HostedReplica& replica) {
     const GroupId group = replica.get_group();
-    if (!readiness.waiting_for.empty() || !control::is_in_service(*view.metadata, group)) return;
+    if (!readiness.waiting_for.empty() || !is_in_service(shard, group)) return;
     const NodeId node = replica.get_protocol().get_durable_state().identity.node;
     if (!replica.is_voting() &&
         view.metadata->find_assignment(group)->membership.find_member(node) != nullptr) {
@@ -42,7 +42,7 @@ ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
   return readiness;
 }
 
-// Unlike check_shard, it reads no replica.
+// Unlike check_shard, it reads no replica, and so leaves sealed groups to that.
 bool has_group_without_spare(Shard& shard) {
   const ClusterView& view = shard.get_view();
   const auto check_set = [&](ReplicaSet& set) {

@@ -1,5 +1,6 @@
 #include "node/shard_conditions.h"
 
+#include "control/policy/health.h"
 #include "node/shard.h"
 
 namespace vrlog::node {
@@ -37,12 +38,18 @@ std::string check_checkpointed(Shard& shard) {
   return check_no_replica(shard, is_busy, "a checkpoint or a proposal is in progress");
 }
 
+bool is_in_service(Shard& shard, GroupId group) {
+  const HostedReplica* replica = shard.get_replicas()->find_replica(group);
+  return control::is_in_service(*shard.get_view().metadata, group,
+                                replica != nullptr && replica->get_primary() != NodeId{});
+}
+
 std::string check_caught_up(Shard& shard) {
   if (shard.get_replicas() == nullptr) return "the node has released its data directory";
   if (shard.get_view().metadata->cluster_id == ClusterId{}) return "the node has joined no cluster";
   const auto problem = shard.get_replicas()->find_problem([&](GroupId group) {
-    const control::Topic* topic = shard.get_view().metadata->find_topic(group.topic);
-    if (topic != nullptr && topic->config.deletion && topic->config.deletion->is_purged())
+    if (shard.get_view().metadata->find_assignment(group) != nullptr &&
+        !is_in_service(shard, group))
       return false;
     // A learner can copy for hours, and no majority depends on it.
     const HostedReplica* replica = shard.get_replicas()->find_replica(group);

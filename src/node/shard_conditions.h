@@ -19,6 +19,9 @@ std::string check_checkpointed(Shard& shard);
 // The node has joined a cluster, and each of its members holds the log of a started view.
 std::string check_caught_up(Shard& shard);
 
+// control::is_in_service, by what the shard's own replica knows.
+bool is_in_service(Shard& shard, GroupId group);
+
 std::string describe_problem(const Shard& shard, GroupId group, std::string_view problem);
 
 }  // namespace vrlog::node

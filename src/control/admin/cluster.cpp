@@ -52,7 +52,7 @@ Json make_node_json(const ClusterView& view, const NodeInfo& node) {
   return json;
 }
 
-// They count for no health state, so that they block no restart.
+// Without a majority they count for no health state, so that they block no restart.
 void add_sealed_partitions(const ClusterMetadata& metadata, std::vector<std::string>& warnings) {
   std::vector<GroupId> groups;
   metadata.for_each_group([&](GroupId group, const Assignment& assignment) {
@@ -150,7 +150,7 @@ void add_group_status(const ClusterView& view, std::size_t max_groups, Json& sta
     const auto& deletion = view.get_metadata().find_topic(group.topic)->config.deletion;
     if (deletion && deletion->is_purged()) return;
     ++group_count;
-    if (assignment.is_sealed) return;
+    if (!is_in_service(view, group)) return;
     if (assignment.is_moving()) ++moving_count;
     const Health health = get_group_health(view, group).health;
     if (health != Health::kHealthy) unhealthy_groups.emplace(health, group);

@@ -65,11 +65,27 @@ NodeProblems list_node_problems(const ClusterView& view, NodeId node) {
   return problems;
 }
 
-bool is_in_service(const ClusterMetadata& metadata, GroupId group) {
+bool is_in_service(const ClusterMetadata& metadata, GroupId group, bool has_majority) {
   const Assignment* assignment = metadata.find_assignment(group);
-  if (assignment == nullptr || assignment->is_sealed) return false;
+  if (assignment == nullptr || (assignment->is_sealed && !has_majority)) return false;
   const std::optional<TopicDeletion>& deletion = metadata.find_topic(group.topic)->config.deletion;
   return !deletion || !deletion->is_purged();
+}
+
+bool is_in_service(const ClusterView& view, GroupId group) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const Assignment* assignment = metadata.find_assignment(group);
+  const auto may_vote = [&](const format::Member& member) {
+    return !view.is_down(member.node) &&
+           metadata.find_node(member.node)->state != NodeState::kDecommissioned &&
+           !view.get_observation(member.node).replica_problems.contains(group);
+  };
+  return is_in_service(
+      metadata, group,
+      assignment != nullptr && assignment->is_sealed &&
+          (view.find_serving_report(group) != nullptr ||
+           std::cmp_greater_equal(std::ranges::count_if(assignment->membership.members, may_vote),
+                                  assignment->membership.get_majority_size())));
 }
 
 bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node) {
@@ -110,8 +126,7 @@ std::size_t count_lagging_replicas(const ClusterView& view, NodeId node,
                                    std::size_t min_member_count) {
   return std::ranges::count_if(view.list_groups(node), [&](GroupId group) {
     const Assignment& assignment = *view.get_metadata().find_assignment(group);
-    if (!is_in_service(view.get_metadata(), group) ||
-        assignment.membership.members.size() < min_member_count ||
+    if (!is_in_service(view, group) || assignment.membership.members.size() < min_member_count ||
         assignment.membership.find_member(node) == nullptr)
       return false;
     const GroupObservation* report = view.find_serving_report(group);

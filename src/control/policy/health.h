@@ -22,9 +22,11 @@ constexpr GroupId get_problem_key(NodeProblem problem) {
 // Returns what node has reported, unless it is down.
 NodeProblems list_node_problems(const ClusterView& view, NodeId node);
 
-// Returns whether group counts for health, readiness and permits: it exists, and is neither sealed
-// nor purged. The records of a deleted topic are needed for as long as it can be restored.
-bool is_in_service(const ClusterMetadata& metadata, GroupId group);
+// Returns whether group counts for health, readiness and permits. The records of a deleted topic
+// are needed until its purge. A sealed group counts only while it has a majority, because the
+// operator has accepted the loss of that.
+bool is_in_service(const ClusterMetadata& metadata, GroupId group, bool has_majority = false);
+bool is_in_service(const ClusterView& view, GroupId group);
 
 // Returns whether the primary lists node as in sync and node itself is up and agrees.
 bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId node);

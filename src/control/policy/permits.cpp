@@ -29,7 +29,7 @@ bool is_voting_nowhere(const ClusterView& view, NodeId node) {
 std::string find_group_blocker(const ClusterView& view, GroupId group, NodeId node) {
   const ClusterMetadata& metadata = view.get_metadata();
   const Assignment& assignment = *metadata.find_assignment(group);
-  if (!is_in_service(metadata, group) || assignment.membership.members.size() == 1) return {};
+  if (!is_in_service(view, group) || assignment.membership.members.size() == 1) return {};
   const GroupObservation* report = view.find_serving_report(group);
   // A diverged group gets its majority back only through the rollback that needs this permit.
   const bool is_diverged = view.get_mismatched_groups().contains(group);
