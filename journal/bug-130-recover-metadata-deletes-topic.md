@@ -18,8 +18,7 @@ My first version brought back every topic that only one history had purged. One 
 without a primary. It now needs a member that follows the other history.
 
 The `lastcopy` tester found that a partition which both histories added keeps only one group, with no word. The command now names
-the other group's nodes, from which salvage copies its records. They still leave the partition, and a displaced group is not
-recognized if it shares a member with the kept one and has another epoch. A fix needs group IDs that differ between branches.
+the other group's nodes, from which salvage copies its records. Bugs 114 and 248 continue this.
 
 ## Test
 

@@ -43,7 +43,7 @@ def wait_for_cluster_status(cluster, **expected):
 
 
 @contextlib.contextmanager
-def fork_metadata(cluster, backups):
+def fork_metadata(cluster, backups, has_forked_replicas=False):
     """Restores the control nodes 1 to 3, and runs the block while node 4 is down.
 
     Node 4 then returns with the lost metadata, which `cluster recover-metadata` merges.
@@ -56,4 +56,7 @@ def fork_metadata(cluster, backups):
     cluster.start_node(4)
     wait_for_status_text(cluster, "cluster recover-metadata")
     cluster.run_admin("cluster", "recover-metadata", node_id=4)
-    cluster.wait_until_recovered()
+    if has_forked_replicas:
+        wait_for_status_text(cluster, "it has stopped at a fork")
+    else:
+        cluster.wait_until_recovered()

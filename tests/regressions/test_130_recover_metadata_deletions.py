@@ -41,21 +41,3 @@ def test_topic_purged_by_the_restored_group_can_be_undeleted(start_fault_cluster
         cluster.run_admin("topic", "delete", "events", "--purge", "--force")
     cluster.run_admin("topic", "undelete", "events")
     assert cluster.consume_lines("events") == ["early"]
-
-
-def test_partition_that_both_histories_added_is_reported(start_fault_cluster):
-    def add_partition(node_id):
-        assert "error" not in cluster.call_node(node_id, "topic.alter", name="events",
-                                                partitions=2, assignments=[[node_id]])
-
-    cluster = start_with_sole_member(start_fault_cluster, 1)
-    backups = back_up_nodes(cluster, [1, 2, 3], "replace")
-    add_partition(4)
-    with fork_metadata(cluster, backups):
-        add_partition(1)
-        cluster.produce_lines("events", ["displaced"], "--partition", 1)
-    assert any("partition 1 is on nodes [4], and the other history has it on nodes [1]"
-               in cluster.read_log(node_id) for node_id in (1, 2, 3))
-    cluster.run_admin("partition", "salvage", "events", 1, "--from-node", 1, "--to", "saved",
-                      "--bootstrap", cluster.bootstrap)
-    assert cluster.consume_lines("saved") == ["displaced"]

@@ -259,6 +259,10 @@ void ReplicaSet::observe_departed_group(NodeId sender, const vsr::Heartbeat& hea
 }
 
 void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignment) {
+  if (metadata_->is_displaced(slot.replica->get_group(),
+                              slot.replica->get_protocol().get_durable_state().identity))
+    slot.replica->get_fork_monitor().report_displacement(
+        assignment.membership.members.front().node);
   configure_partition(slot);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.add_membership_hint(assignment.membership, now);
