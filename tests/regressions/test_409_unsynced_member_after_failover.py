@@ -9,12 +9,15 @@ from kafka.protocol.group import HeartbeatRequest, SyncGroupRequest
 from faults.node_client import make_join
 from harness.commands import wait_until
 from harness.symptoms import check_symptom
+from regressions.formats import revert_to_format
 
 REBALANCE_TIMEOUT_MS = 4000
 
 
-@pytest.mark.known_bug(409, is_race=True)
-def test_member_without_sync_is_removed_after_failover(start_fault_cluster, connect_client):
+@pytest.mark.parametrize("format_version", [
+    pytest.param(6, marks=pytest.mark.known_bug(409, is_race=True)), 7])
+def test_member_without_sync_is_removed_after_failover(
+        start_fault_cluster, connect_client, format_version):
     def form_group():
         """Returns a new group and its leader's response, unless a view change interferes."""
         group = next(groups)
@@ -27,6 +30,7 @@ def test_member_without_sync_is_removed_after_failover(start_fault_cluster, conn
         return len(join.members) == 2 and (group, join)
 
     cluster = start_fault_cluster(partition_count=1)
+    revert_to_format(cluster, format_version)
     groups = (f"group-{index}" for index in itertools.count())
     group, join = wait_until(form_group, "a generation of two members")
     coordinator_id = connect_client(cluster, 1).find_coordinator(group)

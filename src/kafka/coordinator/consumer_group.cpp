@@ -304,7 +304,7 @@ void ConsumerGroup::complete_join_if_ready() {
   start_phase(GroupPhase::kCompletingRebalance);
   for (auto& [member_id, session] : sessions_) {
     record_.members.at(member_id).assignment = {};
-    session.is_sync_pending = bool{session.join_requester};
+    record_.members.at(member_id).is_sync_pending = bool{session.join_requester};
     if (!session.join_requester) continue;
     replies_.add_response(session.join_requester, make_join_response(member_id));
     extend_session(member_id);
@@ -362,7 +362,7 @@ void ConsumerGroup::sync_member(const SyncGroupRequest& request, Requester reque
     error = kGroupMaxSizeReached;
   }
   if (error != kNoError) return replies_.add_response(requester, SyncGroupResponse{.error = error});
-  sessions_.at(request.member_id).is_sync_pending = false;
+  record_.members.at(request.member_id).is_sync_pending = false;
   if (record_.phase == GroupPhase::kStable) {
     return replies_.add_response(requester, make_sync_response(request.member_id));
   }
@@ -380,6 +380,11 @@ void ConsumerGroup::sync_member(const SyncGroupRequest& request, Requester reque
     if (session.sync_requester) extend_session(member_id);
     replies_.add_response(session.sync_requester, make_sync_response(member_id));
   }
+}
+
+bool ConsumerGroup::is_sync_pending(const std::string& member_id) const {
+  const auto member = record_.members.find(member_id);
+  return member != record_.members.end() && member->second.is_sync_pending;
 }
 
 KafkaError ConsumerGroup::record_heartbeat(const HeartbeatRequest& request) {
@@ -419,7 +424,7 @@ void ConsumerGroup::check_timeouts() {
   const bool has_expired = erase_members([&](const MemberRecord& member,
                                              const MemberSession& session) {
     // Heartbeats alone must not hold an assignment that the member has never received.
-    if (session.is_sync_pending && record_.phase == GroupPhase::kStable && now >= phase_deadline_) {
+    if (member.is_sync_pending && record_.phase == GroupPhase::kStable && now >= phase_deadline_) {
       return true;
     }
     return !session.join_requester && !session.sync_requester &&
@@ -438,7 +443,7 @@ MonotonicTime ConsumerGroup::get_next_deadline() const {
     deadline = std::min(deadline, expiry_time);
   for (const auto& [member_id, session] : sessions_) {
     deadline = std::min(deadline, session.expiry_time);
-    if (session.is_sync_pending) deadline = std::min(deadline, phase_deadline_);
+    if (is_sync_pending(member_id)) deadline = std::min(deadline, phase_deadline_);
   }
   return deadline;
 }

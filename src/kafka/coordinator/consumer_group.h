@@ -16,6 +16,7 @@ class ConsumerGroup {
 
   void join_member(const JoinQuery& query, Requester requester);
   void sync_member(const protocol::SyncGroupRequest& request, Requester requester);
+  bool is_sync_pending(const std::string& member_id) const;
   protocol::KafkaError record_heartbeat(const protocol::HeartbeatRequest& request);
   protocol::KafkaError remove_leaving_member(const protocol::LeavingMember& member);
   protocol::KafkaError admit_commit(const CommitQuery& query);
@@ -47,8 +48,6 @@ class ConsumerGroup {
     CoordinatorVersion join_version;
     Requester join_requester;
     Requester sync_requester;
-    // The member has joined this generation, and has not asked for its assignment.
-    bool is_sync_pending = false;
   };
 
   // Returns the member ID under which instance_id is registered, or null.

@@ -11,6 +11,7 @@
 #include "io/running_clock.h"
 #include "kafka/coordinator/offset_deletion.h"
 #include "kafka/coordinator/query_fence.h"
+#include "vsr/protocol_entry.h"
 
 namespace vrlog::kafka {
 namespace {
@@ -37,6 +38,9 @@ class Coordinator final : public vsr::StateMachine {
         max_size_(max_size) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
+    if (entry.version >= kFirstSyncStateVersion &&
+        vsr::get_next_format_version(entry) < kFirstSyncStateVersion)
+      state_.clear_pending_syncs();
     if (entry.kind != format::EntryKind::kCommand) return {};
     // Records keep slices of their input, and entry.body may be part of a much larger allocation.
     CoordinatorCommand command =
@@ -242,7 +246,11 @@ class Coordinator final : public vsr::StateMachine {
   }
 
   void handle_query(const SyncGroupRequest& request, Requester& requester) {
-    get_changing_group(request.group_id).sync_member(request, std::move(requester));
+    ConsumerGroup& group = get_changing_group(request.group_id);
+    const bool was_pending = group.is_sync_pending(request.member_id);
+    group.sync_member(request, std::move(requester));
+    if (was_pending && !group.is_sync_pending(request.member_id))
+      changes_.emplace_back(MemberSynced{request.group_id, request.member_id});
   }
 
   void handle_query(const HeartbeatRequest& request, Requester& requester) {
@@ -462,6 +470,11 @@ class Coordinator final : public vsr::StateMachine {
       if (version < OffsetsDeleted::kFirstVersion &&
           std::holds_alternative<OffsetsDeleted>(changes_.front()))
         continue;
+      if (version < kFirstSyncStateVersion) {
+        if (std::holds_alternative<MemberSynced>(changes_.front())) continue;
+        if (auto* change = std::get_if<GroupChanged>(&changes_.front()))
+          change->record.clear_pending_syncs();
+      }
       size += format::get_encoded_size(changes_.front(), version);
       if (!command.empty() && size > get_max_part_size()) break;
       command.push_back(std::move(changes_.front()));

@@ -49,6 +49,14 @@ CoordinatorState::Summary CoordinatorState::summarize_offset(const GroupContent&
   return summarize_values(*offset, partition, content.origins.at(partition));
 }
 
+CoordinatorState::Summary CoordinatorState::summarize_record(const GroupRecord& record) {
+  Summary summary = summarize_values(record);
+  for (const auto& [member_id, member] : record.members) {
+    if (member.is_sync_pending) summary.checksum += summarize_values(member_id).checksum;
+  }
+  return summary;
+}
+
 CoordinatorState::Summary CoordinatorState::summarize_row(const Row& row) {
   // The lengths of the two maps, and idle_hours.
   constexpr std::size_t kFixedSize = 3 * sizeof(std::uint32_t);
@@ -127,7 +135,7 @@ void CoordinatorState::change_group(const std::string& group_id,
 }
 
 void CoordinatorState::set_record(Row& row, GroupRecord record) {
-  row.content_summary.replace_part(summarize_values(row.content->record), summarize_values(record));
+  row.content_summary.replace_part(summarize_record(row.content->record), summarize_record(record));
   row.content->record = std::move(record);
 }
 
@@ -203,6 +211,25 @@ void CoordinatorState::apply_change(const OffsetsDeleted& change) {
       if (offset != row.content->offsets.end()) erase_offset(row, offset);
     }
   });
+}
+
+void CoordinatorState::apply_change(const MemberSynced& change) {
+  const GroupContent* group = find_group(change.group_id);
+  if (group == nullptr || !group->record.members.contains(change.member_id)) return;
+  change_group(change.group_id, [&](Row& row) {
+    if (std::exchange(row.content->record.members.at(change.member_id).is_sync_pending, false))
+      row.content_summary.checksum -= summarize_values(change.member_id).checksum;
+  });
+}
+
+void CoordinatorState::clear_pending_syncs() {
+  std::vector<MemberSynced> changes;
+  table_.visit_rows({}, [&](const Chunk& /*chunk*/, const Row& row) {
+    for (const auto& [member_id, member] : row.content->record.members) {
+      if (member.is_sync_pending) changes.push_back({row.key, member_id});
+    }
+  });
+  for (const MemberSynced& change : changes) apply_change(change);
 }
 
 void CoordinatorState::apply_change(GroupChanged change) {

@@ -30,6 +30,9 @@ class CoordinatorState final : public vsr::FrozenState {
   void apply_change(const GroupDeleted& change);
   void apply_change(const HourElapsed& change);
   void apply_change(const OffsetsDeleted& change);
+  void apply_change(const MemberSynced& change);
+  // For a revert below kFirstSyncStateVersion.
+  void clear_pending_syncs();
 
   std::size_t get_group_count() const { return table_.get_row_count(); }
   // How many of those groups hold the deleted offsets of another.
@@ -90,6 +93,7 @@ class CoordinatorState final : public vsr::FrozenState {
 
   static Summary summarize_values(const auto&... values);
   static Summary summarize_offset(const GroupContent& content, GroupId partition);
+  static Summary summarize_record(const GroupRecord& record);
   static Summary summarize_row(const Row& row);
   // Calls change(row) with content that no frozen copy shares. It creates the group if needed.
   void change_group(const std::string& group_id, absl::FunctionRef<void(Row&)> change);

@@ -20,6 +20,8 @@ BOOST_DESCRIBE_ENUM(GroupPhase, kEmpty, kPreparingRebalance, kCompletingRebalanc
 // Returns Kafka's name of the state, such as "Stable".
 std::string get_phase_name(GroupPhase phase);
 
+inline constexpr FormatVersion kFirstSyncStateVersion{7};
+
 struct MemberRecord {
   // Present for a static member.
   std::optional<std::string> instance_id;
@@ -30,6 +32,8 @@ struct MemberRecord {
   // In the member's order of preference.
   std::vector<protocol::GroupProtocol> protocols;
   Buffer assignment;
+  // The member has joined this generation, and has not asked for its assignment.
+  bool is_sync_pending = false;
 
   // Returns null if the member does not support the protocol.
   const Buffer* find_metadata(std::string_view protocol_name) const;
@@ -44,6 +48,7 @@ struct MemberRecord {
     field("rebalance_timeout_ms", self.rebalance_timeout_ms);
     field("protocols", self.protocols);
     field("assignment", self.assignment);
+    field("is_sync_pending", self.is_sync_pending, {.min = kFirstSyncStateVersion});
   }
 };
 
@@ -59,6 +64,9 @@ struct GroupRecord {
 
   // Returns the topics that the members subscribe to, or nothing if a subscription is malformed.
   std::optional<std::set<std::string>> list_subscribed_topics() const;
+  void clear_pending_syncs() {
+    for (auto& [member_id, member] : members) member.is_sync_pending = false;
+  }
 
   static void visit_fields(auto& self, auto& field) {
     field("phase", self.phase);
@@ -167,8 +175,21 @@ struct OffsetsDeleted {
   }
 };
 
-using CoordinatorChange =
-    std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed, OffsetsDeleted>;
+// Resets MemberRecord::is_sync_pending, without the cost of a GroupChanged.
+struct MemberSynced {
+  static constexpr FormatVersion kFirstVersion = kFirstSyncStateVersion;
+
+  std::string group_id;
+  std::string member_id;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group_id", self.group_id);
+    field("member_id", self.member_id);
+  }
+};
+
+using CoordinatorChange = std::variant<GroupChanged, OffsetsCommitted, GroupDeleted, HourElapsed,
+                                       OffsetsDeleted, MemberSynced>;
 // The body of an entry.
 using CoordinatorCommand = std::vector<CoordinatorChange>;
 
