@@ -80,12 +80,14 @@ Result<Json> call_revert(AdminCall& call) {
   if (!call.request.contains("format_version") && !call.request.contains("topics")) {
     const Json status = TRY(call.client.call_operation("upgrade.status"));
     const int floor = status.at("format_floor");
-    // A pending finalize can have raised the floor by several versions.
+    // Releases before 1.5.0 report no revert_format_version. A pending finalize can have raised the
+    // floor by several versions.
     int highest = status.value("format_level", floor);
     for (const Json& topic : status.value("topics", Json::array()))
       highest = std::max(highest, topic.at("format_version").get<int>());
     if (status.at("has_control_quorum") && floor > format::kFormat1.value)
-      call.request["format_version"] = std::min(floor - 1, highest);
+      call.request["format_version"] =
+          status.value("revert_format_version", std::min(floor - 1, highest));
   }
   Result<Json> result = call_until_complete(call);
   if (result || result.error().code != ErrorCode::kFailedPrecondition ||
@@ -127,8 +129,8 @@ Command make_upgrade_command() {
         fetch_status},
        {"upgrade.finalize", "Activate the highest format version that every node supports.", change,
         print_format_change, call_until_complete, "10m"},
-       {"upgrade.revert", "Return to the previous format version, so that rollback works again.",
-        change, print_format_change, call_revert, "10m"},
+       {"upgrade.revert", "Undo the last finalize, so that rollback works again.", change,
+        print_format_change, call_revert, "10m"},
        {"upgrade.pause",
         "Until `resume`, grant no restart permits except for a later rollback.",
         {},

@@ -212,6 +212,8 @@ struct PendingFinalize {
   }
 };
 
+inline constexpr FormatVersion kFirstPreviousLevelVersion{7};
+
 struct FormatState {
   // The version of node-wide files and messages, and of new topics.
   FormatVersion level = format::kFormat1;
@@ -221,12 +223,15 @@ struct FormatState {
   std::optional<PendingFinalize> pending_finalize;
   // The last version that changed level, floor or a topic's format_version.
   MetadataVersion change_version;
+  // The level before the last change, if that was a finalize which skipped a version.
+  std::optional<FormatVersion> previous_level;
 
   static void visit_fields(auto& self, auto& field) {
     field("level", self.level);
     field("floor", self.floor);
     field("pending_finalize", self.pending_finalize);
     field("change_version", self.change_version);
+    field("previous_level", self.previous_level, {.min = kFirstPreviousLevelVersion});
   }
 };
 

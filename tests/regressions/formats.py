@@ -2,5 +2,5 @@
 
 
 def revert_to_format(cluster, format_version):
-    while cluster.query_admin("upgrade", "status")["format_level"] > format_version:
-        cluster.run_admin("upgrade", "revert")
+    if cluster.query_admin("upgrade", "status")["format_level"] > format_version:
+        cluster.run_admin("upgrade", "revert", "--format-version", format_version)

@@ -4,13 +4,27 @@ import pytest
 
 from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
+from release_binaries import get_binary
+
+
+@pytest.mark.parametrize("selection", [[], ["--topic", "events"]], ids=["cluster", "topic"])
+def test_revert_returns_to_format_before_finalize(start_cluster, selection):
+    cluster = start_cluster(1)
+    cluster.create_topic("events", 1, 1)
+    revert_to_format(cluster, 4)
+    cluster.run_admin("upgrade", "finalize", *selection)
+    cluster.run_dev("kill", 1)
+    cluster.run_dev("start", 1)
+    cluster.run_admin("upgrade", "revert", *selection)
+    assert cluster.query_admin("upgrade", "status")["format_floor"] == 4
+    cluster.run_dev("roll", "--binary", get_binary("1.3.0"), 1)
 
 
 @pytest.mark.known_bug(511)
-def test_revert_returns_to_format_before_finalize(start_cluster):
+def test_revert_undoes_finalize_of_older_format(start_cluster):
     cluster = start_cluster(1)
     revert_to_format(cluster, 4)
-    cluster.run_admin("upgrade", "finalize")
+    cluster.run_admin("upgrade", "finalize", "--format-version", 6)
     cluster.run_admin("upgrade", "revert")
     format_level = cluster.query_admin("upgrade", "status")["format_level"]
     with check_symptom():

@@ -1,6 +1,7 @@
 #include "control/admin/handlers.h"
 #include "control/policy/formats.h"
 #include "control/policy/permits.h"
+#include "control/primary/broadcast_schedule.h"
 
 namespace vrlog::control {
 namespace {
@@ -110,6 +111,7 @@ Result<Json> request_permit(ClusterView& view, const Arguments& arguments) {
       {"reason", blocker},
       // Up to 500 waiting nodes together then send at most 250 requests a second.
       {"poll_interval_ms", std::clamp<std::size_t>(4 * view.permit_requests.size(), 100, 2000)},
+      {"delivery_delay_ms", BroadcastSchedule(view).get_max_delivery_delay() / 1ms},
       {"abort_count", abort_count}};
 }
 
@@ -168,6 +170,7 @@ Result<Json> get_upgrade_status(ClusterView& view, const Arguments& /*arguments*
   Json status{{"has_control_quorum", view.has_control_quorum()},
               {"format_level", metadata.formats.level},
               {"format_floor", metadata.formats.floor},
+              {"revert_format_version", get_revert_version(metadata)},
               {"max_common_format_version", get_common_versions(view).max},
               {"can_finalize", has_newer_format && blockers.empty() && view.has_control_quorum()},
               {"finalize_blockers", blockers},
@@ -199,12 +202,8 @@ Result<Json> finalize_upgrade(ClusterView& view, const Arguments& arguments) {
 Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
   const ClusterMetadata& metadata = view.get_metadata();
   const std::set<TopicId> topics = TRY(get_selected_topics(view, arguments));
-  // The floor stays until a revert is complete, so a repeated call continues that revert.
-  const FormatVersion current =
-      topics.empty() ? metadata.formats.floor : get_active_versions(metadata, topics).max;
-  // A pending finalize can have raised the floor by several versions.
-  const FormatVersion version = TRY(arguments.get_value(
-      "format_version", std::min(current - 1, get_active_versions(metadata, topics).max)));
+  const FormatVersion version =
+      TRY(arguments.get_value("format_version", get_revert_version(metadata, topics)));
   if (version < format::kFormat1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot revert: no format version precedes {}", format::kFormat1);

@@ -111,6 +111,8 @@ class ClusterView {
   std::optional<MonotonicTime> roll_start_time;
   // The builds that nodes have left by a rollback during the present pause.
   std::set<std::string> rolled_back_builds;
+  // FormatState::previous_level, until the control group has a format that can hold it.
+  std::optional<FormatVersion> unrecorded_previous_level;
   TopicTimers topic_timers;
   // The moves of the running rebalance that have not started. A new primary plans them again.
   std::optional<std::vector<Move>> pending_moves;

@@ -33,7 +33,13 @@ void clamp_versions(ClusterView& view, const std::set<TopicId>& selection,
                     format::VersionRange range) {
   FormatState formats = view.get_metadata().formats;
   formats.pending_finalize.reset();
-  if (selection.empty()) formats.level = std::clamp(formats.level, range.min, range.max);
+  if (selection.empty() && !range.contains(formats.level)) {
+    const bool skips_version =
+        range.min > formats.level + 1 && range.min >= kFirstPreviousLevelVersion;
+    view.unrecorded_previous_level = skips_version ? std::optional(formats.level) : std::nullopt;
+    formats.previous_level.reset();
+    formats.level = std::clamp(formats.level, range.min, range.max);
+  }
   std::vector<TopicDefinition> topics;
   for (const auto& [id, topic] : view.get_metadata().topics) {
     if (!is_selected(selection, id) || range.contains(topic->format_version)) continue;
@@ -87,6 +93,7 @@ std::string find_unfinished_step(const ClusterView& view, const std::set<TopicId
       view.get_metadata().formats.floor > get_active_versions(view.get_metadata()).max) {
     step = "the format floor has not been lowered";
   }
+  if (step.empty() && view.unrecorded_previous_level) step = "the previous level is not recorded";
   return step;
 }
 
@@ -253,21 +260,33 @@ Result<std::string> revert_format(ClusterView& view, FormatVersion version,
         "format_version={} is above the active version {}; use `vrlog upgrade finalize`", version,
         highest);
   }
-  if (highest > version + 1) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "revert goes back one version at a time: format_version={} is not {}",
-                      version, highest - 1);
-  }
   // A group can start to use a newer feature until its primary learns of the revert.
   TRY(check_revert(view, version, topics));
   if (highest > version) {
-    // Only a serving primary can say whether its group uses a newer feature.
-    std::string delay = find_group_problem(view, topics, [](const GroupReport&) { return ""; });
+    // Only a serving primary can say whether its group uses a newer feature, and it reports those
+    // of its own version. Each call therefore goes back at most one version.
+    std::string delay = find_group_problem(view, topics, [&](const GroupReport& report) {
+      return report.format_version > highest
+                 ? fmt::format("is at format version {}", report.format_version)
+                 : "";
+    });
     if (!delay.empty()) return delay;
-    clamp_versions(view, topics, {.max = version});
+    clamp_versions(view, topics, {.max = highest - 1});
+    if (highest - 1 > version)
+      return fmt::format("the groups are converting to format version {}", highest - 1);
   }
   cancel_pending_finalize(view);
   return find_unfinished_step(view, topics);
+}
+
+FormatVersion get_revert_version(const ClusterMetadata& metadata, const std::set<TopicId>& topics) {
+  const FormatState& formats = metadata.formats;
+  const FormatVersion highest = get_active_versions(metadata, topics).max;
+  // The floor is higher during a revert, which continues, and during a finalize, which is
+  // cancelled.
+  if (topics.empty() && formats.floor > highest) return highest;
+  if (highest > formats.level) return formats.level;
+  return std::min(highest - 1, formats.previous_level.value_or(highest));
 }
 
 void cancel_pending_finalize(ClusterView& view) {
@@ -288,6 +307,10 @@ void advance_format_change(ClusterView& view) {
       clamp_versions(view, pending->topics, {.min = pending->version});
     }
     return;
+  }
+  if (view.unrecorded_previous_level && view.can_use_format(kFirstPreviousLevelVersion)) {
+    formats.previous_level = std::exchange(view.unrecorded_previous_level, std::nullopt);
+    view.change_metadata({.formats = formats});
   }
   const FormatVersion highest = get_active_versions(view.get_metadata()).max;
   if (formats.floor > highest && find_unconverted_node(view).empty() &&

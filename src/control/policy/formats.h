@@ -30,5 +30,8 @@ void cancel_pending_finalize(ClusterView& view);
 
 // Takes the second step of a finalize or revert once the nodes have reported the first.
 void advance_format_change(ClusterView& view);
+// Returns the version to which a revert of topics must go to undo their last finalize.
+FormatVersion get_revert_version(const ClusterMetadata& metadata,
+                                 const std::set<TopicId>& topics = {});
 
 }  // namespace vrlog::control

@@ -9,6 +9,7 @@ namespace {
 // the CPU that they take: 200 ms at 1,000 nodes.
 constexpr Duration kUrgentIntervalPerSession = 200us;
 constexpr Duration kDeferredIntervalPerSession = 1ms;
+constexpr Duration kTransmissionDelay = 50ms;
 constexpr int kMaxBurstCount = 3;
 
 // A client waits for a new partition, but neither for the start nor for the end of a move.
@@ -49,6 +50,13 @@ void BroadcastSchedule::record_leader_change(NodeId previous_leader, const Leade
 
 bool BroadcastSchedule::should_piggyback(std::size_t session_count) const {
   return is_deferred() && session_count >= kMinLargeClusterSize;
+}
+
+Duration BroadcastSchedule::get_max_delivery_delay() const {
+  const auto& nodes = view_.get_metadata().nodes;
+  return kTransmissionDelay + (nodes.size() >= kMinLargeClusterSize
+                                   ? 2 * view_.options.heartbeat_interval
+                                   : kDeferredIntervalPerSession * std::ssize(nodes));
 }
 
 void BroadcastSchedule::record_broadcast(MonotonicTime now, std::size_t session_count) {
