@@ -1,12 +1,18 @@
-# Bug 204: Batches without idempotence on two connections can be reordered (open)
+# Bug 204: Batches without idempotence on two connections can be reordered
 
 - **Found by** a fault run, in which 50 of 7.3 million acknowledged records were inverted.
 - **Symptom:** A batch that is briefly delayed is stored behind one that its producer sent later to another node.
-- **Cause:** Every node accepts such batches, and nothing in them shows their order. The checks for delays have a threshold.
-- **Attempt:** `Route::is_stale` refused every such batch whose primary is on another node. In one run, this bug's test passed.
-  `test_roll_causes_no_error_or_rebalance` passed for six client configurations and failed for kafka-python, which does not retry.
-  The change is not adopted yet: Metadata names forwarding nodes on purpose, and many tests append through any node.
-  It also leaves the case that Kafka has, in which the leadership returns during the delay.
-- **Not tried:** The barrier of [request-routing.md](request-routing.md). It needs a new message, and cannot see a batch that is
-  still on the client's link.
-- **Test:** `tests/regressions/test_204_two_connections_order.py`, an expected failure.
+- **Cause:** Every node accepts such batches, and nothing in them shows their order. The checks for delays had a threshold.
+- **Fix:** From format 7, a partition replicates through which node each client ID last appended (`OriginTable`). It refuses a batch if
+  one of that client ID came through another node after the connection's previous batch. That compares two offsets. For a connection's
+  first batch, it compares the log time with a lower bound on the time of the TCP handshake, so every inaccuracy causes a refusal.
+  Metadata keeps naming a node through its `node upgrade`, so a roll moves no producer ([bug 517](bug-517-retriable-errors-in-a-roll.md)).
+- **Rejected:** Never forwarding passed this bug's test in one run, but failed the roll test for kafka-python, and misses a leadership that
+  returns during the delay. A barrier with each forwarder, which was not built, cannot see a batch on the client's link.
+  Exempting a connection's first batch to the primary would save the error below, but that batch can be the delayed one.
+- **Test:** `tests/regressions/test_204_two_connections_order.py`; `Origins.*`.
+- **Cost:** A producer that moves to another node usually gets one `REQUEST_TIMED_OUT`, and so can others with its client ID. So does a
+  connection that opens within a few milliseconds of its client's batch through another node. An entry grows by 4 bytes, and by up to 12 for each such
+  batch; a partition's state by up to 3 KB. Speed was not measured.
+- **Open below format 7:** The requests and entries of those formats are frozen, and have no field for the client or its node. A primary of
+  1.4.0 stores whatever a node of 1.4.0 forwards. The thresholds of bugs 201 and 202 remain there.

@@ -54,5 +54,4 @@ sender decides again. A wrong clock offset therefore costs one round trip, not a
 The first version answered `NOT_LEADER_OR_FOLLOWER`, as Kafka does. librdkafka 2.0.2 still reordered one of 1,521 records in five
 pauses, with no error: it repeats such a batch without counting a retry. The answer is therefore `REQUEST_TIMED_OUT`.
 
-A delay below `failure_timeout` can still reorder two connections. Closing that gap needs either errors in rolls or a
-barrier with every possible forwarder before a connection's first append.
+From format 7, the partition also [checks the order itself](bug-204-two-connections-order.md), for a delay of any length.

@@ -84,6 +84,9 @@ class Stream {
   virtual bool is_resolving() const { return false; }
   // The total time for which the TLS handshake has waited for this process's worker threads.
   virtual Duration get_handshake_delay() const { return {}; }
+  // Returns an upper bound on the time since the peer connected, provided that nothing was sent to
+  // it yet. It costs a system call.
+  virtual Duration measure_connection_age() const { return {}; }
   virtual Address get_remote_address() const = 0;
   // The common name of the peer's verified certificate. It is set before the first input.
   virtual std::optional<std::string> get_certificate_name() const = 0;

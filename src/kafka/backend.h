@@ -24,6 +24,8 @@ struct BrokerInfo {
   // The advertised Kafka address.
   io::Address address;
   std::string rack;
+  // False for a node that is being drained or decommissioned.
+  bool can_lead = true;
 };
 
 struct TopicInfo {
@@ -38,6 +40,8 @@ struct TopicInfo {
   std::optional<partition::Compression> compression;
   // A peer with newer metadata has reported more than partition_count partitions.
   bool has_unknown_partitions = false;
+  // The formats of the cluster and of the topic let its partitions check each vsr::Origin.
+  bool checks_origins = false;
 };
 
 struct PartitionInfo {
@@ -54,6 +58,9 @@ struct PartitionInfo {
   bool was_leader_down = false;
   // The group hands over to the first of replicas whenever that is in sync.
   bool can_preferred_replica_lead = true;
+  // The preferred primary, if it is being upgraded or has just been. It forwards meanwhile, and
+  // Metadata names it so that no producer changes its connection.
+  std::optional<NodeId> upgrading_leader;
 };
 
 struct TopicSetting {

@@ -5,17 +5,19 @@
 #include <algorithm>
 #include <span>
 
+#include "base/checksum.h"
+
 namespace vrlog::kafka {
 
 void update_identity(ClientIdentityPointer& identity, std::string_view user_name,
                      std::string_view client_id) {
   client_id = client_id.substr(0, ClientIdentity::kMaxClientIdSize);
   if (identity && identity->client_id == client_id && identity->user_name == user_name) return;
-  identity = std::make_shared<const ClientIdentity>(
-      ClientIdentity{.user_name = std::string(user_name),
-                     .client_id = std::string(client_id),
-                     .user_hash = boost::hash_value(user_name),
-                     .hash = boost::hash_value(std::pair(user_name, client_id))});
+  identity = std::make_shared<const ClientIdentity>(ClientIdentity{
+      .user_name = std::string(user_name),
+      .client_id = std::string(client_id),
+      .user_hash = boost::hash_value(user_name),
+      .hash = compute_checksum(to_bytes(client_id), compute_checksum(to_bytes(user_name))).value});
 }
 
 void TrafficMeter::record_traffic(GroupId partition, const ClientIdentityPointer& identity,

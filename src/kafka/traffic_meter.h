@@ -33,7 +33,7 @@ struct ClientIdentity {
   std::string user_name;
   std::string client_id;
   std::uint64_t user_hash = 0;
-  // Of user_name and client_id.
+  // Of user_name and client_id. Partitions store it, so it must be the same in every build.
   std::uint64_t hash = 0;
 };
 

@@ -8,6 +8,7 @@
 #include "format/entry_limits.h"
 #include "node/kafka_conversions.h"
 #include "node/loop_callback.h"
+#include "vsr/request.h"
 
 namespace vrlog::node {
 namespace {
@@ -25,7 +26,10 @@ constexpr Duration kResetLifetime = 2s;
 constexpr Duration kMaxClientReconnectBackoff = 10s;
 
 kafka::BrokerInfo to_broker(const control::NodeInfo& node) {
-  return {.node = node.id, .address = node.kafka_address, .rack = node.rack};
+  return {.node = node.id,
+          .address = node.kafka_address,
+          .rack = node.rack,
+          .can_lead = node.can_lead()};
 }
 
 }  // namespace
@@ -47,11 +51,14 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
         .partition_count = static_cast<std::uint32_t>(topic->partitions.size()),
         .max_batch_size = static_cast<std::uint32_t>(max_batch_size),
         .is_mirror_target = is_mirror_target,
-        .compression = is_mirror_target ? std::nullopt : find_topic_compression(topic->settings)};
+        .compression = is_mirror_target ? std::nullopt : find_topic_compression(topic->settings),
+        .checks_origins =
+            std::min(topic->format_version, get_format_version()) >= vsr::Origin::kFirstVersion};
     has_recompressing_topic_ |= info.compression.has_value();
     topics_by_name_[info.name] = &info;
   }
   record_partition_counts(std::exchange(peer_partition_counts_, {}));
+  upgrades_.record_permits(*view_.metadata, loop_.get_monotonic_time());
 }
 
 void KafkaBackend::record_partition_counts(const std::map<TopicId, std::uint32_t>& counts) {
@@ -111,6 +118,7 @@ bool KafkaBackend::can_have_changed_since(MonotonicTime time) const {
   const MonotonicTime min_deadline = loop_.get_monotonic_time() + options_.control.session_timeout -
                                      (options_.control.heartbeat_interval * 3 / 2);
   return confirmation_deadline_ < min_deadline ||
+         upgrades_.has_period_ended(time, loop_.get_monotonic_time()) ||
          std::ranges::any_of(view_.reset_times, is_recent) ||
          was_peer_down_since(time - kMaxClientReconnectBackoff);
 }
@@ -137,10 +145,11 @@ std::vector<kafka::BrokerInfo> KafkaBackend::list_offline_brokers() const {
 }
 
 std::optional<kafka::BrokerInfo> KafkaBackend::find_broker(NodeId node) const {
-  if (node == options_.node_id) {
-    return kafka::BrokerInfo{node, options_.kafka_advertised_address, options_.rack};
-  }
   const control::NodeInfo* info = view_.metadata->find_node(node);
+  if (node == options_.node_id) {
+    return kafka::BrokerInfo{node, options_.kafka_advertised_address, options_.rack,
+                             info == nullptr || info->can_lead()};
+  }
   return info != nullptr ? std::optional(to_broker(*info)) : std::nullopt;
 }
 
@@ -221,6 +230,9 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   const control::NodeInfo* preferred_node = view_.metadata->find_node(preferred);
   info.can_preferred_replica_lead =
       info.replicas.front() == preferred && preferred_node != nullptr && preferred_node->can_lead();
+  if (info.can_preferred_replica_lead && !is_redirecting_ && !is_offline(preferred) &&
+      upgrades_.is_upgrading(view_, preferred, loop_.get_monotonic_time()))
+    info.upgrading_leader = preferred;
   return info;
 }
 
@@ -294,10 +306,14 @@ std::uint32_t KafkaBackend::get_coordinator_partition_count() {
 }
 
 void KafkaBackend::record_leader_change(const control::LeaderInfo& change) {
-  if (change.group.topic != kConsumerGroupTopic || change.leader == options_.node_id) return;
   const control::LeaderInfo* previous = view_.find_leader(change.group);
-  if (previous != nullptr && previous->leader == options_.node_id)
-    coordinator_loss_time_ = loop_.get_monotonic_time();
+  if (previous == nullptr || previous->leader == change.leader) return;
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (change.group.topic == kConsumerGroupTopic && previous->leader == options_.node_id)
+    coordinator_loss_time_ = now;
+  const control::Assignment* assignment = view_.metadata->find_assignment(change.group);
+  if (assignment != nullptr && assignment->target_nodes.front() == previous->leader)
+    upgrades_.record_leadership_loss(previous->leader, now);
 }
 
 bool KafkaBackend::has_lost_coordinator_in_pause() const {

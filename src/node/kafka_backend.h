@@ -5,6 +5,7 @@
 #include "node/cluster_view.h"
 #include "node/node_services.h"
 #include "node/options.h"
+#include "node/upgrade_tracker.h"
 
 namespace vrlog::node {
 
@@ -41,6 +42,7 @@ class KafkaBackend final : public kafka::Backend {
     confirmation_deadline_ = source.confirmation_deadline_;
     is_redirecting_ = source.is_redirecting_;
     first_new_topic_ = source.first_new_topic_;
+    upgrades_ = source.upgrades_;
     record_partition_counts(source.peer_partition_counts_);
   }
 
@@ -120,6 +122,7 @@ class KafkaBackend final : public kafka::Backend {
   // The topics from this ID on were created while this process had current metadata.
   std::optional<TopicId> first_new_topic_;
   std::map<TopicId, std::uint32_t> peer_partition_counts_;
+  UpgradeTracker upgrades_;
   mutable MonotonicTime cache_check_time_ = load_start_time_;
   mutable std::uint64_t cache_expiry_count_ = 0;
   bool is_redirecting_ = false;

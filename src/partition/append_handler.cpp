@@ -33,6 +33,7 @@ void AppendHandler::start_leading() {
   segment_size_ = last_span.size;
   segment_first_time_ = last_span.first_time;
   leader_epoch_ = log.get_leader_epoch();
+  origins_ = log.origins;
   raise_leader_epoch();
 }
 
@@ -53,6 +54,7 @@ void AppendHandler::raise_leader_epoch() {
 void AppendHandler::stop_leading() {
   context_.state.producers.discard_proposals();
   entry_ = {};
+  entry_origins_.clear();
   std::exchange(replies_, {})(vsr::Outcome::kNotExecuted);
   for (DeferredAppend& append : std::exchange(deferred_, {})) append.responder.send_not_executed();
 }
@@ -74,7 +76,11 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
   if (context_.host.is_sealed()) return refuse_batch(batch, responder);
   switch (admit_batch(batch)) {
     case Verdict::kAppend:
-      return accept_batch(batch, std::move(responder));
+      if (request.origin && !admit_origin(*request.origin))
+        return responder.send_reply(AppendReply{.status = Status::kOutOfOrderSequence});
+      accept_batch(batch, std::move(responder));
+      if (request.origin) record_origin(*request.origin);
+      return;
     case Verdict::kDuplicate:
       return responder.send_reply(resolve_batch(batch));
     case Verdict::kTableFull:
@@ -88,6 +94,31 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
       deferred_.push_back({Buffer::copy_from(batch.get_bytes().first(storage::kBatchHeaderSize)),
                            std::move(responder)});
   }
+}
+
+bool AppendHandler::admit_origin(const vsr::Origin& origin) {
+  LogTime connect_time;
+  if (!origin.previous_offset && origin.connect_time_ms) {
+    if (std::ranges::count(refused_connections_, origin.connection_nonce) > 0) return false;
+    // Log time never runs ahead of real time, so the result can only be too early.
+    connect_time = context_.get_log_time();
+    const std::int64_t now_ms = context_.loop.get_monotonic_time().time_since_epoch() / 1ms;
+    connect_time = connect_time - (now_ms + 1 - *origin.connect_time_ms);
+  }
+  if (!origins_.may_be_overtaken(origin, connect_time)) return true;
+  if (!origin.previous_offset) refused_connections_.push_back(origin.connection_nonce);
+  // Producers that share a client ID could otherwise keep this one out for as long as they are
+  // forwarded. They are refused instead, and then look for the leader.
+  if (!origin.is_forwarded)
+    origins_.record_batch({origin.client_hash, origin.node}, next_offset_, context_.get_log_time());
+  return false;
+}
+
+void AppendHandler::record_origin(const vsr::Origin& origin) {
+  const BatchOrigin recorded{origin.client_hash, origin.node};
+  if (entry_origins_.empty() || entry_origins_.back() != recorded)
+    entry_origins_.push_back(recorded);
+  origins_.record_batch(recorded, next_offset_, entry_log_time_);
 }
 
 ProducerTable::Verdict AppendHandler::admit_batch(BatchView batch) {
@@ -191,10 +222,15 @@ void AppendHandler::open_entry(std::size_t batch_size) {
   const FormatVersion version = context_.host.get_format_version();
   const Command command = AppendCommand{.log_time = now, .starts_segment = starts_segment};
   entry_header_size_ = format::get_encoded_size(command, version);
-  entry_.reserve(std::max(entry_header_size_ + batch_size, previous_entry_size_));
+  entry_.reserve(
+      std::max(entry_header_size_ + batch_size + sizeof(BatchOrigin), previous_entry_size_));
   CHECK(format::append_value(entry_, command, version));
+  // propose_entry encodes AppendCommand::origins behind the batches.
+  if (version >= vsr::Origin::kFirstVersion) entry_header_size_ -= sizeof(std::uint32_t);
+  entry_.truncate(entry_header_size_);
   max_entry_size_ = entry_header_size_ + std::min(kMaxEntrySize, max_segment_size - segment_size_);
   entry_start_offset_ = next_offset_;
+  entry_log_time_ = now;
   entry_append_time_ = -1;
   if (config.timestamp_type == TimestampType::kLogAppendTime && !config.is_mirror_target) {
     entry_append_time_ = std::max(context_.loop.get_wall_time().time_since_epoch(), 0ms).count();
@@ -207,6 +243,10 @@ void AppendHandler::propose_entry() {
   // The encoded header ends with the length of AppendCommand::batches.
   boost::endian::store_little_u32(entry_.data() + entry_header_size_ - sizeof(std::uint32_t),
                                   entry_.size() - entry_header_size_);
+  if (const FormatVersion version = context_.host.get_format_version();
+      version >= vsr::Origin::kFirstVersion)
+    CHECK(format::append_value(entry_, entry_origins_, version));
+  entry_origins_.clear();
   previous_entry_size_ = entry_.size();
   previous_batch_count_ = replies_.recipients.size();
   context_.host.propose_command(entry_.finish(), next_offset_ - entry_start_offset_,

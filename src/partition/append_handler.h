@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include <vector>
 
 #include "base/lifetime.h"
@@ -43,6 +45,10 @@ class AppendHandler {
   void handle_mirrored_append(const vsr::Request& request, Responder responder);
   Status find_mirror_refusal(const vsr::Request& request) const;
   void skip_offsets(std::uint32_t offset_count, Responder responder);
+  // Returns false if a later batch of the same producer may have been stored.
+  bool admit_origin(const vsr::Origin& origin);
+  // Follows accept_batch.
+  void record_origin(const vsr::Origin& origin);
   ProducerTable::Verdict admit_batch(BatchView batch);
   // Returns how long a batch of an unknown producer waits for its predecessors.
   std::int64_t get_predecessor_timeout_ms(std::int64_t producer_id) const;
@@ -63,13 +69,16 @@ class AppendHandler {
   LeaderEpoch leader_epoch_;
   std::uint64_t segment_size_ = 0;
   LogTime segment_first_time_;
+  OriginTable origins_;
 
   // The encoded AppendCommand that is being filled, or empty.
   BufferBuilder entry_;
   std::size_t entry_header_size_ = 0;
   std::size_t max_entry_size_ = 0;
   Offset entry_start_offset_;
+  LogTime entry_log_time_;
   std::int64_t entry_append_time_ = -1;
+  std::vector<BatchOrigin> entry_origins_;
   PendingReplies replies_;
   // The sizes of the previous entry predict those of the next.
   std::size_t previous_entry_size_ = 0;
@@ -79,6 +88,9 @@ class AppendHandler {
   // A batch without a sequence was refused with this status. Its successors may be in flight, and
   // must not be stored ahead of its retry.
   std::optional<Status> unsequenced_refusal_;
+  // The nonces of the last connections that admit_origin refused for their connect_time_ms. That
+  // estimate varies, and their batches in flight must not be stored ahead of the retry.
+  boost::circular_buffer_space_optimized<std::uint64_t> refused_connections_{4096};
   MonotonicTime next_warning_time_;
   Lifetime lifetime_;
 };

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <variant>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "vsr/request.h"
 
 // The bodies of a partition's kCommand entries. Each carries the primary's decisions, so applying
 // one needs no clock and no configuration.
@@ -14,17 +16,33 @@ namespace vrlog::partition {
 // whatever wall clocks and record timestamps say. Retention and producer expiry use it.
 using LogTime = StrongInteger<struct LogTimeTag, std::int64_t>;
 
+// The fields of a vsr::Origin that are replicated.
+struct BatchOrigin {
+  std::uint64_t client_hash = 0;
+  NodeId node;
+
+  bool operator==(const BatchOrigin&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("client_hash", self.client_hash);
+    field("node", self.node);
+  }
+};
+
 struct AppendCommand {
   LogTime log_time;
   bool starts_segment = false;
-  // Consecutive batches with their final offsets, leader epoch and timestamps. It is the last
-  // field, so that the primary can append to an encoded command.
+  // Consecutive batches with their final offsets, leader epoch and timestamps. The primary appends
+  // them to the encoding of the fields above.
   Buffer batches;
+  // Those of the batches without idempotence.
+  std::vector<BatchOrigin> origins;
 
   static void visit_fields(auto& self, auto& field) {
     field("log_time", self.log_time);
     field("starts_segment", self.starts_segment);
     field("batches", self.batches);
+    field("origins", self.origins, {.min = vsr::Origin::kFirstVersion});
   }
 };
 

@@ -100,13 +100,11 @@ void DeleteHandler::handle_tick() {
 }
 
 void DeleteHandler::stop_leading() {
-  for (auto& [id, deletion] : std::exchange(deletions_, {})) {
-    // A proposed command can still commit, so only a client that is waiting may repeat it.
-    if (deletion.is_proposed) {
-      deletion.responder.send_reply(DeleteRecordsReply{.status = Status::kRetry});
-    } else {
-      deletion.responder.send_not_executed();
-    }
+  // A proposed command usually commits in the next view, and its callback then answers.
+  for (auto next = deletions_.begin(); next != deletions_.end();) {
+    const auto current = next++;
+    if (!current->second.is_proposed)
+      deletions_.extract(current).mapped().responder.send_not_executed();
   }
 }
 

@@ -61,6 +61,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (vsr::get_next_format_version(entry) < ExpiredProducers::kFirstVersion) {
       log_.expired_producers = {};
     }
+    if (next_version < vsr::Origin::kFirstVersion) log_.origins = {};
     if (entry.end_offset == log_.end_offset) return {};
     return make_error(ErrorCode::kCorruption,
                       "op={} of group={} declares end_offset={}, but its records end at offset={}",

@@ -126,6 +126,8 @@ Result<> PartitionState::apply_command(const AppendCommand& command) {
     rest = rest.subspan(batch.get_size());
   }
   producers.apply_batches(command.batches, log.log_time);
+  for (const BatchOrigin& origin : command.origins)
+    log.origins.record_batch(origin, log.end_offset, log.log_time);
   span.end_offset = log.end_offset;
   span.size += command.batches.size();
   span.last_time = log.log_time;

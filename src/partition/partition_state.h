@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "partition/expired_producers.h"
+#include "partition/origin_table.h"
 #include "partition/producer_table.h"
 #include "storage/segment/segment_file.h"
 
@@ -71,6 +72,8 @@ struct LogState {
   std::vector<HideRecordsCommand> delayed_deletions;
   // Empty below its kFirstVersion.
   ExpiredProducers expired_producers;
+  // Empty below vsr::Origin::kFirstVersion.
+  OriginTable origins;
 
   // The first offset that clients may read.
   Offset get_low_watermark() const {
@@ -103,6 +106,7 @@ struct LogState {
     field("partial_deletion", self.partial_deletion, {.min = DeleteRecordsCommand::kFirstVersion});
     field("delayed_deletions", self.delayed_deletions, {.min = HideRecordsCommand::kFirstVersion});
     field("expired_producers", self.expired_producers, {.min = ExpiredProducers::kFirstVersion});
+    field("origins", self.origins, {.min = vsr::Origin::kFirstVersion});
   }
 };
 

@@ -24,6 +24,32 @@ enum class Outcome : std::uint8_t {
 };
 BOOST_DESCRIBE_ENUM(Outcome, kCompleted, kNotExecuted, kUnknown)
 
+// The connection of an append that has no sequence number. See partition::OriginTable.
+struct Origin {
+  static constexpr FormatVersion kFirstVersion{7};
+
+  // Of the user and the client ID, so all connections of one producer have the same.
+  std::uint64_t client_hash = 0;
+  // The node that holds the connection, and whether it has passed the request to another one.
+  NodeId node;
+  bool is_forwarded = false;
+  std::uint64_t connection_nonce = 0;
+  // The connection was not opened earlier. The router converts it to the receiver's monotonic
+  // clock, or removes it if it cannot.
+  std::optional<std::int64_t> connect_time_ms;
+  // That of the connection's last such append that the group has stored.
+  std::optional<Offset> previous_offset;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("client_hash", self.client_hash);
+    field("node", self.node);
+    field("is_forwarded", self.is_forwarded);
+    field("connection_nonce", self.connection_nonce);
+    field("connect_time_ms", self.connect_time_ms);
+    field("previous_offset", self.previous_offset);
+  }
+};
+
 struct Request {
   // Defined by the state machine.
   std::uint8_t operation = 0;
@@ -35,6 +61,7 @@ struct Request {
   // submitted to the group before it. Any other request must be safe to repeat and to reorder.
   bool is_ordered = false;
   Buffer body;
+  std::optional<Origin> origin;
 
   static void visit_fields(auto& self, auto& field) {
     field("operation", self.operation);
@@ -42,6 +69,7 @@ struct Request {
     field("offset_count", self.offset_count);
     field("is_ordered", self.is_ordered);
     field("body", self.body);
+    field("origin", self.origin, {.min = Origin::kFirstVersion});
   }
 };
 

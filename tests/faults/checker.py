@@ -14,6 +14,9 @@ from faults.history import (FINAL_READER, HIGH_WATERMARK, IDEMPOTENT_PRODUCER, N
 
 MAX_VIOLATIONS_PER_CHECK = 3
 
+# From this version, a producer without idempotence may have several batches in flight.
+FIRST_ORIGIN_FORMAT_VERSION = 7
+
 
 class RunningMaximum:
     def __init__(self, timed_values: Iterable[tuple[float, float]]) -> None:
@@ -27,9 +30,11 @@ class RunningMaximum:
 
 
 class PartitionHistory:
-    def __init__(self, events: Iterable[Event], retention_seconds: float = math.inf) -> None:
+    def __init__(self, events: Iterable[Event], retention_seconds: float = math.inf,
+                 min_format_version: int = FIRST_ORIGIN_FORMAT_VERSION) -> None:
         self.events = list(events)
         self.retention_seconds = retention_seconds
+        self.min_format_version = min_format_version
         self.appends = {(event.client, event.sequence): event for event in self.events
                         if isinstance(event, Append)}
         self.reads = [event for event in self.events if isinstance(event, Read)]
@@ -114,7 +119,11 @@ def find_duplicates(history: PartitionHistory) -> Iterator[str]:
 
 
 def find_producer_reordering(history: PartitionHistory) -> Iterator[str]:
-    for client in (IDEMPOTENT_PRODUCER, ORDERED_PRODUCER):
+    """PLAIN_PRODUCER is exempt, because it sends its retries behind later batches."""
+    clients = [IDEMPOTENT_PRODUCER, ORDERED_PRODUCER]
+    if history.min_format_version >= FIRST_ORIGIN_FORMAT_VERSION:
+        clients.append(NO_RETRY_PRODUCER)
+    for client in clients:
         appends = [append for offset, append in history.log.items()
                    if append.client == client and append.offset == offset]
         for previous, current in itertools.pairwise(appends):

@@ -68,10 +68,10 @@ def make_join(group: str, member_id: str = "", rebalance_timeout_ms: int = 60_00
 
 class NodeClient(KafkaConnection):
     def __init__(self, cluster: Cluster, node_id: int, user_name: str | None = USER_NAME,
-                 timeout: float = 120) -> None:
+                 timeout: float = 120, client_id: str | None = None) -> None:
         """In a secure cluster, it authenticates as user_name with security.PASSWORD."""
         super().__init__(cluster.get_kafka_address(node_id), timeout,
-                         get_tls_context(cluster.tls_directory), user_name)
+                         get_tls_context(cluster.tls_directory), user_name, client_id)
 
     def call_api(self, request: Any) -> Any:
         self.send_request(request)

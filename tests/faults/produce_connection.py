@@ -3,6 +3,7 @@
 import functools
 import socket
 import ssl
+import uuid
 from typing import Any, Self
 
 from kafka.protocol.admin import SaslAuthenticateRequest, SaslHandShakeRequest
@@ -38,15 +39,18 @@ def encode_batch(key: bytes, value: bytes, producer_id: int, sequence: int) -> b
 class KafkaConnection:
     def __init__(self, address: str, timeout: float,
                  tls_context: ssl.SSLContext | None = None,
-                 user_name: str | None = USER_NAME) -> None:
-        """With a tls_context and a user_name, it also authenticates by SASL PLAIN."""
+                 user_name: str | None = USER_NAME, client_id: str | None = None) -> None:
+        """With a tls_context and a user_name, it also authenticates by SASL PLAIN.
+
+        Without a client_id, the connection is a client of its own.
+        """
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls_context:
             self.socket = tls_context.wrap_socket(self.socket, server_hostname=host)
         self.reader = self.socket.makefile("rb")
-        self.protocol = KafkaProtocol()
+        self.protocol = KafkaProtocol(client_id or uuid.uuid4().hex)
         if tls_context and user_name:
             self.authenticate_user(user_name)
 

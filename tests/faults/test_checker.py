@@ -82,6 +82,8 @@ DEFECTS = [
     ("find_producer_reordering", make_log(make_append(2, 0), make_append(1, 1))),
     ("find_producer_reordering",
      make_log(make_append(2, 0, ORDERED_PRODUCER), make_append(1, 1, ORDERED_PRODUCER))),
+    ("find_producer_reordering",
+     make_log(make_append(2, 0, NO_RETRY_PRODUCER), make_append(1, 1, NO_RETRY_PRODUCER))),
     ("find_real_time_reordering", make_log(make_append(1, 0, PLAIN_PRODUCER, 5), SECOND)),
     ("find_stored_refusals",
      make_log(make_append(1, None, NO_RETRY_PRODUCER, error="NotLeaderForPartitionError"))),

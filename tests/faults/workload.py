@@ -25,9 +25,10 @@ CLIENTS = (*PRODUCERS, "confluent-tail", "python-tail", "replay", "lister", "sea
 MIN_PARALLEL_CHECK_SIZE = 100 << 20
 
 
-def check_partition(history_path: Path, partition: str, retention_seconds: float) -> list[str]:
+def check_partition(history_path: Path, min_format_version: int, partition: str,
+                    retention_seconds: float) -> list[str]:
     return find_violations(PartitionHistory(read_events(history_path, partition),
-                                            retention_seconds))
+                                            retention_seconds, min_format_version))
 
 
 class Workload:
@@ -41,6 +42,7 @@ class Workload:
             f"{topic['name']}/{index}": float(topic["config"].get("retention.ms", math.inf)) / 1000
             for topic in cluster.query_admin("topic", "list")["topics"]
             for index in range(topic["partition_count"])}
+        self.min_format_version = cluster.get_format_floor()
         self.partitions = list(self.retention_seconds)
         self.context = {"history_path": str(self.history_path), "bootstrap": cluster.bootstrap,
                         "admin": cluster.admin, "partitions": self.partitions, "rate": rate,
@@ -125,6 +127,6 @@ class Workload:
         is_large = self.history_path.stat().st_size >= MIN_PARALLEL_CHECK_SIZE
         with ProcessPoolExecutor(4) if is_large else ThreadPoolExecutor(1) as executor:
             violations = list(itertools.chain.from_iterable(executor.map(
-                functools.partial(check_partition, self.history_path), self.partitions,
-                self.retention_seconds.values())))
+                functools.partial(check_partition, self.history_path, self.min_format_version),
+                self.partitions, self.retention_seconds.values())))
         assert not violations, "\n".join([f"violations in {self.history_path}:", *violations])

@@ -8,10 +8,10 @@ from harness.commands import wait_until
 from harness.symptoms import check_symptom
 
 
-def append_values(cluster, node_id, values):
+def append_values(cluster, node_id, values, client_id=None):
     """Retries until node_id acknowledges the batch, and returns its offset."""
     def try_append():
-        with NodeClient(cluster, node_id) as client:
+        with NodeClient(cluster, node_id, client_id=client_id) as client:
             error, offset = client.append_batch(make_batch(values))
         return error == 0 and [offset]
 

@@ -6,7 +6,6 @@ import time
 import pytest
 
 from faults.node_faults import send_signal
-from harness.symptoms import check_symptom
 from kafka_clients import Driver, build_driver
 
 PARTITION_COUNT = 6
@@ -25,9 +24,9 @@ const { Kafka } = require("kafkajs");
 """
 
 
-@pytest.mark.known_bug(148, is_race=True)
+@pytest.mark.parametrize("node_id", [1, 2, 3])
 def test_successful_send_after_crash_stores_all_records(start_fault_cluster,
-                                                        driver_build_directory, request):
+                                                        driver_build_directory, request, node_id):
     build_driver("kafkajs", driver_build_directory)
     cluster = start_fault_cluster(partition_count=PARTITION_COUNT)
     producer = Driver(["node", "-e", PRODUCER_PROGRAM, cluster.bootstrap, str(PARTITION_COUNT)],
@@ -35,13 +34,12 @@ def test_successful_send_after_crash_stores_all_records(start_fault_cluster,
     request.addfinalizer(producer.kill_process)
     producer.write_lines(["first"])
     producer.wait_for_events("sent")
-    primary_id = cluster.get_primary("events")
-    send_signal(cluster, [primary_id], signal.SIGSTOP)
+    send_signal(cluster, [node_id], signal.SIGSTOP)
     producer.write_lines(["second"])
     # The other nodes answer their parts meanwhile.
     time.sleep(1)
-    cluster.run_dev("kill", primary_id)
+    cluster.run_dev("kill", node_id)
     producer.wait_for_events("sent", 2)
     stored_count = cluster.consume_lines("events").count("second")
-    with check_symptom():
-        assert producer.events[1]["error"] or stored_count >= PARTITION_COUNT
+    assert producer.events[1]["error"] is None
+    assert stored_count >= PARTITION_COUNT

@@ -6,18 +6,44 @@ import pytest
 
 from faults.node_client import make_batch
 from faults.node_faults import pause_nodes
+from harness.commands import VRLOG
+from harness.upgrade import upgrade_node
 from regressions.appends import append_values, check_not_overtaken
+from regressions.formats import revert_to_format
+
+CLIENT_ID = "producer"
 
 
-@pytest.mark.known_bug(204, is_race=True)
-def test_briefly_delayed_batch_is_not_overtaken(start_fault_cluster, connect_client):
+@pytest.mark.parametrize("format_version", [
+    pytest.param(6, marks=pytest.mark.known_bug(204, is_race=True)), 7])
+@pytest.mark.parametrize("is_connection_new", [False, True])
+def test_briefly_delayed_batch_is_not_overtaken(start_fault_cluster, connect_client,
+                                                format_version, is_connection_new):
     cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
+    revert_to_format(cluster, format_version)
     primary_id = cluster.get_primary("events")
     forwarder_id = primary_id % 3 + 1
-    client = connect_client(cluster, forwarder_id)
+    client = connect_client(cluster, forwarder_id, client_id=CLIENT_ID)
     client.append_batch(make_batch([b"initial"]))
     with pause_nodes(cluster, [forwarder_id]):
         time.sleep(0.05)
+        if is_connection_new:
+            client = connect_client(cluster, forwarder_id, client_id=CLIENT_ID)
         client.send_batch(make_batch([b"first"]))
-        later_offset = append_values(cluster, primary_id, [b"second"])
+        later_offset = append_values(cluster, primary_id, [b"second"], CLIENT_ID)
+        time.sleep(0.1)
     check_not_overtaken(client, later_offset)
+
+
+def test_roll_forgets_no_later_batch(start_fault_cluster, connect_client):
+    """A node cannot tell a batch that is sent after the roll from one that is delayed that long."""
+    cluster = start_fault_cluster(partition_count=1)
+    primary_id = cluster.get_primary("events")
+    clients = [connect_client(cluster, primary_id, client_id=CLIENT_ID) for _ in range(2)]
+    clients[0].append_batch(make_batch([b"initial"]))
+    later_offset = append_values(cluster, primary_id % 3 + 1, [b"second"], CLIENT_ID)
+    for node_id in cluster.node_ids:
+        upgrade_node(cluster, node_id, VRLOG)
+    for client in clients:
+        client.send_batch(make_batch([b"first"]))
+        check_not_overtaken(client, later_offset)

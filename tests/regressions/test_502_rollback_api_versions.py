@@ -1,13 +1,14 @@
 """After a rollback, a client can go on with the request versions that it has negotiated."""
 
-import contextlib
-
 import pytest
 from kafka.protocol.admin import ApiVersionRequest
 
 from harness.commands import VRLOG
-from harness.symptoms import check_symptom
+from regressions.formats import revert_to_format
 from release_binaries import get_binary
+
+# ApiVersions of version 3, with the software name "n" and the software version "1".
+NAMED_NEGOTIATION = bytes.fromhex("00000010 0012 0003 00000000 ffff 00 026e 0231 00")
 
 
 def fetch_max_versions(client):
@@ -15,15 +16,27 @@ def fetch_max_versions(client):
             for key, _, max_version in client.call_api(ApiVersionRequest[0]()).api_versions}
 
 
-@pytest.mark.known_bug(502)
-def test_connection_keeps_its_versions_or_closes(start_cluster, connect_client):
-    cluster = start_cluster(3, "--binary", get_binary("1.3.0"))
+@pytest.mark.parametrize("release", ["1.2.4", "1.3.0", "1.4.0"])
+def test_connection_keeps_its_versions(start_cluster, connect_client, release):
+    cluster = start_cluster(3, "--binary", get_binary(release))
     cluster.run_dev("roll", "--binary", VRLOG, 1)
     client = connect_client(cluster, 1)
     negotiated_versions = fetch_max_versions(client)
+    cluster.run_dev("roll", "--binary", get_binary(release), 1)
+    assert fetch_max_versions(client).items() <= negotiated_versions.items()
+
+
+def test_rollback_closes_connection_from_before_revert(start_cluster, connect_client):
+    def negotiate_versions():
+        client = connect_client(cluster, 1, timeout=10)
+        client.socket.sendall(NAMED_NEGOTIATION)
+        client.reader.read(int.from_bytes(client.reader.read(4)))
+        return client
+
+    cluster = start_cluster(3)
+    earlier_client = negotiate_versions()
+    revert_to_format(cluster, 4)
+    later_client = negotiate_versions()
     cluster.run_dev("roll", "--binary", get_binary("1.3.0"), 1)
-    # A client negotiates again if its idle connection was closed.
-    with contextlib.suppress(ConnectionError):
-        versions = fetch_max_versions(client)
-        with check_symptom():
-            assert versions == negotiated_versions
+    assert earlier_client.reader.read(1) == b""
+    assert fetch_max_versions(later_client)

@@ -3,24 +3,20 @@
 import contextlib
 import functools
 
-import pytest
-
 from faults.background import repeat_in_background
 from faults.node_client import make_batch
 from faults.record_deletions import make_deletion
 from harness.commands import VRLOG
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 
 
-@pytest.mark.known_bug(517, is_race=True)
 def test_deletions_succeed_through_a_roll(start_fault_cluster, connect_client):
     def append_and_delete(client, partition):
         error, offset = client.append_batch(make_batch([b"value"]), partition=partition)
         response = client.call_api(make_deletion("events", partition, offset + 1))
         errors.update([error, response.topics[0][1][0][-1]])
 
-    cluster = start_fault_cluster(partition_count=6)
+    cluster = start_fault_cluster(partition_count=6, failure_timeout="1500ms")
     errors = set()
     with contextlib.ExitStack() as cleanup:
         for index in range(6):
@@ -28,5 +24,4 @@ def test_deletions_succeed_through_a_roll(start_fault_cluster, connect_client):
                 append_and_delete, connect_client(cluster, index // 2 + 1), index), 0.002))
         for node_id in cluster.node_ids * 2:
             upgrade_node(cluster, node_id, VRLOG)
-    with check_symptom():
-        assert errors == {0}
+    assert errors == {0}

@@ -1,6 +1,8 @@
 #include "io/linux/linux_stream.h"
 
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -187,6 +189,20 @@ bool LinuxStream::has_unread_input() const {
   int size = 0;
   ::ioctl(socket_.descriptor.get(), SIOCINQ, &size);
   return size > 0;
+}
+
+Duration LinuxStream::measure_connection_age() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket_.descriptor.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  // tcpi_last_data_sent starts at the end of the handshake, and counts whole ticks of the kernel.
+  timespec tick{};
+  ::clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
+  // The peer can send once it has a SYN-ACK, which is repeated after 1 s, 3 s, 7 s and so on.
+  const Duration handshake_duration = info.tcpi_total_retrans == 0
+                                          ? info.tcpi_rtt * 1us
+                                          : (2U << std::min(info.tcpi_total_retrans, 8U)) * 1s;
+  return handshake_duration + (info.tcpi_last_data_sent * 1ms) + (tick.tv_nsec * 1ns);
 }
 
 Duration LinuxStream::get_handshake_delay() const {

@@ -28,6 +28,7 @@ class LinuxStream final : public Stream, public EventTarget {
   bool has_unread_input() const override;
   bool is_resolving() const override { return resolution_timer_ != nullptr; }
   Duration get_handshake_delay() const override;
+  Duration measure_connection_age() const override;
   Address get_remote_address() const override { return remote_address_; }
   std::optional<std::string> get_certificate_name() const override;
   std::unique_ptr<Socket> detach_socket() override;

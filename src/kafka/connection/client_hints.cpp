@@ -1,6 +1,7 @@
 #include "kafka/connection/client_hints.h"
 
 #include "base/probe.h"
+#include "kafka/connection/advertised_versions.h"
 #include "kafka/protocol/metadata.h"
 #include "kafka/protocol/sasl.h"
 
@@ -62,11 +63,20 @@ std::optional<MonotonicTime> ClientHints::get_close_time() const {
 }
 
 void ClientHints::record_software(std::string_view name, std::string_view version) {
+  negotiation_floor_ = context_->backend.get_format_floor();
   session_->software = name.empty() ? Software::kUnnamed : Software::kOther;
   if (name != "apache-kafka-java") return;
   const bool is_legacy = version.starts_with("2.") || version.starts_with("3.") ||
                          !is_rebootstrap_enabled(context_->backend);
   session_->software = is_legacy ? Software::kLegacyJava : Software::kJava;
+}
+
+// A producer repeats a refused Metadata request, whereas a close could fail or duplicate a batch.
+// Clients that send no software name predate those versions.
+bool ClientHints::should_renegotiate() const {
+  return role_ != Role::kOtherProducer && role_ != Role::kIdempotentProducer &&
+         session_->software != Software::kUnknown && session_->software != Software::kUnnamed &&
+         has_withdrawn_version(negotiation_floor_, context_->backend.get_format_floor());
 }
 
 // Other clients count correlation IDs on each connection by itself.

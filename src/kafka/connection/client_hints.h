@@ -9,6 +9,8 @@ namespace vrlog::kafka {
 // It can carry REBOOTSTRAP_REQUIRED (KIP-1102).
 inline constexpr protocol::ApiVersion kRebootstrapMetadataVersion = 13;
 
+inline constexpr protocol::ApiVersion kKafkajsMetadataVersion = 6;
+
 // Below format 5, a rollback could pass the connection to a release that lacks that version.
 inline bool is_rebootstrap_enabled(const Backend& backend) {
   return backend.get_format_floor() >= FormatVersion{5};
@@ -53,6 +55,9 @@ class ClientHints {
   void record_call(const protocol::RequestFrame& frame);
   // Both are empty below ApiVersions 3.
   void record_software(std::string_view name, std::string_view version);
+  // Whether to close the connection in a takeover, because a revert has withdrawn a request version
+  // that its client may use later.
+  bool should_renegotiate() const;
 
   // Each returns whether to answer with a retriable error, and not to execute the request.
   bool should_refuse_batch(GroupId group, bool is_idempotent) {
@@ -68,6 +73,12 @@ class ClientHints {
   std::optional<protocol::LeaderHint> add_leader_hint(GroupId group,
                                                       std::vector<protocol::Broker>& endpoints);
 
+  // A KafkaJS producer repeats a send() only to the nodes that have not answered it, and so drops
+  // the records that now belong to the others. It must not get several leaders.
+  bool needs_single_leader(protocol::ApiVersion metadata_version) const {
+    return metadata_version == kKafkajsMetadataVersion &&
+           session_->software == Software::kUnnamed && use_ != Use::kOther;
+  }
   MetadataHint choose_metadata_hint(protocol::ApiVersion version,
                                     absl::FunctionRef<BootstrapClient()> identify_client);
 
@@ -100,6 +111,7 @@ class ClientHints {
   ServerContext* context_;
   Session* session_;
   MonotonicTime accept_time_;
+  FormatVersion negotiation_floor_ = context_->backend.get_format_floor();
   // Of the latest refusal for an avoided node, and the latest response that asked Java to repeat.
   MonotonicTime refusal_time_ = MonotonicTime::min();
   MonotonicTime repetition_time_ = MonotonicTime::min();

@@ -56,6 +56,10 @@ Connection::Connection(std::uint64_t id, ServerContext& context, ConnectionOwner
       input_delays_(state.input_delays),
       hints_(std::move(state.hints).value_or(ClientHints(context, session_, accept_time_))) {
   hints_.set_owners(context, session_);
+  if (!session_.connect_time_ms) {
+    session_.connect_time_ms =
+        (accept_time_ - stream_->measure_connection_age()).time_since_epoch() / 1ms;
+  }
   if (state.fetch_session) get_fetch_waits().get_session() = std::move(state.fetch_session);
   if (!is_authenticated()) schedule_timeout_check();
   for (const auto& [partition, token] : session_.fencing_tokens)
@@ -79,6 +83,16 @@ void Connection::advance_arrival_version(std::uint32_t partition) {
   CoordinatorVersion& version = arrival_versions_[partition];
   if (version != latest && buffered_input_size_ == 0 && !stream_->has_unread_input())
     version = latest;
+}
+
+vsr::Origin Connection::make_origin(GroupId partition) const {
+  vsr::Origin origin{.client_hash = identity_->hash,
+                     .node = context_.options.node_id,
+                     .connection_nonce = session_.nonce,
+                     .connect_time_ms = session_.connect_time_ms};
+  const auto previous = session_.previous_offsets.find(partition);
+  if (previous != session_.previous_offsets.end()) origin.previous_offset = previous->second;
+  return origin;
 }
 
 bool Connection::is_authenticated() const {
@@ -460,8 +474,13 @@ bool Connection::finish_removal(Server::ExportCallback& on_exported) {
   std::unique_ptr<io::Socket> socket = stream_->detach_socket();
   close_stream();
   if (is_exporting_) {
+    if (hints_.should_renegotiate()) return true;
     const FormatVersion version = context_.backend.get_format_version();
     if (version < kClientSoftwareVersions.min) session_.software = ClientSoftware::kUnknown;
+    if (version < vsr::Origin::kFirstVersion) {
+      session_.connect_time_ms.reset();
+      session_.previous_offsets.clear();
+    }
     on_exported(std::move(socket), format::encode_frame(session_, version));
     return true;
   }

@@ -76,6 +76,7 @@ class Connection final : public io::StreamHandler {
   vsr::Arrival make_arrival() {
     return input_delays_.make_arrival(accept_time_, context_.get_coarse_time());
   }
+  vsr::Origin make_origin(GroupId partition) const;
   // Records a Metadata response, and returns the time of the previous one.
   std::optional<MonotonicTime> exchange_metadata_time(MonotonicTime now) {
     return std::exchange(metadata_time_, now);

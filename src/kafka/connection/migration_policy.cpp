@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace vrlog::kafka {
 namespace {
 
@@ -38,6 +40,15 @@ NodeId MigrationPolicy::choose_leader(const PartitionInfo& partition) const {
   // If only the link to the leader has failed, any replica but this one can forward.
   if (successors.size() > 1) std::erase(successors, local_node_);
   return successors.empty() ? partition.leader : successors.front();
+}
+
+NodeId MigrationPolicy::choose_single_leader(const std::vector<BrokerInfo>& brokers,
+                                             std::string_view client_id) const {
+  const auto rank_broker = [&](const BrokerInfo& broker) {
+    return std::tuple(!avoided_nodes_.contains(broker.node), broker.can_lead,
+                      compute_checksum(to_bytes(client_id), Checksum{broker.node.value}));
+  };
+  return std::ranges::max_element(brokers, {}, rank_broker)->node;
 }
 
 void MigrationPolicy::expect_bootstrap_client(BootstrapClient client) {

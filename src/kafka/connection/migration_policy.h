@@ -26,6 +26,9 @@ class MigrationPolicy {
 
   // Returns partition.leader, or another replica if that node is avoided.
   NodeId choose_leader(const PartitionInfo& partition) const;
+  // Every node chooses the same broker for client_id, for as long as that broker is usable.
+  NodeId choose_single_leader(const std::vector<BrokerInfo>& brokers,
+                              std::string_view client_id) const;
 
   void expect_bootstrap_client(BootstrapClient client);
   // Removes and returns the expected client whose correlation ID is at or just below request's.

@@ -15,6 +15,7 @@ using namespace protocol;
 constexpr std::size_t kMaxPendingAppendCount = 8192;
 constexpr std::size_t kMaxPendingBatchSize = std::size_t{16} << 20U;
 constexpr std::size_t kMaxRefusalCount = 16384;
+constexpr std::size_t kMaxPreviousOffsetCount = 16384;
 constexpr std::uint32_t kMaxDuplicateSearchCount = 32;
 // An idle connection keeps its queues only up to this capacity.
 constexpr std::size_t kIdleAppendCapacity = 16;
@@ -162,7 +163,7 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
     if (!connection_.is_closing() && context_.backend.should_serve(batch.group, can_follow_hint)) {
       // A slice would keep the whole request in memory, while only its own size is accounted.
       if (frame.bytes.size() > (2 * records.size()) + 512) records = Buffer::copy_from(records);
-      return submit_batch(version, batch, std::move(records));
+      return submit_batch(version, *access.topic, batch, std::move(records));
     }
     result.error = kNotLeaderOrFollower;
   }
@@ -173,8 +174,8 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
   }
 }
 
-void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& batch,
-                                    Buffer records) {
+void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
+                                    const BatchIdentity& batch, Buffer records) {
   const std::uint64_t append_number = first_append_number_ + appends_.size();
   if (appends_.full()) appends_.set_capacity(std::max<std::size_t>(2 * appends_.size(), 2));
   appends_.push_back({.batch = batch,
@@ -195,7 +196,9 @@ void ResponsePipeline::submit_batch(ApiVersion version, const BatchIdentity& bat
     return context_.router.submit_request(batch.group, std::move(request), on_reply);
   vsr::Arrival arrival = connection_.make_arrival();
   // With acks=0 the client would not learn of a refusal, so a mere quota would lose its records.
-  if (context_.produce_request.acks == 0) arrival.backlog = arrival.silence = {};
+  const bool has_response = context_.produce_request.acks != 0;
+  if (has_response && topic.checks_origins) request.origin = connection_.make_origin(batch.group);
+  if (!has_response || topic.checks_origins) arrival.backlog = arrival.silence = {};
   context_.router.submit_unsequenced_request(batch.group, std::move(request), arrival, on_reply);
 }
 
@@ -215,12 +218,20 @@ void ResponsePipeline::encode_response(const RequestFrame& frame, std::size_t fi
 void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vsr::Reply& reply) {
   partition::AppendReply result;
   const KafkaError error = parse_append_reply(reply, result);
-  if (error == kOutOfOrderSequenceNumber) return search_for_original(append_number);
-  if (error != kNoError && reply.outcome == vsr::Outcome::kCompleted) {
-    const BatchIdentity& batch = appends_[append_number - first_append_number_].batch;
-    if (batch.producer_id < 0) context_.router.cancel_resubmissions(batch.group);
+  const BatchIdentity& batch = appends_[append_number - first_append_number_].batch;
+  const bool is_out_of_order = error == kOutOfOrderSequenceNumber;
+  if (batch.producer_id >= 0) {
+    if (is_out_of_order) return search_for_original(append_number);
+  } else if (error == kNoError) {
+    // Without its entry, a partition judges the connection by its age.
+    if (session_.previous_offsets.size() > kMaxPreviousOffsetCount)
+      session_.previous_offsets.erase(session_.previous_offsets.begin());
+    session_.previous_offsets[batch.group] = result.base_offset;
+  } else if (reply.outcome == vsr::Outcome::kCompleted) {
+    context_.router.cancel_resubmissions(batch.group);
   }
-  complete_append(append_number, error, result);
+  // After kNotLeaderOrFollower, librdkafka would send the batch again even with retries=0.
+  complete_append(append_number, is_out_of_order ? kRequestTimedOut : error, result);
 }
 
 [[gnu::noinline]] void ResponsePipeline::search_for_original(std::uint64_t append_number) {

@@ -64,7 +64,8 @@ class ResponsePipeline {
   // Submits the batch, or sets result.error.
   void dispatch_batch(const protocol::RequestFrame& frame, const TopicAccess& access,
                       Buffer records, protocol::ProducePartitionResponse& result);
-  void submit_batch(protocol::ApiVersion version, const BatchIdentity& batch, Buffer records);
+  void submit_batch(protocol::ApiVersion version, const TopicInfo& topic,
+                    const BatchIdentity& batch, Buffer records);
   void encode_response(const protocol::RequestFrame& frame, std::size_t first_append_index);
   void handle_append_reply(std::uint64_t append_number, const vsr::Reply& reply);
   void search_for_original(std::uint64_t append_number);

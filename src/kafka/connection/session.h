@@ -6,6 +6,7 @@
 #include "kafka/connection/refusal_tracker.h"
 #include "kafka/coordinator/version.h"
 #include "kafka/security/scram.h"
+#include "vsr/request.h"
 
 namespace vrlog::kafka {
 
@@ -53,6 +54,9 @@ struct Session {
   // Only in an export: a request frame that the importer must answer first.
   Buffer unanswered_request;
   ClientSoftware software = ClientSoftware::kUnknown;
+  // See vsr::Origin.
+  std::optional<std::int64_t> connect_time_ms;
+  std::map<GroupId, Offset> previous_offsets;
 
   static void visit_fields(auto& self, auto& field) {
     field("nonce", self.nonce);
@@ -61,6 +65,8 @@ struct Session {
     field("fencing_tokens", self.fencing_tokens);
     field("unanswered_request", self.unanswered_request);
     field("software", self.software, kClientSoftwareVersions);
+    field("connect_time_ms", self.connect_time_ms, {.min = vsr::Origin::kFirstVersion});
+    field("previous_offsets", self.previous_offsets, {.min = vsr::Origin::kFirstVersion});
   }
 };
 

@@ -1,3 +1,4 @@
+#include "kafka/connection/advertised_versions.h"
 #include "kafka/connection/connection.h"
 #include "kafka/handlers/authorized_operations.h"
 #include "kafka/handlers/automatic_topics.h"
@@ -44,16 +45,21 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
     return BootstrapClient{false, connection.get_remote_address().host,
                            std::string(frame.client_id), frame.correlation_id};
   });
-  const ClientState client{is_polling_interval(*call, interval), hint};
+  ClientState client{is_polling_interval(*call, interval), hint};
+  if (connection.get_hints().needs_single_leader(frame.version)) {
+    client.single_leader = call->context.migration.choose_single_leader(
+        call->context.backend.list_brokers(), frame.client_id);
+  }
   if (call->get_throttle_time_ms() > 0) {
     MetadataBuilder builder(call, request, client);
     std::optional<MetadataResponse> response;
     while (!response) response = builder.run_step();
     return call->send_response<MetadataRequest>(*response);
   }
-  std::string key = fmt::format("{} {} {} {} {} {} {}{}", frame.version, client.is_polling,
-                                static_cast<int>(hint), call->context.migration.get_generation(),
-                                call->has_stale_metadata, call->user_name.size(), call->user_name,
+  std::string key = fmt::format("{} {} {} {} {} {} {} {}{}", frame.version, client.is_polling,
+                                client.single_leader, static_cast<int>(hint),
+                                call->context.migration.get_generation(), call->has_stale_metadata,
+                                call->user_name.size(), call->user_name,
                                 to_string_view(frame.bytes).substr(frame.header_size));
   const auto start_build = [&] {
     return [call, builder = MetadataBuilder(call, request, client)]() mutable {
@@ -72,14 +78,11 @@ void handle_request(const CallPointer& call, const ApiVersionsRequest& request) 
   call->get_connection().get_hints().record_software(request.software_name,
                                                      request.software_version);
   ApiVersionsResponse response;
+  const FormatVersion floor = call->context.backend.get_format_floor();
   for_each_request_type([&]<typename Request>(std::type_identity<Request>) {
     constexpr Api kApi = Request::kApi;
-    response.apis.push_back({kApi.key, kApi.min_version, kApi.max_version});
+    response.apis.push_back({kApi.key, kApi.min_version, get_max_advertised_version(kApi, floor)});
   });
-  if (!is_rebootstrap_enabled(call->context.backend)) {
-    std::ranges::find(response.apis, MetadataRequest::kApi.key, &SupportedApi::api_key)
-        ->max_version = kRebootstrapMetadataVersion - 1;
-  }
   call->send_response<ApiVersionsRequest>(response);
 }
 

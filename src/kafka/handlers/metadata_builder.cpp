@@ -12,9 +12,6 @@ namespace {
 using namespace protocol;
 
 constexpr std::size_t kPartitionsPerStep = 512;
-// kafkajs discards a whole Metadata response if one partition has an error, and then loses its
-// healthy topics too. In this version, the leader ID -1 alone marks a partition without a leader.
-constexpr ApiVersion kKafkajsMetadataVersion = 6;
 
 std::vector<std::int32_t> to_broker_ids(const std::vector<NodeId>& nodes) {
   std::vector<std::int32_t> ids(nodes.size());
@@ -24,12 +21,19 @@ std::vector<std::int32_t> to_broker_ids(const std::vector<NodeId>& nodes) {
 
 MetadataPartition describe_partition(const Call& call, GroupId group, ClientState client) {
   ServerContext& context = call.context;
-  const PartitionInfo partition = context.backend.describe_partition(group);
+  PartitionInfo partition = context.backend.describe_partition(group);
+  if (const std::optional<NodeId> node = partition.upgrading_leader;
+      node && !context.migration.get_avoided_nodes().contains(*node)) {
+    partition.leader = *node;
+  }
   MetadataPartition entry{.index = static_cast<std::int32_t>(group.partition)};
   entry.replicas = to_broker_ids(partition.replicas);
   entry.in_sync_replicas = to_broker_ids(partition.in_sync_replicas);
   entry.offline_replicas = to_broker_ids(partition.offline_replicas);
   if (partition.leader == NodeId{}) {
+    // kafkajs discards a whole Metadata response if one partition has an error, and then loses its
+    // healthy topics too. In its version, the leader ID -1 alone marks a partition without a
+    // leader.
     if (call.frame.version != kKafkajsMetadataVersion) entry.error = kLeaderNotAvailable;
   } else {
     // This node forwards for a client that is probably waiting to reconnect to the leader.
@@ -38,6 +42,7 @@ MetadataPartition describe_partition(const Call& call, GroupId group, ClientStat
                               ? partition.leader
                               : context.migration.choose_leader(partition);
     entry.leader_id = (should_forward ? context.options.node_id : leader).value;
+    if (client.single_leader != NodeId{}) entry.leader_id = client.single_leader.value;
     entry.leader_epoch = partition.leader_epoch.value;
   }
   return entry;

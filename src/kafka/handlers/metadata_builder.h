@@ -10,6 +10,8 @@ namespace vrlog::kafka {
 struct ClientState {
   bool is_polling = false;
   MetadataHint hint = MetadataHint::kUnchanged;
+  // Unless it is NodeId{}, the node to name as the leader of every partition.
+  NodeId single_leader;
 };
 
 std::string format_cluster_id(const Backend& backend);

@@ -52,6 +52,7 @@ Result<std::optional<std::string>> RestartPermit::request_permit(const ChannelHe
     return "the control group is unavailable: " + reply.error().message;
   }
   abort_count_ = abort_count_.value_or(reply->at("abort_count").get<std::uint64_t>());
+  delivery_delay_ = std::chrono::milliseconds(reply->value("delivery_delay_ms", 0));
   if (reply->at("state") == "granted") return std::nullopt;
   if (reply->at("state") == "waiting") {
     poll_interval_ = std::chrono::milliseconds(reply->value("poll_interval_ms", 100));

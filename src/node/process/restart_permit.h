@@ -15,6 +15,8 @@ class RestartPermit {
   Result<std::optional<std::string>> request_permit(const ChannelHello& target);
   // The delay before the next request_permit.
   Duration get_poll_interval() const { return poll_interval_; }
+  // How long the other nodes need to learn of the granted permit.
+  Duration get_delivery_delay() const { return delivery_delay_; }
   // Ends the permit or the request, if this object made one.
   void withdraw_request();
 
@@ -23,6 +25,7 @@ class RestartPermit {
   bool was_requested_ = false;
   std::optional<std::uint64_t> abort_count_;
   Duration poll_interval_ = 100ms;
+  Duration delivery_delay_{};
 };
 
 // Lets the next node restart, but not on failed_build. A failure is only logged.

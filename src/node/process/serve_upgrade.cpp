@@ -139,7 +139,8 @@ class Upgrade {
       TRY(check_not_cancelled(permit_.get_poll_interval()));
       runtime_.reload_certificates(process_.signals.take_reload_request());
     }
-    return {};
+    // A node that saw the handovers before the permit would send producers to the new primaries.
+    return check_not_cancelled(permit_.get_delivery_delay());
   }
 
   Result<> send_boot_request(bool must_catch_up) {

@@ -64,8 +64,9 @@ bool ForwardingQueues::flush_queue(NodeId node, std::deque<RoutedRequest>& queue
          peers_.network.get_queued_size(node, net::Lane::kRequest) < kMaxQueuedSize) {
     ForwardedRequests forwarded{take_frame(queue)};
     // A revert can have lowered the level since the requests were queued.
-    if (peers_.format_level < kFirstDeadlineVersion) {
-      for (RoutedRequest& routed : forwarded.requests) routed.deadline_ms = 0;
+    for (RoutedRequest& routed : forwarded.requests) {
+      if (peers_.format_level < kFirstDeadlineVersion) routed.deadline_ms = 0;
+      if (peers_.format_level < vsr::Origin::kFirstVersion) routed.request.origin.reset();
     }
     peers_.send_message(node, net::Lane::kRequest, forwarded);
   }

@@ -48,6 +48,13 @@ void RequestExchange::send_request(NodeId node, RoutedRequest&& request) {
     shard_requests_[index]->add_message(std::move(request));
     return;
   }
+  if (std::optional<vsr::Origin>& origin = request.request.origin) {
+    origin->is_forwarded = true;
+    // The offset lacks the delay of its reply, so the time can only be too early.
+    const auto offset = clock_offsets_ms_.find(node);
+    if (offset == clock_offsets_ms_.end()) origin->connect_time_ms.reset();
+    if (origin->connect_time_ms) *origin->connect_time_ms += offset->second;
+  }
   OutboxPointer<RoutedRequest>& outbox = node_requests_[node];
   if (!outbox) {
     outbox = new Outbox<RoutedRequest>(

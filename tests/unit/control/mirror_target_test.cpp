@@ -34,8 +34,9 @@ class MirrorTarget : public ClientFixture, public testing::WithParamInterface<in
   }
 
   protocol::KafkaError append_through(int node, Buffer records) {
-    return kafka::get_first_partition(
-               connect_to(node).call_broker(make_request(std::move(records))))
+    kafka::TestConnection connection = connect_to(node);
+    connection.client_id = fmt::format("producer-{}", node);
+    return kafka::get_first_partition(connection.call_broker(make_request(std::move(records))))
         .error;
   }
 

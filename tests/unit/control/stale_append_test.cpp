@@ -89,6 +89,7 @@ TEST_F(StaleAppend, FormerPrimaryRefusesLateRetransmission) {
 }
 
 TEST_F(StaleAppend, FormerPrimaryForwardsUntilTheConnectionFallsSilent) {
+  cluster.poll_admin(1, "upgrade.revert", {{"format_version", 6}});
   kafka::TestConnection connection = connect_to(leader);
   cluster.call_admin(1, "node.drain", {{"node_id", leader}});
   for (int index = 0; index < 30; ++index) {
@@ -121,6 +122,7 @@ TEST_F(StaleAppend, ConnectedNodesHoldRequestsThroughSlowViewChange) {
   world.run_for(50ms);
   kafka::TestConnection first = connect_to(backup);
   kafka::TestConnection second = connect_to(other_backup);
+  second.client_id = "other";
   first.send_request(make_request());
   second.send_request(make_request());
   world.run_for(1500ms);

@@ -21,7 +21,7 @@ class TestConnection : public io::StreamHandler {
   template <typename Request>
   void send_request(const Request& request,
                     protocol::ApiVersion version = Request::kApi.max_version) {
-    stream->write_buffer(protocol::encode_request(request, version, sent_count_++, "test"));
+    stream->write_buffer(protocol::encode_request(request, version, sent_count_++, client_id));
   }
 
   Buffer receive_frame() {
@@ -63,6 +63,7 @@ class TestConnection : public io::StreamHandler {
   void handle_close(const Error& /*reason*/) override { is_closed = true; }
 
   std::unique_ptr<io::Stream> stream;
+  std::string client_id = "test";
   std::deque<Buffer> frames;
   bool is_closed = false;
 

@@ -1,0 +1,86 @@
+#include "partition/origin_table.h"
+#include "test_replica.h"
+
+namespace vrlog::partition {
+namespace {
+
+class Origins : public PartitionTest {
+ protected:
+  Origins() { primary.set_format(vsr::Origin::kFirstVersion.value); }
+
+  vsr::Origin open_connection(std::uint64_t client_hash, int node, bool is_forwarded = true) {
+    world.run_for(10ms);
+    return {.client_hash = client_hash,
+            .node = NodeId(node),
+            .is_forwarded = is_forwarded,
+            .connection_nonce = ++connection_count,
+            .connect_time_ms = primary.machine.get_monotonic_time().time_since_epoch() / 1ms};
+  }
+
+  static bool try_append(TestReplica& replica, vsr::Origin& connection) {
+    vsr::Request request = make_append_request(make_batch());
+    request.origin = connection;
+    const AppendReply reply =
+        replica.wait_for_reply(replica.submit_request<AppendReply>(request)).get_body();
+    if (reply.status == Status::kOk) connection.previous_offset = reply.base_offset;
+    return reply.status == Status::kOk;
+  }
+
+  std::uint64_t connection_count = 0;
+};
+
+TEST_F(Origins, RefusesOnlyEarlierConnectionsOfTheSameClientToOtherNodes) {
+  vsr::Origin used = open_connection(1, 1);
+  vsr::Origin unused = open_connection(1, 1);
+  vsr::Origin other_client = open_connection(2, 1);
+  ASSERT_TRUE(try_append(primary, used));
+  vsr::Origin same_node = open_connection(1, 2);
+  vsr::Origin moved = open_connection(1, 2);
+  ASSERT_TRUE(try_append(primary, moved));
+  EXPECT_FALSE(try_append(primary, used));
+  EXPECT_FALSE(try_append(primary, unused));
+  EXPECT_TRUE(try_append(primary, other_client));
+  EXPECT_TRUE(try_append(primary, same_node));
+  // A better estimate of the connection's age must not admit the successor of a refused batch.
+  unused.connect_time_ms = open_connection(1, 1).connect_time_ms;
+  EXPECT_FALSE(try_append(primary, unused));
+}
+
+TEST_F(Origins, SurviveEvictionAndFailover) {
+  vsr::Origin overtaken = open_connection(1, 1);
+  ASSERT_TRUE(try_append(primary, overtaken));
+  vsr::Origin moved = open_connection(1, 2);
+  ASSERT_TRUE(try_append(primary, moved));
+  std::vector<vsr::Origin> others;
+  while (others.size() < 2 * OriginTable::kMaxRowCount) {
+    ASSERT_TRUE(try_append(primary, others.emplace_back(open_connection(others.size() + 2, 1))));
+  }
+  backup.copy_entries_from(primary);
+  ASSERT_TRUE(
+      backup.partition->load_snapshot(primary.save_snapshot(), format::kSupportedVersions.max));
+  backup.start_view();
+  EXPECT_FALSE(try_append(backup, overtaken));
+  EXPECT_TRUE(try_append(backup, others.front()));
+}
+
+TEST_F(Origins, ForwardedProducerDoesNotStarveDirectOne) {
+  vsr::Origin forwarded = open_connection(1, 2);
+  vsr::Origin direct = open_connection(1, 1, false);
+  ASSERT_TRUE(try_append(primary, forwarded));
+  EXPECT_FALSE(try_append(primary, direct));
+  direct = open_connection(1, 1, false);
+  EXPECT_FALSE(try_append(primary, forwarded));
+  EXPECT_TRUE(try_append(primary, direct));
+}
+
+TEST_F(Origins, RevertRemovesThem) {
+  vsr::Origin connection = open_connection(1, 1);
+  ASSERT_TRUE(try_append(primary, connection));
+  const FormatVersion version = vsr::Origin::kFirstVersion - 1;
+  primary.set_format(version.value);
+  EXPECT_TRUE(try_append(primary, connection));
+  EXPECT_TRUE(check_snapshot(primary.partition->save_snapshot(version), version));
+}
+
+}  // namespace
+}  // namespace vrlog::partition
