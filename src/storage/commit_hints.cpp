@@ -23,13 +23,16 @@ Result<> write_hint_file(io::Disk& disk, const std::string& directory, Bytes ima
 
 }  // namespace
 
-CommitHints::CommitHints(io::EventLoop& loop, std::string shard_path)
-    : directory_(std::move(shard_path)),
-      timer_(loop.create_timer([this] { start_write(); })),
-      queue_(loop.create_disk_queue(io::DiskPriority::kBackground)) {
-  const Buffer content = read_file(loop.get_disk(), directory_ + kFileSuffix).value_or(Buffer());
-  image_.assign(content.begin(), content.end());
+Result<Buffer> read_commit_hints(io::Disk& disk, const std::string& shard_path,
+                                 ReadErrors& errors) {
+  return read_file_from_device(disk, shard_path + kFileSuffix, errors);
 }
+
+CommitHints::CommitHints(io::EventLoop& loop, std::string shard_path, Bytes content)
+    : directory_(std::move(shard_path)),
+      image_(content.begin(), content.end()),
+      timer_(loop.create_timer([this] { start_write(); })),
+      queue_(loop.create_disk_queue(io::DiskPriority::kBackground)) {}
 
 format::EntryId CommitHints::get_hint(std::uint32_t slot_index) const {
   const std::size_t position = slot_index * kHintSize;

@@ -5,8 +5,12 @@
 
 #include "format/entry.h"
 #include "io/event_loop.h"
+#include "storage/read_errors.h"
 
 namespace vrlog::storage {
+
+// Returns the content of a shard's file of hints, which is empty if the file is missing. Blocks.
+Result<Buffer> read_commit_hints(io::Disk& disk, const std::string& shard_path, ReadErrors& errors);
 
 // The last applied entry of each slot of a shard's record table, written in the background.
 //
@@ -15,8 +19,8 @@ namespace vrlog::storage {
 // identifies its entry, so a lost, torn or stale hint is harmless, and write errors are ignored.
 class CommitHints {
  public:
-  // Blocks to read the file.
-  CommitHints(io::EventLoop& loop, std::string shard_path);
+  // content is the result of read_commit_hints.
+  CommitHints(io::EventLoop& loop, std::string shard_path, Bytes content);
 
   format::EntryId get_hint(std::uint32_t slot_index) const;
   void set_hint(std::uint32_t slot_index, format::EntryId id);

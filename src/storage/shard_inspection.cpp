@@ -1,6 +1,7 @@
 // The read-only phase of a shard's boot.
 #include "base/probe.h"
 #include "storage/checkpoint_log_scan.h"
+#include "storage/commit_hints.h"
 #include "storage/move_marker.h"
 #include "storage/shard_recovery.h"
 #include "storage/sharding.h"
@@ -75,6 +76,7 @@ class ShardInspector {
         replica.orphaned_contents = log_scan_.copy_all_contents(replica.group);
     }
     shard_.wal_position = image_.scan.head + image_.record.wal.discarded_size;
+    image_.commit_hints = TRY(read_commit_hints(disk_, image_.path, read_errors_));
     return read_errors_.confirm_bad_blocks(disk_);
   }
 

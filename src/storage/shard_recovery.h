@@ -42,6 +42,7 @@ struct ShardImage {
 
   LogFiles log_files;
   WalScan scan;
+  Buffer commit_hints;
   std::vector<ScannedOverflowFile> overflow_files;
   std::shared_ptr<io::File> wal_file;
   std::shared_ptr<io::File> wal_end_file;

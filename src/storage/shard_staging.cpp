@@ -165,9 +165,9 @@ class ShardStager {
   }
 
   Result<> copy_commit_hints() {
-    CommitHints hints(loop_, image_.path);
+    CommitHints hints(loop_, image_.path, {});
     for (const RecoveredShard& source : source_.shards) {
-      const CommitHints source_hints(loop_, source.image->path);
+      const CommitHints source_hints(loop_, source.image->path, source.image->commit_hints);
       for (const auto& [group, replica] : source.image->replicas) {
         if (is_selected(group))
           hints.set_hint(image_.replicas.at(group).slot, source_hints.get_hint(replica.slot));

@@ -36,6 +36,7 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
           [this] {
             if (context_.wal.is_full()) reclaimer_.schedule_reclaim();
           }),
+      commit_hints_(loop, image->path, image->commit_hints),
       max_entry_size_(context_.wal.get_max_entry_size()) {
   context_.record_version(checkpoints_.get_log().get_newest_version());
   reclaimer_.set_unreadable_position(image->scan.first_unreadable_position);

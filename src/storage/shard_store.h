@@ -155,7 +155,7 @@ class ShardStore {
   WalReclaimer reclaimer_;
   WalOverflow overflow_;
   CheckpointStore checkpoints_;
-  CommitHints commit_hints_{context_.loop, context_.path};
+  CommitHints commit_hints_;
   std::size_t max_entry_size_;
   // What the current pass of scrub_wal has not read yet.
   WalRange scrub_range_;
