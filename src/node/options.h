@@ -39,6 +39,8 @@ struct NodeOptions {
 
   vsr::ReplicaOptions replica;
   storage::StorageOptions storage;
+  // Only a fallback of the boot sets it. See storage::DirectoryOptions.
+  bool may_omit_volumes = false;
   storage::SegmentOptions segments;
   net::PeerOptions peers;
   kafka::ServerOptions kafka;

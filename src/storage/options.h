@@ -49,6 +49,8 @@ struct DirectoryOptions {
   NodeId node_id;
   // An empty directory is formatted with it, and start_volumes applies it to the others.
   std::uint32_t shard_count = 1;
+  // A directory that cannot change to shard_count counts as failed if the first one has that count.
+  bool may_omit_volumes = true;
   // What the running build reads and writes.
   format::FormatSupport support;
   // False inspects a directory that a running node may hold. Such an inspection cannot be started,

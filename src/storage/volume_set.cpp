@@ -28,8 +28,8 @@ Result<> apply_shard_count(io::EventLoop& loop, std::vector<DataDirectory>& dire
     for (const DataDirectory& other : directories) std::ignore = discard_staged_shards(disk, other);
     const ErrorCode code = staged.error().code;
     if (code != ErrorCode::kNoSpace && code != ErrorCode::kFailedPrecondition) return staged;
-    // Only a volume whose count differs from that of the first one has failed.
-    if (needs_resharding(directories.front())) failed_path.clear();
+    if (!directory.options.may_omit_volumes || needs_resharding(directories.front()))
+      failed_path.clear();
     return make_error(
         ErrorCode::kFailedPrecondition, "shard_count={} cannot be applied to data_directory={}: {}",
         directory.options.shard_count, directory.options.path, staged.error().message);
@@ -86,6 +86,21 @@ Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& opt
     hit_probe<"storage.volume_failed_at_boot">();
     failures.emplace(failed_path, is_started.error());
   }
+}
+
+std::vector<ShardCountFallback> list_shard_count_fallbacks(io::Disk& disk, DirectoryOptions options,
+                                                           const std::vector<std::string>& paths) {
+  std::set<std::uint32_t> shard_counts;
+  for (const std::string& path : paths) {
+    options.path = path;
+    if (const auto record = read_node_record(disk, options).value_or(std::nullopt))
+      shard_counts.insert(get_final_shard_count(*record));
+  }
+  std::vector<ShardCountFallback> fallbacks;
+  for (const bool may_omit_volumes : {false, true}) {
+    for (const std::uint32_t count : shard_counts) fallbacks.push_back({count, may_omit_volumes});
+  }
+  return fallbacks;
 }
 
 Result<> check_shard_count_change(io::Disk& disk, const DataDirectory& directory) {

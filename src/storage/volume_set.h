@@ -38,6 +38,22 @@ Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& opt
                                 absl::FunctionRef<Result<>(const DataDirectory&)> check,
                                 const VolumePreparer& prepare = nullptr);
 
+// Includes a change that a crash has interrupted.
+inline std::uint32_t get_final_shard_count(const NodeRecord& record) {
+  return record.next_shard_count != 0 ? record.next_shard_count : record.shard_count;
+}
+
+// Fields of DirectoryOptions.
+struct ShardCountFallback {
+  std::uint32_t shard_count = 0;
+  bool may_omit_volumes = false;
+};
+
+// Returns what to try, in order, while start_volumes fails with kFailedPrecondition. A volume is
+// omitted only if no stored count suits all of them.
+std::vector<ShardCountFallback> list_shard_count_fallbacks(io::Disk& disk, DirectoryOptions options,
+                                                           const std::vector<std::string>& paths);
+
 // Returns the reason for which start_volumes would not apply options.shard_count, if it is known
 // before any write.
 Result<> check_shard_count_change(io::Disk& disk, const DataDirectory& directory);

@@ -189,13 +189,21 @@ void SimulatedNode::boot_process() {
       record_booted_volumes(*directory);
     }
     has_booted_since_power_on_ = true;
+    fallback_count_ = 0;
+    options_.may_omit_volumes = false;
     node_ = &process_->own_object(*std::move(node));
   } else if (node.error().code == ErrorCode::kFailedPrecondition) {
-    // node::NodeRuntime retries once with the stored count, and exits after any other refusal.
-    const std::size_t stored_shard_count = inspect_directory().value().node.shard_count;
-    CHECK(stored_shard_count != shard_count_, "node={} cannot boot: {}", get_id(),
+    // node::NodeRuntime tries the same fallbacks, and exits after the last one.
+    const auto faults = std::exchange(transient_faults_, {});
+    const auto fallbacks = storage::list_shard_count_fallbacks(
+        process_->get_loop().get_disk(),
+        {.support = node::make_format_support(options_.format_versions)},
+        options_.list_data_directories());
+    transient_faults_ = faults;
+    CHECK(fallback_count_ < fallbacks.size(), "node={} cannot boot: {}", get_id(),
           node.error().message);
-    shard_count_ = stored_shard_count;
+    shard_count_ = fallbacks[fallback_count_].shard_count;
+    options_.may_omit_volumes = fallbacks[fallback_count_++].may_omit_volumes;
     process_->interrupt_process();
   } else {
     const ErrorCode code = node.error().code;

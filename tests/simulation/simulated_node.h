@@ -99,6 +99,8 @@ class SimulatedNode final : private node::NodeEnvironment {
   FormatVersion old_version_ = get_old_version(options_);
   std::string failing_path_;
   storage::VolumeFailures volume_failures_;
+  // How many shard counts have been tried since the last successful boot.
+  std::size_t fallback_count_ = 0;
   // The working data directories of the last completed boot.
   std::set<std::string> booted_paths_;
   Duration restart_time_{};

@@ -4,6 +4,7 @@
 #include "node/process/preflight.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
+#include "storage/volume_set.h"
 
 namespace vrlog::node {
 namespace {
@@ -29,10 +30,6 @@ std::optional<storage::NodeRecord> read_node_record(const NodeOptions& options,
       .value_or(std::nullopt);
 }
 
-std::uint32_t get_final_shard_count(const storage::NodeRecord& record) {
-  return record.next_shard_count != 0 ? record.next_shard_count : record.shard_count;
-}
-
 }  // namespace
 
 std::string choose_data_directory(const NodeOptions& options) {
@@ -41,12 +38,6 @@ std::string choose_data_directory(const NodeOptions& options) {
     if (paths.size() > 1 && read_node_record(options, path)) return path;
   }
   return paths.front();
-}
-
-std::optional<std::uint32_t> read_stored_shard_count(const NodeOptions& options) {
-  const auto record = read_node_record(options, choose_data_directory(options));
-  if (!record) return std::nullopt;
-  return get_final_shard_count(*record);
 }
 
 Result<> apply_directory_settings(NodeConfig& config) {

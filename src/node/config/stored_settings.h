@@ -9,8 +9,6 @@ namespace vrlog::node {
 // Returns the first data directory that has a readable node record, or else the first one.
 std::string choose_data_directory(const NodeOptions& options);
 
-std::optional<std::uint32_t> read_stored_shard_count(const NodeOptions& options);
-
 // Gives wal_size, and shard_count unless it is set, the values of the data directory. Returns
 // kRefused for another wal_size. A directory that cannot be read is left for the boot to report.
 Result<> apply_directory_settings(NodeConfig& config);

@@ -8,9 +8,10 @@
 
 #include "base/log_output.h"
 #include "io/linux/volume_loop.h"
-#include "node/config/stored_settings.h"
 #include "node/process/channel.h"
+#include "node/process/preflight.h"
 #include "node/process/successor_process.h"
+#include "storage/volume_set.h"
 
 namespace vrlog::node {
 namespace {
@@ -72,8 +73,16 @@ Result<> NodeRuntime::boot_node() {
   if (Result<> created = create_node(); !created) {
     if (created.error().code != ErrorCode::kFailedPrecondition) return created;
     record_process_problem(NodeProblem::kSetting, created.error().message, Duration::max());
-    config_.shard_count = read_stored_shard_count(config_.options).value_or(config_.shard_count);
-    TRY(create_node());
+    NodeOptions& options = config_.options;
+    for (const storage::ShardCountFallback fallback : storage::list_shard_count_fallbacks(
+             io::get_linux_disk(), make_inspection_options(options, {}),
+             options.list_data_directories())) {
+      config_.shard_count = fallback.shard_count;
+      options.may_omit_volumes = fallback.may_omit_volumes;
+      created = create_node();
+      if (created || created.error().code != ErrorCode::kFailedPrecondition) break;
+    }
+    if (!created) return created;
   }
   loops_.start_threads();
   attach_admin_server();

@@ -1,3 +1,4 @@
+#include "storage/files.h"
 #include "storage/shard_recovery.h"
 #include "test_node.h"
 
@@ -154,6 +155,24 @@ TEST_F(WalDamageTest, HeadIsKnownAgainOnlyIfEveryLostWriteIsReadable) {
     EXPECT_EQ(get_damage(2) != LogDamage{}, has_other_damage);
     verify_promises(directory.shards[0], expected, has_other_damage);
   }
+}
+
+TEST_F(WalDamageTest, CommitHintsAreGivenUpOnlyForABadBlock) {
+  const std::string path = "/data/shard-0/commits";
+  ASSERT_TRUE(replace_file(process->get_loop().get_disk(), "/data/shard-0", "commits",
+                           to_bytes("0123456789abcdef")));
+  int read_count = 0;
+  machine.set_disk_hook([&](const environment::DiskOperation& operation) {
+    const bool is_read =
+        operation.kind == environment::DiskOperationKind::kRead && operation.path == path;
+    return is_read && ++read_count <= 2 ? DiskFault::kError : DiskFault::kNone;
+  });
+  const Result<> result = boot_node();
+  machine.set_disk_hook(nullptr);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kIo);
+  get_files().mark_unreadable(path, 0);
+  EXPECT_TRUE(boot_node());
 }
 
 TEST_F(WalDamageTest, UnreadableBlockBeyondTheEndPositionLosesNothing) {
