@@ -7,6 +7,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "io/linux/linux_event_loop.h"
+
 namespace vrlog::cli {
 
 Result<std::string> read_file(const Path& path, std::uintmax_t position) {
@@ -38,7 +40,8 @@ Result<> replace_file(const Path& path, std::string_view content, mode_t mode) {
     unlink(temporary_path.c_str());
   }
   if (descriptor >= 0) close(descriptor);
-  return result;
+  TRY(result);
+  return io::get_linux_disk().sync_directory(absolute(path).parent_path());
 }
 
 }  // namespace vrlog::cli

@@ -67,7 +67,10 @@ environment::DiskFault Cluster::observe_disk(SimulatedNode& node,
                                              const environment::DiskOperation& operation) {
   if (!node.get_failing_path().empty() && operation.path.starts_with(node.get_failing_path()))
     return environment::DiskFault::kError;
-  if (node.get_transient_faults().should_fail(operation)) return environment::DiskFault::kError;
+  if (node.get_transient_faults().should_fail(operation)) {
+    node.allow_error(ErrorCode::kIo);
+    return environment::DiskFault::kError;
+  }
   if (operation.kind == environment::DiskOperationKind::kRead) return environment::DiskFault::kNone;
   add_to_trace(operation.bytes.first(std::min<std::size_t>(operation.bytes.size(), 128)));
   if (trigger_count_ > 0 && operation.path.ends_with("/records-3") && !operation.bytes.empty()) {

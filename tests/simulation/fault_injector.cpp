@@ -244,17 +244,14 @@ void FaultInjector::add_transient_faults() {
     const bool should_crash = random_.generate_bool(0.7);
     for (SimulatedNode& node : cluster_.get_nodes()) {
       if (random_.generate_bool(0.3)) continue;
-      node.allow_error(ErrorCode::kIo);
       const std::uint64_t skipped_count = random_.generate_below(40);
       node.get_transient_faults().fail_reads(skipped_count, choose_value(random_, {2, 5, 20, 200}));
       if (should_crash) crash_node(node, random_.generate_bool());
     }
   });
   add_fault("failed_compaction", 3, [this](SimulatedNode&) {
-    for (SimulatedNode& node : cluster_.get_nodes()) {
-      node.allow_error(ErrorCode::kIo);
+    for (SimulatedNode& node : cluster_.get_nodes())
       node.get_transient_faults().fail_next_compaction();
-    }
   });
 }
 

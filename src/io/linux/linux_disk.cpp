@@ -170,6 +170,11 @@ Result<> LinuxFile::write_at(std::uint64_t position, Bytes bytes) {
   while (!bytes.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(
         ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(position)));
+    if (count < 0 && errno == EINVAL) {
+      return make_error(ErrorCode::kRefused,
+                        "write {}: Invalid argument; the device must accept direct writes of 4 KiB",
+                        path_);
+    }
     if (count <= 0) return make_system_error("write", path_, count == 0 ? EIO : errno);
     bytes = bytes.subspan(count);
     position += count;

@@ -95,14 +95,16 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
     cluster.finish_and_verify()
 
 
-def test_crashing_release_is_rolled_back_without_a_control_quorum(start_release):
+@pytest.mark.parametrize("crashes_primary", [False, True])
+def test_crashing_release_is_rolled_back_without_a_control_quorum(start_release, crashes_primary):
     def has_crashed(node_id):
         return cluster.run_admin("node", "status", node_id=node_id, expected_status=None).returncode
 
     cluster = start_release(RELEASE_1_0, 6)
     control_nodes = cluster.query_admin("cluster", "status")["control_nodes"]
-    # The control primary survives, because one that crashes may not tell the third node the topic.
-    node_ids = control_nodes[1:] + [max(set(cluster.node_ids) - set(control_nodes))]
+    # A control primary that crashes may not tell a node outside its group the topic.
+    other_node = max(set(cluster.node_ids) - set(control_nodes))
+    node_ids = control_nodes[:2] if crashes_primary else [*control_nodes[1:], other_node]
     assert len(control_nodes) == 3
     cluster.roll_nodes(get_binary("1.1.0", "crashing"), *node_ids)
     cluster.wait_for_status(is_healthy=True, control_primary=control_nodes[0])
