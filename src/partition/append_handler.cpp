@@ -15,6 +15,7 @@ constexpr std::size_t kMaxEntrySize = std::size_t{1} << 20U;
 constexpr std::int64_t kResumptionTimeoutMs = 250;
 // The log time until which the producers of a deleted topic are expected in its successor.
 constexpr LogTime kSuccessionEndTime{3'600'000};
+constexpr std::size_t kMaxRefusedConnectionCount = 4096;
 
 }  // namespace
 
@@ -97,16 +98,20 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
 }
 
 bool AppendHandler::admit_origin(const vsr::Origin& origin) {
+  auto& [refused, previously_refused] = refused_connections_;
+  if (refused.contains(origin.connection_nonce) ||
+      previously_refused.contains(origin.connection_nonce))
+    return false;
   LogTime connect_time;
   if (!origin.previous_offset && origin.connect_time_ms) {
-    if (std::ranges::count(refused_connections_, origin.connection_nonce) > 0) return false;
     // Log time never runs ahead of real time, so the result can only be too early.
     connect_time = context_.get_log_time();
     const std::int64_t now_ms = context_.loop.get_monotonic_time().time_since_epoch() / 1ms;
     connect_time = connect_time - (now_ms + 1 - *origin.connect_time_ms);
   }
   if (!origins_.may_be_overtaken(origin, connect_time)) return true;
-  if (!origin.previous_offset) refused_connections_.push_back(origin.connection_nonce);
+  if (!origin.previous_offset) refused.insert(origin.connection_nonce);
+  if (refused.size() == kMaxRefusedConnectionCount) previously_refused = std::exchange(refused, {});
   // Producers that share a client ID could otherwise keep this one out for as long as they are
   // forwarded. They are refused instead, and then look for the leader.
   if (!origin.is_forwarded)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <absl/container/flat_hash_set.h>
 
 #include <vector>
 
@@ -89,8 +89,9 @@ class AppendHandler {
   // must not be stored ahead of its retry.
   std::optional<Status> unsequenced_refusal_;
   // The nonces of the last connections that admit_origin refused for their connect_time_ms. That
-  // estimate varies, and their batches in flight must not be stored ahead of the retry.
-  boost::circular_buffer_space_optimized<std::uint64_t> refused_connections_{4096};
+  // estimate varies, and their batches in flight must not be stored ahead of the retry. The first
+  // set replaces the second when it is full.
+  std::array<absl::flat_hash_set<std::uint64_t>, 2> refused_connections_;
   MonotonicTime next_warning_time_;
   Lifetime lifetime_;
 };

@@ -59,6 +59,7 @@ TEST_F(Origins, SurviveEvictionAndFailover) {
   ASSERT_TRUE(
       backup.partition->load_snapshot(primary.save_snapshot(), format::kSupportedVersions.max));
   backup.start_view();
+  backup.set_format(vsr::Origin::kFirstVersion.value);
   EXPECT_FALSE(try_append(backup, overtaken));
   EXPECT_TRUE(try_append(backup, others.front()));
 }
