@@ -136,16 +136,17 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
   Result<> result;
   view.get_metadata().for_each_group([&](GroupId group, const Assignment& assignment) {
     const GroupObservation* report = view.find_last_report(group);
-    if (!result || !is_selected(topics, group.topic) || report == nullptr ||
-        report->format_version <= version) {
-      return;
-    }
+    // A sealed group may never report to a new control primary.
+    const FormatVersion group_version =
+        report != nullptr ? report->format_version
+                          : view.get_metadata().find_topic(group.topic)->format_version;
+    if (!result || !is_selected(topics, group.topic) || group_version <= version) return;
     if (assignment.is_sealed && view.find_serving_report(group) == nullptr) {
       result = make_error(ErrorCode::kFailedPrecondition,
                           "cannot revert to format version {}: {} is sealed and has no primary to "
                           "convert it; delete its topic",
                           version, view.format_group(group));
-    } else if (!report->revert_blocker.empty()) {
+    } else if (report != nullptr && !report->revert_blocker.empty()) {
       result = make_error(ErrorCode::kFailedPrecondition,
                           "cannot revert to format version {}: {} uses {}", version,
                           view.format_group(group), report->revert_blocker);
