@@ -6,6 +6,7 @@
 - **Fix:** A Fetch that is no long poll asks for its offsets with `min_size=0`, and the primary then confirms its leadership with a
   majority. That needs no format, and an older primary answers as before. Confirming only after a detected pause was rejected
   because it rests on a timer.
+- **Second fix:** A long poll still got deleted records for two failure timeouts. The primary now confirms its leadership whenever
+  a Fetch finds records at its arrival. A Fetch that waits at the end of the log is ended by a commit, which is such a confirmation.
 - **Test:** `tests/regressions/test_208_deposed_primary_fetch.py`.
-- **Cost:** One round trip to a majority for such a Fetch, which `vrlog consume` uses. Long polls are unchanged, so a deposed primary
-  can serve them its committed records for two failure timeouts.
+- **Cost:** One commit, with its flush, for each such Fetch. It shares the entry of an append or of other Fetches of the same moment.

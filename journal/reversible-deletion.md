@@ -53,8 +53,8 @@ serves a read and acknowledges an append after the name was reused.
 DeleteTopics followed by CreateTopics through librdkafka (10 partitions, 5 nodes, an unoptimized build, a machine at a load
 of about 60 on 32 cores) took a median of 0.20 s and at most 0.52 s in 100 cycles, and 2.1 s in one cycle with a dead member.
 
-Not covered: a member that confirmed, then returns with a disk from before the deletion, and reaches its
-peers but no control node. Sealed partitions count as stopped, as `docs/salvage.md` already assumes.
+A member that confirmed, and then returns with a disk from before the deletion, was
+[bug 117](bug-117-old-disk-revives-deleted-topic.md). Sealed partitions count as stopped, as `docs/salvage.md` already assumes.
 
 ## DeleteRecords
 

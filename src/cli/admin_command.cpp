@@ -36,10 +36,18 @@ Result<> check_repeated_keys(const Arguments& arguments, const std::string& name
   return {};
 }
 
-Result<Json> poll_operation(AdminCall& call, bool has_started) {
-  if (has_started) {
+// Returns the arguments with which a poll starts nothing again that response reports as started.
+Json make_poll_arguments(const Json& response) {
+  Json arguments{{"is_poll", true}};
+  if (response.contains("started_node_ids"))
+    arguments["started_node_ids"] = response.at("started_node_ids");
+  return arguments;
+}
+
+Result<Json> poll_operation(AdminCall& call, const Json& poll_arguments) {
+  if (!poll_arguments.is_null()) {
     Json request = call.request;
-    request["is_poll"] = true;
+    request.update(poll_arguments);
     Result<Json> response = call.client.call_operation(call.operation, request);
     // A node before release 1.5 lacks the argument.
     if (response || response.error().code != ErrorCode::kInvalidArgument) return response;
@@ -87,14 +95,15 @@ Result<Json> call_until_complete(AdminCall& call) {
 Result<Json> poll_until_complete(AdminCall& call, Json first_response) {
   Result<Json> response = std::move(first_response);
   if (response->at("is_complete")) return response;
-  bool has_started = false;
+  Json poll_arguments;
   // Without the version, a repeated revert would go back one version more.
   if (response->contains("format_version")) {
     call.request["format_version"] = response->at("format_version");
   }
   TRY(wait_until_done(call.arguments.get_duration("--timeout"), [&]() -> Result<std::string> {
-    has_started |= response && response->value("has_started", false);
-    response = poll_operation(call, has_started);
+    if (response && response->value("has_started", false))
+      poll_arguments = make_poll_arguments(*response);
+    response = poll_operation(call, poll_arguments);
     if (!response) return describe_transient_error(response.error());
     return response->at("is_complete") ? ""
                                        : "waiting: " + format_value(response->at("waiting_for"));

@@ -11,6 +11,20 @@
 #include "storage/sharding.h"
 
 namespace vrlog::node {
+namespace {
+
+// Returns whether the topic is deleted, and peer may have booted from a disk that precedes that. An
+// answer would let its replica prove its freshness, and form a majority with the fenced members.
+bool may_lack_deletion(const control::ClusterMetadata& metadata, const net::PeerIdentity& peer,
+                       TopicId topic_id) {
+  const control::Topic* topic = metadata.find_topic(topic_id);
+  if (topic == nullptr || !topic->config.deletion) return false;
+  const control::NodeInfo* node = metadata.find_node(peer.node_id);
+  return node == nullptr || node->process_id != peer.process_id ||
+         topic->config.deletion->fenced_nodes.contains(peer.node_id);
+}
+
+}  // namespace
 
 Shard::Storage::Storage(const ReplicaSet::Dependencies& dependencies, const PeerSender& peers,
                         const std::vector<ShardVolume>& volumes)
@@ -352,6 +366,7 @@ Result<> Shard::handle_frame(const net::FrameSource& source, const format::Frame
   }
   if (family == format::FrameFamily::kVsr) {
     const GroupId group = TRY(vsr::peek_group(frame));
+    if (may_lack_deletion(*view_.metadata, source.peer, group.topic)) return {};
     run_on_home_shard(group, [sender = source.peer.node_id, group, frame](Shard& home) {
       home.handle_protocol_frame(sender, group, frame);
     });
@@ -443,6 +458,7 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
   if (view_.metadata->find_node(source.peer.node_id) == nullptr)
     node_.call_agent([peer = source.peer](control::Agent& agent) { agent.handle_connected(peer); });
   for (const vsr::Heartbeat& heartbeat : message.heartbeats) {
+    if (may_lack_deletion(*view_.metadata, source.peer, heartbeat.group.topic)) continue;
     run_on_home_shard(heartbeat.group, [sender = source.peer.node_id, heartbeat](Shard& home) {
       if (home.storage_) home.storage_->replicas.handle_heartbeat(sender, heartbeat);
     });

@@ -26,7 +26,10 @@ void FetchHandler::handle_request(const FetchRequest& request, Responder respond
   fetch.request.min_size = std::min(request.min_size, fetch.request.max_size);
   const FetchId id{request.wait_token, ++fetch_count_};
   const auto added = fetches_.emplace(id, std::move(fetch)).first;
-  request.min_size == 0 ? confirm_end_offset(id) : run_fetch(added);
+  // The reads that follow such a query need no second confirmation.
+  const bool announces_records =
+      request.max_size == 0 && request.offset < context_.state.log.end_offset;
+  request.min_size == 0 || announces_records ? confirm_end_offset(id) : run_fetch(added);
 }
 
 void FetchHandler::handle_request(const CancelFetchRequest& request, Responder responder) {

@@ -2,17 +2,13 @@
 
 import contextlib
 
-import pytest
-
 from faults.network import add_reverse_links, drop_packets, make_links
 from faults.produce_connection import append_record
 from faults.test_restored_groups import back_up_nodes
-from harness.symptoms import check_symptom
 from regressions.cluster_setups import start_with_separate_control_node
 from regressions.restores import restore_nodes
 
 
-@pytest.mark.known_bug(117, is_race=True)
 def test_append_under_reused_name_reaches_new_topic(start_fault_cluster):
     cluster = start_with_separate_control_node(start_fault_cluster)
     backups = back_up_nodes(cluster, [3], "rsync_inplace")
@@ -26,5 +22,4 @@ def test_append_under_reused_name_reaches_new_topic(start_fault_cluster):
         with contextlib.suppress(ConnectionError):
             is_acknowledged = any(append_record(cluster, 2) == 0 for _ in range(2))
     values = cluster.consume_lines("events")
-    with check_symptom():
-        assert values or not is_acknowledged
+    assert values or not is_acknowledged

@@ -1,4 +1,4 @@
-"""Replicas that are cut off from the control group acknowledge nothing after a purge."""
+"""Replicas that are cut off from the control group acknowledge nothing after a confirmed change."""
 
 import pytest
 
@@ -6,6 +6,16 @@ from faults.network import add_reverse_links, drop_packets, make_links
 from faults.produce_connection import append_record
 from harness.symptoms import check_symptom
 from regressions.cluster_setups import start_with_separate_control_node
+
+
+@pytest.mark.parametrize("command", [["delete"], ["delete", "--purge"], ["demote"]], ids=" ".join)
+def test_change_is_confirmed_only_after_the_last_append(start_fault_cluster, command):
+    cluster = start_with_separate_control_node(start_fault_cluster)
+    with drop_packets(cluster, add_reverse_links(make_links([1], [2, 3, 4]))):
+        result = cluster.run_admin("topic", *command, "events", "--timeout=5s", node_id=1,
+                                   expected_status=None)
+        is_acknowledged = any(append_record(cluster, 2) == 0 for _ in range(5))
+    assert result.returncode != 0 or not is_acknowledged
 
 
 @pytest.mark.known_bug(119)

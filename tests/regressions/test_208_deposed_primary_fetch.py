@@ -1,11 +1,9 @@
 """A Fetch that does not wait gets current offsets or an error, also from a deposed primary."""
 
-import pytest
 from kafka.protocol.fetch import FetchRequest
 
 from faults.network import add_reverse_links, drop_packets, make_links
 from faults.node_faults import pause_nodes
-from harness.symptoms import check_symptom
 from regressions.appends import append_values, delete_records
 
 
@@ -19,11 +17,9 @@ def test_resumed_primary_reports_no_stale_offsets(start_fault_cluster, connect_c
             last_offset = append_values(cluster, primary_id % 3 + 1, [b"second"])
             client.send_fetch({0: 0})
         result = client.read_fetch()[0]
-    with check_symptom():
-        assert result.error != 0 or result.high_watermark > last_offset
+    assert result.error != 0 or result.high_watermark > last_offset
 
 
-@pytest.mark.known_bug(208, is_race=True)
 def test_waiting_fetch_of_deposed_primary_has_no_deleted_record(start_fault_cluster,
                                                                 connect_client):
     cluster = start_fault_cluster(partition_count=1, has_private_network=True)
@@ -36,5 +32,4 @@ def test_waiting_fetch_of_deposed_primary_has_no_deleted_record(start_fault_clus
             client.send_request(
                 FetchRequest[5](-1, 500, 1, 1 << 20, 0, [("events", [(0, 0, -1, 1 << 20)])]))
         results = client.read_fetch().values()
-    with check_symptom():
-        assert not any(result.values for result in results)
+    assert not any(result.values for result in results)

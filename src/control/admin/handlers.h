@@ -14,7 +14,7 @@ Handler get_cluster_settings, alter_cluster;
 // topics.cpp
 Handler create_topic, alter_topic, list_topics, describe_topic, create_consumer_offsets;
 // topic_deletion.cpp
-Handler delete_topic, undelete_topic, confirm_deletions;
+Handler delete_topic, undelete_topic, check_deletion, confirm_deletions;
 // topic_mirroring.cpp
 Handler promote_topic, demote_topic;
 // moves.cpp

@@ -156,7 +156,12 @@ Result<Json> drain_nodes(ClusterView& view, const std::vector<NodeId>& nodes,
   const auto is_draining = [&](NodeId node) {
     return view.get_metadata().find_node(node)->is_draining;
   };
-  if (std::ranges::none_of(nodes, is_draining)) TRY(check_may_start(arguments, "drain"));
+  const auto started_nodes = TRY(arguments.get_value("started_node_ids", std::vector<NodeId>()));
+  const auto is_undrained = [&](NodeId node) {
+    return !is_draining(node) && std::ranges::count(started_nodes, node) > 0;
+  };
+  if (std::ranges::none_of(nodes, is_draining) || std::ranges::any_of(nodes, is_undrained))
+    TRY(check_may_start(arguments, "drain"));
   Json json = advance_nodes(nodes, [&](NodeId node) { return advance_drain(view, node); });
   json["has_started"] = std::ranges::any_of(nodes, is_draining);
   return json;
@@ -232,7 +237,13 @@ Result<Json> decommission_node(ClusterView& view, const Arguments& arguments) {
 Result<Json> drain_rack(ClusterView& view, const Arguments& arguments) {
   const std::vector<NodeId> nodes = TRY(select_rack_nodes(view, arguments));
   TRY(check_rack_minority(view, nodes));
-  return drain_nodes(view, nodes, arguments);
+  Json json = TRY(drain_nodes(view, nodes, arguments));
+  std::vector<NodeId> started_nodes;
+  std::ranges::copy_if(nodes, std::back_inserter(started_nodes), [&](NodeId node) {
+    return view.get_metadata().find_node(node)->is_draining;
+  });
+  json["started_node_ids"] = started_nodes;
+  return json;
 }
 
 Result<Json> undrain_rack(ClusterView& view, const Arguments& arguments) {

@@ -121,6 +121,14 @@ Result<Json> undelete_topic(ClusterView& view, const Arguments& arguments) {
   return make_topic_json(view, *view.get_metadata().find_topic(topic.id), topic.partitions.size());
 }
 
+Result<Json> check_deletion(ClusterView& view, const Arguments& arguments) {
+  const Topic* topic =
+      view.get_metadata().find_topic(TRY(arguments.get_value<TopicId>("topic_id")));
+  if (topic == nullptr || !topic->config.deletion || !may_acknowledge_appends(view, *topic))
+    return Json::object();
+  return make_unconfirmed_deletion_error(view, *topic);
+}
+
 Result<Json> confirm_deletions(ClusterView& view, const Arguments& arguments) {
   const auto node = TRY(get_node(view, TRY(arguments.get_value<NodeId>("node_id"))));
   view.confirm_version(node->id, TRY(arguments.get_value<MetadataVersion>("metadata_version")));

@@ -57,7 +57,9 @@ void AdminClient::continue_call(std::uint64_t call_id) {
   const bool is_expired = remaining <= Duration{};
   const bool is_outage =
       is_expired || (!context_.is_stopped && session_.get_outage_duration() > session_timeout);
-  if (call.result_json) {
+  if (call.result_json && call.request.operation == "topic.delete") {
+    wait_for_fencing(call_id);
+  } else if (call.result_json) {
     finish_call(call_id, *call.result_json);
   } else if (is_outage && discovery_.make_contacts({}).control_nodes.empty() &&
              cache_.get_cluster_id() == ClusterId{}) {
@@ -83,9 +85,7 @@ void AdminClient::continue_call(std::uint64_t call_id) {
         make_error(ErrorCode::kUnavailable,
                    "the control group has no quorum: node {} reaches no primary among nodes {}",
                    context_.get_node_id(), join_values(nodes, ", ")));
-  } else if (const NodeId primary =
-                 context_.is_stopped ? follower_.get_primary() : session_.get_primary();
-             primary == NodeId{}) {
+  } else if (const NodeId primary = get_primary(); primary == NodeId{}) {
     call.timer->start_timer(kRetryDelay);
   } else {
     // A shorter timeout for the last attempt of a change would make its refusal an unknown outcome.
@@ -142,6 +142,44 @@ void AdminClient::wait_for_publication(std::uint64_t call_id, MetadataVersion ve
       follower_.wait_for_other_process(version, std::move(finish));
     });
   });
+}
+
+// Members that are cut off from the control group keep acknowledging appends, which a confirmed
+// deletion must not precede.
+void AdminClient::wait_for_fencing(std::uint64_t call_id) {
+  PendingCall& call = calls_.at(call_id);
+  const TopicId id(parse_json(*call.result_json).value_or(Json::object()).value("topic_id", 0U));
+  const ClusterMetadata& metadata = cache_.get_latest();
+  const Topic* topic = metadata.find_topic(id);
+  if (metadata.is_topic_deleted(id) ||
+      (topic != nullptr && topic->config.deletion && topic->config.deletion->has_stopped))
+    return finish_call(call_id, *call.result_json);
+  if (context_.get_time() >= call.deadline) {
+    const std::string reason = call.refusal ? call.refusal->message : "no control primary answers";
+    return finish_call(call_id,
+                       make_error(ErrorCode::kTimeout, "the deletion is not complete: {}", reason));
+  }
+  const NodeId primary = get_primary();
+  if (primary == NodeId{}) return call.timer->start_timer(kRetryDelay);
+  call.timer->cancel_timer();
+  context_.transport.call_node<AdminReply>(
+      primary, AdminRequest{"topic.check_deletion", serialize_json({{"topic_id", id.value}})},
+      context_.options.control.session_timeout,
+      std::bind_front(&AdminClient::handle_fencing_reply, this, call_id));
+}
+
+void AdminClient::handle_fencing_reply(std::uint64_t call_id, const Result<AdminReply>& reply) {
+  const auto call = calls_.find(call_id);
+  if (call == calls_.end()) return;
+  // A control primary before release 1.5 lacks the operation.
+  if (reply || reply.error().code == ErrorCode::kNotFound)
+    return finish_call(call_id, *call->second.result_json);
+  call->second.refusal = reply.error();
+  call->second.timer->start_timer(kRetryDelay);
+}
+
+NodeId AdminClient::get_primary() const {
+  return context_.is_stopped ? follower_.get_primary() : session_.get_primary();
 }
 
 void AdminClient::answer_locally(std::uint64_t call_id) {

@@ -48,6 +48,9 @@ class AdminClient {
   void continue_call(std::uint64_t call_id);
   void handle_reply(std::uint64_t call_id, const Result<AdminReply>& reply);
   void wait_for_publication(std::uint64_t call_id, MetadataVersion version);
+  void wait_for_fencing(std::uint64_t call_id);
+  void handle_fencing_reply(std::uint64_t call_id, const Result<AdminReply>& reply);
+  NodeId get_primary() const;
   void answer_locally(std::uint64_t call_id);
   void finish_call(std::uint64_t call_id, const Result<std::string>& result_json);
 

@@ -3,10 +3,19 @@
 namespace vrlog::control {
 namespace {
 
-std::string find_unconfirmed_node(const ClusterView& view, const TopicSettings& settings) {
-  const MetadataVersion version{load_mirror_change(settings).value_or(0)};
+// A node that seems down may only be cut off from the control group, and lead a partition.
+bool may_accept_producers(const ClusterView& view, const TopicDefinition& topic, NodeId node) {
+  return load_mirror_state(topic.settings) == MirrorState::kTarget &&
+         std::ranges::any_of(
+             view.get_metadata().find_topic(topic.id)->partitions,
+             [&](const auto& assignment) { return assignment->includes_node(node); });
+}
+
+std::string find_unconfirmed_node(const ClusterView& view, const TopicDefinition& topic) {
+  const MetadataVersion version{load_mirror_change(topic.settings).value_or(0)};
   for (const auto& node : view.list_nodes()) {
-    if (!view.is_down(node->id) && view.get_observation(node->id).confirmed_version < version)
+    if (view.get_observation(node->id).confirmed_version < version &&
+        (!view.is_down(node->id) || may_accept_producers(view, topic, node->id)))
       return fmt::format("node {} has not confirmed the change", node->id);
   }
   return {};
@@ -38,13 +47,13 @@ Result<std::string> change_mirror_state(ClusterView& view, TopicDefinition topic
     store_mirror_change(view.get_metadata().version.value + 1, topic.settings);
     view.change_metadata({.topics = {topic}});
   }
-  return find_unconfirmed_node(view, topic.settings);
+  return find_unconfirmed_node(view, topic);
 }
 
 void finish_mirror_changes(ClusterView& view) {
   MetadataDelta delta;
   for (const auto& [id, topic] : view.get_metadata().topics) {
-    if (topic->config.has_mirror_change && find_unconfirmed_node(view, topic->settings).empty())
+    if (topic->config.has_mirror_change && find_unconfirmed_node(view, *topic).empty())
       store_mirror_change(std::nullopt, delta.topics.emplace_back(*topic).settings);
   }
   if (!delta.topics.empty()) view.change_metadata(std::move(delta));

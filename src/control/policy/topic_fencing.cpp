@@ -5,8 +5,12 @@ namespace {
 
 bool has_applied_deletion(const ClusterView& view, NodeId node, const TopicDeletion& deletion) {
   const NodeObservation& observation = view.get_observation(node);
-  return std::max(observation.confirmed_version, observation.report.converted_version) >=
-         MetadataVersion{deletion.version};
+  const MetadataVersion version{deletion.version};
+  const NodeInfo* info = view.get_metadata().find_node(node);
+  // The confirmation of an earlier process says nothing about the disk of the registered one.
+  return observation.report.converted_version >= version ||
+         (info != nullptr &&
+          observation.confirmed_version >= std::max(version, info->registration_version));
 }
 
 bool is_silent(const ClusterView& view, NodeId node, const DeletionTimer& timer) {
@@ -78,6 +82,32 @@ std::vector<NodeId> list_unconfirmed_nodes(const ClusterView& view, const TopicD
     if (!has_applied_deletion(view, node->id, deletion)) nodes.push_back(node->id);
   }
   return nodes;
+}
+
+bool may_acknowledge_appends(const ClusterView& view, const Topic& topic) {
+  if (topic.config.deletion->has_stopped) return false;
+  const auto timer = view.topic_timers.deletions.find(topic.id);
+  return timer == view.topic_timers.deletions.end() ||
+         !are_groups_fenced(view, topic, timer->second.fence_version);
+}
+
+void fence_outdated_process(ClusterView& view, const NodeRegistration& process,
+                            MetadataVersion known_version) {
+  const NodeInfo* registered = view.get_metadata().find_node(process.id);
+  if (registered == nullptr || registered->process_id == process.process_id) return;
+  const auto has_replica = [&](const auto& assignment) {
+    return assignment->includes_node(process.id);
+  };
+  MetadataDelta delta;
+  for (const auto& [id, topic] : view.get_metadata().topics) {
+    std::optional<TopicDeletion> deletion = topic->config.deletion;
+    if (!deletion || known_version.value >= deletion->version ||
+        std::ranges::none_of(topic->partitions, has_replica) ||
+        !deletion->fenced_nodes.insert(process.id).second)
+      continue;
+    store_deletion(deletion, delta.topics.emplace_back(*topic).settings);
+  }
+  if (!delta.topics.empty()) view.change_metadata(std::move(delta));
 }
 
 TopicDeletion advance_fencing(const ClusterView& view, const Topic& topic, DeletionTimer& timer) {

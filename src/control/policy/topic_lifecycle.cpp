@@ -119,28 +119,33 @@ std::vector<std::shared_ptr<const Topic>> list_deleted_topics(const ClusterMetad
   return topics;
 }
 
+tl::unexpected<Error> make_unconfirmed_deletion_error(const ClusterView& view, const Topic& topic) {
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the deleted topic {:?} may still acknowledge appends: nodes [{}] have not confirmed its "
+      "deletion. Reconnect them or, if they are stopped for good, run `vrlog topic delete {} "
+      "--purge --force`",
+      get_original_name(topic.name),
+      join_values(list_unconfirmed_nodes(view, *topic.config.deletion), ", "), topic.name);
+}
+
 Result<> check_name_is_free(const ClusterView& view, const std::string& name,
                             TopicId exempt_topic) {
   if (view.get_metadata().topic_ids.contains(name))
     return make_error(ErrorCode::kAlreadyExists, "topic {:?} already exists", name);
   for (const auto& topic : list_deleted_topics(view.get_metadata(), name)) {
-    const TopicDeletion& deletion = *topic->config.deletion;
-    if (deletion.has_stopped || topic->id == exempt_topic) continue;
-    return make_error(
-        ErrorCode::kUnavailable,
-        "the deleted topic {:?} may still acknowledge appends: nodes [{}] have not confirmed its "
-        "deletion. Reconnect them or, if they are stopped for good, run `vrlog topic delete {} "
-        "--purge --force`",
-        name, join_values(list_unconfirmed_nodes(view, deletion), ", "), topic->name);
+    if (!topic->config.deletion->has_stopped && topic->id != exempt_topic)
+      return make_unconfirmed_deletion_error(view, *topic);
   }
   return {};
 }
 
 bool has_full_disk(const ClusterView& view, const Topic& topic) {
   return std::ranges::any_of(topic.partitions, [&](const auto& assignment) {
-    return std::ranges::any_of(assignment->membership.members, [&](const format::Member& member) {
-      return is_disk_nearly_full(view, member.node);
-    });
+    const auto full_count = std::ranges::count_if(
+        assignment->membership.members,
+        [&](const format::Member& member) { return is_disk_nearly_full(view, member.node); });
+    return 2 * full_count >= std::ssize(assignment->membership.members);
   });
 }
 

@@ -9,12 +9,15 @@ namespace vrlog::control {
 std::vector<std::shared_ptr<const Topic>> list_deleted_topics(const ClusterMetadata& metadata,
                                                               std::string_view name);
 
+// Returns kUnavailable, with the nodes that have not confirmed the deletion of topic.
+tl::unexpected<Error> make_unconfirmed_deletion_error(const ClusterView& view, const Topic& topic);
+
 // Returns kUnavailable while a deleted topic of that name, other than exempt_topic, may still
 // serve.
 Result<> check_name_is_free(const ClusterView& view, const std::string& name,
                             TopicId exempt_topic = kControlTopic);
 
-// Whether a node that holds a replica of topic has a full or nearly full disk.
+// Whether full or nearly full disks leave a partition of topic without a majority that has space.
 bool has_full_disk(const ClusterView& view, const Topic& topic);
 
 // Hides topic from clients, if it is not deleted yet, and purges it after purge_delay.

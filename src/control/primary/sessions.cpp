@@ -1,6 +1,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/policy/health.h"
+#include "control/policy/topic_fencing.h"
 #include "control/primary/admission.h"
 #include "control/primary/primary.h"
 
@@ -28,6 +29,7 @@ void Primary::handle_register(Sender sender, const Register& request) {
         });
     return;
   }
+  fence_outdated_process(view_, request.node, request.metadata_version);
   const MetadataVersion old_version = view_.get_metadata().version;
   register_process(view_, request.node);
   const bool is_new_process = view_.get_metadata().version != old_version;

@@ -53,10 +53,14 @@ Uuid ServerContext::make_topic_uuid(TopicId id) const {
   return {.high = backend.get_cluster_id().value, .low = id.value};
 }
 
+const TopicInfo* ServerContext::find_topic(Uuid uuid) const {
+  const TopicId id(static_cast<std::uint32_t>(uuid.low));
+  return make_topic_uuid(id) == uuid ? backend.find_topic_by_id(id) : nullptr;
+}
+
 TopicAccess ServerContext::access_topic(const std::string& user_name, Right right, Uuid uuid,
                                         TopicAccess access) {
-  const TopicId id(static_cast<std::uint32_t>(uuid.low));
-  const TopicInfo* topic = make_topic_uuid(id) == uuid ? backend.find_topic_by_id(id) : nullptr;
+  const TopicInfo* topic = find_topic(uuid);
   if (topic == nullptr) return {.error = access.deny_existence(kUnknownTopicId)};
   return access_topic(user_name, right, topic->name, access);
 }

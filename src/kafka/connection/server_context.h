@@ -96,6 +96,7 @@ class ServerContext {
                                                       std::vector<protocol::Broker>& endpoints);
 
   protocol::Uuid make_topic_uuid(TopicId id) const;
+  const TopicInfo* find_topic(protocol::Uuid uuid) const;
 
   // Returns a time of this event-loop iteration. Appends share it to save clock reads.
   MonotonicTime get_coarse_time() { return coarse_time_ ? *coarse_time_ : refresh_coarse_time(); }

@@ -24,15 +24,21 @@ inline bool is_missing_topic(const Backend& backend, std::string_view name) {
   return backend.find_topic(name) == nullptr && is_valid_topic_name(name);
 }
 
-template <typename Partition>
-bool names_missing_partition(const Backend& backend, const protocol::TopicList<Partition>& topics) {
-  return std::ranges::any_of(topics, [&](const auto& query) {
-    const TopicInfo* topic = backend.find_topic(query.name);
-    if (topic == nullptr) return is_valid_topic_name(query.name);
-    return std::ranges::any_of(query.partitions, [&](const Partition& partition) {
-      return std::cmp_greater_equal(partition.index, topic->partition_count);
-    });
+// query has the partitions of one topic, and for the second function its name.
+bool lacks_partition(const TopicInfo& topic, const auto& query) {
+  return std::ranges::any_of(query.partitions, [&](const auto& partition) {
+    return std::cmp_greater_equal(partition.index, topic.partition_count);
   });
+}
+
+bool lacks_partition(const Backend& backend, const auto& query) {
+  const TopicInfo* topic = backend.find_topic(query.name);
+  return topic != nullptr ? lacks_partition(*topic, query) : is_valid_topic_name(query.name);
+}
+
+bool names_missing_partition(const Backend& backend, const auto& topics) {
+  return std::ranges::any_of(topics,
+                             [&](const auto& query) { return lacks_partition(backend, query); });
 }
 
 }  // namespace vrlog::kafka

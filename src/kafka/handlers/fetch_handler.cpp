@@ -7,6 +7,7 @@
 #include "kafka/connection/connection.h"
 #include "kafka/connection/fetch_session.h"
 #include "kafka/connection/fetch_waits.h"
+#include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/partition_reply.h"
 #include "storage/segment/segment_file.h"
@@ -459,9 +460,22 @@ class FetchOperation final : public FetchWaits::Listener,
   bool is_advance_scheduled_ = false;
 };
 
+bool needs_current_metadata(const Call& call, const FetchRequest& request) {
+  const Backend& backend = call.context.backend;
+  return std::ranges::any_of(request.topics, [&](const FetchTopic& query) {
+    if (call.frame.version < 13) return lacks_partition(backend, query);
+    const TopicInfo* topic = call.context.find_topic(query.topic_id);
+    return topic == nullptr || lacks_partition(*topic, query);
+  });
+}
+
 void start_operation(const CallPointer& call, const FetchRequest& request) {
   call->is_repeatable = true;
-  std::make_shared<FetchOperation>(call, request)->start_queries();
+  if (!needs_current_metadata(*call, request))
+    return std::make_shared<FetchOperation>(call, request)->start_queries();
+  wait_for_current_metadata(call, kMetadataSyncTimeout, [call, request] {
+    std::make_shared<FetchOperation>(call, request)->start_queries();
+  });
 }
 
 }  // namespace

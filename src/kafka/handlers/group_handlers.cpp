@@ -263,6 +263,17 @@ void send_deleted_offsets(const CallPointer& call, const ChangeLog& log,
   call->send_response<OffsetDeleteRequest>(response);
 }
 
+// Returns the node that lists the groups of partition. It does not depend on the leader, so a
+// handover between the answers of two brokers omits no group.
+NodeId choose_listing_node(ServerContext& context, GroupId partition) {
+  const PartitionInfo info = context.backend.describe_partition(partition);
+  const auto node = std::ranges::find_if(info.replicas, [&](NodeId replica) {
+    return std::ranges::count(info.offline_replicas, replica) == 0 &&
+           !context.migration.get_avoided_nodes().contains(replica);
+  });
+  return node != info.replicas.end() ? *node : NodeId{};
+}
+
 }  // namespace
 
 void handle_request(const CallPointer& call, const FindCoordinatorRequest& request) {
@@ -352,7 +363,7 @@ void handle_request(const CallPointer& call, const DeleteGroupsRequest& request)
   query_named_groups<DeleteQuery>(call, Right::kAdminister, request);
 }
 
-// Clients ask every broker and concatenate the answers, so each lists the partitions that it leads.
+// Clients ask every broker and concatenate the answers, so each partition has one that lists it.
 void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
   constexpr const char* kGroupType = "classic";
   const auto is_supported = [](const std::string& type) {
@@ -363,13 +374,13 @@ void handle_request(const CallPointer& call, const ListGroupsRequest& request) {
   const ListGroupsRequest query{.states = request.states};
   Backend& backend = call->context.backend;
   const auto response = std::make_shared<PartialResponse<ListGroupsRequest>>(call);
-  // The new leader may have answered the same client before it led.
+  // Another replica may have listed the same groups for this client.
   if (backend.has_lost_coordinator_in_pause()) response->message.error = kCoordinatorLoadInProgress;
   for (std::uint32_t index = 0; index < backend.get_coordinator_partition_count(); ++index) {
     const GroupId partition{kConsumerGroupTopic, index};
-    const NodeId leader = backend.describe_partition(partition).leader;
-    if (leader == NodeId{}) response->message.error = kCoordinatorNotAvailable;
-    if (leader != call->context.options.node_id) continue;
+    const NodeId node = choose_listing_node(call->context, partition);
+    if (node == NodeId{}) response->message.error = kCoordinatorNotAvailable;
+    if (node != call->context.options.node_id) continue;
     response->start_part();
     query_partition(*call, partition, {}, query, [call, response](ListGroupsResponse part) {
       if (part.error != kNoError) response->message.error = kCoordinatorNotAvailable;

@@ -28,9 +28,9 @@ class SafeguardTest : public testing::Test {
   }
   const Topic* find_topic() const { return cluster.get_metadata().find_topic(kFirstUserTopic); }
 
-  void fill_disk() {
-    cluster.view.merge_reports(find_topic()->partitions[0]->target_nodes[1],
-                               {.node = {.is_disk_full = true}});
+  void fill_disk(std::size_t node_count = 3) {
+    for (const NodeId node : std::span(find_topic()->partitions[0]->target_nodes).last(node_count))
+      cluster.view.merge_reports(node, {.node = {.is_disk_full = true}});
     advance_topic_lifecycles(cluster.view);
   }
 
@@ -73,6 +73,8 @@ TEST_F(SafeguardTest, ForceOrAFullDiskEndsTheRetentionDelay) {
   set_config({{"retention.ms", "2000"}}, true);
   EXPECT_EQ(find_topic()->config.retention_ms, 2000);
   set_config({{"retention.ms", "1000"}});
+  fill_disk(2);
+  EXPECT_EQ(find_topic()->config.retention_ms, 2000);
   fill_disk();
   EXPECT_EQ(find_topic()->config.retention_ms, 1000);
 }
@@ -100,6 +102,7 @@ TEST_F(SafeguardTest, PurgeCountdownSurvivesFailoversAndIgnoresClockJumps) {
 TEST_F(SafeguardTest, FullDiskPurgesADeletedTopic) {
   cluster.call_operation("topic.delete", {{"name", "t"}});
   run_for(1s);
+  fill_disk(2);
   ASSERT_NE(find_topic(), nullptr);
   fill_disk();
   EXPECT_EQ(find_topic(), nullptr);

@@ -117,7 +117,8 @@ TEST_P(TopicDeletionTest, KafkaClientsReuseTheNameAtOnce) {
 
 TEST_P(TopicDeletionTest, NameIsReservedWhileACutOffMajorityCanAcknowledge) {
   set_cut_from_control({4, 5}, true);
-  cluster.call_admin(1, "topic.delete", {{"name", "events"}, {"purge", true}});
+  EXPECT_TRUE(has_error(cluster.try_admin(1, "topic.delete", {{"name", "events"}, {"purge", true}}),
+                        ErrorCode::kTimeout, "nodes [4, 5] have not confirmed"));
   EXPECT_TRUE(has_error(cluster.try_admin(1, "topic.create", events), ErrorCode::kUnavailable,
                         "nodes [4, 5] have not confirmed"));
   EXPECT_EQ(append_record(4), 1);
@@ -141,7 +142,7 @@ TEST_P(TopicDeletionTest, CutOffPrimaryIsFencedBeforeTheNameIsReused) {
 
 TEST_P(TopicDeletionTest, ForcedPurgeFreesTheNameOfALostTopic) {
   for (const int node : {4, 5, 6}) cluster.get_node(node).kill_process();
-  cluster.call_admin(1, "topic.delete", events);
+  EXPECT_TRUE(has_error(cluster.try_admin(1, "topic.delete", events), ErrorCode::kTimeout));
   EXPECT_EQ(cluster.call_admin(1, "cluster.status").at("unhealthy_group_count"), 1);
   cluster.call_admin(1, "topic.delete", {{"name", "events"}, {"purge", true}, {"force", true}});
   EXPECT_EQ(cluster.call_admin(1, "cluster.status").at("unhealthy_group_count"), 0);

@@ -1,0 +1,19 @@
+# Bug 119: nodes that are cut off acknowledge appends after a deletion, demotion or seal
+
+- **Found by** reading the documented limits, and reproduced by its regression test.
+- **Symptom:** `topic delete` and `topic demote` succeeded, and members without contact to the control group kept acknowledging
+  appends, which the purge then deleted.
+- **Cause:** A deletion was confirmed by the commit of the control group alone. A demotion did not wait for nodes that seemed down.
+- **Fix:** The node that has received a deletion confirms it only once no group of the topic has a majority that may not know of it
+  (`topic.check_deletion`), and otherwise answers `timeout`. That serves the command line, the admin API and Kafka. A demotion is
+  complete only once every node with a replica has confirmed it.
+- **Test:** `tests/regressions/test_119_cut_off_nodes_append_after_purge.py`;
+  `TopicDeletionTest.NameIsReservedWhileACutOffMajorityCanAcknowledge`.
+- **Cost:** A deletion takes a further round trip, and up to `session_timeout` beside a silent member. Deleting a topic that has lost
+  a majority takes effect, but is reported as a timeout unless it has `--purge --force`. A demotion waits for a dead member to
+  return or be replaced. The control primary needs this release.
+- **What remains, and why no fix is possible:** `--purge --force` and the seal of a salvage exist for a majority that is lost for
+  good. Compare two runs: in one the majority is destroyed, and in the other it is cut off from every other node, with its clients.
+  The other nodes receive the same messages in both, so a command that completes in the first also completes in the second. The
+  majority in turn receives the same messages as during an outage of the control group, in which it must keep appending. One of the
+  two promises would have to go: a lease ends appends without a control quorum, and a wait makes a lost topic permanent.
