@@ -204,7 +204,7 @@ Result<> check_rack_minority(const ClusterView& view, const std::vector<NodeId>&
     for (const GroupId group : view.list_groups(node)) {
       const std::vector<NodeId>& targets = metadata.find_assignment(group)->target_nodes;
       const std::size_t count = std::ranges::count_if(targets, is_in_rack);
-      if (count <= std::max<std::size_t>(1, targets.size() / 2) || !is_in_service(metadata, group))
+      if (count <= std::max<std::size_t>(1, targets.size() / 2) || !is_in_service(view, group))
         continue;
       return make_error(
           ErrorCode::kFailedPrecondition,

@@ -129,7 +129,7 @@ Result<Json> return_permit(ClusterView& view, const Arguments& arguments) {
   } else if (awaits_digests(view, *node, TRY(arguments.get_value<std::string>("build_id", "")))) {
     return make_progress_json("the node's groups have not compared state digests");
   }
-  release_permit(view, node->id);
+  release_upgrade_permit(view, node->id);
   return make_progress_json("");
 }
 

@@ -248,6 +248,15 @@ void release_permit(ClusterView& view, NodeId node) {
   });
 }
 
+void release_upgrade_permit(ClusterView& view, NodeId node) {
+  const NodeInfo& info = *view.get_metadata().find_node(node);
+  // The registration of a new process ends a drain.
+  if (!info.is_draining || !info.permit) return release_permit(view, node);
+  view.permit_requests.erase(node);
+  if (info.permit->target_build_id.empty()) return;
+  view.change_node(node, [](NodeInfo& changed) { changed.permit->target_build_id.clear(); });
+}
+
 std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata) {
   std::vector<NodeId> holders;
   for (const auto& [id, node] : metadata.nodes) {

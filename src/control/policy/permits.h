@@ -20,6 +20,8 @@ std::string find_move_blocker(const ClusterView& view, const Move& move);
 // Whether node has restarted onto build_id, and its groups have yet to compare state digests.
 bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::string& build_id);
 void release_permit(ClusterView& view, NodeId node);
+// The same, but a drained node keeps the permit of its drain.
+void release_upgrade_permit(ClusterView& view, NodeId node);
 
 std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata);
 

@@ -1,0 +1,18 @@
+"""A `node upgrade` that never started leaves the node's drain in force."""
+
+from harness.commands import VRLOG, wait_until
+from harness.upgrade import start_upgrade
+
+
+def test_aborted_upgrade_keeps_drain(start_fault_cluster):
+    cluster = start_fault_cluster()
+    cluster.run_admin("upgrade", "pause")
+    upgrade = start_upgrade(cluster, 2, VRLOG, "--timeout=60s")
+    wait_until(lambda: cluster.query_admin("upgrade", "status")["waiting_nodes"], "a request")
+    cluster.run_admin("node", "drain", 2)
+    cluster.run_admin("upgrade", "abort")
+    assert "ended the upgrade" in upgrade.communicate()[0]
+    drain = cluster.run_admin("node", "drain", 3, "--timeout=3s", expected_status=1)
+    assert "node 2 holds a restart permit" in drain.stderr
+    cluster.run_admin("node", "undrain", 2)
+    cluster.run_admin("node", "drain", 3)
