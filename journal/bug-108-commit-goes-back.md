@@ -15,6 +15,9 @@
   `DelayedQuery.FirstCommitsOfAConnectionLowerAnOffsetOnlyWhenRepeated`.
 - **Cost:** One `ioctl` for each commit, and one retriable error in the cases above. Both the client's node and the coordinator
   need this release.
-- **What remains:** A first commit that is delayed by less than `failure_timeout`, or between the client and a healthy node, can
-  follow a lower one from a backward seek, while its connection stays open. No node can tell it from the commit of a member that
-  has reconnected.
+- **Second fix:** A briefly delayed first commit could still replace a lower one from a backward seek. A client sends no request
+  before it connects, and the kernel reports the age of a connection. Versions now follow the coordinator's clock, so the node
+  subtracts that age from the connection's first version, and gets one that precedes the request. The same rule as for later commits
+  then applies. Only durations are compared, with a margin of an eighth, and the earlier checks stay for a clock that stops.
+- **Cost of the second fix:** One retriable error for a first commit on a connection that is older than the member's last commit
+  elsewhere, or than the coordinator's leadership.

@@ -6,7 +6,9 @@
 - **Cause:** Only Metadata and OffsetFetch asked whether the metadata was current.
 - **Fix:** `TopicAccess::deny_existence`, through which each lookup of a topic or partition passes, gives the retriable error of
   the request instead.
+- **Second fix:** Produce and Fetch still trusted the metadata during the 2 s in which a node has not noticed that it is cut off.
+  Both now ask the control group before they call a topic or partition unknown. Produce refuses the batch at once, so that no
+  later one overtakes it, and only its error code waits.
 - **Test:** `tests/regressions/test_210_existing_topic_unknown.py`.
-- **Cost:** None known.
-- **What remains:** Produce and Fetch do not wait for the control group, so they can get the retriable
-  `UNKNOWN_TOPIC_OR_PARTITION` during the 2 s in which a node has not noticed that it is cut off.
+- **Cost:** A round trip to the control group for a request that names an unknown partition, shared by all of a shard's requests.
+  Just after the node is cut off, that delays the other partitions of a Fetch by up to 1 s.

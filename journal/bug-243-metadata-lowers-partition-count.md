@@ -10,4 +10,7 @@
   restored disk found replicas before the control group has checked it.
 - **Test:** `tests/regressions/test_242_boot_with_old_metadata.py`.
 - **Cost:** Three small requests every 0.7 s (10 s at 1,000 nodes) from each node without a session.
-- **What remains:** The old count is reported until a peer of this release with newer metadata has answered.
+- **What remains, and why no fix is possible:** The old count is reported until a peer of this release with newer metadata has
+  answered. Until then the node has the same disk and the same messages as in a run in which the topic never grew, and there it must
+  describe the topic, because restarts and appends need no control quorum. The two runs would differ only if a growth waited for
+  every node, so that one dead node blocked it for the whole cluster.

@@ -254,6 +254,7 @@ void AppendHandler::propose_entry() {
   entry_origins_.clear();
   previous_entry_size_ = entry_.size();
   previous_batch_count_ = replies_.recipients.size();
+  context_.leadership.record_proposal(next_offset_, context_.loop.get_monotonic_time());
   context_.host.propose_command(entry_.finish(), next_offset_ - entry_start_offset_,
                                 std::exchange(replies_, {}));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/running_clock.h"
+#include "partition/leadership_evidence.h"
 #include "partition/partition.h"
 #include "partition/partition_state.h"
 #include "partition/requests.h"
@@ -20,6 +21,7 @@ struct Context {
   PartitionStatistics statistics;
   // While leading, the time of clock at which the log time would have been zero.
   MonotonicTime log_time_origin;
+  LeadershipEvidence leadership;
 
   bool is_disk_full() const { return host.is_disk_full() || segments.is_out_of_space(); }
   LogTime get_log_time() const {

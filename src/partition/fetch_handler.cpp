@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::uint32_t kMaxFetchSize = 8U << 20U;
 constexpr Duration kMaxWait = 5min;
+// During a slower commit, a successor may have taken over and deleted the records.
+constexpr Duration kMaxUnconfirmedCommitDuration = 100ms;
 
 }  // namespace
 
@@ -38,17 +40,21 @@ void FetchHandler::handle_request(const CancelFetchRequest& request, Responder r
 }
 
 void FetchHandler::wake_fetches() {
-  if (!fetches_.empty()) wake_call_.schedule_call();
+  context_.leadership.record_commit(context_.state.log.end_offset);
+  if (fetches_.empty()) return;
+  has_new_records_ = true;
+  wake_call_.schedule_call();
 }
 
 void FetchHandler::retry_fetches() {
   for (auto& [id, fetch] : fetches_) {
     if (fetch.resume_size) fetch.resume_size = 0;
   }
-  wake_fetches();
+  wake_call_.schedule_call();
 }
 
 void FetchHandler::stop_leading() {
+  context_.leadership = {};
   for (auto& [id, fetch] : std::exchange(fetches_, {})) fetch.responder.send_not_executed();
 }
 
@@ -122,6 +128,9 @@ bool FetchHandler::suspend_fetch(PendingFetch& fetch, std::size_t missing_size) 
 
 void FetchHandler::resume_fetches() {
   const MonotonicTime now = context_.loop.get_monotonic_time();
+  const bool is_commit_late =
+      std::exchange(has_new_records_, false) &&
+      !context_.leadership.has_led_since(now - kMaxUnconfirmedCommitDuration);
   // A reply can add or remove fetches, so each is looked up again.
   absl::InlinedVector<FetchId, 8> ready_ids;
   for (auto& [id, fetch] : fetches_) {
@@ -134,7 +143,9 @@ void FetchHandler::resume_fetches() {
     }
   }
   for (const FetchId& id : ready_ids) {
-    if (const auto fetch = fetches_.find(id); fetch != fetches_.end()) run_fetch(fetch);
+    const auto fetch = fetches_.find(id);
+    if (fetch == fetches_.end()) continue;
+    is_commit_late ? confirm_end_offset(id) : run_fetch(fetch);
   }
 }
 

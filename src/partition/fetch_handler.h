@@ -50,6 +50,8 @@ class FetchHandler {
   Context& context_;
   std::map<FetchId, PendingFetch> fetches_;
   std::uint64_t fetch_count_ = 0;
+  // Records were committed since fetches last resumed.
+  bool has_new_records_ = false;
   std::unique_ptr<io::Timer> timer_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   io::DeferredCall wake_call_{context_.loop, [this] { resume_fetches(); }};

@@ -7,11 +7,9 @@ from kafka.protocol.group import SyncGroupRequest
 
 from faults.node_client import make_join
 from faults.node_faults import pause_nodes
-from harness.symptoms import check_symptom
 
 
-@pytest.mark.parametrize("later_offset, pause_seconds", [
-    (29, 0), (5, 2), pytest.param(5, 0, marks=pytest.mark.known_bug(108, is_race=True))])
+@pytest.mark.parametrize("later_offset, pause_seconds", [(29, 0), (5, 2), (5, 0)])
 def test_first_commit_of_a_connection_keeps_later_commit(start_fault_cluster, connect_client,
                                                          later_offset, pause_seconds):
     cluster = start_fault_cluster(partition_count=1)
@@ -31,5 +29,4 @@ def test_first_commit_of_a_connection_keeps_later_commit(start_fault_cluster, co
         client.commit_offsets("group", {0: later_offset}, **member)
     delayed_client.read_commit_error()
     result = client.fetch_committed_offset("group")
-    with check_symptom():
-        assert result == (0, later_offset)
+    assert result == (0, later_offset)

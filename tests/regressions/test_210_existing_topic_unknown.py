@@ -2,11 +2,10 @@
 
 import contextlib
 
-import pytest
+from kafka.protocol.fetch import FetchRequest
 
 from faults.network import add_reverse_links, drop_packets, make_links
 from faults.node_client import make_batch
-from harness.symptoms import check_symptom
 from regressions.restores import wait_for_cluster_status
 
 UNKNOWN_TOPIC_OR_PARTITION = 3
@@ -23,7 +22,6 @@ def test_cut_off_node_does_not_call_new_topic_unknown(start_fault_cluster, conne
     assert error != UNKNOWN_TOPIC_OR_PARTITION
 
 
-@pytest.mark.known_bug(210, is_race=True)
 def test_node_that_was_just_cut_off_calls_no_topic_unknown(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(4, 1, rack_count=3, has_private_network=True)
     error = None
@@ -31,5 +29,14 @@ def test_node_that_was_just_cut_off_calls_no_topic_unknown(start_fault_cluster, 
         response = cluster.call_node(1, "topic.create", name="new", assignments=[[1, 2, 3]])
         with contextlib.suppress(ConnectionError):
             error, _ = connect_client(cluster, 4).append_batch(make_batch([b"value"]), "new")
-    with check_symptom():
-        assert "error" in response or error != UNKNOWN_TOPIC_OR_PARTITION
+    assert "error" in response or error != UNKNOWN_TOPIC_OR_PARTITION
+
+
+def test_node_that_was_just_cut_off_denies_no_topic_in_fetch(start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(4, 1, rack_count=3, has_private_network=True)
+    client = connect_client(cluster, 4)
+    with drop_packets(cluster, add_reverse_links(make_links([4], cluster.node_ids))):
+        response = cluster.call_node(1, "topic.create", name="new", assignments=[[1, 2, 3]])
+        client.send_request(FetchRequest[5](-1, 0, 1, 1 << 20, 0, [("new", [(0, 0, -1, 1 << 20)])]))
+        error = client.read_fetch()[0].error
+    assert "error" in response or error != UNKNOWN_TOPIC_OR_PARTITION

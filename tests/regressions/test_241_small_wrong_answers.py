@@ -3,7 +3,6 @@
 import struct
 import time
 
-import pytest
 from kafka.protocol.admin import DescribeGroupsRequest
 from kafka.protocol.metadata import MetadataResponse
 from kafka.protocol.types import Array, Boolean, Int32, Int64, String
@@ -12,7 +11,6 @@ from faults.node_client import NodeClient, define_request, make_join
 from faults.node_faults import pause_nodes
 from faults.security import set_password
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 from regressions.cluster_setups import start_secure_node
 
 DESCRIBE_OPERATION = 8
@@ -41,20 +39,19 @@ def test_abandoned_quota_change_spares_later_one(start_fault_cluster):
     assert 1000 not in [quota["limits"]["producer_byte_rate"] for quota in quotas]
 
 
-@pytest.mark.known_bug(241)
 def test_second_group_deletion_keeps_first_copy(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, 1, 1)
     cluster.produce_lines("events", ["value"] * 100)
     client = connect_client(cluster, 1)
-    for offset in (100, 3):
+    for offset in (100, 50, 3):
         client.commit_offsets("group", {0: offset})
         cluster.run_client("group", "delete", "group")
     restored_offsets = []
-    for _ in range(2):
-        cluster.run_client("group", "undelete", "group", "--force")
+    for options in ([], ["--earlier=1"], ["--earlier=2"]):
+        cluster.run_client("group", "undelete", "group", "--force", *options)
         restored_offsets.append(client.fetch_committed_offset("group")[1])
-    with check_symptom():
-        assert 100 in restored_offsets
+    assert restored_offsets == [3, 50, 100]
+    cluster.run_client("group", "undelete", "group", "--force", "--earlier=3", expected_status=1)
 
 
 def test_move_from_unknown_node_is_refused(start_fault_cluster):

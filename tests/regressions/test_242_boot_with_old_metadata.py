@@ -1,9 +1,11 @@
 """A node that boots without a control quorum omits no offset (242) and no partition (243)."""
 
+import pytest
 from kafka.protocol.commit import OffsetFetchRequest
 from kafka.protocol.metadata import MetadataRequest
 
 from harness.commands import wait_until
+from harness.symptoms import check_symptom
 
 LEADER_NOT_AVAILABLE = 5
 COORDINATOR_LOAD_IN_PROGRESS = 14
@@ -35,3 +37,17 @@ def test_node_with_old_metadata_gives_retriable_errors(start_fault_cluster, conn
     wait_until(lambda: describe_topic() == (LEADER_NOT_AVAILABLE, 0), "a retriable error", 10)
     cluster.start_node(1)
     wait_until(lambda: describe_topic() == (0, 2), "both partitions")
+
+
+@pytest.mark.known_bug(243, is_race=True)
+def test_node_without_peers_reports_no_old_partition_count(start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(partition_count=1)
+    cluster.run_dev("stop", 3)
+    cluster.run_admin("topic", "alter", "events", "--partitions=2", node_id=1)
+    cluster.run_dev("kill", 1, 2)
+    cluster.start_node(3)
+    response = connect_client(cluster, 3).call_api(MetadataRequest[1](["events"]))
+    cluster.start_nodes([1, 2])
+    [(error, _, _, partitions)] = response.topics
+    with check_symptom():
+        assert error != 0 or len(partitions) == 2

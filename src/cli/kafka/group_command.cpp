@@ -180,12 +180,22 @@ Result<> run_undelete(const Arguments& arguments) {
   const std::string name = arguments.get_text("GROUP");
   const protocol::DescribedGroup group = TRY(fetch_description(client, name));
   TRY(check_no_members(group));
-  const auto deleted_topics = TRY(fetch_group_offsets(client, kafka::make_deleted_copy_id(name)));
+  const auto generation = static_cast<std::uint32_t>(
+      arguments.has_value("--earlier") ? arguments.get_integer("--earlier") : 0);
+  const auto deleted_topics =
+      TRY(fetch_group_offsets(client, kafka::format_copy_id({name, generation})));
   if (deleted_topics.empty()) {
     return make_error(ErrorCode::kNotFound,
                       "no deleted offsets of group {:?} are kept; the nodes' logs have older ones "
                       "as event=group_offsets_deleted",
                       name);
+  }
+  // A node before release 1.5 can deny this read.
+  if (const auto earlier =
+          fetch_group_offsets(client, kafka::format_copy_id({name, generation + 1}));
+      earlier && !earlier->empty()) {
+    fmt::print(stderr, "The offsets of an earlier deletion are kept too: see --earlier={}.\n",
+               generation + 1);
   }
   auto commits = TRY(fetch_commits(client, name));
   const Json previous_offsets = TRY(fetch_lags(client, group));
@@ -266,7 +276,9 @@ Command make_group_command() {
               {"undelete", "Restore the offsets that were deleted from a group in the last day.",
                join_options({group,
                              {"--force", "Also replace the offsets that were committed since.",
-                              ValueType::kFlag}},
+                              ValueType::kFlag},
+                             {"--earlier", "Restore this many deletions before the last one.",
+                              ValueType::kPositive}},
                             options),
                run_undelete}}};
 }

@@ -113,6 +113,11 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
     topic_result->partitions.resize(topic.partitions.size());
     for (auto result = topic_result->partitions.begin(); auto& partition : topic.partitions) {
       result->index = partition.index;
+      if (access.check_partition(partition.index) == kUnknownTopicOrPartition &&
+          request.acks != 0 && is_valid_topic_name(topic.name)) [[unlikely]] {
+        confirm_absence(frame.version, std::string(topic.name), *result++);
+        continue;
+      }
       dispatch_batch(frame, access, std::move(partition.records), *result++);
     }
     ++topic_result;
@@ -174,16 +179,45 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
   }
 }
 
+[[gnu::noinline]] void ResponsePipeline::confirm_absence(ApiVersion version, std::string topic_name,
+                                                         ProducePartitionResponse& result) {
+  result = {.index = result.index};
+  // The partition can appear before the response, and a later batch must not overtake this one.
+  close_after_refusal(kUnknownTopicOrPartition);
+  const std::uint64_t append_number = add_append({.version = version});
+  absent_partitions_.push_back({append_number, std::move(topic_name), result.index});
+  if (absent_partitions_.size() > 1) return;
+  // The response is encoded by then.
+  context_.loop.defer_task([this] {
+    context_.metadata_barrier.add_waiter(
+        [this, partitions = std::exchange(absent_partitions_, {})](bool is_current) {
+          for (const AbsentPartition& partition : partitions) {
+            const TopicInfo* topic = context_.backend.find_topic(partition.topic_name);
+            const bool is_absent =
+                is_current && (topic == nullptr || static_cast<std::uint32_t>(partition.index) >=
+                                                       topic->partition_count);
+            complete_append(partition.append_number,
+                            is_absent ? kUnknownTopicOrPartition : kNotLeaderOrFollower, {});
+          }
+        });
+  });
+}
+
+std::uint64_t ResponsePipeline::add_append(PendingAppend append) {
+  append.dispatch_time = context_.get_coarse_time();
+  append.response_position = base_position_ + responses_.size();
+  if (appends_.full()) appends_.set_capacity(std::max<std::size_t>(2 * appends_.size(), 2));
+  appends_.push_back(std::move(append));
+  return first_append_number_ + appends_.size() - 1;
+}
+
 void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
                                     const BatchIdentity& batch, Buffer records) {
-  const std::uint64_t append_number = first_append_number_ + appends_.size();
-  if (appends_.full()) appends_.set_capacity(std::max<std::size_t>(2 * appends_.size(), 2));
-  appends_.push_back({.batch = batch,
-                      .dispatch_time = context_.get_coarse_time(),
-                      .response_position = base_position_ + responses_.size(),
-                      .batch_size = static_cast<std::uint32_t>(records.size()),
-                      .version = version,
-                      .ticket = std::move(next_ticket_)});
+  const std::uint64_t append_number =
+      add_append({.batch = batch,
+                  .batch_size = static_cast<std::uint32_t>(records.size()),
+                  .version = version,
+                  .ticket = std::move(next_ticket_)});
   pending_batch_size_ += records.size();
   context_.statistics.pending_append_size += records.size();
   vsr::Request request = partition::make_append_request(std::move(records));
@@ -294,12 +328,15 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
       batch.producer_id >= 0 && session_.refusals.get_refusal_count() <= kMaxRefusalCount;
   // Closing is the only signal of an error for acks=0. After any other untracked batch, it keeps
   // the batches that the client has already sent from being stored ahead of the retry.
-  if ((!has_response || (is_retriable(error) && !is_tracked)) && !connection_.is_closing()) {
-    hit_probe<"kafka.closed_after_refusal">();
-    connection_.close_after_responses(
-        fmt::format("a batch was refused with error={}", get_error_name(error)));
-  }
+  if (!has_response || (is_retriable(error) && !is_tracked)) close_after_refusal(error);
   return error;
+}
+
+void ResponsePipeline::close_after_refusal(KafkaError error) {
+  if (connection_.is_closing()) return;
+  hit_probe<"kafka.closed_after_refusal">();
+  connection_.close_after_responses(
+      fmt::format("a batch was refused with error={}", get_error_name(error)));
 }
 
 void ResponsePipeline::write_chunk(const Buffer& chunk) {

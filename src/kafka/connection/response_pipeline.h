@@ -59,11 +59,23 @@ class ResponsePipeline {
     std::unique_ptr<BulkScheduler::Ticket> ticket;
   };
 
+  struct AbsentPartition {
+    std::uint64_t append_number = 0;
+    std::string topic_name;
+    std::int32_t index = 0;
+  };
+
   // Returns true if validator_ has its results at once. Otherwise it dispatches frame later.
   bool start_validation(const protocol::RequestFrame& frame);
   // Submits the batch, or sets result.error.
   void dispatch_batch(const protocol::RequestFrame& frame, const TopicAccess& access,
                       Buffer records, protocol::ProducePartitionResponse& result);
+  // Refuses a batch for a partition that this node does not know. The error calls it unknown only
+  // if the control group confirms that.
+  void confirm_absence(protocol::ApiVersion version, std::string topic_name,
+                       protocol::ProducePartitionResponse& result);
+  // Returns the number of the append.
+  std::uint64_t add_append(PendingAppend append);
   void submit_batch(protocol::ApiVersion version, const TopicInfo& topic,
                     const BatchIdentity& batch, Buffer records);
   void encode_response(const protocol::RequestFrame& frame, std::size_t first_append_index);
@@ -74,6 +86,7 @@ class ResponsePipeline {
   // Applies the ordering rules to the result of batch, and returns the error to send.
   protocol::KafkaError record_result(const BatchIdentity& batch, protocol::KafkaError error,
                                      bool has_response);
+  void close_after_refusal(protocol::KafkaError error);
   void send_complete_responses();
 
   ServerContext& context_;
@@ -84,6 +97,8 @@ class ResponsePipeline {
   std::unique_ptr<BulkScheduler::Ticket> next_ticket_;
   MonotonicTime light_since_ = MonotonicTime::min();
   boost::circular_buffer<PendingAppend> appends_;
+  // Those of this iteration of the event loop.
+  std::vector<AbsentPartition> absent_partitions_;
   // The number of appends that have left appends_.
   std::uint64_t first_append_number_ = 0;
   std::size_t pending_batch_size_ = 0;

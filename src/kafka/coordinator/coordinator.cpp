@@ -35,7 +35,8 @@ class Coordinator final : public vsr::StateMachine {
       : clock_(clock, 1s),
         host_(host),
         get_topic_status_(std::move(get_topic_status)),
-        max_size_(max_size) {}
+        max_size_(max_size),
+        fence_(clock, host, state_, groups_) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
     if (entry.version >= kFirstSyncStateVersion &&
@@ -303,12 +304,15 @@ class Coordinator final : public vsr::StateMachine {
 
   // arrival is the origin that query had on the network.
   bool has_unproven_order(const CommitQuery& query, const CommitOrigin& arrival) const {
-    if (arrival.connection_version == CoordinatorVersion{} ||
-        !fence_.has_concurrent_commit(query, arrival.version))
-      return false;
-    // Nothing precedes the first request of a connection. A member that has reconnected and
-    // continues forward gets no error for it.
-    if (arrival.version != CoordinatorVersion{}) return true;
+    if (arrival.connection_version == CoordinatorVersion{}) return false;
+    if (arrival.version >= arrival.connection_version)
+      return fence_.has_concurrent_commit(query, arrival.version);
+    // The node has computed the version from the age of the connection. That is trusted only for a
+    // member that continues forward.
+    if (!fence_.has_concurrent_commit(query, {})) return false;
+    if (arrival.version < fence_.get_start_version() ||
+        fence_.has_concurrent_commit(query, arrival.version))
+      return true;
     OffsetMap latest = find_latest_offsets(query.group_id).value_or(OffsetMap{});
     return std::ranges::any_of(query.offsets, [&](const auto& entry) {
       return entry.second.offset < latest[entry.first].offset;
@@ -359,7 +363,7 @@ class Coordinator final : public vsr::StateMachine {
 
   void handle_query(OffsetsQuery& query, Requester& requester) {
     replies_.add_read(std::move(requester), [this, query = std::move(query)] {
-      const GroupContent* group = state_.find_group(query.group_id);
+      const GroupContent* group = state_.find_group(resolve_copy_id(state_, query.group_id));
       if (group == nullptr) return OffsetsResponse{};
       OffsetsResponse response{.offsets = group->offsets};
       for (const TopicId topic : list_deleted_topics(group->offsets))
@@ -422,14 +426,24 @@ class Coordinator final : public vsr::StateMachine {
   // them in parts that fit in a change.
   std::vector<OffsetMap> prepare_deletion(const std::string& group_id, const OffsetMap& offsets) {
     log_deleted_offsets(group_id, offsets);
-    record_proposed_offsets(group_id, offsets, {fence_.record_deletion()}, /*is_deletion=*/true);
-    std::vector<OffsetMap> parts = split_offsets(offsets, get_max_part_size());
-    if (state_.get_content_size() < max_size_ / 2 &&
+    const CoordinatorVersion version = fence_.record_deletion();
+    record_proposed_offsets(group_id, offsets, {version}, /*is_deletion=*/true);
+    if (!offsets.empty() && state_.get_content_size() < max_size_ / 2 &&
         state_.get_deleted_copy_count() < kMaxGroupCount) {
-      for (const OffsetMap& part : parts)
-        changes_.emplace_back(OffsetsCommitted{make_deleted_copy_id(group_id), part});
+      const std::string copy_id = make_deleted_copy_id(group_id);
+      const OffsetMap copy = find_latest_offsets(copy_id).value_or(OffsetMap{});
+      if (would_replace_offset(copy, offsets))
+        store_copy(make_archived_copy_id(group_id, version), copy);
+      store_copy(copy_id, offsets);
     }
-    return parts;
+    return split_offsets(offsets, get_max_part_size());
+  }
+
+  void store_copy(const std::string& copy_id, const OffsetMap& offsets) {
+    get_group(copy_id);
+    record_proposed_offsets(copy_id, offsets, {}, /*is_deletion=*/false);
+    for (OffsetMap& part : split_offsets(offsets, get_max_part_size()))
+      changes_.emplace_back(OffsetsCommitted{copy_id, std::move(part)});
   }
 
   void handle_query(const ListGroupsRequest& request, Requester& requester) {
@@ -534,7 +548,7 @@ class Coordinator final : public vsr::StateMachine {
   // Shared, because proposal callbacks can outlive this object.
   std::shared_ptr<std::uint64_t> finished_proposal_count_ = std::make_shared<std::uint64_t>();
   MonotonicTime hour_end_time_;
-  QueryFence fence_{host_, state_, groups_};
+  QueryFence fence_;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "kafka/coordinator/coordinator_state.h"
 #include "kafka/coordinator/deleted_offsets.h"
 #include "kafka/coordinator/queries.h"
 
@@ -17,6 +18,13 @@ OffsetDeletion plan_offset_deletion(const DeleteOffsetsQuery& query, const Group
 
 // Each part exceeds an encoded size of max_size by at most one offset.
 std::vector<OffsetMap> split_offsets(const OffsetMap& offsets, std::size_t max_size);
+
+// Returns whether committing offsets to copy would lose one of its values.
+bool would_replace_offset(const OffsetMap& copy, const OffsetMap& offsets);
+// Returns the stored ID for the copy that the deletion with version replaces.
+std::string make_archived_copy_id(const std::string& group_id, CoordinatorVersion version);
+// Returns the stored ID of the copy that group_id names by its generation, or else group_id.
+std::string resolve_copy_id(const CoordinatorState& state, const std::string& group_id);
 
 // From these lines an operator can restore offsets whose copy has expired.
 void log_deleted_offsets(const std::string& group_id, const OffsetMap& offsets);

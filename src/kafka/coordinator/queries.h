@@ -53,7 +53,7 @@ struct VersionQuery {
 };
 
 // In a query, origin.connection_version is that of the token, and origin.version is a version that
-// was assigned before the request arrived. A release before 1.5 leaves origin empty.
+// precedes the request's arrival. A release before 1.5 leaves origin empty.
 struct CommitQuery : OffsetsCommitted {
   using Response = VersionResponse;
 

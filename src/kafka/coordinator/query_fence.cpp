@@ -4,6 +4,12 @@
 
 namespace vrlog::kafka {
 
+CoordinatorVersion QueryFence::assign_version() {
+  const std::uint64_t elapsed = (clock_.get_monotonic_time() - start_time_) / kSequenceInterval;
+  version_sequence_ = std::max(version_sequence_ + 1, elapsed);
+  return {host_.get_leader_epoch(), version_sequence_};
+}
+
 std::vector<const OriginMap*> QueryFence::list_origin_maps(const std::string& group_id) const {
   std::vector<const OriginMap*> maps;
   if (groups_.contains(group_id)) maps.push_back(&groups_.at(group_id).origins);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/clock.h"
 #include "kafka/coordinator/consumer_group.h"
 #include "kafka/coordinator/coordinator_state.h"
 #include "vsr/state_machine.h"
@@ -24,12 +25,13 @@ struct ActiveGroup : ConsumerGroup {
 // versions of changes, and finds the queries that are too old to execute.
 class QueryFence {
  public:
-  QueryFence(const vsr::StateMachineHost& host, const CoordinatorState& state,
-             const std::map<std::string, ActiveGroup>& groups)
-      : host_(host), state_(state), groups_(groups) {}
+  QueryFence(const io::Clock& clock, const vsr::StateMachineHost& host,
+             const CoordinatorState& state, const std::map<std::string, ActiveGroup>& groups)
+      : clock_(clock), host_(host), state_(state), groups_(groups) {}
 
   void start_leading() { start_version_ = deletion_version_ = assign_version(); }
-  CoordinatorVersion assign_version() { return {host_.get_leader_epoch(), ++version_sequence_}; }
+  CoordinatorVersion assign_version();
+  CoordinatorVersion get_start_version() const { return start_version_; }
   // Returns the version of a group's deletion.
   CoordinatorVersion record_deletion() { return deletion_version_ = assign_version(); }
 
@@ -60,6 +62,8 @@ class QueryFence {
   CoordinatorVersion get_static_member_version(const std::string& group_id,
                                                const auto& member) const;
 
+  const io::Clock& clock_;
+  const MonotonicTime start_time_ = clock_.get_monotonic_time();
   const vsr::StateMachineHost& host_;
   const CoordinatorState& state_;
   const std::map<std::string, ActiveGroup>& groups_;

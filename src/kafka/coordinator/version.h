@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include "base/checksum.h"
+
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace vrlog::kafka {
 
@@ -17,6 +20,16 @@ struct CoordinatorVersion {
     field("sequence", self.sequence);
   }
 };
+
+// CoordinatorVersion::sequence follows the primary's clock, in units of this duration.
+inline constexpr Duration kSequenceInterval = 100ns;
+
+// Returns a version below all that were assigned less than age before latest, in its leader epoch.
+// The clocks of the two nodes may run at rates that differ by an eighth.
+constexpr CoordinatorVersion subtract_age(CoordinatorVersion latest, Duration age) {
+  const std::uint64_t count = (age + (age / 8)) / kSequenceInterval;
+  return {latest.leader_epoch, latest.sequence - std::min(count, latest.sequence)};
+}
 
 // What one client connection has learned from a coordinator partition.
 //

@@ -59,9 +59,15 @@ class FencedQuery : public std::enable_shared_from_this<FencedQuery<Query>> {
       Connection& connection = call_->get_connection();
       query_.origin = {connection.get_arrival_version(partition_.partition),
                        token->second.connection_version};
-      // The coordinator cannot order a member's first requests on a connection.
-      if (!query_.member_id.empty() && query_.origin.version == CoordinatorVersion{})
+      // No version precedes the first requests on a connection, but the client has sent them after
+      // it connected.
+      if (!query_.member_id.empty() && query_.origin.version == CoordinatorVersion{}) {
+        const Duration age = call_->context.loop.get_monotonic_time().time_since_epoch() -
+                             (*connection.get_session().connect_time_ms * 1ms);
+        query_.origin.version =
+            subtract_age(token->second.connection_version, age + kSequenceInterval);
         arrival = {connection.get_accept_time(), start_time_};
+      }
     }
     query_partition(*call_, partition_, token->second, query_,
                     std::bind_front(&FencedQuery::handle_response, this->shared_from_this()),

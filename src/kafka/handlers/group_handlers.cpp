@@ -31,7 +31,9 @@ tl::expected<GroupId, KafkaError> locate_group(const Call& call, Right right,
                                                std::string_view group_id) {
   if (is_deleted_copy(group_id)) {
     if (right != Right::kDescribe) return tl::unexpected(kInvalidGroupId);
-    group_id.remove_prefix(kDeletedCopyPrefix.size());
+    group_id = parse_copy_id(group_id).group_id;
+    // The stored ID of an earlier copy would bypass the rights of its group.
+    if (is_deleted_copy(group_id)) return tl::unexpected(kInvalidGroupId);
   }
   if (!call.has_right(right, ResourceKind::kGroup, group_id)) {
     ++call.context.statistics.denied_access_count;

@@ -5,10 +5,23 @@ namespace {
 
 using Read = PartitionTest;
 
-TEST_F(Read, WaitingFetchReceivesRecordsAtCommit) {
+TEST_F(Read, WaitingFetchNeedsAConfirmationAfterALateCommit) {
   const auto fetch = primary.submit_query(FetchRequest{.max_wait_ms = 5000});
   primary.submit_batch(make_batch());
   world.run_for(1s);
+  primary.commit_proposals();
+  world.run_for(1ms);
+  EXPECT_FALSE(fetch.is_answered());
+  primary.commit_proposals();
+  world.run_for(1ms);
+  EXPECT_EQ(fetch.get_data(), primary.get_committed_batches());
+}
+
+TEST_F(Read, WaitingFetchReceivesRecordsAtCommit) {
+  const auto fetch = primary.submit_query(FetchRequest{.max_wait_ms = 5000});
+  world.run_for(1s);
+  primary.submit_batch(make_batch());
+  world.run_for(50ms);
   EXPECT_FALSE(fetch.is_answered());
   primary.commit_proposals();
   world.run_for(1ms);
