@@ -10,4 +10,4 @@
   The first version also refused batches with `acks=0`, whose loss the test of bug 137 showed. They are exempt here and in bug 202.
 - **Test:** `tests/regressions/test_201_throttled_batch_order.py`.
 - **Cost:** A throttled or saturating producer without idempotence gets `REQUEST_TIMED_OUT` from a node that forwards. A shorter
-  backlog, and one from before a takeover, remain [bug 204](bug-204-two-connections-order.md).
+  backlog, and one from before a takeover, remain [bug 204](bug-204-two-connections-order.md), whose fix replaces this rule from format 7.

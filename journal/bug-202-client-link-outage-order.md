@@ -9,4 +9,5 @@
 - **Test:** `tests/regressions/test_202_client_link_outage_order.py`; `StaleAppend.FormerPrimaryForwardsUntilTheConnectionFallsSilent`.
 - **Cost:** A producer without idempotence that sends less often than that gets one `REQUEST_TIMED_OUT` and a closed connection when
   its leader has moved. That can happen in a roll too, and fails the send of a client without retries. The rule still has a
-  threshold: shorter delays, and delays to any other node, remain [bug 204](bug-204-two-connections-order.md).
+  threshold: shorter delays, and delays to any other node, remain [bug 204](bug-204-two-connections-order.md),
+  whose fix replaces this rule from format 7.

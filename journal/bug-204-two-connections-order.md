@@ -14,5 +14,13 @@
 - **Cost:** A producer that moves to another node usually gets one `REQUEST_TIMED_OUT`, and so can others with its client ID. So does a
   connection that opens within a few milliseconds of its client's batch through another node. An entry grows by 4 bytes, and by up to 12 for each such
   batch; a partition's state by up to 3 KB. Speed was not measured.
+- **Measured** once for each format, with ten librdkafka producers of one client ID, `retries=0`, and metadata refreshes every 0.2 to 1.6 s:
+
+  | Event | Acknowledged records | Format 6: inverted, failed | Format 7: inverted, failed |
+  |---|---|---|---|
+  | Two rolls | About 22,000 | 0, 0 | 0, 0 |
+  | A drain, and three pauses of 0.5 s of that node | About 16,000 | 8, 0 | 0, 255 |
+  | A crash | About 13,000 | 0, 10 | 0, 23 |
+
 - **Open below format 7:** The requests and entries of those formats are frozen, and have no field for the client or its node. A primary of
   1.4.0 stores whatever a node of 1.4.0 forwards. The thresholds of bugs 201 and 202 remain there.

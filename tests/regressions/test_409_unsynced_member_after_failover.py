@@ -14,10 +14,10 @@ from regressions.formats import revert_to_format
 REBALANCE_TIMEOUT_MS = 4000
 
 
-@pytest.mark.parametrize("format_version", [
-    pytest.param(6, marks=pytest.mark.known_bug(409, is_race=True)), 7])
+@pytest.mark.parametrize("format_version, do_all_sync", [
+    pytest.param(6, False, marks=pytest.mark.known_bug(409, is_race=True)), (7, False), (7, True)])
 def test_member_without_sync_is_removed_after_failover(
-        start_fault_cluster, connect_client, format_version):
+        start_fault_cluster, connect_client, format_version, do_all_sync):
     def form_group():
         """Returns a new group and its leader's response, unless a view change interferes."""
         group = next(groups)
@@ -36,10 +36,12 @@ def test_member_without_sync_is_removed_after_failover(
     coordinator_id = connect_client(cluster, 1).find_coordinator(group)
     client = connect_client(cluster, coordinator_id % 3 + 1)
     client.call_api(SyncGroupRequest[1](group, join.generation_id, join.member_id, join.members))
+    for member_id, _ in join.members if do_all_sync else ():
+        client.call_api(SyncGroupRequest[1](group, join.generation_id, member_id, []))
     cluster.run_dev("kill", coordinator_id)
     for _ in range(16):
         time.sleep(0.5)
         errors = [client.call_api(HeartbeatRequest[1](group, join.generation_id, member_id))
                   .error_code for member_id, _ in join.members]
     with check_symptom():
-        assert errors != [0, 0]
+        assert (errors == [0, 0]) == do_all_sync, errors
