@@ -6,6 +6,19 @@ namespace {
 constexpr std::uint64_t kBlockSize = std::uint64_t{1} << 32U;
 constexpr std::uint64_t kReservationSize = std::uint64_t{1} << 16U;
 constexpr Duration kRegistrationTimeout = 1s;
+// Blocks below the first are metadata versions, as in every release.
+constexpr std::uint64_t kFirstRandomBlock = std::uint64_t{1} << 29U;
+constexpr std::uint64_t kFirstBranchBlock = std::uint64_t{1} << 30U;
+
+// A restored control group uses versions again, but in a new branch. Each branch therefore skips a
+// number of blocks that follows from its random ID.
+MetadataVersion compute_block(const Lineage& lineage, MetadataVersion registration_version) {
+  if (lineage.branch == BranchId{}) return registration_version;
+  const auto get_gap = [](BranchId branch) { return (1U << 20U) + (branch.value >> 10U); };
+  std::uint64_t block = registration_version.value + get_gap(lineage.branch);
+  for (const EndedBranch& ended : lineage.ended_branches) block += get_gap(ended.id);
+  return MetadataVersion{kFirstBranchBlock + (block % kFirstBranchBlock)};
+}
 
 }  // namespace
 
@@ -17,7 +30,13 @@ ProducerIdAllocator::ProducerIdAllocator(AgentContext& context, MetadataCache& c
   const auto file =
       parse_node_file<ProducerIdFile>(options.producer_id_file, options.node.format_versions);
   if (file && file->disk_id == options.node.disk_id) reservation_ = *file;
-  // A disk that was rolled back has forgotten its later reservations. A random gap avoids them.
+  // A disk that was rolled back has forgotten its later reservations, and only a predecessor on
+  // this machine rules that out.
+  if (reservation_.block != MetadataVersion{} && !options.has_local_predecessor) {
+    start_block(
+        MetadataVersion{kFirstRandomBlock + (context.loop.generate_random() % kFirstRandomBlock)});
+  }
+  // That proof does not cover a rollback of this file alone.
   reservation_.reserved_count +=
       context.loop.generate_random() % (1 + ((kBlockSize - reservation_.reserved_count) / 16));
   next_index_ = reservation_.reserved_count;
@@ -38,15 +57,19 @@ void ProducerIdAllocator::watch_metadata() {
   cache_.wait_for_version(metadata.version + 1, [this] { watch_metadata(); });
   const NodeInfo* node = metadata.find_node(context_.get_node_id());
   if (node != nullptr && node->process_id == context_.options.node.process_id &&
-      node->registration_version > reservation_.block) {
-    // A restored control group can grant a block again. A random start avoids the earlier IDs.
-    next_index_ = context_.loop.generate_random() % (kBlockSize / 2);
-    reservation_ = {.disk_id = node->disk_id,
-                    .block = node->registration_version,
-                    .reserved_count = next_index_};
+      node->registration_version > registration_version_) {
+    registration_version_ = node->registration_version;
+    start_block(compute_block(*metadata.lineage, registration_version_));
     can_use_block_ = true;
   }
   serve_waiters();
+}
+
+// The random start separates the IDs of two histories that choose the same block.
+void ProducerIdAllocator::start_block(MetadataVersion block) {
+  next_index_ = context_.loop.generate_random() % (kBlockSize / 2);
+  reservation_ = {
+      .disk_id = context_.options.node.disk_id, .block = block, .reserved_count = next_index_};
 }
 
 void ProducerIdAllocator::serve_waiters() {

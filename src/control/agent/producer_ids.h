@@ -7,9 +7,10 @@
 
 namespace vrlog::control {
 
-// Issues producer IDs of the form (block << 32) + index. The block is the metadata version that
-// registered a process, so it is unique with no further agreement. A process that cannot register
-// continues in its predecessor's block, above the index that is reserved on disk.
+// Issues producer IDs of the form (block << 32) + index. The block follows from the metadata
+// version that registered a process, so it is unique with no further agreement. A process that
+// cannot register continues in its predecessor's block, above the index that is reserved on disk,
+// or after a reboot in a random block.
 class ProducerIdAllocator {
  public:
   using Callback = Function<void(Result<std::int64_t>)>;
@@ -20,6 +21,7 @@ class ProducerIdAllocator {
 
  private:
   void watch_metadata();
+  void start_block(MetadataVersion block);
   void serve_waiters();
   void reserve_ids();
   void handle_timeout();
@@ -29,6 +31,8 @@ class ProducerIdAllocator {
   // The durable reservation in the current block.
   ProducerIdFile reservation_;
   std::uint64_t next_index_ = 0;
+  // The last registration of this process that has started a block.
+  MetadataVersion registration_version_;
   // False while the process waits for a block of its own, which is safe even on a disk that was
   // rolled back.
   bool can_use_block_ = false;
