@@ -13,6 +13,7 @@
 #include "partition/partition.h"
 #include "partition/record_batch.h"
 #include "storage/files.h"
+#include "storage/replica_files.h"
 #include "storage/segment/salvage_reader.h"
 #include "storage/segment/segment_log.h"
 
@@ -60,6 +61,17 @@ Result<Offset> print_checkpoint(const std::string& path) {
   return file.id.end_offset;
 }
 
+Result<> print_command(const format::Entry& entry) {
+  if (entry.kind != format::EntryKind::kCommand) return {};
+  static const format::Catalog kCatalog = node::make_catalog();
+  const char* type_name =
+      entry.group == kControlGroup ? "control.Command" : "kafka.CoordinatorCommand";
+  const Json command =
+      TRY(kCatalog.get_schemas().at(type_name).dump_body(entry.body, entry.version));
+  print_line({{"type", "command"}, {"op", entry.op.value}, {"command", command}});
+  return {};
+}
+
 // Prints records in offset order, and a line for each range between them that is missing.
 class RecordPrinter {
  public:
@@ -79,13 +91,26 @@ class RecordPrinter {
     return {};
   }
 
+  // Only its content shows that a part of a checkpoint holds batches.
+  Result<> print_parts(std::vector<Buffer> parts) {
+    std::erase_if(parts, [](const Buffer& part) {
+      return part.empty() || !storage::check_batch_sequence(part);
+    });
+    std::ranges::sort(
+        parts, {}, [](const Buffer& part) { return storage::BatchView(part).get_base_offset(); });
+    for (const Buffer& part : parts) TRY(print_batches(part, true));
+    return {};
+  }
+
   Result<> print_entries(const Buffer& frames) {
     constexpr std::string_view kFrameMagic = "VRLG";
     for (std::size_t start = 0; start < frames.size();) {
       const Result<format::Entry> entry =
           format::parse_entry(frames.slice(start, frames.size() - start));
       if (entry) {
-        TRY(print_batches(partition::get_entry_batches(*entry), false));
+        TRY(entry->group.topic < kFirstUserTopic
+                ? print_command(*entry)
+                : print_batches(partition::get_entry_batches(*entry), false));
         skip_to_offset(entry->end_offset);
         start += entry->frame.size();
       } else if (entry.error().code == ErrorCode::kCorruption) {
@@ -99,7 +124,9 @@ class RecordPrinter {
   }
 
  private:
-  Result<> print_batches(const Buffer& batches, bool is_committed) {
+  Result<> print_batches(Bytes batches, bool is_committed) {
+    // Without a checkpoint, the segments overlap the other sources.
+    if (position_) batches = batches.subspan(storage::measure_batches_before(batches, *position_));
     if (batches.empty()) return {};
     const storage::OffsetInterval range = TRY(storage::check_batch_sequence(batches));
     skip_to_offset(range.start);
@@ -111,7 +138,7 @@ class RecordPrinter {
     if (position_ && *position_ < offset)
       print_line(
           {{"type", "damage"}, {"start_offset", position_->value}, {"end_offset", offset.value}});
-    position_ = offset;
+    position_ = std::max(position_.value_or(offset), offset);
   }
 
   std::optional<Offset> position_;
@@ -131,7 +158,11 @@ Result<> dump_archive(const std::string& path) {
   }
   Offset end{INT64_MAX};
   const std::vector<std::string> file_names = TRY(io::get_linux_disk().list_directory(path));
+  std::vector<Buffer> parts;
   for (const std::string& file_name : file_names) {
+    if (file_name.starts_with(storage::kArchivedPartPrefix))
+      parts.push_back(
+          TRY(storage::read_file(io::get_linux_disk(), fmt::format("{}/{}", path, file_name))));
     if (!file_name.starts_with(storage::kCheckpointPrefix)) continue;
     const Result<Offset> checkpoint_end = print_checkpoint(fmt::format("{}/{}", path, file_name));
     if (!checkpoint_end) {
@@ -142,6 +173,7 @@ Result<> dump_archive(const std::string& path) {
   }
   RecordPrinter printer;
   TRY(printer.print_segments(storage::get_segment_path(path), *group, end));
+  TRY(printer.print_parts(std::move(parts)));
   return printer.print_entries(frames);
 }
 

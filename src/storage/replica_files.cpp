@@ -35,6 +35,12 @@ Result<CheckpointFile> read_second_frame(io::Disk& disk, const std::string& path
   return format::parse_frame(bytes.finish()).and_then(format::decode_frame<CheckpointFile>);
 }
 
+std::string get_archive_path(const std::string& replica_path, format::EntryId head,
+                             bool is_unverified) {
+  return fmt::format("{}.{}-{}-{:016x}", replica_path, is_unverified ? "unverified" : "fork",
+                     head.op, head.checksum);
+}
+
 }  // namespace
 
 Buffer encode_checkpoint_file(const CheckpointFile& checkpoint, FormatVersion version,
@@ -94,9 +100,13 @@ Result<> remove_fork_markers(io::Disk& disk, const std::string& replica_path) {
 }
 
 Result<> archive_replica(io::Disk& disk, const std::string& replica_path, format::EntryId head,
-                         Bytes entry_frames) {
-  const std::string archive_path =
-      fmt::format("{}.fork-{}-{:016x}", replica_path, head.op, head.checksum);
+                         Bytes entry_frames, const ArchiveOptions& options) {
+  const std::string archive_path = get_archive_path(replica_path, head, options.is_unverified);
+  TRY(ensure_replica_directories(disk, replica_path));
+  for (std::size_t index = 0; index < options.checkpoint_parts.size(); ++index) {
+    TRY(replace_file(disk, replica_path, fmt::format("{}{}", kArchivedPartPrefix, index),
+                     options.checkpoint_parts[index]));
+  }
   TRY(replace_file(disk, replica_path, "entries", entry_frames));
   // A restore can bring back a history that already has an archive.
   std::string path = archive_path;
@@ -104,6 +114,17 @@ Result<> archive_replica(io::Disk& disk, const std::string& replica_path, format
     path = fmt::format("{}.{}", archive_path, index);
   }
   TRY(disk.rename_path(replica_path, path));
+  log_warning("event=replica_archived path={:?}", path);
+  return disk.sync_directory(get_parent_path(replica_path));
+}
+
+Result<> archive_checkpoint(io::Disk& disk, const std::string& replica_path,
+                            const CheckpointFile& checkpoint, FormatVersion version) {
+  const std::string path = get_archive_path(replica_path, checkpoint.id.entry, true);
+  TRY(ensure_replica_directories(disk, path));
+  TRY(replace_file(disk, path, "entries", Bytes()));
+  TRY(replace_file(disk, path, get_checkpoint_name(checkpoint.id),
+                   encode_checkpoint_file(checkpoint, version, {})));
   log_warning("event=replica_archived path={:?}", path);
   return disk.sync_directory(get_parent_path(replica_path));
 }

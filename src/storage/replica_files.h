@@ -30,9 +30,21 @@ Result<std::optional<ForkMarker>> read_fork_marker(io::Disk& disk, const std::st
 Result<> write_fork_marker(io::Disk& disk, const std::string& replica_path, ForkMarker marker);
 Result<> remove_fork_markers(io::Disk& disk, const std::string& replica_path);
 
+struct ArchiveOptions {
+  // What the checkpoint log has of a replica without a checkpoint. Each part becomes a file.
+  std::vector<Buffer> checkpoint_parts;
+  // The history could not be compared with the primary's. The name has `unverified` for `fork`.
+  bool is_unverified = false;
+};
+
+inline constexpr std::string_view kArchivedPartPrefix = "part-";
+
 // Adds a file with the frames of the entries above the checkpoint, and renames the directory to
 // `<group>.fork-<op>-<checksum>`, after its last entry. No node reads or deletes it afterwards.
 Result<> archive_replica(io::Disk& disk, const std::string& replica_path, format::EntryId head,
-                         Bytes entry_frames);
+                         Bytes entry_frames, const ArchiveOptions& options = {});
+// Writes an unverified archive with only checkpoint, and leaves the replica's directory unchanged.
+Result<> archive_checkpoint(io::Disk& disk, const std::string& replica_path,
+                            const CheckpointFile& checkpoint, FormatVersion version);
 
 }  // namespace vrlog::storage

@@ -69,6 +69,9 @@ void Replica::truncate_after(Op op) {
   if (op >= head) return;
   CHECK(op >= commit_, "group={} op={} commit={}", group_, op, commit_);
   hit_probe<"vsr.log_truncated">();
+  // After a fork, they can have been committed without this replica's knowledge.
+  log_info("event=log_truncated group={} first_op={} last_op={} start_offset={} end_offset={}",
+           group_, op + 1, head, log_.get_end_offset(op), log_.get_end_offset(head));
   statistics_.truncated_entry_count += head - op;
   log_.truncate_after(op);
 }

@@ -32,8 +32,32 @@ ForkMonitor::ForkMonitor(ReplicaContext& context, HostedReplica& replica)
       comparer_(context, replica),
       state_(replica.get_protocol().get_fork() ? State::kStopped : State::kRunning) {}
 
+// A state that has no records and cannot be compared is copied before a peer's replaces it.
+void ForkMonitor::compare_before_discard(NodeId peer, HistoryComparer::Callback on_done) {
+  comparer_.compare_logs(peer, [this,
+                                on_done = std::move(on_done)](Result<Ancestry> ancestry) mutable {
+    if (ancestry != Ancestry::kUnknown || replica_.get_machine().get_record_store() != nullptr)
+      return on_done(std::move(ancestry));
+    if (replica_.is_installing())
+      return on_done(make_error(ErrorCode::kUnavailable, "the replica is installing a snapshot"));
+    const ReplicaSnapshot snapshot = replica_.save_snapshot();
+    const storage::RecoveredCheckpoint checkpoint = encode_checkpoint(snapshot);
+    context_.store.submit_replica_work(
+        replica_.get_group(),
+        [file =
+             storage::CheckpointFile{replica_.get_group(),
+                                     {.entry = snapshot.entry, .end_offset = snapshot.end_offset},
+                                     checkpoint.content},
+         version = checkpoint.version](io::Disk& disk, const std::string& path) {
+          return storage::archive_checkpoint(disk, path, file, version);
+        },
+        lifetime_.guard_callback(
+            [on_done = std::move(on_done)]() mutable { on_done(Ancestry::kUnknown); }));
+  });
+}
+
 void ForkMonitor::verify_peer(NodeId peer, Function<void(Result<>)> on_done) {
-  comparer_.compare_logs(
+  compare_before_discard(
       peer, [this, peer, on_done = std::move(on_done)](const Result<Ancestry>& ancestry) mutable {
         if (ancestry != Ancestry::kForked) return on_done(ancestry.map([](Ancestry) {}));
         report_different_log(peer);
@@ -46,7 +70,7 @@ bool ForkMonitor::may_discard_log(NodeId primary) {
   if (replica_.get_protocol().get_fork()) return false;
   if (context_.loop.get_monotonic_time() < discard_deadline_) return true;
   if (primary == NodeId{} || std::exchange(is_verifying_primary_, true)) return false;
-  comparer_.compare_logs(primary, [this, primary](const Result<Ancestry>& ancestry) {
+  compare_before_discard(primary, [this, primary](const Result<Ancestry>& ancestry) {
     is_verifying_primary_ = false;
     if (!ancestry) return;
     if (*ancestry == Ancestry::kForked) return stop_replica(primary);

@@ -54,6 +54,7 @@ class ForkMonitor {
 
   using Comparison = std::function<void(NodeId, HistoryComparer::Callback)>;
 
+  void compare_before_discard(NodeId peer, HistoryComparer::Callback on_done);
   bool is_in_working_view() const;
   Comparison make_log_comparison();
   // Does nothing while an earlier call is incomplete.

@@ -55,7 +55,11 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
     const std::optional<storage::ForkMarker> marker = TRY(storage::read_fork_marker(disk, path));
     if (!replica.is_usable()) {
       // Its replacement would delete segments of which no peer has a copy.
-      if (marker) TRY(storage::archive_replica(disk, path, {.op = marker->op}, {}));
+      if (marker) {
+        TRY(SurvivingLog(replica).write_archive(disk, path, false));
+        replica = {
+            .group = replica.group, .state = format::DurableState{}, .is_moved = replica.is_moved};
+      }
       hit_probe<"node.replica_unusable">();
       keep_unusable_replica(replica);
       continue;
@@ -203,8 +207,11 @@ void ReplicaSet::reconcile_replica(GroupId group) {
 UnusableSegments& ReplicaSet::get_unusable_segments(GroupId group) {
   const auto on_verdict = [this, group](UnusableSegments::Verdict verdict) {
     const control::Assignment* assignment = metadata_->find_assignment(group);
-    if (verdict == UnusableSegments::Verdict::kDifferent) {
-      archive_directory(group, {}, {});
+    if (verdict != UnusableSegments::Verdict::kRedundant) {
+      archive_directory(group, [verdict, log = find_unusable_segments(group)->get_log()](
+                                   io::Disk& disk, const std::string& path) {
+        return log.write_archive(disk, path, verdict == UnusableSegments::Verdict::kUnverified);
+      });
     } else if (assignment != nullptr && assignment->includes_node(context_.options.node_id)) {
       create_learner(group);
     } else {
@@ -220,8 +227,7 @@ UnusableSegments& ReplicaSet::get_unusable_segments(GroupId group) {
 void ReplicaSet::keep_unusable_replica(const storage::RecoveredReplica& replica) {
   slots_[replica.group].state = SlotState::kUnusable;
   slots_[replica.group].is_moved = replica.is_moved;
-  if (replica.group.topic >= kFirstUserTopic)
-    get_unusable_segments(replica.group).allow_salvage(replica);
+  get_unusable_segments(replica.group).allow_salvage(replica);
 }
 
 void ReplicaSet::replace_unusable_replica(GroupId group, NodeId primary) {
@@ -406,13 +412,13 @@ void ReplicaSet::archive_replica(HostedReplica& replica) {
     frames.append(entry.frame);
     head = entry.get_id();
   }
-  archive_directory(replica.get_group(), head, frames.finish());
+  archive_directory(replica.get_group(), [head, entry_frames = frames.finish()](
+                                             io::Disk& disk, const std::string& path) {
+    return storage::archive_replica(disk, path, head, entry_frames);
+  });
 }
 
-void ReplicaSet::archive_directory(GroupId group, format::EntryId head, Buffer entry_frames) {
-  auto archive = [head, frames = std::move(entry_frames)](io::Disk& disk, const std::string& path) {
-    return storage::archive_replica(disk, path, head, frames);
-  };
+void ReplicaSet::archive_directory(GroupId group, const ArchiveWriter& archive) {
   close_replica(group, [this, group, archive] {
     store_.submit_replica_work(group, archive, [this, group] {
       log_info("event=fork_resolved group={} outcome=archived", group);

@@ -263,7 +263,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   UnusableSegments& get_unusable_segments(GroupId group);
   void replace_unusable_replica(GroupId group, NodeId primary);
   void archive_replica(HostedReplica& replica);
-  void archive_directory(GroupId group, format::EntryId head, Buffer entry_frames);
+  using ArchiveWriter = std::function<Result<>(io::Disk&, const std::string& replica_path)>;
+  void archive_directory(GroupId group, const ArchiveWriter& archive);
   void create_replica(const format::DurableState& state,
                       std::optional<storage::RecoveredCheckpoint> checkpoint = {});
   void remove_replica(GroupId group);

@@ -2,23 +2,20 @@
 
 #include "node/replica/salvage_source.h"
 #include "storage/segment/segment_log.h"
-#include "vsr/staged_entries.h"
 
 namespace vrlog::node {
 
-UnusableReplicaReader::UnusableReplicaReader(std::string segment_directory,
-                                             storage::RecoveredReplica replica)
+UnusableReplicaReader::UnusableReplicaReader(std::string segment_directory, GroupId group,
+                                             const SurvivingLog& log)
     : segment_directory_(std::move(segment_directory)),
-      reader_(segment_directory_, replica.group),
-      state_(replica.state.value_or(format::DurableState{})) {
+      reader_(segment_directory_, group),
+      state_(log.get_state()),
+      entries_(log.get_entries()) {
   // Without its root, only its content shows that a part is a run.
-  for (const Buffer& part : replica.orphaned_contents) {
+  for (const Buffer& part : log.get_checkpoint_parts()) {
     const Result<storage::OffsetInterval> range = storage::check_batch_sequence(part);
     if (range && range->start < range->end) runs_.emplace_back(*range, part);
   }
-  vsr::StagedEntries staged;
-  for (format::Entry& entry : replica.entries) staged.add_entry(std::move(entry));
-  entries_ = staged.list_branch(state_.log_head, state_.log_view, state_.checkpoint.entry.op);
 }
 
 Result<SalvageRecords::Reply> UnusableReplicaReader::read_records(io::Disk& disk, Offset start) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/replica/messages.h"
-#include "storage/data_directory.h"
+#include "node/replica/surviving_log.h"
 #include "storage/segment/salvage_reader.h"
 
 namespace vrlog::node {
@@ -10,7 +10,7 @@ namespace vrlog::node {
 // the checkpoint log, and the entries of its WAL. One thread at a time may use it.
 class UnusableReplicaReader {
  public:
-  UnusableReplicaReader(std::string segment_directory, storage::RecoveredReplica replica);
+  UnusableReplicaReader(std::string segment_directory, GroupId group, const SurvivingLog& log);
 
   // Answers SalvageRecords, as salvage_source.h describes. Blocks.
   Result<SalvageRecords::Reply> read_records(io::Disk& disk, Offset start);

@@ -45,7 +45,7 @@ void UnusableSegments::compare_records(NodeId primary) {
 
 void UnusableSegments::open_segments(const Result<storage::OffsetInterval>& range) {
   if (!range) return handle_read_error(range.error());
-  if (range->start >= range->end) return report_verdict(Verdict::kRedundant);
+  if (range->start >= range->end) return compare_log();
   auto segments =
       std::make_unique<storage::SegmentLog>(group_, context_.store.get_segment_directory(group_),
                                             cache_, static_cast<storage::SegmentListener&>(*this));
@@ -58,9 +58,10 @@ void UnusableSegments::open_segments(const Result<storage::OffsetInterval>& rang
 }
 
 void UnusableSegments::continue_pass() {
-  if (pending_ranges_.front().start >= pending_ranges_.front().end) pending_ranges_.pop_front();
+  if (!pending_ranges_.empty() && pending_ranges_.front().start >= pending_ranges_.front().end)
+    pending_ranges_.pop_front();
   if (pending_ranges_.empty()) {
-    if (unreadable_ranges_.empty()) return report_verdict(Verdict::kRedundant);
+    if (unreadable_ranges_.empty()) return compare_log();
     pending_ranges_.swap(unreadable_ranges_);
     single_batch_end_ = {};
     if (!std::exchange(is_donor_, true)) {
@@ -98,13 +99,7 @@ void UnusableSegments::read_chunk(vsr::OffsetRange primary_range) {
 
 void UnusableSegments::compare_chunk(Bytes batches, Offset primary_end) {
   batches = batches.first(storage::measure_batches_before(batches, primary_end));
-  if (batches.empty()) {
-    const MonotonicTime now = context_.loop.get_monotonic_time();
-    const MonotonicTime deadline = apply_deadline_.value_or(
-        now + (kApplyTimeoutFactor * context_.options.replica.failure_timeout));
-    apply_deadline_ = deadline;
-    return now < deadline ? stop_pass() : report_verdict(Verdict::kDifferent);
-  }
+  if (batches.empty()) return wait_for_primary(Verdict::kDifferent);
   const ChecksumRecords::Reply expected{.end = storage::check_batch_sequence(batches).value().end,
                                         .checksum = storage::checksum_batches(batches, {})};
   const vsr::OffsetRange range{pending_ranges_.front().start, expected.end};
@@ -127,6 +122,58 @@ void UnusableSegments::compare_chunk(Bytes batches, Offset primary_end) {
                                lifetime_->guard_callback(on_reply));
 }
 
+// The primary may not have applied the replica's last entries yet.
+void UnusableSegments::wait_for_primary(Verdict verdict) {
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  const MonotonicTime deadline = apply_deadline_.value_or(
+      now + (kApplyTimeoutFactor * context_.options.replica.failure_timeout));
+  apply_deadline_ = deadline;
+  return now < deadline ? stop_pass() : report_verdict(verdict);
+}
+
+void UnusableSegments::compare_log() {
+  auto on_range = [this](const Result<ReadRecords::Reply>& reply) {
+    if (!reply) return stop_pass();
+    const Offset start = segments_ ? segments_->get_range().end : Offset{};
+    compare_later_records(std::max(start, reply->stored.start));
+  };
+  auto on_lineage = [this, on_range](const Result<ExchangeLineages::Reply>& reply) {
+    if (!reply && reply.error().code != ErrorCode::kUnsupportedVersion) return stop_pass();
+    const Ancestry ancestry = log_.compare_lineage(reply ? reply->lineage : Lineage{});
+    if (ancestry == Ancestry::kShared) return report_verdict(Verdict::kRedundant);
+    if (ancestry == Ancestry::kForked) return report_verdict(Verdict::kDifferent);
+    if (!salvage_reader_) return report_verdict(Verdict::kUnverified);
+    context_.caller.call_replica(primary_, group_, ReadRecords{.start = Offset{INT64_MAX}},
+                                 lifetime_->guard_callback(on_range));
+  };
+  context_.caller.call_replica(primary_, group_,
+                               ExchangeLineages{.caller = context_.options.node_id},
+                               lifetime_->guard_callback(on_lineage));
+}
+
+// Compares the batches behind damage in the last segment, in the checkpoint log and in the WAL.
+void UnusableSegments::compare_later_records(Offset start) {
+  auto on_read = [this](const Result<SalvageRecords::Reply>& local) {
+    if (!local) return handle_read_error(local.error());
+    if (local->damage_end) return compare_later_records(*local->damage_end);
+    if (local->batches.empty()) return report_verdict(Verdict::kRedundant);
+    const storage::OffsetInterval range = storage::check_batch_sequence(local->batches).value();
+    const ChecksumRecords::Reply expected{
+        .end = range.end, .checksum = storage::checksum_batches(local->batches, {})};
+    context_.caller.call_replica(
+        primary_, group_,
+        ChecksumRecords{.range = {range.start, range.end}, .max_size = UINT64_MAX},
+        lifetime_->guard_callback([=, this](const Result<ChecksumRecords::Reply>& reply) {
+          if (!reply) return wait_for_primary(Verdict::kUnverified);
+          if (*reply != expected) return report_verdict(Verdict::kUnverified);
+          compare_later_records(range.end);
+        }));
+  };
+  queue_->submit_job([reader = salvage_reader_,
+                      start](io::Disk& disk) { return reader->read_records(disk, start); },
+                     lifetime_->guard_callback(on_read));
+}
+
 // Records that this build cannot read are kept. Any other error may be temporary.
 void UnusableSegments::handle_read_error(const Error& error) {
   if (error.code == ErrorCode::kUnsupportedVersion) return report_verdict(Verdict::kDifferent);
@@ -145,8 +192,10 @@ void UnusableSegments::report_verdict(Verdict verdict) {
 }
 
 void UnusableSegments::allow_salvage(const storage::RecoveredReplica& replica) {
+  log_ = SurvivingLog(replica);
+  if (group_.topic < kFirstUserTopic) return;
   salvage_reader_ = std::make_shared<UnusableReplicaReader>(
-      context_.store.get_segment_directory(group_), replica);
+      context_.store.get_segment_directory(group_), group_, log_);
 }
 
 void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback on_done) {

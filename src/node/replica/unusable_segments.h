@@ -9,11 +9,13 @@
 namespace vrlog::node {
 
 // The segments of a replica whose checkpoint or durable record is lost. Each intact batch is
-// compared with the primary's before the files may be deleted. While the primary cannot read some
-// of them, and no other differs, these segments are a donor for its repair.
+// compared with the primary's before the files may be deleted, and so is the rest of its log. While
+// the primary cannot read some of them, and no other differs, these segments are a donor for its
+// repair.
 class UnusableSegments final : storage::SegmentListener {
  public:
-  enum class Verdict : std::uint8_t { kRedundant, kDifferent };
+  // kUnverified: the replica may have committed entries that the primary lacks.
+  enum class Verdict : std::uint8_t { kRedundant, kDifferent, kUnverified };
 
   UnusableSegments(ReplicaContext& context, storage::SegmentCache& cache, GroupId group,
                    Function<void(Verdict)> on_verdict);
@@ -27,6 +29,7 @@ class UnusableSegments final : storage::SegmentListener {
   // Starts a pass over the unverified offsets, unless one is running.
   void compare_records(NodeId primary);
   void allow_salvage(const storage::RecoveredReplica& replica);
+  const SurvivingLog& get_log() const { return log_; }
   // Answers the calls of a RecordRepair and of salvage.
   void serve_call(const CallArguments& arguments, CallCallback on_done);
   // The object can then only be destroyed.
@@ -44,6 +47,9 @@ class UnusableSegments final : storage::SegmentListener {
   void continue_pass();
   void read_chunk(vsr::OffsetRange primary_range);
   void compare_chunk(Bytes batches, Offset primary_end);
+  void compare_log();
+  void compare_later_records(Offset start);
+  void wait_for_primary(Verdict verdict);
   void handle_read_error(const Error& error);
   void stop_pass();
   void report_verdict(Verdict verdict);
@@ -57,6 +63,7 @@ class UnusableSegments final : storage::SegmentListener {
   std::unique_ptr<storage::SegmentLog> segments_;
   // Only the jobs of queue_ use it.
   std::shared_ptr<UnusableReplicaReader> salvage_reader_;
+  SurvivingLog log_;
   NodeId primary_;
   // The offsets that remain in this pass, and those that the primary failed to read in it.
   std::deque<vsr::OffsetRange> pending_ranges_;
