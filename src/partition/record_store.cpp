@@ -118,15 +118,31 @@ void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Resu
     });
   }
   on_done = defer_callback(std::move(on_done));
+  if (chunk.bytes.empty()) {
+    if (const Result<> result = prepare_import(chunk); !result) return on_done(result);
+    return segments_.append_lost_range(chunk.range.end, storage::SegmentLayout{chunk.layout},
+                                       std::move(on_done));
+  }
   if (const Result<> result = append_chunk(chunk); !result) return on_done(result);
   segments_.write_batches([on_done = std::move(on_done)]() mutable { on_done({}); });
 }
 
+Result<> SegmentRecordStore::prepare_import(const vsr::RecordChunk& chunk) {
+  TRY(storage::check_segment_layout(storage::SegmentLayout{chunk.layout}, "a peer's segment"));
+  if (chunk.bytes.empty() &&
+      chunk.range.end <= std::max(chunk.range.start, segments_.get_range().end)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the lost offsets [{}, {}) do not extend the log", chunk.range.start,
+                      chunk.range.end);
+  }
+  if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
+  return {};
+}
+
 Result<> SegmentRecordStore::append_chunk(const vsr::RecordChunk& chunk) {
   TRY(check_chunk(chunk, context_.group));
+  TRY(prepare_import(chunk));
   const storage::SegmentLayout layout{chunk.layout};
-  TRY(storage::check_segment_layout(layout, "a peer's segment"));
-  if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
   const bool has_blocks = holds_blocks(chunk.bytes);
   if (context_.is_disk_full() || (has_blocks && !segments_.can_append_blocks())) {
     return make_error(ErrorCode::kNoSpace, "cannot import offset={} of group={}: the disk is full",
@@ -161,6 +177,30 @@ Function<void(Result<>)> SegmentRecordStore::make_repair_callback(
 
 void SegmentRecordStore::repair_from_parity(Offset start, Function<void(Result<>)> on_done) {
   segments_.repair_from_parity(start, make_repair_callback(std::move(on_done)));
+}
+
+void SegmentRecordStore::read_damaged_chunk(Offset start, std::size_t max_size,
+                                            Function<void(Result<vsr::RecordChunk>)> on_done) {
+  const auto to_chunk = [this](const storage::InspectedDamage& damage) -> Result<vsr::RecordChunk> {
+    const LogState& log = context_.state.log;
+    const auto [first, end] = damage.range;
+    if (first < log.start_offset || first >= log.end_offset)
+      return make_error(ErrorCode::kNotFound, "offset={} is not retained", first);
+    const auto [layout, layout_end] = log.find_layout_and_end(first);
+    return vsr::RecordChunk{
+        {first, std::min({end, layout_end, log.end_offset})}, damage.bytes, layout.value};
+  };
+  segments_.inspect_damage(start, max_size,
+                           [to_chunk, on_done = defer_callback(std::move(on_done))](
+                               const Result<storage::InspectedDamage>& damage) mutable {
+                             on_done(damage.and_then(to_chunk));
+                           });
+}
+
+void SegmentRecordStore::repair_from_damaged_copies(Offset start, std::vector<Buffer> copies,
+                                                    Function<void(Result<>)> on_done) {
+  segments_.repair_from_damaged_blocks(start, std::move(copies),
+                                       make_repair_callback(std::move(on_done)));
 }
 
 void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {

@@ -30,10 +30,15 @@ class SegmentRecordStore final : public vsr::RecordStore {
   std::optional<vsr::OffsetRange> find_damaged_range(Offset start) const override;
   void repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;
   void repair_from_parity(Offset start, Function<void(Result<>)> on_done) override;
+  void read_damaged_chunk(Offset start, std::size_t max_size,
+                          Function<void(Result<vsr::RecordChunk>)> on_done) override;
+  void repair_from_damaged_copies(Offset start, std::vector<Buffer> copies,
+                                  Function<void(Result<>)> on_done) override;
   void scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) override;
   vsr::RecordDigest get_scrub_digest() const override;
 
  private:
+  Result<> prepare_import(const vsr::RecordChunk& chunk);
   Result<> append_chunk(const vsr::RecordChunk& chunk);
   storage::SegmentLog::ReadCallback make_chunk_callback(
       Offset start, Function<void(Result<vsr::RecordChunk>)> on_done);

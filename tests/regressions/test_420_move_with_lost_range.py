@@ -2,24 +2,50 @@
 
 import pytest
 
-from faults.damage import SEGMENTS, zero_file
-from faults.node_faults import kill_nodes
-from harness.symptoms import check_symptom
-from regressions.checkpoints import wait_for_checkpoint
+from faults.damage import zero_file
+from faults.node_faults import stop_nodes
+from harness.commands import wait_until
+from regressions.segment_damage import LINES_PER_SEGMENT, OPTIONS, fill_segments, list_segments
 
 
-@pytest.mark.known_bug(420)
-def test_move_completes_despite_lost_range(start_fault_cluster):
-    cluster = start_fault_cluster(4, 1, rack_count=3, checkpoint_interval="1s")
-    cluster.run_admin("partition", "move", "events", 0, "--nodes", "1,2,3")
-    cluster.produce_lines("events", ["value"])
-    for node_id in (1, 2, 3):
-        wait_for_checkpoint(cluster, node_id)
-    with kill_nodes(cluster, [1, 2, 3]):
-        for path in cluster.directory.glob(f"node-[123]/data/{SEGMENTS}"):
-            zero_file(path, None)
-    cluster.produce_lines("events", ["later"])
-    result = cluster.run_admin("partition", "move", "events", 0, "--nodes", "2,3,4",
-                               "--timeout=8s", expected_status=None)
-    with check_symptom():
-        assert result.returncode == 0, result.stderr
+def move_partition(cluster, nodes, *arguments, **options):
+    cluster.run_admin("partition", "move", "events", 0, "--nodes", nodes, *arguments, **options)
+
+
+def start_with_segments(start_fault_cluster, revert_count=0):
+    cluster = start_fault_cluster(4, rack_count=3, **OPTIONS)
+    for format_version in (6, 5)[:revert_count]:
+        cluster.run_admin("upgrade", "revert", "--format-version", format_version)
+    move_partition(cluster, "1,2,3")
+    return cluster, fill_segments(cluster, 3)
+
+
+def destroy_segment(cluster, node_ids, segment_index):
+    with stop_nodes(cluster, [1, 2, 3]):
+        for node_id in node_ids:
+            zero_file(list_segments(cluster, node_id)[segment_index], None)
+
+
+@pytest.mark.parametrize("segment_index, revert_count", [(0, 0), (1, 2), (2, 1)])
+def test_move_completes_despite_lost_range(start_fault_cluster, segment_index, revert_count):
+    cluster, lines = start_with_segments(start_fault_cluster, revert_count)
+    destroy_segment(cluster, [1, 2, 3], segment_index)
+    move_partition(cluster, "4,2,3")
+    with stop_nodes(cluster, [4]):
+        pass
+    wait_until(lambda: cluster.list_replicas(4, "events")[0]["role"] == "primary", "a new primary")
+    for index in {0, 1, 2} - {segment_index}:
+        start = index * LINES_PER_SEGMENT
+        assert cluster.consume_lines("events", "--from", start, "--count", LINES_PER_SEGMENT) == (
+            lines[start:start + LINES_PER_SEGMENT])
+    assert not cluster.run_client("consume", "events", "--from", segment_index * LINES_PER_SEGMENT,
+                                  "--timeout=1s", expected_status=1).stdout
+
+
+def test_move_waits_for_member_that_may_have_the_range(start_fault_cluster):
+    cluster, lines = start_with_segments(start_fault_cluster)
+    destroy_segment(cluster, [2, 3], 1)
+    with stop_nodes(cluster, [1]):
+        move_partition(cluster, "4,2,3", "--timeout=5s", expected_status=1)
+    move_partition(cluster, "4,2,3")
+    assert cluster.consume_lines("events") == lines

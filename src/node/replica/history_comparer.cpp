@@ -1,6 +1,7 @@
 #include "node/replica/history_comparer.h"
 
 #include "node/replica/hosted_replica.h"
+#include "node/replica/lost_range.h"
 #include "node/replica/record_checksum.h"
 
 namespace vrlog::node {
@@ -60,15 +61,16 @@ void HistoryComparer::compare_last_records(NodeId peer, Offset end, Callback on_
 void HistoryComparer::compare_range(NodeId peer, vsr::OffsetRange range, Callback on_done) {
   using Reply = Result<ChecksumRecords::Reply>;
   auto on_reply = [this, range, on_done = std::move(on_done)](const Reply& remote) mutable {
-    if (!remote) return on_done(tl::make_unexpected(remote.error()));
-    checksum_records(
-        *get_records(),
-        {.range = {range.start, std::min(range.end, remote->end)}, .max_size = UINT64_MAX},
-        lifetime_.guard_callback(
-            [remote = *remote, on_done = std::move(on_done)](const Reply& local) mutable {
-              if (!local) return on_done(Ancestry::kUnknown);
-              on_done(*local == remote ? Ancestry::kShared : Ancestry::kForked);
-            }));
+    if (!remote && !is_damage_error(remote.error()))
+      return on_done(tl::make_unexpected(remote.error()));
+    const Offset end = remote ? std::min(range.end, remote->end) : range.end;
+    checksum_records(*get_records(), {.range = {range.start, end}, .max_size = UINT64_MAX},
+                     lifetime_.guard_callback(
+                         [remote, on_done = std::move(on_done)](const Reply& local) mutable {
+                           if (!local) return on_done(Ancestry::kUnknown);
+                           if (!remote) return on_done(tl::make_unexpected(remote.error()));
+                           on_done(*local == *remote ? Ancestry::kShared : Ancestry::kForked);
+                         }));
   };
   context_.caller.call_replica(peer, replica_.get_group(),
                                ChecksumRecords{.range = range, .max_size = kMaxComparedSize},

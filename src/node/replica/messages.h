@@ -222,18 +222,28 @@ struct ReadSnapshotPart {
   }
 };
 
+// See vsr::RecordStore::read_damaged_chunk.
+struct ReadDamagedRecords : ReadRecords {
+  static constexpr FormatVersion kFirstVersion{7};
+
+  struct Reply : ReadRecords::Reply {
+    static constexpr FormatVersion kFirstVersion = ReadDamagedRecords::kFirstVersion;
+  };
+};
+
 struct CallFailure {
   std::string message;
 
   static void visit_fields(auto& self, auto& field) { field("message", self.message); }
 };
 
-using CallArguments = std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords,
-                                   SalvageRecords, SealReplica, ExchangeLineages, ReadSnapshotPart>;
+using CallArguments =
+    std::variant<ReadRecords, ReadSnapshot, DescribeReplica, ChecksumRecords, SalvageRecords,
+                 SealReplica, ExchangeLineages, ReadSnapshotPart, ReadDamagedRecords>;
 using CallResult =
     std::variant<CallFailure, ReadRecords::Reply, ReadSnapshot::Reply, DescribeReplica::Reply,
                  ChecksumRecords::Reply, SalvageRecords::Reply, SealReplica::Reply,
-                 ExchangeLineages::Reply, ReadSnapshotPart::Reply>;
+                 ExchangeLineages::Reply, ReadSnapshotPart::Reply, ReadDamagedRecords::Reply>;
 using CallCallback = Function<void(CallResult)>;
 
 // Returns the lowest version from level on that has the alternative of call_or_result.

@@ -1,13 +1,18 @@
 #include "node/replica/record_repair.h"
 
+#include <bit>
+
 #include "base/log.h"
 #include "base/probe.h"
+#include "node/replica/lost_range.h"
 
 namespace vrlog::node {
 namespace {
 
 // The delay after each round in which no member supplied the records.
 constexpr Duration kRetryDelay = 500ms;
+// The interval between two combinations of damaged copies doubles up to this many rounds.
+constexpr std::size_t kMaxCombinationInterval = 64;
 
 bool is_caught_up(const vsr::Replica& protocol) {
   const vsr::Role role = protocol.get_role();
@@ -34,6 +39,8 @@ void RecordRepair::review_damage() {
   if (is_running()) return;
   lifetime_.emplace();
   member_index_ = failure_count_ = 0;
+  round_number_ = 1;
+  damaged_donors_.clear();
   search_start_ = {};
   verified_donor_ = {};
   request_chunk();
@@ -74,6 +81,7 @@ void RecordRepair::read_chunk() {
       .max_size = static_cast<std::uint32_t>(context_.options.transfer_chunk_size)};
   auto on_reply = [this, donor, start = damage->start](Result<ReadRecords::Reply> reply) {
     if (!reply) {
+      if (is_damage_error(reply.error())) damaged_donors_.insert(donor);
       finish_chunk(tl::make_unexpected(reply.error()));
     } else if (reply->chunk.range.start > start || reply->chunk.range.end <= start) {
       finish_chunk(make_error(ErrorCode::kNotFound, "node {} lacks offset={}", donor, start));
@@ -121,12 +129,48 @@ void RecordRepair::finish_chunk(const Result<>& result) {
 void RecordRepair::repair_from_parity() {
   const std::optional<vsr::OffsetRange> damage = select_range();
   if (!damage) return stop_repair();
-  auto on_done = [this, end = damage->end](const Result<>& result) {
-    if (!result) search_start_ = end;
-    const bool is_round_over = !result && !records_.find_damaged_range(search_start_);
-    retry_timer_->start_timer(is_round_over ? kRetryDelay : Duration::zero());
+  auto on_done = [this, damage = *damage](const Result<>& result) {
+    const bool should_combine =
+        std::has_single_bit(round_number_) || round_number_ % kMaxCombinationInterval == 0;
+    if (result || !should_combine) return finish_range(damage, result);
+    std::vector<format::Member> members = protocol_.get_membership().members;
+    std::erase_if(members, [this](const format::Member& member) {
+      return member.node != context_.options.node_id && !damaged_donors_.contains(member.node);
+    });
+    if (members.size() < 2) return finish_range(damage, result);
+    collect_damaged_copies(damage, std::move(members), {});
   };
   records_.repair_from_parity(damage->start, lifetime_->guard_callback(on_done));
+}
+
+void RecordRepair::collect_damaged_copies(vsr::OffsetRange damage,
+                                          std::vector<format::Member> members,
+                                          std::vector<Buffer> copies) {
+  if (members.empty()) {
+    return records_.repair_from_damaged_copies(
+        damage.start, std::move(copies),
+        lifetime_->guard_callback(std::bind_front(&RecordRepair::finish_range, this, damage)));
+  }
+  const NodeId node = members.back().node;
+  members.pop_back();
+  auto on_reply = [=, this](const Result<ReadDamagedRecords::Reply>& reply) mutable {
+    if (reply && reply->chunk.range.start == damage.start) {
+      context_.limiter.charge_bytes(reply->chunk.bytes.size());
+      copies.push_back(reply->chunk.bytes);
+    }
+    collect_damaged_copies(damage, std::move(members), std::move(copies));
+  };
+  context_.caller.call_replica(node, protocol_.get_durable_state().group,
+                               ReadDamagedRecords{{.start = damage.start, .max_size = UINT32_MAX}},
+                               lifetime_->guard_callback(std::move(on_reply)));
+}
+
+void RecordRepair::finish_range(vsr::OffsetRange damage, const Result<>& result) {
+  damaged_donors_.clear();
+  if (!result) search_start_ = damage.end;
+  const bool is_round_over = !result && !records_.find_damaged_range(search_start_);
+  if (is_round_over) ++round_number_;
+  retry_timer_->start_timer(is_round_over ? kRetryDelay : Duration::zero());
 }
 
 }  // namespace vrlog::node

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/lifetime.h"
 #include "node/replica/fork_monitor.h"
 #include "vsr/replica.h"
@@ -7,8 +9,8 @@
 namespace vrlog::node {
 
 // Replaces a replica's damaged records with copies from the other members, which it tries in turn.
-// If none supplies them, it tries the parity of the replica's own segment, and then goes on to the
-// next damaged range.
+// If none supplies them, it tries the parity of the replica's own segment, then a combination of
+// the members' damaged bytes, and then goes on to the next damaged range.
 class RecordRepair {
  public:
   RecordRepair(ReplicaContext& context, const vsr::Replica& protocol, vsr::RecordStore& records,
@@ -27,6 +29,10 @@ class RecordRepair {
   void verify_donor(NodeId donor);
   void finish_chunk(const Result<>& result);
   void repair_from_parity();
+  // Adds the damaged bytes of each of members to copies, and repairs damage with them.
+  void collect_damaged_copies(vsr::OffsetRange damage, std::vector<format::Member> members,
+                              std::vector<Buffer> copies);
+  void finish_range(vsr::OffsetRange damage, const Result<>& result);
 
   ReplicaContext& context_;
   const vsr::Replica& protocol_;
@@ -34,10 +40,13 @@ class RecordRepair {
   ForkMonitor& fork_monitor_;
   // The member whose history this repair has verified, until a call to it fails.
   NodeId verified_donor_;
+  // The verified members that have reported damage for the current range.
+  std::set<NodeId> damaged_donors_;
   // This round has failed to repair the damaged ranges below this offset.
   Offset search_start_;
   std::size_t member_index_ = 0;
   std::size_t failure_count_ = 0;
+  std::size_t round_number_ = 1;
   bool has_caught_up_ = false;
   TransferLimiter::Permit permit_;
   std::unique_ptr<io::Timer> retry_timer_;

@@ -18,17 +18,33 @@ CallResult to_call_result(Result<Reply> reply) {
 bool is_refused_after_fork(const CallArguments& arguments) {
   const auto* read = std::get_if<ReadRecords>(&arguments);
   return (read != nullptr && read->max_size > 0) ||
+         std::holds_alternative<ReadDamagedRecords>(arguments) ||
          std::holds_alternative<ReadSnapshot>(arguments) ||
          std::holds_alternative<ReadSnapshotPart>(arguments) ||
          std::holds_alternative<DescribeReplica>(arguments);
 }
 
+// The caller deletes its records below the start.
+vsr::OffsetRange get_exported_range(HostedReplica& replica) {
+  const vsr::RecordStore& records = *replica.get_machine().get_record_store();
+  const Offset start = records.get_retained_start();
+  return {start, std::clamp(replica.get_protocol().get_applied_end_offset(), start,
+                            records.get_stored_range().end)};
+}
+
+void answer_call(HostedReplica& replica, const ReadDamagedRecords& call, CallCallback on_done) {
+  replica.get_machine().get_record_store()->read_damaged_chunk(
+      call.start, std::min<std::size_t>(call.max_size, kMaxChunkSize),
+      [stored = get_exported_range(replica),
+       on_done = std::move(on_done)](Result<vsr::RecordChunk> chunk) mutable {
+        if (!chunk) return on_done(CallFailure{chunk.error().message});
+        on_done(ReadDamagedRecords::Reply{{*std::move(chunk), stored}});
+      });
+}
+
 void answer_call(HostedReplica& replica, const ReadRecords& call, CallCallback on_done) {
   vsr::RecordStore& records = *replica.get_machine().get_record_store();
-  // The caller deletes its records below stored.start.
-  vsr::OffsetRange stored{records.get_retained_start(), records.get_stored_range().end};
-  stored.end =
-      std::clamp(replica.get_protocol().get_applied_end_offset(), stored.start, stored.end);
+  const vsr::OffsetRange stored = get_exported_range(replica);
   const Offset start = std::max(call.start, stored.start);
   if (start >= stored.end) {
     on_done(ReadRecords::Reply{.chunk = {.range = {stored.end, stored.end}}, .stored = stored});
@@ -122,6 +138,7 @@ void answer_call(HostedReplica& replica, const SealReplica& /*call*/, CallCallba
 
 void serve_call(HostedReplica& replica, const CallArguments& arguments, CallCallback on_done) {
   const bool needs_records = std::holds_alternative<ReadRecords>(arguments) ||
+                             std::holds_alternative<ReadDamagedRecords>(arguments) ||
                              std::holds_alternative<ChecksumRecords>(arguments) ||
                              std::holds_alternative<SalvageRecords>(arguments) ||
                              std::holds_alternative<SealReplica>(arguments);

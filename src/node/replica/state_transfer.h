@@ -22,6 +22,8 @@ class StateTransfer {
   // Compares the last stored records with the donor's, so that the import continues one history.
   void verify_stored_records(Offset donor_end);
   void read_chunk();
+  // Continues behind records that no member can restore.
+  void handle_read_result(Result<ReadRecords::Reply> reply);
   void import_chunk(ReadRecords::Reply reply);
   void read_snapshot(std::uint64_t snapshot_id = 0);
   void add_snapshot_part(Result<ReadSnapshotPart::Reply> reply);

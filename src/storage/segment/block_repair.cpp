@@ -68,19 +68,6 @@ Result<> write_splice(io::Disk& disk, const BlockRepairJob& job, BlockScanner& s
   return written;
 }
 
-// Returns index up to its last point below offset that the file confirms.
-SegmentIndex make_confirmed_prefix(SegmentIndex index, BlockScanner& scanner, Offset offset) {
-  while (!index.points.empty()) {
-    index.end = index.points.back().start;
-    index.points.pop_back();
-    if (index.end.offset >= offset) continue;
-    const std::optional<LocatedBlock> block = scanner.read_block(index.end.position);
-    if (block && block->continues_at(index.end)) return index;
-  }
-  index.end.position = 0;
-  return index;
-}
-
 // Fills the gap between cursor and next with the part of batches that belongs there.
 Splice plan_splice(const Cursor& cursor, const std::optional<LocatedBlock>& next,
                    const BlockRepairJob& job) {

@@ -74,6 +74,18 @@ SegmentIndex read_stored_index(io::Disk& disk, const SegmentName& name) {
   return read_index(disk, name).value_or(make_empty_index(name.group, name.base_offset));
 }
 
+SegmentIndex make_confirmed_prefix(SegmentIndex index, BlockScanner& scanner, Offset offset) {
+  while (!index.points.empty()) {
+    index.end = index.points.back().start;
+    index.points.pop_back();
+    if (index.end.offset >= offset) continue;
+    const std::optional<LocatedBlock> block = scanner.read_block(index.end.position);
+    if (block && block->continues_at(index.end)) return index;
+  }
+  index.end.position = 0;
+  return index;
+}
+
 Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset limit,
                                 std::size_t interval) {
   SegmentIndex index = read_stored_index(disk, name);

@@ -67,5 +67,7 @@ SegmentIndex read_stored_index(io::Disk& disk, const SegmentName& name);
 // Blocks. Reads the index file and extends it to limit. Except in layout 3, damage ends it.
 Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset limit,
                                 std::size_t interval);
+// Returns index up to its last point below offset that the file of layout 3 confirms.
+SegmentIndex make_confirmed_prefix(SegmentIndex index, BlockScanner& scanner, Offset offset);
 
 }  // namespace vrlog::storage

@@ -2,6 +2,7 @@
 
 #include "storage/checkpoint_format.h"
 #include "storage/segment/block_repair.h"
+#include "storage/segment/damage_inspection.h"
 #include "storage/segment/deferred_compressor.h"
 
 namespace vrlog::storage {
@@ -72,6 +73,8 @@ class SegmentLog {
   // are stored unchanged, and can be read once they are written.
   Result<> append_blocks(Buffer blocks, std::uint64_t max_segment_size);
   bool can_append_blocks() const { return tail_.get_unwritten_size() == 0; }
+  // Extends the log to end with a segment that is empty, and therefore damaged.
+  void append_lost_range(Offset end, SegmentLayout layout, Function<void(Result<>)> on_done);
   // Gives up the batches from end on, which no checkpoint covers. Nothing proves that they belong
   // to the replica's log: a restore over existing files leaves those of another history behind.
   void discard_batches_from(Offset end);
@@ -117,6 +120,13 @@ class SegmentLog {
   // The same with no peer. Returns kCorruption unless parity or a saved page restores the batch at
   // offset.
   void repair_from_parity(Offset offset, Function<void(Result<>)> on_done);
+  // The same with the bytes that inspect_damage has returned for offset on several replicas.
+  void repair_from_damaged_blocks(Offset offset, std::vector<Buffer> copies,
+                                  Function<void(Result<>)> on_done);
+  // Inspects the first damaged range from start. Fails unless its first record is beyond repair
+  // without a peer. Reads then find the intact block that follows.
+  void inspect_damage(Offset start, std::size_t max_size,
+                      Function<void(Result<InspectedDamage>)> on_done);
   // Verifies about max_size more bytes, and reports the count, or 0 once a pass has reached limit.
   void scrub_batches(Offset limit, std::size_t max_size, Function<void(std::size_t)> on_done);
   // The offsets that the last scrub_batches found intact, and the checksum of their batches.

@@ -262,6 +262,20 @@ void SegmentReader::replace_index(Offset base_offset, SegmentIndex index) {
     table_.cache_index(base_offset, std::move(index));
 }
 
+void SegmentReader::add_index_point(const Cursor& start) {
+  const Offset base_offset = table_.find_segment(start.offset).start;
+  const SegmentIndex* cached = table_.find_index(base_offset);
+  if (cached == nullptr || start.offset >= cached->end.offset ||
+      cached->find_cursor(start.offset).offset == start.offset)
+    return;
+  SegmentIndex index = *cached;
+  const auto next = std::ranges::upper_bound(
+      index.points, start.offset, {}, [](const IndexPoint& point) { return point.start.offset; });
+  index.points.insert(next, {.start = start, .max_timestamp = std::prev(next)->max_timestamp});
+  if (base_offset == table_.get_last_base_offset()) table_.seal_segment();
+  replace_index(base_offset, std::move(index));
+}
+
 void SegmentReader::wait_for_jobs(Task task) {
   cache_.get_read_scheduler().start_all_reads();
   run_after_jobs(*queue_, std::move(task));

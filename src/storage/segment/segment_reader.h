@@ -56,6 +56,8 @@ class SegmentReader {
   }
   // Reports that the blocks of a sealed segment may have moved. The reads in flight start again.
   void replace_index(Offset base_offset, SegmentIndex index);
+  // Adds the start of an intact block to the cached index, so that reads skip earlier damage.
+  void add_index_point(const Cursor& start);
   void clear_hints() {
     hints_.clear();
     read_ahead_.clear_ranges();

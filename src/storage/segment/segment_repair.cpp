@@ -2,7 +2,8 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "storage/segment/block_correction.h"
+#include "storage/segment/block_combination.h"
+#include "storage/segment/saved_pages.h"
 #include "storage/segment/segment_log.h"
 
 namespace vrlog::storage {
@@ -10,24 +11,6 @@ namespace {
 
 // A chunk of blocks can expand a thousandfold.
 constexpr std::size_t kMaxRepairSize = std::size_t{8} << 20U;
-
-// Returns batches that start at or before offset, and that the file holds only in damaged form.
-Result<Buffer> read_corrected_batches(io::Disk& disk, const SegmentName& name, Cursor start,
-                                      Offset offset) {
-  if (name.layout == kBlockLayout)
-    return expand_blocks(TRY(read_corrected_block(disk, name, start, offset)));
-  start = TRY(scan_batches(disk, name, start, offset));
-  BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
-  for (const SavedPage& page : read_saved_pages(disk, name)) {
-    const std::optional<Buffer> stored =
-        page.apply_to(scanner.read_bytes(start.position, kMaxStoredBatchSize), start.position);
-    BufferBuilder batch;
-    if (start.offset == offset && stored && restore_batch(batch, *stored, name, start) > 0)
-      return batch.finish();
-  }
-  return make_error(ErrorCode::kCorruption, "no saved page restores offset={} of {}", offset,
-                    name.get_data_path());
-}
 
 }  // namespace
 
@@ -89,6 +72,66 @@ void SegmentLog::repair_from_parity(Offset offset, Function<void(Result<>)> on_d
         },
         std::move(on_read));
   });
+}
+
+void SegmentLog::repair_from_damaged_blocks(Offset offset, std::vector<Buffer> copies,
+                                            Function<void(Result<>)> on_done) {
+  maintenance_queue_->submit_job(
+      [copies = std::move(copies), group = table_.get_group()](io::Disk&) {
+        return combine_blocks(copies, group);
+      },
+      [this, offset, on_done = std::move(on_done)](std::optional<Buffer> block) mutable {
+        const std::optional<BlockHeader> header = block ? parse_block_header(*block) : std::nullopt;
+        if (header && header->start <= offset && offset < header->end)
+          return repair_from_blocks(*std::move(block), std::move(on_done));
+        on_done(make_error(ErrorCode::kCorruption,
+                           "the damaged copies do not restore offset={} of group={}", offset,
+                           table_.get_group()));
+      });
+}
+
+void SegmentLog::inspect_damage(Offset start, std::size_t max_size,
+                                Function<void(Result<InspectedDamage>)> on_done) {
+  const auto not_found = make_error(
+      ErrorCode::kNotFound, "group={} has no lost range from offset={}", table_.get_group(), start);
+  std::optional<OffsetInterval> range = damage_.find_range(start);
+  if (!range || range->start >= writer_.get_written_end()) return on_done(not_found);
+  range->end = std::min(range->end, reader_.get_file_limit(range->start));
+  const SegmentName name = table_.get_name(range->start);
+  auto on_inspected = [=, this,
+                       on_done = std::move(on_done)](Result<InspectedDamage> damage) mutable {
+    if (!damage) return on_done(std::move(damage));
+    if (const std::optional<Cursor> next = damage->next_block;
+        next && next->offset >= table_.get_start() && next->offset < range->end &&
+        table_.find_segment(next->offset).start == name.base_offset)
+      reader_.add_index_point(*next);
+    if (damage->range.start == damage->range.end) return on_done(not_found);
+    on_done(std::move(damage));
+  };
+  maintenance_queue_->submit_job(
+      [=](io::Disk& disk) { return storage::inspect_damage(disk, name, *range, max_size); },
+      reader_.fail_after_truncation<InspectedDamage>(std::move(on_inspected)));
+}
+
+void SegmentLog::append_lost_range(Offset end, SegmentLayout layout,
+                                   Function<void(Result<>)> on_done) {
+  const SegmentName name{table_.get_directory(), table_.get_group(), table_.get_end(), layout};
+  discard_batches_from(name.base_offset);
+  seal_segment();
+  auto on_created = [this, name, end,
+                     on_done = std::move(on_done)](const Result<>& created) mutable {
+    if (!created) return on_done(created);
+    if (table_.get_end() != name.base_offset) {
+      return on_done(make_error(ErrorCode::kUnavailable, "group={} no longer ends at offset={}",
+                                name.group, name.base_offset));
+    }
+    table_.insert_segment(name.base_offset, name.layout);
+    table_.advance_range({.end = end});
+    writer_.discard_below(end);
+    damage_.add_range({name.base_offset, end});
+    on_done({});
+  };
+  writer_.create_empty_file(name, reader_.fail_after_truncation<void>(std::move(on_created)));
 }
 
 void SegmentLog::repair_batches(Buffer batches, Function<void(Result<>)> on_done) {

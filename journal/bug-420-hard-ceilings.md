@@ -1,0 +1,16 @@
+# Bug 420: hard ceilings
+
+**Found by** reading the documented limits. It has three cases.
+
+## A lost range blocks moves and refills
+
+- **Symptom:** if no member had an intact copy of one range, `partition move` and a decommission waited until retention removed it. A wiped member was
+  not refilled either, so all later records had one copy less.
+- **Cause:** a state transfer stopped at the donor's damage, and the check before a removal read every record.
+- **Fix:** `find_lost_range` asks each member what it holds there (`ReadDamagedRecords`). A range is lost only if all answer that no read, parity or saved page
+  restores it, and that no read error is temporary. The transfer then stores an empty segment, which every release treats as damage, and continues behind it.
+  The check skips the same range. A member that is down, or runs 1.4.0, may hold the last copy, so the move still waits for it.
+- **Also needed:** the index of a damaged file gets a point at the next intact block, since a read otherwise starts before the damage. And two replicas
+  whose last record is damaged on both now compare as unknown, as one with local damage always did.
+- **Test:** `test_420_move_with_lost_range.py`, for both layouts.
+- **Cost:** the departing member's undecodable bytes are deleted with its replica.
