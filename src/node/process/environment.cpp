@@ -12,6 +12,7 @@
 #include "io/linux/host_resolver.h"
 #include "io/linux/linux_file.h"
 #include "node/config/stored_settings.h"
+#include "node/process/mount_check.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
 
@@ -78,6 +79,7 @@ Result<> check_tree_access(const std::filesystem::path& directory, bool is_data_
 }  // namespace
 
 Result<> prepare_environment(NodeConfig& config) {
+  TRY(check_optional_mounts(config.options));
   TRY(apply_directory_settings(config));
   TRY(fit_descriptor_limit(config));
   TRY(fit_file_size_limit(config));
