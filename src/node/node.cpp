@@ -453,6 +453,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       boot_positions_.release_positions(*store_);
     control::NodeReport report = load_.add_load(levels_->get_report());
     if (boot_positions_.is_pinned()) report.wal_positions = boot_positions_.get_positions();
+    // A change of format does not rewrite that file.
+    if (boot_positions_.has_file()) report.converted_version = {};
     return report;
   }
 

@@ -84,7 +84,8 @@ void BootPositions::finish_boot(std::span<const storage::DataDirectory> director
 }
 
 void BootPositions::release_positions(storage::MirroredNodeStore& store) {
-  if (std::exchange(has_file_, false)) store.remove_file(kFileName, [this] { is_pinned_ = false; });
+  if (!has_file_ || std::exchange(is_released_, true)) return;
+  store.remove_file(kFileName, [this] { is_pinned_ = has_file_ = false; });
 }
 
 }  // namespace vrlog::node

@@ -27,6 +27,7 @@ class BootPositions {
   // While this is true, the control group must hear no other positions: the next boot would
   // register below them.
   bool is_pinned() const { return is_pinned_; }
+  bool has_file() const { return has_file_; }
   // The control group has registered this process.
   void release_positions(storage::MirroredNodeStore& store);
 
@@ -36,6 +37,7 @@ class BootPositions {
   Positions initial_positions_;
   bool is_pinned_ = false;
   bool has_file_ = false;
+  bool is_released_ = false;
 };
 
 }  // namespace vrlog::node
