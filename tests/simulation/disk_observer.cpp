@@ -66,6 +66,14 @@ void DiskObserver::observe_record_slots(const environment::DiskOperation& operat
 bool DiskObserver::record_location(std::string_view path, const format::DurableState& state) {
   auto& locations = locations_[state.group];
   const std::string volume = get_volume(path);
+  if (const auto inactive = inactive_replicas_.find({volume, state.group});
+      inactive != inactive_replicas_.end() && inactive->second.state->identity == state.identity) {
+    // The store changes only log_head by itself.
+    format::DurableState boot_state = *inactive->second.state;
+    boot_state.log_head = state.log_head;
+    if (state == boot_state) return false;
+    observe_replica(volume, inactive_replicas_.extract(inactive).mapped());
+  }
   // The first record of a real learner on a volume has reserved no offsets.
   if (!state.membership.contains(state.identity) && state.offset_limit > Offset{} &&
       !locations.empty() && !locations.contains(volume))
@@ -122,18 +130,24 @@ void DiskObserver::observe_boot_end(const storage::DataDirectory& directory) {
   }
 }
 
-void DiskObserver::observe_boot(const storage::DataDirectory& directory) {
+void DiskObserver::observe_replica(const std::string& volume,
+                                   const storage::RecoveredReplica& replica) {
+  locations_[replica.group][volume] = replica.state->identity;
+  observe_state(*replica.state);
+  if (is_intact_) check_recorded_log(replica);
+  for (const format::Entry& entry : replica.entries) logs_.record_durable_entry(node_, entry);
+}
+
+void DiskObserver::observe_boot(const storage::DataDirectory& directory,
+                                InactiveReplicas inactive_replicas) {
+  inactive_replicas_ = std::move(inactive_replicas);
   partial_writes_.clear();
   locations_.clear();
   for (const storage::RecoveredShard& shard : directory.shards) {
     for (const storage::RecoveredReplica& replica : shard.replicas) {
       CHECK(!is_intact_ || !replica.is_checkpoint_lost,
             "node={} lost the checkpoint of group={} on an intact disk", node_, replica.group);
-      if (!replica.state) continue;
-      locations_[replica.group][get_volume(shard.image->path)] = replica.state->identity;
-      observe_state(*replica.state);
-      if (is_intact_) check_recorded_log(replica);
-      for (const format::Entry& entry : replica.entries) logs_.record_durable_entry(node_, entry);
+      if (replica.state) observe_replica(get_volume(shard.image->path), replica);
     }
   }
 }

@@ -76,14 +76,20 @@ Result<storage::DataDirectory> SimulatedNode::inspect_directory() {
                                     .volatile_memory = &get_volatile_memory()},
                                    options_.list_data_directories()));
   volume_failures_ = volumes.failures;
+  inactive_replicas_.clear();
   storage::SupersededReplicas superseded = storage::find_superseded_replicas(volumes.directories);
   std::vector<storage::RecoveredShard> shards;
   for (storage::DataDirectory& directory : volumes.directories) {
     for (storage::RecoveredShard& shard : directory.shards) {
-      std::erase_if(shard.replicas, [&](const storage::RecoveredReplica& replica) {
+      const auto is_superseded = [&](const storage::RecoveredReplica& replica) {
         return std::ranges::count(superseded[directory.options.path], replica.group,
                                   &storage::SupersededReplica::group) > 0;
-      });
+      };
+      for (const storage::RecoveredReplica& replica : shard.replicas) {
+        if (is_superseded(replica) && replica.is_usable())
+          inactive_replicas_[{directory.options.path, replica.group}] = replica;
+      }
+      std::erase_if(shard.replicas, is_superseded);
       shards.push_back(std::move(shard));
     }
   }
@@ -165,7 +171,7 @@ void SimulatedNode::boot_process() {
   booted_versions_ = options_.format_versions;
   const Result<storage::DataDirectory> directory = inspect_directory();
   if (directory) {
-    disk_observer_.observe_boot(*directory);
+    disk_observer_.observe_boot(*directory, inactive_replicas_);
     check_witnesses(*directory);
     record_lost_checkpoints(*directory);
     // A change of the shard count keeps the proofs only if it is not interrupted.

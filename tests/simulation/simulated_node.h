@@ -99,6 +99,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   FormatVersion old_version_ = get_old_version(options_);
   std::string failing_path_;
   storage::VolumeFailures volume_failures_;
+  InactiveReplicas inactive_replicas_;
   // How many shard counts have been tried since the last successful boot.
   std::size_t fallback_count_ = 0;
   // The working data directories of the last completed boot.
