@@ -21,15 +21,17 @@ def confirm_restores(cluster, node_ids):
         cluster.run_admin("node", "confirm-restore", node_id=node_id)
 
 
-def confirm_until_recovered(cluster):
+def confirm_until_recovered(cluster, running_ids=None):
     """Confirms on each node that asks for it. Returns the topics that the command listed."""
     topics = set()
 
     def confirm_waiting_nodes():
-        for node_id in cluster.node_ids:
+        for node_id in running_ids or cluster.node_ids:
             if "confirm-restore" in str(cluster.call_node(node_id, "node.status")):
                 result = cluster.call_node(node_id, "node.confirm_restore")
                 topics.update(replica["topic"] for replica in result.get("replicas", []))
+        if running_ids:
+            return cluster.call_node(1, "cluster.status").get("is_healthy")
         return cluster.is_recovered()
 
     wait_until(confirm_waiting_nodes, "recovery")

@@ -100,6 +100,51 @@ std::vector<NodeId> repair_targets(const ClusterView& view, const Layout& layout
   return targets;
 }
 
+bool is_decommissioned(const ClusterView& view, NodeId node) {
+  return view.get_metadata().find_node(node)->state == NodeState::kDecommissioned;
+}
+
+// Returns whether group holds consumer offsets, has no primary, and has no majority without the
+// nodes for which is_absent is true.
+bool is_coordinator_lost(const ClusterView& view, GroupId group, auto is_absent) {
+  if (group.topic != kConsumerGroupTopic || view.find_serving_report(group) != nullptr)
+    return false;
+  const format::Membership& membership = view.get_metadata().find_assignment(group)->membership;
+  const std::size_t absent_count =
+      std::ranges::count_if(membership.members, is_absent, &format::Member::node);
+  return membership.members.size() - absent_count < membership.get_majority_size();
+}
+
+// Such a partition cannot be salvaged or deleted, and no decommissioned member votes again. It gets
+// other members, which resume from the survivors after `node confirm-restore`.
+void replace_lost_coordinators(ClusterView& view, const std::set<NodeId>& evicted_nodes) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  const Topic* topic = metadata.find_topic(kConsumerGroupTopic);
+  MetadataDelta delta;
+  for (std::uint32_t index = 0; topic != nullptr && index < topic->partitions.size(); ++index) {
+    const GroupId group{kConsumerGroupTopic, index};
+    const auto is_retired = [&](NodeId node) { return is_decommissioned(view, node); };
+    if (!is_coordinator_lost(view, group, is_retired)) continue;
+    Assignment assignment = *metadata.find_assignment(group);
+    const std::vector<NodeId> old_nodes = assignment.list_member_nodes();
+    // A survivor has the last copy, even if it is down or being decommissioned.
+    std::set<NodeId> replaced_nodes = evicted_nodes;
+    std::erase_if(replaced_nodes, std::not_fn(is_retired));
+    assignment.target_nodes = repair_targets(view, Layout(view, group.topic), old_nodes,
+                                             old_nodes.size(), replaced_nodes);
+    if (std::ranges::any_of(assignment.target_nodes, is_retired)) continue;
+    // The lost members may have started the next epoch without a report.
+    format::Membership membership{.epoch = assignment.membership.epoch + 2};
+    for (const NodeId node : assignment.target_nodes)
+      membership.members.push_back({node, Incarnation{metadata.version.value}});
+    assignment.membership = std::move(membership);
+    log_warning("event=lost_members_replaced group={} epoch={}", group,
+                assignment.membership.epoch);
+    delta.assignments[group] = std::move(assignment);
+  }
+  if (!delta.assignments.empty()) view.change_metadata(std::move(delta));
+}
+
 }  // namespace
 
 bool can_change_targets(const ClusterView& view, const Assignment& assignment,
@@ -127,6 +172,7 @@ std::size_t repair_assignments(ClusterView& view, const std::vector<NodeId>& for
   forget_returned_nodes(view);
   const ClusterMetadata& metadata = view.get_metadata();
   const std::set<NodeId> evicted_nodes = list_evicted_nodes(view);
+  replace_lost_coordinators(view, evicted_nodes);
   const auto is_evicted = [&](NodeId node) { return evicted_nodes.contains(node); };
   std::vector<NodeId> unusable_nodes = list_data_nodes(metadata);
   std::erase_if(unusable_nodes, [&](NodeId node) {
@@ -194,7 +240,12 @@ bool is_immovable(const ClusterView& view, GroupId group) {
 }
 
 bool can_abandon_replica(const ClusterView& view, GroupId group, NodeId node, bool is_forced) {
-  if (!is_immovable(view, group) || !view.is_down(node)) return false;
+  if (!view.is_down(node)) return false;
+  const auto is_absent = [&](NodeId member) {
+    return view.is_down(member) || is_decommissioned(view, member);
+  };
+  if (is_coordinator_lost(view, group, is_absent)) return is_forced;
+  if (!is_immovable(view, group)) return false;
   const ClusterMetadata& metadata = view.get_metadata();
   return is_forced ||
          std::ranges::any_of(

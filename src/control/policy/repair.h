@@ -27,7 +27,8 @@ void record_lost_nodes(ClusterView& view, const std::vector<NodeId>& nodes);
 bool is_immovable(const ClusterView& view, GroupId group);
 
 // Returns whether node may be retired without moving its replica of group: the group is immovable,
-// the node is down, and another member survives for salvage unless is_forced.
+// the node is down, and another member survives for salvage unless is_forced. With is_forced, a
+// partition of consumer offsets whose majority is down counts as immovable.
 bool can_abandon_replica(const ClusterView& view, GroupId group, NodeId node, bool is_forced);
 
 // Marks each decommissioning node that has no replica left to move as decommissioned.
