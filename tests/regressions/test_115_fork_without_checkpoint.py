@@ -41,8 +41,8 @@ def test_state_is_archived_before_a_transfer_without_lineage(start_fault_cluster
                                   binary=PREVIOUS_RELEASE)
     cluster.run_dev("stop", 2)
     cluster.create_topic("later")
-    last_op = cluster.list_replicas(cluster.get_primary("__control"), "__control")[0]["applied_op"]
-    wait_until(lambda: all(cluster.list_replicas(node_id, "__control")[0]["checkpoint_op"] >= last_op
+    head = cluster.list_replicas(cluster.get_primary("__control"), "__control")[0]["applied_op"]
+    wait_until(lambda: all(cluster.list_replicas(node_id, "__control")[0]["checkpoint_op"] >= head
                            for node_id in (1, 3)), "checkpoints")
     with stop_nodes(cluster, [1, 3]):
         pass

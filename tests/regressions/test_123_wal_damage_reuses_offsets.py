@@ -34,24 +34,30 @@ def test_majority_waits(start_fault_cluster, replica_count):
         wal_records.wait_for_reason(cluster, node_id, "it needs")
 
 
+def damage_wal_end(cluster, node_id):
+    """The damage hits no entry, but leaves no proof of that."""
+    path, start = wal_records.find_wal_block(cluster, node_id)
+    zeros = bytes(damage.BLOCK_SIZE)
+    damage.overwrite_bytes(path, wal_records.find_wal_head(path, start), zeros)
+    damage.overwrite_bytes(path.with_name("end-position"), 0, zeros)
+
+
 def test_dev_command_accepts_no_loss_by_itself(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1, **wal_records.SETTINGS)
     wal_records.append_on_majority(cluster)
     cluster.run_dev("kill", 1)
-    damage.overwrite_bytes(*wal_records.find_wal_block(cluster, 1), bytes(2 * damage.BLOCK_SIZE))
-    cluster.run_dev("start", 1, expected_status=None)
+    damage_wal_end(cluster, 1)
+    assert "its WAL has lost writes" in cluster.run_dev("start", 1, expected_status=1).stderr
     assert append_record(cluster, 1) != 0
+    cluster.run_admin("node", "confirm-restore")
+    cluster.produce_lines("events", ["accepted"])
 
 
 def test_sole_member_waits_until_the_loss_is_confirmed(start_fault_cluster):
-    """The damage hits no entry, but leaves no proof of that."""
     cluster = start_fault_cluster(partition_count=1, replica_count=1, **wal_records.SETTINGS)
     node_id, = wal_records.append_on_majority(cluster)
     with node_faults.kill_nodes(cluster, [node_id]):
-        path, start = wal_records.find_wal_block(cluster, node_id)
-        zeros = bytes(damage.BLOCK_SIZE)
-        damage.overwrite_bytes(path, wal_records.find_wal_head(path, start), zeros)
-        damage.overwrite_bytes(path.with_name("end-position"), 0, zeros)
+        damage_wal_end(cluster, node_id)
     assert append_record(cluster, node_id) != 0
     wal_records.wait_for_reason(cluster, node_id, "confirm-restore")
     cluster.run_admin("node", "confirm-restore", node_id=node_id)
