@@ -42,6 +42,8 @@ struct TopicInfo {
   bool has_unknown_partitions = false;
   // The formats of the cluster and of the topic let its partitions check each vsr::Origin.
   bool checks_origins = false;
+  // A lower leader epoch can belong to another topic of this name.
+  LeaderEpoch min_leader_epoch;
 };
 
 struct PartitionInfo {
@@ -56,6 +58,9 @@ struct PartitionInfo {
   std::vector<NodeId> offline_replicas;
   // leader refused connections so recently that a client may still be backing off from it.
   bool was_leader_down = false;
+  // leader substitutes for a primary that is reported down and has had no successor for longer than
+  // a view change. It may have lost only its link to the control primary.
+  bool is_primary_disconnected = false;
   // The group hands over to the first of replicas whenever that is in sync.
   bool can_preferred_replica_lead = true;
   // The preferred primary, if it is being upgraded or has just been. It forwards meanwhile, and
@@ -179,6 +184,9 @@ class Backend {
   virtual void check_peers(Task on_done) { on_done(); }
   // Returns whether any peer has refused a connection after time.
   virtual bool was_peer_down_since(MonotonicTime /*time*/) const { return false; }
+  // Returns whether this node avoids node for its silence, or has just done so. Other nodes may
+  // still hear it.
+  virtual bool was_peer_silent(NodeId /*node*/) const { return false; }
   // group is a partition of a visible topic or of kConsumerGroupTopic.
   virtual PartitionInfo describe_partition(GroupId group) = 0;
   // Returns whether to pass requests for group to the router, which may forward them. Otherwise the

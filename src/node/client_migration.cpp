@@ -84,6 +84,10 @@ void ClientMigration::pass_on_notice(SilenceNotice notice) {
 
 void ClientMigration::publish_state() {
   std::set<NodeId> nodes = first_shard_.get_silence_detector().get_silent_nodes();
+  if (nodes != silent_nodes_) {
+    silent_nodes_ = nodes;
+    shards_.post_to_all([nodes](Shard& shard) { shard.get_backend().set_silent_nodes(nodes); });
+  }
   const HealthMonitor& health = *first_shard_.get_health_monitor();
   nodes.merge(health.list_avoided_nodes());
   const control::NodeInfo* info = first_shard_.get_view().metadata->find_node(options_.node_id);

@@ -25,6 +25,7 @@ class ClientMigration {
   std::uint64_t tick_count_ = 0;
   // As the servers have them.
   std::set<NodeId> avoided_nodes_;
+  std::set<NodeId> silent_nodes_;
   bool is_shedding_ = false;
 };
 

@@ -53,7 +53,8 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
         .is_mirror_target = is_mirror_target,
         .compression = is_mirror_target ? std::nullopt : find_topic_compression(topic->settings),
         .checks_origins =
-            std::min(topic->format_version, get_format_version()) >= vsr::Origin::kFirstVersion};
+            std::min(topic->format_version, get_format_version()) >= vsr::Origin::kFirstVersion,
+        .min_leader_epoch = topic->min_leader_epoch};
     has_recompressing_topic_ |= info.compression.has_value();
     topics_by_name_[info.name] = &info;
   }
@@ -120,6 +121,7 @@ bool KafkaBackend::can_have_changed_since(MonotonicTime time) const {
   return confirmation_deadline_ < min_deadline ||
          upgrades_.has_period_ended(time, loop_.get_monotonic_time()) ||
          std::ranges::any_of(view_.reset_times, is_recent) ||
+         std::ranges::any_of(down_times_, is_recent) ||
          was_peer_down_since(time - kMaxClientReconnectBackoff);
 }
 
@@ -220,6 +222,9 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   std::ranges::copy_if(info.replicas, std::back_inserter(info.offline_replicas),
                        [this](NodeId node) { return is_offline(node); });
   for (const NodeId node : info.offline_replicas) std::erase(info.in_sync_replicas, node);
+  const auto down = down_times_.find(info.leader);
+  info.is_primary_disconnected =
+      down != down_times_.end() && loop_.get_monotonic_time() >= down->second + kResetLifetime;
   if (is_unavailable(info.leader)) info.leader = choose_substitute_leader(info);
   const auto refusal = view_.refusal_times.find(info.leader);
   info.was_leader_down = !is_redirecting_ && refusal != view_.refusal_times.end() &&
@@ -265,6 +270,8 @@ NodeId KafkaBackend::choose_substitute_leader(const kafka::PartitionInfo& info) 
   std::ranges::rotate(successors, std::ranges::find(successors, info.leader));
   std::erase_if(successors, [this](NodeId node) { return is_offline(node); });
   if (successors.empty()) return {};
+  if (info.is_primary_disconnected && successors.size() > 1)
+    std::erase(successors, control_primary_);
   const auto available = std::find_if(successors.rbegin(), successors.rend(),
                                       [this](NodeId node) { return !is_unavailable(node); });
   return available != successors.rend() ? *available : successors.front();
@@ -319,6 +326,23 @@ void KafkaBackend::record_leader_change(const control::LeaderInfo& change) {
 bool KafkaBackend::has_lost_coordinator_in_pause() const {
   return loop_.get_monotonic_time() <
          std::min(coordinator_loss_time_, get_resume_time_()) + kResetLifetime;
+}
+
+bool KafkaBackend::was_peer_silent(NodeId node) const {
+  const auto found = silence_expiry_times_.find(node);
+  return found != silence_expiry_times_.end() && loop_.get_monotonic_time() < found->second;
+}
+
+void KafkaBackend::set_silent_nodes(const std::set<NodeId>& nodes) {
+  for (auto& [node, time] : silence_expiry_times_)
+    time = std::min(time, loop_.get_monotonic_time() + kResetLifetime);
+  for (const NodeId node : nodes) silence_expiry_times_[node] = MonotonicTime::max();
+}
+
+void KafkaBackend::record_down_nodes(const std::set<NodeId>& nodes, NodeId control_primary) {
+  control_primary_ = control_primary;
+  std::erase_if(down_times_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+  for (const NodeId node : nodes) down_times_.try_emplace(node, loop_.get_monotonic_time());
 }
 
 void KafkaBackend::allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) {

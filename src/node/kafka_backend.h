@@ -43,6 +43,9 @@ class KafkaBackend final : public kafka::Backend {
     is_redirecting_ = source.is_redirecting_;
     first_new_topic_ = source.first_new_topic_;
     upgrades_ = source.upgrades_;
+    silence_expiry_times_ = source.silence_expiry_times_;
+    down_times_ = source.down_times_;
+    control_primary_ = source.control_primary_;
     record_partition_counts(source.peer_partition_counts_);
   }
 
@@ -77,6 +80,9 @@ class KafkaBackend final : public kafka::Backend {
   }
   std::uint32_t get_coordinator_partition_count() override;
   bool has_lost_coordinator_in_pause() const override;
+  bool was_peer_silent(NodeId node) const override;
+  void set_silent_nodes(const std::set<NodeId>& nodes);
+  void record_down_nodes(const std::set<NodeId>& nodes, NodeId control_primary);
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
                     Function<void(Result<kafka::ChangedTopic>)> on_done) override;
@@ -112,6 +118,11 @@ class KafkaBackend final : public kafka::Backend {
   // Returns when the shard last resumed after a pause.
   std::function<MonotonicTime()> get_resume_time_;
   MonotonicTime coordinator_loss_time_ = MonotonicTime::min();
+  // Until when was_peer_silent is true for each node.
+  std::map<NodeId, MonotonicTime> silence_expiry_times_;
+  // When control_primary_ reported each of the nodes that are down.
+  std::map<NodeId, MonotonicTime> down_times_;
+  NodeId control_primary_;
   std::map<TopicId, kafka::TopicInfo> topics_;
   // The keys are the names in topics_.
   absl::flat_hash_map<std::string_view, const kafka::TopicInfo*> topics_by_name_;

@@ -47,6 +47,8 @@ void AppendHandler::raise_leader_epoch() {
     return;
   }
   leader_epoch_ = min_epoch;
+  // The other topic may have accepted the batches that this one refused while it was deleted.
+  if (context_.config.has_shared_name) context_.state.producers.discard_refusals();
   host.propose_command(
       format::encode_value(Command(RaiseEpochCommand{leader_epoch_}), host.get_format_version()), 0,
       [](vsr::Outcome) {});
@@ -63,9 +65,9 @@ void AppendHandler::stop_leading() {
 void AppendHandler::handle_append(const vsr::Request& request, Responder responder) {
   using Verdict = ProducerTable::Verdict;
   // The sender's metadata can be ahead of a finalize, or behind a revert.
-  if (request.body.size() > format::get_max_batch_size(context_.host.get_format_version()))
-      [[unlikely]]
-    return responder.send_reply(AppendReply{.status = Status::kMessageTooLarge});
+  if (request.body.size() > format::get_max_batch_size(context_.host.get_format_version()) ||
+      is_duplicate_lookup(request)) [[unlikely]]
+    return handle_oversized_batch(request.body, std::move(responder));
   if (context_.config.is_mirror_target || is_mirrored(request.body)) [[unlikely]]
     return handle_mirrored_append(request, std::move(responder));
   const BatchView batch(request.body);
@@ -95,6 +97,13 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
       deferred_.push_back({Buffer::copy_from(batch.get_bytes().first(storage::kBatchHeaderSize)),
                            std::move(responder)});
   }
+}
+
+void AppendHandler::handle_oversized_batch(Bytes batch, Responder responder) {
+  if (!has_idempotent_header(batch) || context_.host.is_sealed())
+    return responder.send_reply(AppendReply{.status = Status::kMessageTooLarge});
+  deferred_.push_back(
+      {Buffer::copy_from(batch.first(storage::kBatchHeaderSize)), std::move(responder), true});
 }
 
 bool AppendHandler::admit_origin(const vsr::Origin& origin) {
@@ -132,9 +141,23 @@ ProducerTable::Verdict AppendHandler::admit_batch(BatchView batch) {
   if (!batch.is_idempotent()) return can_append ? Verdict::kAppend : Verdict::kRefuse;
   ProducerTable& producers = context_.state.producers;
   const Verdict verdict = producers.admit_batch(batch, can_append);
+  // The missing sequences may have gone to the topic that had this name meanwhile.
+  if (verdict == Verdict::kDefer && can_append &&
+      producers.record_resumable_gap(batch, get_undelete_offset())) {
+    return producers.resume_producer(batch, context_.get_log_time(), kSequenceGapTimeoutMs);
+  }
   if (verdict != Verdict::kUnknownProducer) return verdict;
   return producers.resume_producer(batch, context_.get_log_time(),
                                    get_predecessor_timeout_ms(batch.get_producer_id()));
+}
+
+Offset AppendHandler::get_undelete_offset() const {
+  const std::vector<EpochStart>& epochs = context_.state.log.epochs;
+  const auto first =
+      std::ranges::lower_bound(epochs, context_.config.min_leader_epoch, {}, &EpochStart::epoch);
+  if (!context_.config.has_shared_name || first == epochs.begin() || first == epochs.end())
+    return Offset{0};
+  return first->start_offset;
 }
 
 std::int64_t AppendHandler::get_predecessor_timeout_ms(std::int64_t producer_id) const {
@@ -165,7 +188,8 @@ void AppendHandler::flush_appends() {
       [this, appends = std::exchange(deferred_, {})](vsr::Outcome outcome) mutable {
         for (DeferredAppend& append : appends) {
           if (outcome == vsr::Outcome::kCompleted) {
-            append.responder.send_reply(resolve_batch(BatchView(append.header)));
+            append.responder.send_reply(
+                resolve_batch(BatchView(append.header), append.is_too_large));
           } else {
             append.responder.send_not_executed();
           }
@@ -259,7 +283,7 @@ void AppendHandler::propose_entry() {
                                 std::exchange(replies_, {}));
 }
 
-AppendReply AppendHandler::resolve_batch(BatchView batch) {
+AppendReply AppendHandler::resolve_batch(BatchView batch, bool is_too_large) {
   ProducerTable& producers = context_.state.producers;
   const Offset start_offset = context_.state.log.get_low_watermark();
   if (const std::optional<ProducerBatch> original = producers.find_original(batch)) {
@@ -268,6 +292,7 @@ AppendReply AppendHandler::resolve_batch(BatchView batch) {
             .append_time = original->append_time,
             .start_offset = start_offset};
   }
+  if (is_too_large) return {.status = Status::kMessageTooLarge};
   const Status status = producers.classify_error(batch, context_.get_log_time());
   return {.status = status == Status::kRetry ? get_refusal_status() : status,
           .start_offset = start_offset};

@@ -38,9 +38,12 @@ class AppendHandler {
   struct DeferredAppend {
     Buffer header;
     Responder responder;
+    // The batch can only be a duplicate.
+    bool is_too_large = false;
   };
 
   bool is_waiting_for_space() const { return unsequenced_refusal_ || context_.is_disk_full(); }
+  void handle_oversized_batch(Bytes batch, Responder responder);
   // Handles a request that is mirrored, or is sent to a mirror target.
   void handle_mirrored_append(const vsr::Request& request, Responder responder);
   Status find_mirror_refusal(const vsr::Request& request) const;
@@ -50,6 +53,9 @@ class AppendHandler {
   // Follows accept_batch.
   void record_origin(const vsr::Origin& origin);
   ProducerTable::Verdict admit_batch(BatchView batch);
+  // Returns the offset below which the records precede the last undelete of a topic with a shared
+  // name, or else 0.
+  Offset get_undelete_offset() const;
   // Returns how long a batch of an unknown producer waits for its predecessors.
   std::int64_t get_predecessor_timeout_ms(std::int64_t producer_id) const;
   // Proposes TopicConfig::min_leader_epoch if the partition is below it.
@@ -61,7 +67,7 @@ class AppendHandler {
   void open_entry(std::size_t batch_size);
   void propose_entry();
   // Returns the answer to a duplicate or deferred batch.
-  AppendReply resolve_batch(BatchView batch);
+  AppendReply resolve_batch(BatchView batch, bool is_too_large = false);
 
   Context& context_;
   // The state that follows all accepted batches.

@@ -19,6 +19,16 @@ ListOffsetReply find_record_by_time(const Result<Buffer>& batch, Offset start,
   return reply;
 }
 
+// Returns whether epoch was used by another topic of this name while this one was deleted.
+// previous_epoch is the log's highest epoch at or below it.
+bool is_foreign_epoch(const Context& context, LeaderEpoch epoch, LeaderEpoch previous_epoch) {
+  // The log omits its own epochs that have no records. Those of the next topic start 100 higher.
+  constexpr std::int32_t kMaxEmptyEpochCount = 50;
+  // An epoch below the host's minimum continued this log before a restore.
+  return epoch > previous_epoch + kMaxEmptyEpochCount && epoch < context.config.min_leader_epoch &&
+         epoch >= context.host.get_min_leader_epoch();
+}
+
 }  // namespace
 
 template <typename Body>
@@ -136,6 +146,11 @@ void OffsetHandler::run_query(std::uint64_t id, EpochEndRequest request) {
     reply.end_offset = next == log.epochs.end()
                            ? log.end_offset
                            : std::max(next->start_offset, log.get_low_watermark());
+    if (is_foreign_epoch(context_, request.epoch, reply.epoch)) {
+      // The client's log has no record in common with this one.
+      reply.end_offset = log.get_low_watermark();
+      reply.epoch = log.find_epoch_of_offset(reply.end_offset);
+    }
   }
   finish_query(id, reply);
 }

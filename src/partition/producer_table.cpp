@@ -97,6 +97,21 @@ ProducerTable::Verdict ProducerTable::admit_batch(BatchView batch, bool can_appe
   return find_original(batch) ? Verdict::kDuplicate : Verdict::kDefer;
 }
 
+bool ProducerTable::record_resumable_gap(BatchView batch, Offset max_offset) {
+  const std::int64_t producer_id = batch.get_producer_id();
+  const std::optional<ProducerState> state = rows_.find_producer(producer_id);
+  const std::optional<Position> expected = rows_.find_next_position(producer_id);
+  const Position position = get_position(batch);
+  if (!state || !expected || state->window.back().base_offset >= max_offset ||
+      position.epoch < expected->epoch || !is_later_position(position, *expected)) {
+    return false;
+  }
+  Pending& pending = pending_[producer_id];
+  if (pending.proposed_count > 0) return false;
+  pending.refused = std::min(pending.refused.value_or(position), position);
+  return true;
+}
+
 ProducerTable::Verdict ProducerTable::resume_producer(BatchView batch, LogTime log_time,
                                                       std::int64_t timeout_ms) {
   Pending& pending = pending_.at(batch.get_producer_id());
@@ -136,6 +151,10 @@ Status ProducerTable::classify_error(BatchView batch, LogTime log_time) {
   if (!gap_time) gap_time = log_time;
   return log_time - *gap_time < kSequenceGapTimeoutMs ? Status::kRetry
                                                       : Status::kOutOfOrderSequence;
+}
+
+void ProducerTable::discard_refusals() {
+  absl::erase_if(pending_, [](const auto& entry) { return entry.second.proposed_count == 0; });
 }
 
 void ProducerTable::discard_proposals() { pending_.clear(); }

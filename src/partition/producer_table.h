@@ -57,11 +57,15 @@ class ProducerTable {
 
   // Decides on a batch that the primary received. It is never kAppend unless can_append.
   Verdict admit_batch(BatchView batch, bool can_append);
+  // Follows kDefer. If batch leaves a gap behind a last batch below max_offset, records its refusal
+  // and returns true. Call resume_producer then.
+  bool record_resumable_gap(BatchView batch, Offset max_offset);
   // Returns kAppend once the predecessors of batch have had timeout_ms to arrive, or else kRefuse.
   Verdict resume_producer(BatchView batch, LogTime log_time, std::int64_t timeout_ms);
   std::optional<ProducerBatch> find_original(BatchView batch) const;
   // Returns the error of a deferred batch that has no original.
   Status classify_error(BatchView batch, LogTime log_time);
+  void discard_refusals();
   // Forgets the proposed and the refused batches.
   void discard_proposals();
 

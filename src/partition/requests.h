@@ -232,6 +232,20 @@ inline vsr::Request make_append_request(Buffer batch) {
           .body = std::move(batch)};
 }
 
+// records need not be valid.
+inline bool has_idempotent_header(Bytes records) {
+  return records.size() >= storage::kBatchHeaderSize &&
+         storage::batch_field::Magic::load(records.data()) == storage::kBatchMagic &&
+         storage::BatchView(records).is_idempotent();
+}
+
+// Whether an append has only the header of an idempotent batch that exceeds a size limit. Its reply
+// has the offset of the batch's original, or else kMessageTooLarge.
+inline bool is_duplicate_lookup(const vsr::Request& request) {
+  return request.offset_count == 0 && request.body.size() == storage::kBatchHeaderSize &&
+         has_idempotent_header(request.body);
+}
+
 template <typename Body>
 vsr::Request make_request(const Body& body) {
   return {.operation = static_cast<std::uint8_t>(Body::kOperation),

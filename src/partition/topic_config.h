@@ -26,6 +26,8 @@ struct TopicConfig {
   bool is_mirror_target = false;
   // A deleted topic may have had this name. Its producers then continue their sequences here.
   bool may_have_predecessor = false;
+  // An earlier or later topic has had this name, possibly while this one was deleted.
+  bool has_shared_name = false;
   // Exceeds the leader epochs that clients remember from a deleted topic of this name.
   LeaderEpoch min_leader_epoch;
 

@@ -153,6 +153,13 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
   result.error = access.check_partition(result.index);
   if (result.error == kNoError)
     validate_records(request, version, *access.topic, validator_.get(), records, result);
+  // The batch can be the retry of one that was stored under a higher limit.
+  const bool is_lookup = result.error == kMessageTooLarge && !access.topic->is_mirror_target &&
+                         partition::has_idempotent_header(records);
+  if (is_lookup) [[unlikely]] {
+    records = Buffer::copy_from(Bytes(records).first(storage::kBatchHeaderSize));
+    result.error = kNoError;
+  }
 
   BatchIdentity batch;
   if (result.error == kNoError) {
@@ -168,7 +175,7 @@ void ResponsePipeline::dispatch_batch(const RequestFrame& frame, const TopicAcce
     if (!connection_.is_closing() && context_.backend.should_serve(batch.group, can_follow_hint)) {
       // A slice would keep the whole request in memory, while only its own size is accounted.
       if (frame.bytes.size() > (2 * records.size()) + 512) records = Buffer::copy_from(records);
-      return submit_batch(version, *access.topic, batch, std::move(records));
+      return submit_batch(version, *access.topic, batch, std::move(records), is_lookup);
     }
     result.error = kNotLeaderOrFollower;
   }
@@ -212,15 +219,17 @@ std::uint64_t ResponsePipeline::add_append(PendingAppend append) {
 }
 
 void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
-                                    const BatchIdentity& batch, Buffer records) {
+                                    const BatchIdentity& batch, Buffer records, bool is_lookup) {
   const std::uint64_t append_number =
       add_append({.batch = batch,
                   .batch_size = static_cast<std::uint32_t>(records.size()),
                   .version = version,
+                  .is_lookup = is_lookup,
                   .ticket = std::move(next_ticket_)});
   pending_batch_size_ += records.size();
   context_.statistics.pending_append_size += records.size();
   vsr::Request request = partition::make_append_request(std::move(records));
+  if (is_lookup) request.offset_count = 0;
   if (partition::is_mirrored(request.body) && !partition::is_skip_batch(request.body)) [[unlikely]]
     appends_.back().batch.record_count = static_cast<std::int32_t>(request.offset_count);
   const auto on_reply = [this, append_number](const vsr::Reply& reply) {
@@ -255,6 +264,10 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
   const BatchIdentity& batch = appends_[append_number - first_append_number_].batch;
   const bool is_out_of_order = error == kOutOfOrderSequenceNumber;
   if (batch.producer_id >= 0) {
+    // A primary of release 1.4 takes the header for a malformed batch.
+    if (result.status == partition::Status::kInvalidRequest &&
+        appends_[append_number - first_append_number_].is_lookup)
+      return complete_append(append_number, kMessageTooLarge, {});
     if (is_out_of_order) return search_for_original(append_number);
   } else if (error == kNoError) {
     // Without its entry, a partition judges the connection by its age.

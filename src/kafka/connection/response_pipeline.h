@@ -55,6 +55,8 @@ class ResponsePipeline {
     std::uint64_t result_position = 0;
     std::uint32_t batch_size = 0;
     protocol::ApiVersion version = 0;
+    // See partition::is_duplicate_lookup.
+    bool is_lookup = false;
     bool is_complete = false;
     std::unique_ptr<BulkScheduler::Ticket> ticket;
   };
@@ -77,7 +79,7 @@ class ResponsePipeline {
   // Returns the number of the append.
   std::uint64_t add_append(PendingAppend append);
   void submit_batch(protocol::ApiVersion version, const TopicInfo& topic,
-                    const BatchIdentity& batch, Buffer records);
+                    const BatchIdentity& batch, Buffer records, bool is_lookup);
   void encode_response(const protocol::RequestFrame& frame, std::size_t first_append_index);
   void handle_append_reply(std::uint64_t append_number, const vsr::Reply& reply);
   void search_for_original(std::uint64_t append_number);

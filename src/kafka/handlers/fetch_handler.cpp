@@ -98,6 +98,7 @@ class FetchOperation final : public FetchWaits::Listener,
     GroupId group;
     Offset offset;
     std::int32_t client_epoch = -1;
+    LeaderEpoch min_leader_epoch;
     // What partition_max_bytes still allows.
     std::int64_t remaining_size = 0;
     FetchPartitionResponse* result = nullptr;
@@ -148,6 +149,7 @@ class FetchOperation final : public FetchWaits::Listener,
       }
       cursor->offset = Offset(query.fetch_offset);
       cursor->client_epoch = query.current_leader_epoch;
+      cursor->min_leader_epoch = access.topic->min_leader_epoch;
       cursor->remaining_size = std::max(query.max_bytes, 1);
     }
   }
@@ -235,6 +237,12 @@ class FetchOperation final : public FetchWaits::Listener,
     if (error == kNoError && cursor.client_epoch >= 0 &&
         cursor.client_epoch < body.leader_epoch.value)
       error = remove_later_epochs(reply.data, cursor.client_epoch);
+    // The offset can be a position in another topic of this name, so the client must validate it.
+    if (cursor.client_epoch >= 0 && cursor.client_epoch < cursor.min_leader_epoch.value &&
+        body.leader_epoch >= cursor.min_leader_epoch &&
+        (error == kOffsetOutOfRange || !reply.data.empty())) {
+      error = kFencedLeaderEpoch;
+    }
     FetchPartitionResponse& result = *cursor.result;
     if (error == kNoError || error == kOffsetOutOfRange) set_offsets(cursor, body);
     if (error != kNoError && cursor.chunks.empty()) return set_error(cursor.group, error, result);

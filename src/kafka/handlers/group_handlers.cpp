@@ -269,11 +269,16 @@ void send_deleted_offsets(const CallPointer& call, const ChangeLog& log,
 // handover between the answers of two brokers omits no group.
 NodeId choose_listing_node(ServerContext& context, GroupId partition) {
   const PartitionInfo info = context.backend.describe_partition(partition);
+  if (info.is_primary_disconnected) return info.leader;
+  // Until it has handed back, clients may lack the returned replica in their lists of brokers.
+  if (info.leader == context.options.node_id && info.can_preferred_replica_lead) return info.leader;
   const auto node = std::ranges::find_if(info.replicas, [&](NodeId replica) {
     return std::ranges::count(info.offline_replicas, replica) == 0 &&
-           !context.migration.get_avoided_nodes().contains(replica);
+           (!context.migration.get_avoided_nodes().contains(replica) ||
+            context.backend.was_peer_silent(replica));
   });
-  return node != info.replicas.end() ? *node : NodeId{};
+  // This node's Metadata omits a silent replica, but the nodes that hear it leave its groups to it.
+  return node != info.replicas.end() && !context.backend.was_peer_silent(*node) ? *node : NodeId{};
 }
 
 }  // namespace

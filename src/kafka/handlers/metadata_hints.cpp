@@ -12,8 +12,10 @@ void for_each_partition(MetadataResponse& response, const auto& action) {
   for (MetadataTopic& topic : response.topics) std::ranges::for_each(topic.partitions, action);
 }
 
-// Keeps a broker that leads a partition of the response.
+// Keeps a broker that leads a partition of the response. Keeps all brokers if it has no topics,
+// because a client requests that one in order to send ListGroups to each of them.
 void omit_brokers(std::set<NodeId> nodes, MetadataResponse& response) {
+  if (response.topics.empty()) return;
   for_each_partition(response, [&](const MetadataPartition& partition) {
     nodes.erase(NodeId(partition.leader_id));
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "control/metadata.h"
 
@@ -10,8 +11,15 @@ namespace vrlog::node {
 class TopicNameHistory {
  public:
   void record_topics(const control::ClusterMetadata& metadata) {
-    if (first_ids_.size() > metadata.topics.size() + kMaxUnusedNameCount) first_ids_.clear();
+    if (first_ids_.size() > metadata.topics.size() + kMaxUnusedNameCount) {
+      first_ids_.clear();
+      shared_names_.clear();
+    }
     for (const auto& [id, topic] : metadata.topics) first_ids_.try_emplace(topic->name, id);
+    for (const auto& [id, topic] : metadata.topics) {
+      const auto first = first_ids_.find(std::string(control::get_original_name(topic->name)));
+      if (first != first_ids_.end() && first->second != id) shared_names_.insert(first->first);
+    }
   }
 
   bool has_predecessor(const control::Topic& topic) const {
@@ -19,10 +27,16 @@ class TopicNameHistory {
     return found != first_ids_.end() && found->second != topic.id;
   }
 
+  bool has_shared_name(const control::Topic& topic) const {
+    return shared_names_.contains(topic.name);
+  }
+
  private:
   static constexpr std::size_t kMaxUnusedNameCount = 4096;
 
   absl::flat_hash_map<std::string, TopicId> first_ids_;
+  // The names that several topics have had, including deleted ones.
+  absl::flat_hash_set<std::string> shared_names_;
 };
 
 }  // namespace vrlog::node

@@ -14,6 +14,8 @@ constexpr Duration kProbeTimeout = 250ms;
 // How long a former primary on another node may still answer, once its successor is known.
 constexpr Duration kFormerPrimaryTimeout = 250ms;
 constexpr std::uint32_t kImmediateProbeCount = 4;
+// That of a link with 2 Mbit/s.
+constexpr Duration kMaxByteTransferTime = 4us;
 
 }  // namespace
 
@@ -65,10 +67,11 @@ void Route::send_request(PendingRequest& pending, IdKind kind, std::uint32_t seq
     pending.deadline = MonotonicTime::max();
   }
   if (primary_.node != context_.options.node_id) ++context_.statistics.forwarded_request_count;
+  Duration timeout = context_.options.replica.failure_timeout;
+  // Without an origin, only the timeout keeps a slow batch from being stored behind a later one.
+  if (pending.request.origin) timeout += kMaxByteTransferTime * std::ssize(pending.request.body);
   const std::int64_t deadline_ms =
-      pending.arrival ? context_.exchange.get_deadline_ms(primary_.node,
-                                                          context_.options.replica.failure_timeout)
-                      : 0;
+      pending.arrival ? context_.exchange.get_deadline_ms(primary_.node, timeout) : 0;
   context_.exchange.send_request(primary_.node, {.id = make_id(kind, sequence),
                                                  .group = group_,
                                                  .token = primary_.token,

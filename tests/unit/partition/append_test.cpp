@@ -273,5 +273,45 @@ TEST_F(PartitionTest, AppendsLargeBatchOnlyFromFormat5) {
   EXPECT_EQ(primary.append_batch(batch).base_offset, Offset{0});
 }
 
+class UndeletedTopic : public PartitionTest {
+ protected:
+  UndeletedTopic() {
+    primary.set_format(4);
+    primary.append_batch(make_sequenced_batch(0));
+  }
+
+  void undelete_topic(bool has_shared_name) {
+    primary.set_config({.is_deleted = true});
+    EXPECT_EQ(get_append_status(1), Status::kRetry);
+    primary.set_config({.has_shared_name = has_shared_name, .min_leader_epoch = LeaderEpoch{201}});
+    primary.run_tick(100ms);
+  }
+
+  Status get_append_status(std::int32_t sequence) {
+    return primary.append_batch(make_sequenced_batch(sequence)).status;
+  }
+};
+
+TEST_F(UndeletedTopic, ProducerContinuesOnceAtItsLowestRefusedSequence) {
+  undelete_topic(true);
+  EXPECT_EQ(get_append_status(6), Status::kRetry);
+  EXPECT_EQ(get_append_status(5), Status::kRetry);
+  primary.run_tick(31s);
+  EXPECT_EQ(get_append_status(6), Status::kRetry);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(5)).base_offset, Offset{1});
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(6)).base_offset, Offset{2});
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(5)).base_offset, Offset{1});
+  EXPECT_EQ(get_append_status(8), Status::kRetry);
+  primary.run_tick(31s);
+  EXPECT_EQ(get_append_status(8), Status::kOutOfOrderSequence);
+}
+
+TEST_F(UndeletedTopic, RefusesGapIfNoOtherTopicHadItsName) {
+  undelete_topic(false);
+  EXPECT_EQ(get_append_status(5), Status::kRetry);
+  primary.run_tick(31s);
+  EXPECT_NE(get_append_status(5), Status::kOk);
+}
+
 }  // namespace
 }  // namespace vrlog::partition
