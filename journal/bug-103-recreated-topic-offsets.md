@@ -17,5 +17,7 @@
 - **Test:** `tests/regressions/test_103_recreated_topic_offsets.py`.
 - **Cost:** Reusing a name waits for `session_timeout` beside a silent coordinator member, and for as long as a coordinator
   partition with such a member has no primary (`--purge --force` ends that wait).
-- **What remains:** A member that stays cut off from the control group and becomes the coordinator afterwards accepts the old ID
-  from another such node, or from itself (bug 119).
+- **Third fix:** A member that stayed cut off from the control group, and became the coordinator afterwards, accepted the old ID. A
+  name is now free only once a majority of each coordinator partition knows of the deletion, and a new primary without current
+  metadata serves only after a majority has told it which topics are deleted (`DeletionSurvey`). That costs one round trip in a
+  failover without a control session. A member of release 1.4.0 reports no deletion.

@@ -88,6 +88,17 @@ struct AgentOptions {
   ControlOptions control;
 };
 
+// What the metadata of a peer says about deletions.
+struct PeerTopics {
+  MetadataVersion version;
+  TopicId next_topic_id;
+  std::set<TopicId> live_topics;
+
+  bool is_deleted(TopicId topic) const {
+    return topic < next_topic_id && !live_topics.contains(topic);
+  }
+};
+
 struct AgentStatistics {
   std::uint64_t session_count = 0;
   std::uint64_t delta_count = 0;
@@ -170,6 +181,9 @@ class Agent {
   // Calls AgentHost::report_peer_generations on node. It needs no control quorum.
   virtual void request_peer_generations(NodeId node,
                                         Function<void(Result<std::string>)> on_done) = 0;
+  // Fails unless node answers. The result has only a version if its metadata is not newer than
+  // this node's, or its release precedes 1.5. It needs no control quorum.
+  virtual void request_topics(NodeId node, Function<void(Result<PeerTopics>)> on_done) = 0;
   // Calls AgentHost::report_load on nodes.front(). It needs no control quorum.
   virtual void request_load(const std::vector<NodeId>& nodes, Duration timeout,
                             Function<void(Result<std::string>)> on_done) = 0;

@@ -7,6 +7,7 @@ from kafka.protocol.types import Array, Int16, Int32, String
 
 from faults.network import add_reverse_links, drop_packets, make_links
 from faults.node_client import define_request
+from faults.node_faults import kill_nodes
 from harness.commands import wait_until
 
 OffsetDeleteRequest = define_request(
@@ -59,3 +60,22 @@ def test_lagging_node_denies_no_new_offset_and_confirms_no_deletion(cluster, con
         connect_client(cluster, 2).commit_offsets("group", {0: 7})
         assert client.fetch_committed_offset("group") != (0, -1)
         assert client.call_api(OffsetDeleteRequest("group", [("events", [0])])).error_code != 0
+
+
+def test_cut_off_member_that_becomes_coordinator_refuses_old_topic(cluster, connect_client):
+    def commit_offset(topic):
+        client.send_commit("group", {0: 7}, topic=topic)
+        return client.read_commit_error() == 0
+
+    cluster.call_node(4, "topic.create", name="other", assignments=[[1, 2, 3]])
+    for partition in cluster.list_partitions("__consumer_offsets"):
+        cluster.call_node(1, "partition.move", topic="__consumer_offsets",
+                          partition=partition["partition"], nodes=[2, 3, 4])
+    cluster.wait_until_recovered()
+    wait_until(lambda: all(partition["leader"] == 2 for partition in
+                           cluster.list_partitions("__consumer_offsets")), "the primaries")
+    cluster.run_admin("node", "drain", 3)
+    with hide_recreation_from_node_4(cluster), kill_nodes(cluster, [2]):
+        client = connect_client(cluster, 4)
+        wait_until(lambda: commit_offset("other"), "a new coordinator")
+        assert not commit_offset("events")

@@ -150,6 +150,10 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
         });
   }
 
+  void request_topics(NodeId node, Function<void(Result<PeerTopics>)> on_done) override {
+    partition_survey_.request_topics(node, std::move(on_done));
+  }
+
   void request_load(const std::vector<NodeId>& nodes, Duration timeout,
                     Function<void(Result<std::string>)> on_done) override {
     request_json(nodes.front(),

@@ -11,6 +11,15 @@ constexpr Duration kMinInterval = 700ms;
 constexpr Duration kIntervalPerNode = 10ms;
 constexpr std::size_t kMaxPeerCount = 3;
 
+Result<PeerTopics> parse_peer_topics(const AdminReply& reply) {
+  const Json json = TRY(parse_json(reply.result_json));
+  if (!json.contains("topics")) return PeerTopics{reply.version};
+  const Arguments topics = TRY(Arguments::parse_object(json.at("topics"), "next_id live_ids"));
+  const auto live_ids = TRY(topics.get_value<std::vector<TopicId>>("live_ids"));
+  const auto next_id = TRY(topics.get_value<TopicId>("next_id"));
+  return PeerTopics{reply.version, next_id, {live_ids.begin(), live_ids.end()}};
+}
+
 }  // namespace
 
 PartitionSurvey::PartitionSurvey(AgentContext& context, const MetadataCache& cache,
@@ -23,11 +32,37 @@ AdminReply PartitionSurvey::make_reply(const AdminRequest& request) const {
   const ClusterMetadata& metadata = cache_.get_latest();
   Json counts = Json::object();
   if (metadata.version > request.base_version) {
+    std::vector<TopicId> live_ids;
     for (const auto& [id, topic] : metadata.topics) {
       if (topic->partitions.size() > 1) counts[std::to_string(id.value)] = topic->partitions.size();
+      if (id >= kFirstUserTopic && !topic->config.deletion) live_ids.push_back(id);
     }
+    counts["topics"] = {{"next_id", metadata.next_topic_id}, {"live_ids", live_ids}};
   }
   return {metadata.version, serialize_json(counts)};
+}
+
+void PartitionSurvey::request_topics(NodeId node, Function<void(Result<PeerTopics>)> on_done) {
+  context_.transport.call_node<AdminReply>(
+      node, AdminRequest{std::string(kOperation), "{}", cache_.get_published()->version},
+      context_.options.control.session_timeout,
+      [this, node, on_done = std::move(on_done)](const Result<AdminReply>& reply) mutable {
+        const bool is_refused = !reply && reply.error().code != ErrorCode::kTimeout &&
+                                context_.network.is_connected(node, net::Lane::kRequest);
+        if (!is_refused) return on_done(reply.and_then(parse_peer_topics));
+        request_version(node, std::move(on_done));
+      });
+}
+
+// Every release answers this call.
+void PartitionSurvey::request_version(NodeId node, Function<void(Result<PeerTopics>)> on_done) {
+  context_.transport.call_node<DiscoverReply>(
+      node, DiscoverRequest{.node = context_.options.node},
+      context_.options.control.session_timeout,
+      [on_done = std::move(on_done)](const Result<DiscoverReply>& reply) mutable {
+        on_done(
+            reply.map([](const DiscoverReply& body) { return PeerTopics{body.contacts.version}; }));
+      });
 }
 
 void PartitionSurvey::query_peers() {

@@ -14,8 +14,11 @@ class PartitionSurvey {
 
   // Has no counts unless the local metadata is newer than request.base_version.
   AdminReply make_reply(const AdminRequest& request) const;
+  // See Agent::request_topics.
+  void request_topics(NodeId node, Function<void(Result<PeerTopics>)> on_done);
 
  private:
+  void request_version(NodeId node, Function<void(Result<PeerTopics>)> on_done);
   void query_peers();
   void handle_reply(const Result<AdminReply>& reply);
 

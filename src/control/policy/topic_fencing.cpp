@@ -57,7 +57,8 @@ bool are_groups_fenced(const ClusterView& view, const Topic& topic, MetadataVers
 }
 
 // A coordinator refuses the commits of a topic once it knows of the deletion. A silent member is
-// not awaited if its partition has a primary that knows.
+// not awaited if its partition has a primary and a majority that know
+// (node/replica/deletion_survey.h).
 bool are_coordinators_informed(const ClusterView& view, const TopicDeletion& deletion,
                                const DeletionTimer& timer) {
   const Topic* offsets = view.get_metadata().find_topic(kConsumerGroupTopic);
@@ -65,11 +66,16 @@ bool are_coordinators_informed(const ClusterView& view, const TopicDeletion& del
     const GroupObservation* report = view.find_serving_report({kConsumerGroupTopic, index});
     const bool is_primary_informed =
         report != nullptr && has_applied_deletion(view, report->leader, deletion);
-    for (const format::Member& member : offsets->partitions[index]->membership.members) {
-      if (!has_applied_deletion(view, member.node, deletion) &&
-          !(is_primary_informed && is_silent(view, member.node, timer)))
+    const format::Membership& membership = offsets->partitions[index]->membership;
+    std::size_t informed_count = 0;
+    for (const format::Member& member : membership.members) {
+      if (has_applied_deletion(view, member.node, deletion)) {
+        ++informed_count;
+      } else if (!is_primary_informed || !is_silent(view, member.node, timer)) {
         return false;
+      }
     }
+    if (informed_count < membership.get_majority_size()) return false;
   }
   return true;
 }

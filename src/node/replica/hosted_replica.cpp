@@ -349,7 +349,8 @@ void HostedReplica::advance_replica() {
   update_witness();
   apply_entries();
   if (is_closed()) return;
-  if (!is_leading() && can_start_leading() && skip_lost_leader_epochs()) {
+  if (!is_leading() && can_start_leading() && context_.owner.prepare_leading(*this) &&
+      skip_lost_leader_epochs()) {
     leading_view_ = replica_.get_leading_view();
     led_epoch_ = leader_epoch_;
     if (vsr::RecordStore* records = machine_->get_record_store())

@@ -17,6 +17,8 @@ class ReplicaOwner {
 
   // Must call handle_wal_progress on the group's replica once sequence is durable.
   virtual void watch_wal_sequence(GroupId group, storage::WalSequence sequence) = 0;
+  // Returns whether the replica, which is the primary, may start to serve requests.
+  virtual bool prepare_leading(HostedReplica& replica) = 0;
   // The replica's primary changed, or it started or stopped leading.
   virtual void handle_primary_change(HostedReplica& replica) = 0;
   // Resumes the ticks and heartbeats of a quiescent replica.

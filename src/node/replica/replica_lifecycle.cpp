@@ -86,8 +86,13 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
       [&](vsr::StateMachineHost& host) -> Result<std::unique_ptr<vsr::StateMachine>> {
     if (group == kControlGroup) return dependencies_.node.get_agent().create_state_machine(host);
     if (group.topic == kConsumerGroupTopic) {
-      return kafka::create_coordinator(context_.loop, host, [this](TopicId topic) {
-        return metadata_ ? get_topic_status(*metadata_, topic) : kafka::TopicStatus::kLive;
+      return kafka::create_coordinator(context_.loop, host, [this, &slot](TopicId topic) {
+        using enum kafka::TopicStatus;
+        if (!metadata_) return kLive;
+        if (slot.deletion_survey && slot.deletion_survey->is_deleted(topic, metadata_->version) &&
+            !has_current_metadata())
+          return kDeleted;
+        return get_topic_status(*metadata_, topic);
       });
     }
     // A quiescent replica gets one tick in a third of this time.
@@ -493,6 +498,7 @@ void ReplicaSet::close_replica(GroupId group, Task on_closed) {
             closed_objects_.push_back(frozen);
           }
           slot.unusable_segments.reset();
+          slot.deletion_survey.reset();
           slot.replica.reset();
           if (!is_closing_) context_.snapshots.release_in_background(std::move(frozen));
           on_closed();

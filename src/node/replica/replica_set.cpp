@@ -165,6 +165,13 @@ void ReplicaSet::sweep_willingness() {
       [this](GroupId group) { send_willingness(*find_replica(group), is_willing_to_lead_); });
 }
 
+bool ReplicaSet::prepare_leading(HostedReplica& replica) {
+  if (replica.get_group().topic != kConsumerGroupTopic) return true;
+  std::unique_ptr<DeletionSurvey>& survey = slots_.at(replica.get_group()).deletion_survey;
+  if (!survey) survey = std::make_unique<DeletionSurvey>(context_, dependencies_.node, replica);
+  return survey->poll_members() || has_current_metadata();
+}
+
 void ReplicaSet::handle_primary_change(HostedReplica& replica) {
   dependencies_.router.handle_primary_hint(replica.get_group(), replica.get_primary());
   Slot& slot = slots_.at(replica.get_group());

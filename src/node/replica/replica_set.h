@@ -12,6 +12,7 @@
 #include "node/freshness/epoch_survey.h"
 #include "node/freshness/founding_proof.h"
 #include "node/node_services.h"
+#include "node/replica/deletion_survey.h"
 #include "node/replica/entry_cache_budget.h"
 #include "node/replica/group_sweep.h"
 #include "node/replica/group_timers.h"
@@ -71,6 +72,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Also creates the group's replica if the metadata assigns one and the set has none.
   void reconcile_replica(GroupId group);
   bool is_process_registered() const;
+  bool has_current_metadata() const {
+    return context_.loop.get_monotonic_time() < context_.settings_deadline;
+  }
   // Lets the waiting sole members resume, unless a later epoch is known.
   void confirm_restore();
   // Closes every replica and the store. The set can then only be destroyed.
@@ -199,6 +203,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     // A restore has lost the assignment's epoch, so a node that has left can have the only copy.
     bool is_assigned_epoch_lost = false;
     std::unique_ptr<EpochSurvey> epoch_survey;
+    std::unique_ptr<DeletionSurvey> deletion_survey;
     std::unique_ptr<UnusableSegments> unusable_segments;
   };
 
@@ -216,6 +221,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
 
   // ReplicaOwner
   void watch_wal_sequence(GroupId group, storage::WalSequence sequence) override;
+  bool prepare_leading(HostedReplica& replica) override;
   void handle_primary_change(HostedReplica& replica) override;
   void activate_replica(GroupId group) override { ticks_.activate_group(group); }
   void prepare_handover(NodeId node) override {
