@@ -268,7 +268,8 @@ Result<DataDirectory> inspect_directory(io::Disk& disk, const DirectoryOptions& 
   DataDirectory directory = TRY(open_directory(disk, options, errors));
   if (directory.is_empty) return directory;
   for (const std::string& name : TRY(disk.list_directory(options.path))) {
-    if (name.ends_with(kNodeFileSuffix)) TRY(read_node_file(disk, directory, name, errors));
+    if (name.ends_with(kNodeFileSuffix) && !is_overflow_marker(name))
+      TRY(read_node_file(disk, directory, name, errors));
   }
   TRY(errors.confirm_bad_blocks(disk));
   if (directory.node.next_shard_count != 0) {

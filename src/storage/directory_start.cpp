@@ -50,6 +50,7 @@ class DirectoryStarter {
       if (directory.is_empty) return {};
       TRY(remove_superseded_replicas(disk_, directory, superseded[directory.options.path]));
       for (RecoveredShard& shard : directory.shards) TRY(start_shard(loop_, shard));
+      TRY(remove_unused_overflow_markers(disk_, directory.options.path));
       return disk_.sync_directory(directory.options.path);
     });
   }

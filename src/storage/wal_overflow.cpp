@@ -125,7 +125,8 @@ void WalOverflow::write_file(PendingFile pending) {
   auto file = std::make_shared<const std::string>(
       get_overflow_file_name(context_.record.wal.salt, context_.wal.get_durable_position() - 1,
                              context_.loop.generate_random()));
-  auto write_frames = [path = context_.path, name = *file, pending](io::Disk& disk) {
+  auto write_frames = [path = context_.path, name = *file, pending](io::Disk& disk) -> Result<> {
+    TRY(write_overflow_marker(disk, path));
     BufferBuilder frames(pending.size);
     for (const WalEntry& entry : pending.entries) frames.append(entry.frame);
     return replace_file(disk, path, name, frames);
@@ -188,7 +189,10 @@ void WalOverflow::delete_unused_files() {
                             nullptr);
     return true;
   });
-  if (!files_.empty()) cleanup_timer_->start_timer(kCleanupInterval);
+  if (!files_.empty()) return cleanup_timer_->start_timer(kCleanupInterval);
+  file_queue_.submit_work(
+      [path = context_.path](io::Disk& disk) { return remove_unused_overflow_marker(disk, path); },
+      nullptr);
 }
 
 }  // namespace vrlog::storage

@@ -8,6 +8,20 @@ namespace vrlog::storage {
 namespace {
 
 constexpr std::string_view kOverflowPrefix = "overflow-";
+// The first version that no release before 1.5.0 supports.
+constexpr FormatVersion kMarkerVersion{7};
+
+struct MarkerLocation {
+  std::string data_path;
+  std::string name;
+};
+
+MarkerLocation get_marker_location(const std::string& shard_path) {
+  const std::size_t separator_index = shard_path.rfind('/');
+  return {shard_path.substr(0, separator_index),
+          fmt::format("{}{}{}", kOverflowMarkerPrefix, shard_path.substr(separator_index + 1),
+                      kNodeFileSuffix)};
+}
 
 std::string get_ring_prefix(std::uint32_t salt) {
   return fmt::format("{}{:08x}-", kOverflowPrefix, salt);
@@ -52,16 +66,39 @@ std::string get_overflow_file_name(std::uint32_t salt, WalPosition position,
   return fmt::format("{}{}-{:016x}", get_ring_prefix(salt), position, unique_id);
 }
 
-std::optional<std::string> find_overflow_file(io::Disk& disk, const std::string& data_path) {
-  for (std::uint32_t index = 0;; ++index) {
-    const std::string shard_path = get_shard_path(data_path, index);
-    const Result<std::vector<std::string>> names = disk.list_directory(shard_path);
-    if (!names) return std::nullopt;
-    for (const std::string& name : *names) {
-      if (name.starts_with(kOverflowPrefix) && !name.ends_with(kTemporarySuffix))
-        return fmt::format("{}/{}", shard_path, name);
-    }
+bool is_overflow_marker(std::string_view name) {
+  return name.starts_with(kOverflowMarkerPrefix) && name.ends_with(kNodeFileSuffix);
+}
+
+Result<> write_overflow_marker(io::Disk& disk, const std::string& shard_path) {
+  const MarkerLocation marker = get_marker_location(shard_path);
+  return replace_file(disk, marker.data_path, marker.name,
+                      format::encode_frame(NodeFile{}, kMarkerVersion));
+}
+
+Result<> remove_unused_overflow_marker(io::Disk& disk, const std::string& shard_path) {
+  for (const std::string& name : TRY(list_names(disk, shard_path))) {
+    if (name.starts_with(kOverflowPrefix)) return {};
   }
+  const MarkerLocation marker = get_marker_location(shard_path);
+  TRY(remove_tree(disk, marker.data_path + '/' + marker.name));
+  return disk.sync_directory(marker.data_path);
+}
+
+Result<> remove_unused_overflow_markers(io::Disk& disk, const std::string& data_path) {
+  for (const std::string& name : TRY(list_names(disk, data_path))) {
+    if (!is_overflow_marker(name)) continue;
+    const std::string shard_name =
+        name.substr(kOverflowMarkerPrefix.size(),
+                    name.size() - kOverflowMarkerPrefix.size() - kNodeFileSuffix.size());
+    TRY(remove_unused_overflow_marker(disk, fmt::format("{}/{}", data_path, shard_name)));
+  }
+  return {};
+}
+
+bool has_overflow_marker(io::Disk& disk, const std::string& data_path) {
+  const Result<std::vector<std::string>> names = disk.list_directory(data_path);
+  return names && std::ranges::any_of(*names, is_overflow_marker);
 }
 
 Result<std::vector<ScannedOverflowFile>> scan_overflow_files(io::Disk& disk,

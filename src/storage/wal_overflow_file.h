@@ -6,12 +6,23 @@
 // and counts as a write of that ring at the position in its name. See docs/formats.md.
 namespace vrlog::storage {
 
+// Precedes the name of the shard's directory. The refusal of an older release quotes it.
+inline constexpr std::string_view kOverflowMarkerPrefix = "overflow-needs-release-1.5.0-";
+
 // unique_id distinguishes the files of one position.
 std::string get_overflow_file_name(std::uint32_t salt, WalPosition position,
                                    std::uint64_t unique_id);
 
-// Returns the path of an overflow file of any shard of a data directory. Blocks.
-std::optional<std::string> find_overflow_file(io::Disk& disk, const std::string& data_path);
+// While a shard has overflow files, its data directory has a marker for it. Releases before 1.5.0
+// parse the marker as a node file of an unsupported version, and refuse the directory.
+bool is_overflow_marker(std::string_view name);
+// These four block.
+Result<> write_overflow_marker(io::Disk& disk, const std::string& shard_path);
+// Does nothing while the shard has an overflow file.
+Result<> remove_unused_overflow_marker(io::Disk& disk, const std::string& shard_path);
+// The same for every marker, including those of shards that no longer exist.
+Result<> remove_unused_overflow_markers(io::Disk& disk, const std::string& data_path);
+bool has_overflow_marker(io::Disk& disk, const std::string& data_path);
 
 struct ScannedOverflowFile {
   std::string name;

@@ -10,4 +10,9 @@ namespace vrlog::node {
 // files.
 Result<> check_overflow_files(const NodeOptions& options, const BuildInfo& build);
 
+// Whether error comes from check_overflow_files or make_overflow_error, or is an older release's
+// own refusal of the marker.
+bool is_overflow_error(const Error& error);
+tl::unexpected<Error> make_overflow_error(const BuildInfo& build);
+
 }  // namespace vrlog::node

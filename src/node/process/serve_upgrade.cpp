@@ -37,7 +37,7 @@ class Upgrade {
     preflight_ = {.peer_addresses = TRY(runtime_.list_preflight_peers()),
                   .socket_name = TRY(make_upgrade_socket_name(options))};
     report_progress("running the preflight of " + request_.binary);
-    TRY(start_successor(request_.binary));
+    TRY(wait_for_preflight());
     TRY(wait_for_permit());
     was_caught_up_ = runtime_.wait_until_caught_up(kHealthCheckTimeout).has_value();
     report_progress("handing over primaries");
@@ -102,9 +102,23 @@ class Upgrade {
     return {};
   }
 
+  // Repeats the preflight while an older release refuses the overflow files.
+  Result<> wait_for_preflight() {
+    const MonotonicTime deadline =
+        get_current_time() + std::chrono::milliseconds(request_.permit_timeout_ms);
+    while (true) {
+      Result<> result = start_successor(request_.binary);
+      if (result || !is_overflow_error(result.error()) || get_current_time() >= deadline)
+        return result;
+      report_progress("waiting to repeat the preflight: " + result.error().message);
+      TRY(check_not_cancelled(1s));
+      runtime_.reload_certificates(process_.signals.take_reload_request());
+    }
+  }
+
   // Neither the command nor the waiting successor sends anything, so input means that it has ended.
   Result<> check_not_cancelled(Duration wait_time = {}) {
-    const int successor = successor_->get_channel().get_descriptor();
+    const int successor = successor_ ? successor_->get_channel().get_descriptor() : -1;
     const int ready = wait_until_readable(
         {command_.get_descriptor(), successor, process_.signals.get_descriptor()}, wait_time);
     const auto cancel_because = [](const char* reason) {
@@ -112,7 +126,7 @@ class Upgrade {
     };
     if (process_.signals.is_stop_requested()) return cancel_because("the node is stopping");
     if (ready == command_.get_descriptor()) return cancel_because("the command has ended");
-    if (ready == successor) return cancel_because("the new process has ended");
+    if (successor_ && ready == successor) return cancel_because("the new process has ended");
     return {};
   }
 

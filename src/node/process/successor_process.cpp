@@ -8,6 +8,7 @@
 
 #include <array>
 #include <thread>
+#include "node/process/overflow_check.h"
 
 namespace vrlog::node {
 namespace {
@@ -74,6 +75,7 @@ Result<std::unique_ptr<SuccessorProcess>> SuccessorProcess::start_process(
   auto successor = std::make_unique<SuccessorProcess>(process, std::move(channel), signals);
   if (Result<> result = successor->run_preflight(request); !result) {
     const Error error = successor->explain_error(result.error());
+    if (is_overflow_error(error)) return make_overflow_error(successor->get_hello().build);
     return make_error(error.code, "{} failed its preflight, and nothing has changed: {}", binary,
                       error.message);
   }

@@ -88,7 +88,19 @@ TEST_F(WalOverflowTest, FileOfAnEarlierBootIsDeletedAfterTheCheckpoints) {
   verify_promises(directory.shards[0], expected, false);
 }
 
-// A release before 1.5.0 finds the same.
+TEST_F(WalOverflowTest, BootRemovesAMarkerWithoutOverflowFiles) {
+  append_large_entries();
+  machine.kill_processes();
+  io::Disk& disk = machine.start_process().get_loop().get_disk();
+  ASSERT_TRUE(write_overflow_marker(disk, "/data/shard-7"));
+  ASSERT_TRUE(boot_node());
+  machine.kill_processes();
+  std::vector<std::string> names =
+      machine.start_process().get_loop().get_disk().list_directory("/data").value();
+  std::erase_if(names, std::not_fn(is_overflow_marker));
+  EXPECT_THAT(names, testing::ElementsAre("overflow-needs-release-1.5.0-shard-0.frame"));
+}
+
 TEST_F(WalOverflowTest, RecordNamesTheEntriesOfAMissingFile) {
   append_large_entries();
   machine.kill_processes();
