@@ -34,3 +34,9 @@ def create_topic_on_node_1(cluster, partition_count):
 def set_available_size(disk, available_size):
     size = shutil.disk_usage(disk.mount_point).free - available_size
     run_command("fallocate", "--length", size, disk.mount_point / "filler")
+
+
+def sort_disks(cluster, disks):
+    """Returns the disk with node 1's replica of "events" first."""
+    replica, = wait_until(lambda: cluster.list_replicas(1, "events"), "the replica of events")
+    return sorted(disks, key=lambda disk: str(disk.mount_point) != replica["data_directory"])

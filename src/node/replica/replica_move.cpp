@@ -37,11 +37,14 @@ std::optional<std::vector<format::Entry>> collect_entries(const vsr::Replica& pr
 
 }  // namespace
 
-bool ReplicaMove::can_move(const HostedReplica& replica) {
+bool ReplicaMove::can_move(const HostedReplica& replica, const storage::ShardStore& store) {
   const vsr::Replica& protocol = replica.get_protocol();
   const vsr::RecordStore* records = replica.get_machine().get_record_store();
-  if (records == nullptr || records->find_damaged_range() || !replica.is_voting() ||
-      replica.is_suspended() || !protocol.is_fresh() || protocol.get_fork()) {
+  // Without space for a state transfer, a replica that is behind never completes a view change.
+  const bool is_blocked = protocol.get_role() == vsr::Role::kViewChange && store.is_disk_full();
+  if (records == nullptr || records->find_damaged_range() ||
+      (!replica.is_voting() && !is_blocked) || replica.is_suspended() || !protocol.is_fresh() ||
+      protocol.get_fork()) {
     return false;
   }
   const vsr::ReplicaStatus status = protocol.get_status();
@@ -50,9 +53,14 @@ bool ReplicaMove::can_move(const HostedReplica& replica) {
   if (const format::Entry* head = protocol.find_entry(status.head);
       head != nullptr && head->end_offset > state.offset_limit)
     return false;
+  // Committed entries of a later view can have replaced the log that state names.
+  if (is_blocked && state.log_head.op > state.checkpoint.entry.op) {
+    const format::Entry* recorded_head = protocol.find_entry(state.log_head.op);
+    if (recorded_head == nullptr || recorded_head->get_id() != state.log_head) return false;
+  }
   return !status.has_holes && !protocol.is_writing_state() && state.damage == format::LogDamage{} &&
          status.view == format::EpochView{state.membership.epoch, state.view} &&
-         status.log_view == status.view && state.log_view == status.log_view;
+         (is_blocked || status.log_view == status.view) && state.log_view == status.log_view;
 }
 
 ReplicaMove::ReplicaMove(GroupId group, ReplicaSet& source, ReplicaSet& target)
@@ -106,7 +114,8 @@ void ReplicaMove::handle_tick() {
 }
 
 bool ReplicaMove::prepare_source(HostedReplica& replica) {
-  if (!can_move(replica) || replica.get_checkpointer().is_busy()) return false;
+  if (!can_move(replica, source_->get_context().store) || replica.get_checkpointer().is_busy())
+    return false;
   const vsr::Replica& protocol = replica.get_protocol();
   storage::ShardStore& store = source_->get_context().store;
   // While the replica is closed, no checkpoint can free the space of its entries in either WAL.

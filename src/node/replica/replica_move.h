@@ -14,7 +14,7 @@ namespace vrlog::node {
 class ReplicaMove {
  public:
   // Whether the replica's durable state and its log in memory are all that it has promised.
-  static bool can_move(const HostedReplica& replica);
+  static bool can_move(const HostedReplica& replica, const storage::ShardStore& store);
 
   ReplicaMove(GroupId group, ReplicaSet& source, ReplicaSet& target);
 

@@ -69,7 +69,8 @@ void VolumeBalancer::start_move(ReplicaSet& source, ReplicaSet& target) {
     std::uint64_t size = records != nullptr ? records->get_stored_size() : 0;
     // Compression can make the files much smaller than their records.
     if (size > max_size) size = poll_file_size(source, replica.get_group());
-    if (size > largest.first && size <= max_size && ReplicaMove::can_move(replica))
+    if (size > largest.first && size <= max_size &&
+        ReplicaMove::can_move(replica, source.get_context().store))
       largest = {size, replica.get_group()};
   });
   if (largest.first == 0) return;
