@@ -11,6 +11,8 @@
 namespace vrlog::storage {
 
 inline constexpr std::string_view kCheckpointPrefix = "checkpoint-";
+// In a replica's directory: the incomplete segment files of a move between disks.
+inline constexpr std::string_view kIncomingName = "incoming";
 inline constexpr std::string_view kNodeFileSuffix = ".frame";
 inline constexpr std::string_view kTemporarySuffix = ".tmp";
 inline constexpr io::OpenOptions kDirectWriteOptions{

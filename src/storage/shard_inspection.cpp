@@ -350,7 +350,8 @@ class ShardInspector {
         recovered.is_moved = true;
       }
       replica.has_directories |= file_path == get_segment_path(path);
-      if (name.starts_with(kCheckpointPrefix) && name != checkpoint_name) {
+      if (name == kIncomingName ||
+          (name.starts_with(kCheckpointPrefix) && name != checkpoint_name)) {
         replica.obsolete_files.push_back(std::move(file_path));
       }
     }

@@ -10,7 +10,7 @@ constexpr Duration kMinStableAge = 3s;
 
 // No replica opens the incomplete files in this directory.
 std::string get_incoming_path(const std::string& replica_path) {
-  return replica_path + "/incoming";
+  return fmt::format("{}/{}", replica_path, storage::kIncomingName);
 }
 
 }  // namespace
