@@ -37,7 +37,8 @@ ShardStore::ShardStore(io::EventLoop& loop, const std::shared_ptr<ShardImage>& i
             if (context_.wal.is_full()) reclaimer_.schedule_reclaim();
           }),
       commit_hints_(loop, image->path, image->commit_hints),
-      max_entry_size_(context_.wal.get_max_entry_size()) {
+      max_entry_size_(context_.wal.get_max_entry_size()),
+      shard_count_(image->shard_count) {
   context_.record_version(checkpoints_.get_log().get_newest_version());
   reclaimer_.set_unreadable_position(image->scan.first_unreadable_position);
   overflow_.open_files(image->overflow_files);
@@ -207,6 +208,27 @@ bool ShardStore::is_backlogged(GroupId group) {
       exceeds_unapplied_limit(group);
   if (is_backlogged) backlogged_groups_.insert(group);
   return is_backlogged;
+}
+
+bool ShardStore::admit_peer_entries(std::size_t size) {
+  // Covers the first entry of a view, and a deletion of records.
+  constexpr std::size_t kMaxExemptSize = 1024;
+  if (size <= kMaxExemptSize) return true;
+  // The log of a view change is stored at once, and may exceed the limit by itself.
+  size = std::min(size, max_entry_size_);
+  const auto is_within_limit = [&](WalPosition tail) {
+    const std::uint64_t used_size =
+        context_.wal.get_head() - tail + context_.wal.get_queued_size() + size;
+    return used_size <= context_.record.wal.size / 8 * 5 ||
+           (!is_disk_full() && used_size * shard_count_ <= get_disk_space().available_bytes);
+  };
+  // The recorded tail lags, but costs no visit of the groups.
+  if (is_within_limit(context_.wal.get_tail()) ||
+      is_within_limit(reclaimer_.find_oldest_position()))
+    return true;
+  reclaimer_.request_space();
+  overflow_.request_space();
+  return false;
 }
 
 // Unapplied entries can only be rewritten, never freed. Groups that hold more than their share wait

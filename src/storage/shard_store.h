@@ -92,6 +92,9 @@ class ShardStore {
 
   // While true, the host admits no client request for the group. append_entry still works.
   bool is_backlogged(GroupId group);
+  // Whether size more bytes of entries leave a part of the ring free, or the disk has space for all
+  // that the ring holds. If not, it starts to free the ring.
+  bool admit_peer_entries(std::size_t size);
   const io::DiskSpace& get_disk_space() const { return context_.space.get_space(); }
   bool is_disk_nearly_full() const { return context_.space.is_nearly_full(); }
   bool is_disk_full() const { return context_.space.is_full(); }
@@ -157,6 +160,7 @@ class ShardStore {
   CheckpointStore checkpoints_;
   CommitHints commit_hints_;
   std::size_t max_entry_size_;
+  std::uint32_t shard_count_;
   // What the current pass of scrub_wal has not read yet.
   WalRange scrub_range_;
   std::unique_ptr<io::DiskQueue> scrub_queue_ =

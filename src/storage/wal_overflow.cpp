@@ -88,13 +88,17 @@ void WalOverflow::move_stalled_entries() {
   if (context_.is_stopped()) return;
   std::vector<WalEntry> entries;
   std::uint64_t size = 0;
+  std::uint64_t unwritten_size = 0;
   for (const WalEntry& candidate : std::exchange(candidates_, {})) {
     const WalEntry* entry = find_current_entry(candidate);
     if (entry == nullptr || !entry->is_in_ring()) continue;
     entries.push_back(*entry);
     size += entry->frame.size();
+    if (!entry->overflow_file) unwritten_size += entry->frame.size();
   }
-  if (size <= get_max_stalled_size()) {
+  // A part of the files would free nothing in the ring, and take the space that checkpoints need.
+  if (size <= get_max_stalled_size() ||
+      unwritten_size > context_.space.get_space().available_bytes) {
     is_busy_ = false;
     return callbacks_.on_checked();
   }
@@ -134,6 +138,7 @@ void WalOverflow::write_file(PendingFile pending) {
   file_queue_.submit_work(std::move(write_frames), [this, file, pending = std::move(pending)] {
     if (context_.is_stopped()) return;
     add_file(file);
+    context_.space.report_write(pending.size);
     for (const WalEntry& entry : pending.entries) {
       if (find_current_entry(entry) != nullptr)
         catalog_.get_live_slot(entry.group).live->index.set_overflow_file(entry.id, file);

@@ -113,9 +113,14 @@ void WalReclaimer::reclaim_space() {
   // Rewriting entries that fill most of the space they span would gain nothing and never end.
   const std::uint64_t max_unapplied_age =
       std::clamp((context_.unapplied_size / 4 * 5) + (geometry.size / 8), max_age, geometry.size);
-  relocate_entries(std::max(purge_position, head - max_unapplied_age));
+  WalPosition relocation_limit = head - max_unapplied_age;
+  // An applied entry can hold the tail until the disk has space. Copies of later ones free nothing.
+  if (context_.space.is_full())
+    relocation_limit = std::min(relocation_limit, find_oldest_applied_position());
+  relocate_entries(std::max(purge_position, relocation_limit));
   advance_tail();
-  request_checkpoints(std::max(purge_position, context_.wal.is_full() ? head - max_age : 0));
+  const bool needs_space = std::exchange(is_space_requested_, false) || context_.wal.is_full();
+  request_checkpoints(std::max(purge_position, needs_space ? head - max_age : 0));
   finish_purges();
 }
 
@@ -174,12 +179,18 @@ bool WalReclaimer::is_keeping_unreadable_block() const {
          });
 }
 
+WalPosition WalReclaimer::find_oldest_applied_position() const {
+  WalPosition oldest = kNoWalPosition;
+  for (const auto& [slot_index, applied] : applied_groups_)
+    oldest = std::min(oldest, applied.position);
+  return oldest;
+}
+
 WalPosition WalReclaimer::find_oldest_position() const {
   WalPosition oldest = std::min(context_.wal.get_head(), catalog_.get_pinned_position());
   if (is_keeping_unreadable_block() && !needs_space_now())
     oldest = std::min(oldest, unreadable_position_);
-  for (const auto& [slot_index, applied] : applied_groups_)
-    oldest = std::min(oldest, applied.position);
+  oldest = std::min(oldest, find_oldest_applied_position());
   for (const auto& [slot, min_position, is_scheduled] : tracked_slots_) {
     if (min_position < oldest) oldest = std::min(oldest, slot->live->index.get_oldest_position());
   }

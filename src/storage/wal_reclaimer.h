@@ -30,6 +30,11 @@ class WalReclaimer {
     if (is_awaited() || has_head_advanced()) schedule_reclaim();
   }
   void schedule_reclaim();
+  // The next pass requests checkpoints as it does for a full ring.
+  void request_space() {
+    is_space_requested_ = true;
+    schedule_reclaim();
+  }
   // Reports once the tail has passed all present writes.
   void purge_wal(Task on_done);
 
@@ -67,6 +72,7 @@ class WalReclaimer {
   void update_applied_group(const ReplicaSlot& slot);
   void visit_tracked_slots();
   bool visit_slot(TrackedSlot& tracked);
+  WalPosition find_oldest_applied_position() const;
   void relocate_entries(WalPosition limit);
   // Requests the checkpoints that select_due_groups chooses.
   void request_checkpoints(WalPosition needed_position);
@@ -90,6 +96,7 @@ class WalReclaimer {
   bool is_tail_advancing_ = false;
   bool has_many_active_groups_ = false;
   bool is_reclaim_scheduled_ = false;
+  bool is_space_requested_ = false;
   std::unique_ptr<io::Timer> reclaim_timer_;
   WalPosition unreadable_position_ = 0;
   Lifetime lifetime_;

@@ -26,6 +26,9 @@ class Effects {
   // True while the host applies nothing and its WAL is short of space. Entries that the replica
   // wrote then could not be freed, and could block the writes that let the host resume.
   virtual bool should_defer_entries() { return false; }
+  // Whether the WAL accepts size more bytes of a peer's entries. If not, the replica asks again at
+  // a later tick.
+  virtual bool has_entry_space(std::size_t /*size*/) { return true; }
 };
 
 }  // namespace vrlog::vsr

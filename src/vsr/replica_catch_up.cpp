@@ -39,6 +39,8 @@ void Replica::fetch_entries() {
     }
     if (primary->first_cached_op <= next_op) {
       fetcher_.set_needs_state_transfer(false);
+      const format::Entry* staged = staged_.find_child(log_.get_head(), view_);
+      if (staged != nullptr && !effects_.has_entry_space(staged->frame.size())) return;
       if (current_.primary_head >= next_op) request_entries(primary->node, next_op, std::nullopt);
       return;
     }
@@ -167,7 +169,7 @@ Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
 }
 
 // A committed entry may replace a suffix in any view: no entry that conflicts with it can commit.
-// Returns false if the entry does not follow an entry of the log.
+// Returns false if the entry does not follow an entry of the log, or the WAL has no space for it.
 bool Replica::adopt_committed_entry(NodeId sender, format::Entry entry) {
   const Op op = entry.op;
   if (!log_.contains(entry.get_id())) {
@@ -178,6 +180,7 @@ bool Replica::adopt_committed_entry(NodeId sender, format::Entry entry) {
     }
     commit_through(op - 1);
     handle_unknown_commit();
+    if (!effects_.has_entry_space(entry.frame.size())) return false;
     if (!admit_entry(entry)) return true;
     truncate_after(op - 1);
     append_entry(std::move(entry));

@@ -139,7 +139,7 @@ Result<> Replica::receive_message(NodeId /*sender*/, const Prepare& prepare) {
     replicated_op_ = prepare.replicated_op;
   }
   if (is_backup() && entry.prepared_in == view_ && get_parent_id(entry) == log_.get_head() &&
-      !is_backlogged() && admit_entry(entry)) {
+      !is_backlogged() && effects_.has_entry_space(entry.frame.size()) && admit_entry(entry)) {
     append_entry(std::move(entry));
   } else if (entry.op > commit_ && !log_.contains(entry.get_id()) &&
              staged_.get_size() < options_.max_pipeline_size) {
@@ -152,6 +152,7 @@ Result<> Replica::receive_message(NodeId /*sender*/, const Prepare& prepare) {
 
 void Replica::advance_backup() {
   while (const format::Entry* child = staged_.find_child(log_.get_head(), view_)) {
+    if (!effects_.has_entry_space(child->frame.size())) break;
     if (is_backlogged() || !admit_entry(*child)) break;
     append_entry(*child);
   }

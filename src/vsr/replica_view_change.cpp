@@ -160,6 +160,9 @@ void Replica::advance_view_change() {
   const format::EntryId head = current_.target->head;
   current_.awaited_next_members =
       list_awaited_next_members(chain->empty() ? log_.find_entry(head.op) : &chain->back());
+  std::size_t chain_size = 0;
+  for (const format::Entry& entry : *chain) chain_size += entry.frame.size();
+  if (chain_size > 0 && !effects_.has_entry_space(chain_size)) return;
   if (!current_.awaited_next_members.empty() || !splice_chain(*std::move(chain))) return;
   const Op last_op = log_.contains(head) ? std::max(head.op, commit_) : commit_;
   // Later entries of this view may have been acknowledged before.

@@ -28,7 +28,7 @@ def count_uncommitted_entries(cluster, node_id):
 
 
 @contextlib.contextmanager
-def stall_partitions(cluster, assignments, links):
+def stall_partitions(cluster, assignments, links, batch=LARGE_BATCH):
     """Creates the topic "bulk", cuts links, and sends one batch to each partition's primary."""
     create_assigned_topic(cluster, "bulk", assignments)
     with contextlib.ExitStack() as cleanup:
@@ -36,7 +36,7 @@ def stall_partitions(cluster, assignments, links):
                    for node_ids in assignments]
         cleanup.enter_context(network.drop_packets(cluster, network.add_reverse_links(links)))
         for partition, client in enumerate(clients):
-            client.send_batch(LARGE_BATCH, "bulk", partition)
+            client.send_batch(batch, "bulk", partition)
         yield
 
 

@@ -124,6 +124,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void write_state(const format::DurableState& state) override;
   void request_state_transfer(NodeId donor) override;
   bool should_defer_entries() override;
+  bool has_entry_space(std::size_t size) override {
+    return machine_->get_record_store() == nullptr || context_.store.admit_peer_entries(size);
+  }
   bool has_node_failed(NodeId node) override { return context_.owner.has_node_failed(node); }
   bool is_applying_paused() const;
 
