@@ -1,0 +1,14 @@
+# Bug 205: A timer lets an idempotent producer's second batch overtake its first (open)
+
+- **Found by** a review of the documented limits. The `stock` tester showed it in a recreated topic.
+- **Symptom:** The second batch is stored after 250 ms or 30 s, and the first then gets `OUT_OF_ORDER_SEQUENCE_NUMBER`.
+- **Cause:** A partition that does not know a producer gets the same request in two cases: the earlier batch is delayed, or it was
+  acknowledged by a topic that is now deleted, or before the producer expired. Only the client knows which.
+- **Attempt:** `ProducerTable::resume_producer` never accepted. This bug's test then passed. But an idempotent librdkafka producer whose topic
+  was recreated stalled for its whole `message.timeout.ms` (20 s in that run; the default is 5 minutes) and failed its record. It now
+  continues after 0.3 s. A producer that returns after its expiry takes the same path. The change was not adopted, because it turns an
+  error after a rare delay into a stall and an error in plain use. [Asking the client](producer-sequences.md#unknown-producers) with
+  `UNKNOWN_PRODUCER_ID` is fatal for KafkaJS and librdkafka.
+- **Not tried:** Never accepting from a producer whose ID was issued after the topic's creation, and has not expired. That needs a
+  replicated record of the IDs issued by then, and leaves the timer for all older producers.
+- **Test:** `tests/regressions/test_205_sequence_timer.py`, an expected failure.
