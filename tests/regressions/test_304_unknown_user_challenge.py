@@ -5,11 +5,9 @@ import os
 import re
 import struct
 
-import pytest
 from kafka.protocol.admin import SaslAuthenticateRequest, SaslHandShakeRequest
 
 from faults.node_client import define_request
-from harness.symptoms import check_symptom
 from regressions.cluster_setups import start_secure_node
 
 SALT_SIZE = 64
@@ -34,12 +32,10 @@ def fetch_salt_size(client, user_name):
     return len(base64.b64decode(re.search(rb",s=([^,]+)", response.sasl_auth_bytes)[1]))
 
 
-@pytest.mark.known_bug(304)
 def test_unknown_users_get_salt_sizes_of_existing_ones(start_fault_cluster, connect_client):
     cluster = start_secure_node(start_fault_cluster)
     set_credential(connect_client(cluster, 1))
     assert fetch_salt_size(connect_client(cluster, 1, None), "ann") == SALT_SIZE
     decoy_sizes = {fetch_salt_size(connect_client(cluster, 1, None), f"unknown-{index}")
                    for index in range(50)}
-    with check_symptom():
-        assert SALT_SIZE in decoy_sizes
+    assert SALT_SIZE in decoy_sizes

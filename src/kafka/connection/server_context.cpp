@@ -87,6 +87,14 @@ const ServerContext::CachedUser& ServerContext::get_user(const std::string& user
   return entry->second;
 }
 
+bool ServerContext::has_write_grant(const std::string& user_name) {
+  return !has_access_control() ||
+         std::ranges::any_of(get_user(user_name).grants, [](const Grant& grant) {
+           return !grant.is_denied && grant.applies_to(ResourceKind::kTopic) &&
+                  grant.implies_right(Right::kWrite);
+         });
+}
+
 MonotonicTime ServerContext::refresh_coarse_time() {
   time_reset_call_.schedule_call();
   inline_batch_count_ = 0;

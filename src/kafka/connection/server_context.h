@@ -10,6 +10,7 @@
 #include "io/deferred_call.h"
 #include "kafka/connection/body_cache.h"
 #include "kafka/connection/bulk_scheduler.h"
+#include "kafka/connection/decoy_verifiers.h"
 #include "kafka/connection/frame_allocator.h"
 #include "kafka/connection/metadata_barrier.h"
 #include "kafka/connection/migration_policy.h"
@@ -75,6 +76,9 @@ class ServerContext {
            is_granted(get_user(user_name).grants, right, kind, resource_name);
   }
 
+  // Whether a grant allows it to write to some topic. Denials do not count.
+  bool has_write_grant(const std::string& user_name);
+
   // False once the user is deleted or has another password.
   bool has_verifier(const std::string& user_name, Checksum checksum) {
     return std::ranges::count(get_user(user_name).verifier_checksums, checksum) != 0;
@@ -123,6 +127,7 @@ class ServerContext {
   BodyCache body_cache{loop, backend};
   MigrationPolicy migration{options.node_id};
   PasswordChecker password_checker{loop};
+  DecoyVerifiers decoy_verifiers{loop, backend};
   FrameAllocator frame_allocator;
   BulkScheduler bulk_scheduler{loop, *options.bulk_queue};
   // The declared sizes of the incomplete requests that may be read beyond options.input_budget.

@@ -72,6 +72,20 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
   });
 }
 
+void send_producer_id(const CallPointer& call) {
+  if (!call->context.has_write_grant(call->user_name)) {
+    ++call->context.statistics.denied_access_count;
+    return call->send_response<InitProducerIdRequest>({.error = call->has_stale_metadata
+                                                                    ? kCoordinatorLoadInProgress
+                                                                    : kClusterAuthorizationFailed});
+  }
+  call->context.backend.allocate_producer_id([call](const Result<std::int64_t>& producer_id) {
+    call->send_response<InitProducerIdRequest>(
+        producer_id ? InitProducerIdResponse{.producer_id = *producer_id, .producer_epoch = 0}
+                    : InitProducerIdResponse{.error = kCoordinatorLoadInProgress});
+  });
+}
+
 }  // namespace
 
 void handle_request(const CallPointer& call, const ApiVersionsRequest& request) {
@@ -140,11 +154,9 @@ void handle_request(const CallPointer& call, const InitProducerIdRequest& reques
                                                     : kTransactionalIdAuthorizationFailed});
   }
   call->is_repeatable = true;
-  call->context.backend.allocate_producer_id([call](const Result<std::int64_t>& producer_id) {
-    call->send_response<InitProducerIdRequest>(
-        producer_id ? InitProducerIdResponse{.producer_id = *producer_id, .producer_epoch = 0}
-                    : InitProducerIdResponse{.error = kCoordinatorLoadInProgress});
-  });
+  if (call->context.has_write_grant(call->user_name)) return send_producer_id(call);
+  // Clients treat the refusal as fatal, so it must not precede a confirmed grant.
+  wait_for_current_metadata(call, kMetadataSyncTimeout, [call] { send_producer_id(call); });
 }
 
 }  // namespace vrlog::kafka

@@ -18,9 +18,9 @@ ScramVerifier select_verifier(const Call& call, ScramHash hash) {
   const Account account = backend.find_account(user_name).value_or(Account{});
   const ScramVerifier& verifier = hash == ScramHash::kSha256 ? account.sha256 : account.sha512;
   get_state(call).verifier_checksum = compute_checksum(to_bytes(verifier.stored_key));
-  if (verifier.iteration_count != 0) return verifier;
-  const std::string salt = compute_hmac(hash, backend.get_decoy_key(), user_name);
-  return {.salt = salt.substr(0, kSaltSize), .iteration_count = kIterationCount};
+  // Every name takes the time of this call.
+  const ScramVerifier decoy = call.context.decoy_verifiers.make_verifier(hash, user_name);
+  return verifier.iteration_count != 0 ? verifier : decoy;
 }
 
 void send_token(Call& call, std::string_view token, SaslStage next_stage) {
