@@ -470,6 +470,15 @@ void ReplicaSet::reopen_replica(vsr::BootState boot,
   handle_checkpoint_needed(group);
 }
 
+void ReplicaSet::start_recovered_replica(storage::RecoveredReplica recovered) {
+  const GroupId group = recovered.group;
+  if (const Result<> opened = open_replicas({std::move(recovered)}); !opened)
+    return handle_fatal_error(opened.error());
+  start_replica(slots_.at(group));
+  reconcile_replica(group);
+  handle_checkpoint_needed(group);
+}
+
 void ReplicaSet::close_replica(GroupId group, Task on_closed) {
   Slot& slot = slots_[group];
   slot.state = SlotState::kChanging;
@@ -522,10 +531,14 @@ void ReplicaSet::remove_replica(GroupId group) {
     store_.remove_replica(group, [this, group] {
       hit_probe<"node.replica_removed">();
       log_info("event=replica_removed group={}", group);
-      slots_.erase(group);
-      reconcile_replica(group);
+      reconcile_removed_replica(group);
     });
   });
+}
+
+void ReplicaSet::reconcile_removed_replica(GroupId group) {
+  slots_.erase(group);
+  reconcile_replica(group);
 }
 
 std::vector<std::shared_ptr<const void>> ReplicaSet::take_closed_objects() {

@@ -92,6 +92,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void reopen_replica(vsr::BootState boot, const storage::RecoveredCheckpoint& checkpoint);
   // The replica must not run. Its records stay until a primary has them, and can be salvaged.
   void keep_unusable_replica(const storage::RecoveredReplica& replica);
+  // The steps of StandbyReplicas. The second follows a removal from the store.
+  void start_recovered_replica(storage::RecoveredReplica recovered);
+  void reconcile_removed_replica(GroupId group);
   bool is_closing() const { return is_closing_; }
 
   // These include the replicas that do not run.
