@@ -13,7 +13,7 @@ second. Seeds that name the newer nodes change the inputs, and the node then wai
 ## One partition, added by both histories
 
 The ID of a group is its topic and partition, so a restored control group that reaches no newer node can issue it again.
-[Bug 248](bug-248-displaced-group-kept-serving.md) makes `recover-metadata` stop one of the groups, if they have equal membership
-epochs and no common member. If one of them has changed its members since, the assignments look like those of one group that has
-moved. The merge keeps the later epoch and names the other nodes, but does not stop their replicas at a fork. A fix needs an
-identity of the group in its assignment, which is a new field. It has not been tried.
+[Bug 248](bug-248-displaced-group-kept-serving.md) makes `recover-metadata` stop one of the groups, unless they have a common member
+or the restored history's has the later membership epoch. The assignments then look like those of one group that has moved. The merge
+keeps the later epoch, and does not stop the other replicas at a fork. A fix needs an identity of the group in its assignment, which
+is a new field. It has not been tried.

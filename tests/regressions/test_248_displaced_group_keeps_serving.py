@@ -3,6 +3,7 @@
 import pytest
 
 from faults.test_restored_groups import back_up_nodes
+from harness.commands import wait_until
 from regressions.restores import fork_metadata
 
 
@@ -13,9 +14,15 @@ from regressions.restores import fork_metadata
 ])
 def test_partition_that_both_histories_added(start_fault_cluster, lost_nodes, restored_nodes,
                                              kept_value, stopped_node, displaced_value):
+    def get_metadata_version(node_id):
+        return cluster.call_node(node_id, "node.status")["metadata_version"]
+
     def add_partition(node_ids, value):
         assert "error" not in cluster.call_node(node_ids[0], "topic.alter", name="events",
                                                 partitions=2, assignments=[node_ids])
+        # As in Kafka, a Metadata response can briefly lack a new partition.
+        version = get_metadata_version(node_ids[0])
+        wait_until(lambda: min(map(get_metadata_version, (1, 2, 3))) >= version, "the partition")
         cluster.produce_lines("events", [value], "--partition", 1)
 
     cluster = start_fault_cluster(4, 1, len(lost_nodes), rack_count=3)
@@ -38,3 +45,21 @@ def test_partition_that_both_histories_added(start_fault_cluster, lost_nodes, re
                       ",".join(map(str, nodes[displaced_value])))
     cluster.produce_lines("events", ["later"], "--partition", 1)
     assert cluster.consume_lines("events") == [kept_value, "later"]
+
+
+def test_former_member_that_served_again_stops(start_fault_cluster):
+    cluster = start_fault_cluster(4, 1, 1, rack_count=3)
+    cluster.run_admin("partition", "move", "events", 0, "--nodes", 1)
+    cluster.produce_lines("events", ["shared"])
+    backups = back_up_nodes(cluster, [1, 2, 3], "replace")
+    cluster.run_admin("partition", "move", "events", 0, "--nodes", 4, node_id=4)
+    cluster.produce_lines("events", ["kept"])
+    with fork_metadata(cluster, backups, has_forked_replicas=True):
+        cluster.produce_lines("events", ["displaced"])
+    cluster.run_admin("partition", "salvage", "events", 0, "--from-node", 1, "--to", "saved",
+                      "--bootstrap", cluster.bootstrap)
+    assert cluster.consume_lines("saved") == ["shared", "displaced"]
+    cluster.run_admin("node", "resolve-forks", node_id=1)
+    cluster.wait_until_recovered()
+    cluster.produce_lines("events", ["later"])
+    assert cluster.consume_lines("events") == ["shared", "kept", "later"]

@@ -73,7 +73,7 @@ MetadataDelta select_records(const ClusterView& view, const ClusterMetadata& cop
   std::erase_if(snapshot.assignments, [&](const auto& entry) {
     const Assignment* known = metadata.find_assignment(entry.first);
     return entry.first == kControlGroup || is_removed(entry.first.topic) ||
-           find_displaced_assignment(metadata, copy, entry.first) ==
+           find_displaced_assignment(view, copy, entry.first) ==
                copy.find_assignment(entry.first) ||
            (known != nullptr && (known->membership.epoch > entry.second.membership.epoch ||
                                  format::have_equal_encoding(*known, entry.second)));

@@ -70,7 +70,7 @@ void displace_groups(const ClusterView& view, const ClusterMetadata& copy, Topic
   const Topic& known = *metadata.find_topic(topic.id);
   std::set<Incarnation> incarnations = known.config.displaced_replicas;
   for (GroupId group{topic.id}; group.partition < known.partitions.size(); ++group.partition) {
-    const Assignment* displaced = find_displaced_assignment(metadata, copy, group);
+    const Assignment* displaced = find_displaced_assignment(view, copy, group);
     if (displaced == nullptr) continue;
     for (const format::Member& member : displaced->membership.members)
       incarnations.insert(member.incarnation);
@@ -106,21 +106,27 @@ bool has_registered_since_fork(const ClusterMetadata& metadata, const ClusterMet
           !is_common_version(metadata, copy, known->registration_version));
 }
 
-const Assignment* find_displaced_assignment(const ClusterMetadata& metadata,
-                                            const ClusterMetadata& copy, GroupId group) {
+const Assignment* find_displaced_assignment(const ClusterView& view, const ClusterMetadata& copy,
+                                            GroupId group) {
+  const ClusterMetadata& metadata = view.get_metadata();
   const Assignment* known = metadata.find_assignment(group);
   const Assignment* copied = copy.find_assignment(group);
   if (known == nullptr || copied == nullptr || group == kControlGroup) return nullptr;
   if (metadata.is_displaced(group, copied->membership)) return copied;
   const std::vector<format::Member>& members = copied->membership.members;
   const auto is_shared = [&](format::Member member) { return known->membership.contains(member); };
-  if (known->membership.epoch != copied->membership.epoch ||
-      std::ranges::any_of(members, is_shared))
+  if (known->membership.epoch > copied->membership.epoch || std::ranges::any_of(members, is_shared))
     return nullptr;
   const auto remaining_count = std::ranges::count_if(members, [&](format::Member member) {
     return !has_registered_since_fork(metadata, copy, member.node);
   });
-  return std::cmp_less(remaining_count, copied->membership.get_majority_size()) ? copied : known;
+  const bool has_majority =
+      std::cmp_greater_equal(remaining_count, copied->membership.get_majority_size());
+  if (known->membership.epoch == copied->membership.epoch) return has_majority ? known : copied;
+  // Former members are a second group once they have served again.
+  const GroupObservation* report = view.find_last_report(group);
+  return has_majority && report != nullptr && report->membership == known->membership ? known
+                                                                                      : nullptr;
 }
 
 std::vector<TopicDefinition> merge_topics(const ClusterView& view, const ClusterMetadata& copy,

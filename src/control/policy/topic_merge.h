@@ -16,7 +16,7 @@ std::vector<TopicDefinition> merge_topics(const ClusterView& view, const Cluster
 
 // If the histories have two groups with this ID, returns the assignment of the one that the merge
 // replaces. That of copy stays if a majority of its members still follows that history.
-const Assignment* find_displaced_assignment(const ClusterMetadata& metadata,
-                                            const ClusterMetadata& copy, GroupId group);
+const Assignment* find_displaced_assignment(const ClusterView& view, const ClusterMetadata& copy,
+                                            GroupId group);
 
 }  // namespace vrlog::control
