@@ -14,3 +14,13 @@
   whose last record is damaged on both now compare as unknown, as one with local damage always did.
 - **Test:** `test_420_move_with_lost_range.py`, for both layouts.
 - **Cost:** the departing member's undecodable bytes are deleted with its replica.
+
+## One topic stops a whole mirror
+
+- **Fix:** a following mirror continues without a topic that has diverged or cannot be copied. It reports that as its `problem`, and exits with 1 once no other topic is left.
+- **Open:** an unavailable partition still delays the start of all topics. They would need separate sessions, and a way to join them again.
+- **Test:** `test_420_mirror_with_failed_topic.py`, with an expected failure for the open case.
+
+## The producer table
+
+It is open. The table is replicated state, and evicting a producer earlier could append its retry twice, so the refusal stays.

@@ -585,6 +585,13 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
   io::EventLoop& loop = *loops.front();
   BootPositions boot_positions;
   bool are_generations_lost = false;
+  storage::VolumeFailures failures;
+  for (const std::string& path : options.hung_directories) {
+    failures.emplace(path,
+                     make_error(ErrorCode::kTimeout,
+                                "a write to {} has not completed within disk_failure_timeout", path)
+                         .value());
+  }
   storage::VolumeSet volumes = TRY(storage::start_volumes(
       loop,
       {.node_id = options.node_id,
@@ -599,7 +606,8 @@ Result<std::unique_ptr<Node>> Node::boot_node(const NodeOptions& options,
       [&](auto directories) {
         are_generations_lost = check_peer_generations(directories);
         boot_positions.record_positions(loop.get_disk(), directories);
-      }));
+      },
+      std::move(failures)));
   auto node = std::make_unique<RunningNode>(options, loop, environment);
   TRY(node->start_shards(loops, volumes, std::move(boot_positions), are_generations_lost));
   return node;

@@ -62,6 +62,8 @@ struct NodeOptions {
   Duration primary_return_delay = 500ms;
   // One of several volumes has failed if a write takes this long while another volume works.
   Duration disk_failure_timeout = 30s;
+  // No setting. The data directories that exceeded it when the process started.
+  std::vector<std::string> hung_directories;
   // No latency below this makes a node slow.
   Duration slow_node_threshold = 20ms;
   // A process is not slow for this long after its boot, while it catches up.

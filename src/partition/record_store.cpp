@@ -62,7 +62,12 @@ vsr::OffsetRange SegmentRecordStore::get_stored_range() const {
 }
 
 std::uint64_t SegmentRecordStore::get_stored_size() const {
-  return context_.state.log.get_retained_size();
+  const LogState& log = context_.state.log;
+  const std::uint64_t size = log.get_retained_size();
+  if (std::ranges::count(log.layouts, storage::kBlockLayout, &LayoutStart::layout) == 0)
+    return size;
+  // The files can also hold expired records.
+  return std::min(size, segments_.poll_stored_size().value_or(size));
 }
 
 Offset SegmentRecordStore::get_retained_start() const { return context_.state.log.start_offset; }

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "storage/replica_files.h"
+#include "storage/segment/segment_file.h"
 
 namespace vrlog::storage {
 
@@ -74,7 +75,10 @@ void CheckpointStore::write_file(ReplicaSlot& slot, StoredCheckpoint& checkpoint
        should_sync_parent =
            !std::exchange(slot.live->is_directory_synced, true)](io::Disk& disk) -> Result<> {
         if (should_sync_parent) TRY(disk.sync_directory(path));
-        return replace_file(disk, get_replica_path(path, file.group), get_checkpoint_name(file.id),
+        const std::string replica_path = get_replica_path(path, file.group);
+        if (!disk.list_directory(replica_path))
+          TRY(sync_segment_directory(disk, get_segment_path(replica_path)));
+        return replace_file(disk, replica_path, get_checkpoint_name(file.id),
                             encode_checkpoint_file(file, version, annex));
       },
       add_pending_step(*slot.live));

@@ -68,8 +68,7 @@ Result<bool> attempt_start(io::EventLoop& loop, std::vector<DataDirectory>& dire
 Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& options,
                                 const std::vector<std::string>& paths,
                                 absl::FunctionRef<Result<>(const DataDirectory&)> check,
-                                const VolumePreparer& prepare) {
-  VolumeFailures failures;
+                                const VolumePreparer& prepare, VolumeFailures failures) {
   std::set<std::string> released_paths;
   while (true) {
     VolumeSet volumes = TRY(inspect_volumes(loop.get_disk(), options, paths, failures));

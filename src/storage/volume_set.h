@@ -36,7 +36,8 @@ using VolumePreparer = std::function<void(std::span<DataDirectory>)>;
 Result<VolumeSet> start_volumes(io::EventLoop& loop, const DirectoryOptions& options,
                                 const std::vector<std::string>& paths,
                                 absl::FunctionRef<Result<>(const DataDirectory&)> check,
-                                const VolumePreparer& prepare = nullptr);
+                                const VolumePreparer& prepare = nullptr,
+                                VolumeFailures failures = {});
 
 // Includes a change that a crash has interrupted.
 inline std::uint32_t get_final_shard_count(const NodeRecord& record) {

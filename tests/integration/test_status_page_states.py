@@ -10,6 +10,7 @@ import pytest
 
 from harness.browser import Browser
 from harness.commands import SOURCE_DIRECTORY
+from harness.symptoms import check_symptom
 
 # The IDs have the same preferred color.
 OLD_BUILD = {"build_version": "1.3.0", "build_id": "12345678"}
@@ -158,3 +159,12 @@ def test_refresh_keeps_node_details_focus_and_text_selection(admin, browser):
     browser.wait_for_text("#node-details", "Node 12: down\nthe disk is slow")
     assert browser.evaluate_script("`${getSelection()}`") == "Kafka log12:9092, admin log12:9094"
     assert browser.evaluate_script("document.activeElement.innerText") == "12"
+
+
+@pytest.mark.known_bug(222)
+def test_page_that_opens_during_a_roll_shows_no_false_drop(admin, browser):
+    admin.start_roll()
+    browser.open_tab(admin.url)
+    browser.wait_for_text("#throughput .value", ",000")
+    with check_symptom():
+        assert browser.get_text("#throughput .value") == "30,000"

@@ -1,20 +1,20 @@
 """stored_bytes, on which placement relies, is the space that a partition takes on a disk."""
 
-import pytest
-
 from faults.damage import SEGMENTS
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 from regressions.appends import append_values
 from regressions.checkpoints import wait_for_checkpoint
 
 
-@pytest.mark.known_bug(222)
 def test_stored_bytes_counts_compressed_size(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1, config={"segment.bytes": "256MiB"})
     append_values(cluster, 1, [bytes(200)] * 1000)
     wait_for_checkpoint(cluster, 1)
     file_size = sum(path.stat().st_size for path in cluster.get_data_directory(1).glob(SEGMENTS))
-    stored_size = wait_until(lambda: cluster.list_partitions("events")[0]["stored_bytes"], "a size")
-    with check_symptom():
-        assert stored_size < 2 * file_size
+    wait_until(lambda: cluster.list_partitions("events")[0]["stored_bytes"] == file_size, "a size")
+
+    cluster.run_dev("stop", 1)
+    cluster.start_node(1)
+    append_values(cluster, 1, [b"later"])
+    wait_until(lambda: 0 < cluster.list_partitions("events")[0]["stored_bytes"] - file_size < 1000,
+               "a size that includes the file of the earlier boot")

@@ -27,16 +27,36 @@ class Mirror {
       if (result.error().code == ErrorCode::kFailedPrecondition &&
           topics_.remove_promoted_topics().value_or(false))
         continue;
+      if (abandon_failed_topic(result.error())) continue;
       context_.status.set_problem(TRY(describe_transient_error(result.error())));
       const MonotonicTime now = std::chrono::steady_clock::now();
       if (context_.status.get_copied_record_count() > initial_count) progress_time = now;
       if (!has_followed_ && now - progress_time >= context_.options.timeout) return result;
       std::this_thread::sleep_for(200ms);
     }
-    return {};
+    return topic_result_;
   }
 
  private:
+  // A following mirror continues without the topic that a final error names, unless it is the last.
+  bool abandon_failed_topic(const Error& error) {
+    const bool is_final = error.code == ErrorCode::kFailedPrecondition;
+    const std::set<std::string>& names = topics_.get_names();
+    const auto name = std::ranges::find_if(names, [&](const std::string& other) {
+      return error.message.find(fmt::format("topic {:?}", other)) != std::string::npos;
+    });
+    if (!context_.options.should_follow || !is_final || names.size() < 2 || name == names.end())
+      return false;
+    context_.status.print_notice(error.message + "; the other topics are still copied");
+    topics_.remove_topic(*name);
+    topic_result_ = tl::unexpected(error);
+    return true;
+  }
+
+  std::string describe_abandoned_topic() const {
+    return topic_result_ ? "" : topic_result_.error().message;
+  }
+
   // New clients can then reach the source while the brokers of --from are down.
   void add_known_brokers() {
     if (!context_.source || context_.source->get_brokers().empty()) return;
@@ -76,7 +96,7 @@ class Mirror {
     if (TRY(topics_.sync_topics(tracker.list_topics_with_gap())) != topics) return {};
     CopierPool copiers;
     TRY(copiers.start_copiers(context_, unconnected_target_, positions));
-    context_.status.set_problem("");
+    context_.status.set_problem(describe_abandoned_topic());
     if (context_.options.should_follow) return follow_source(copiers, tracker, topics);
     for (bool is_complete = false; !is_complete;)
       is_complete = TRY(copiers.wait_for_completion(1h));
@@ -90,8 +110,9 @@ class Mirror {
     while (true) {
       const Result<bool> is_unchanged = sync_metadata(tracker, topics);
       if (is_unchanged && !*is_unchanged) return {};
-      context_.status.set_problem(
-          is_unchanged ? "" : TRY(describe_transient_error(is_unchanged.error())));
+      context_.status.set_problem(is_unchanged
+                                      ? describe_abandoned_topic()
+                                      : TRY(describe_transient_error(is_unchanged.error())));
       if (!is_unchanged) TRY(renew_source_client(topics.begin()->first));
       TRY(copiers.wait_for_completion(context_.options.sync_interval));
     }
@@ -119,6 +140,8 @@ class Mirror {
   GroupSynchronizer groups_{context_};
   // As of the start of the session.
   decltype(MirrorContext::promotion_counts) promotion_counts_;
+  // The error of the last topic that was abandoned.
+  Result<> topic_result_;
   bool has_followed_ = false;
   bool is_finished_ = false;
 };

@@ -18,6 +18,12 @@ class TopicSynchronizer {
   Result<TopicSizes> sync_topics(const std::set<std::string>& topics_with_gap);
   // Returns whether a topic that was still to be copied is now promoted.
   Result<bool> remove_promoted_topics();
+  // Returns the topics that are still to be copied.
+  const std::set<std::string>& get_names() const { return names_; }
+  void remove_topic(const std::string& name) {
+    context_.status.remove_topic(name);
+    names_.erase(names_.find(name));
+  }
 
  private:
   // Stops copying the promoted topics, and returns the other topics of the target by name.

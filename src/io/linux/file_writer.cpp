@@ -32,6 +32,9 @@ class UringWriter final : public FileWriter {
     if (status == -ENOMEM)
       return make_error(ErrorCode::kNoSpace, "io_uring cannot lock memory; raise RLIMIT_MEMLOCK");
     if (status != 0) return make_system_error("set up", "io_uring", -status);
+    // The default depends on the cores, and hung writes could then occupy all kernel workers.
+    std::array<unsigned, 2> max_worker_counts{kQueueDepth, 0};
+    ::io_uring_register_iowq_max_workers(&ring_, max_worker_counts.data());
     watch_ = poller.watch_descriptor(ring_.ring_fd, EPOLLIN, [this] { reap_writes(); });
     return {};
   }

@@ -4,11 +4,15 @@
 
 namespace vrlog::io {
 
+class WorkerPool;
+
 struct FileWrite {
   std::shared_ptr<File> file;
   std::uint64_t position = 0;
   Buffer bytes;
   Function<void(Result<>)> on_done;
+  // Performs the write if the kernel does not accept it.
+  WorkerPool* pool = nullptr;
 };
 
 // Performs the writes of EventLoop::start_write. Its destructor waits for those in progress.

@@ -56,7 +56,13 @@ class EpollEventLoop final : public LinuxEventLoop {
 
   void start_write(std::shared_ptr<File> file, std::uint64_t position, Buffer bytes,
                    Function<void(Result<>)> on_done) override {
-    new_writes_.push_back({std::move(file), position, std::move(bytes), std::move(on_done)});
+    start_pooled_write(write_pool_, std::move(file), position, std::move(bytes),
+                       std::move(on_done));
+  }
+
+  void start_pooled_write(WorkerPool& pool, std::shared_ptr<File> file, std::uint64_t position,
+                          Buffer bytes, Function<void(Result<>)> on_done) override {
+    new_writes_.push_back({std::move(file), position, std::move(bytes), std::move(on_done), &pool});
   }
 
   Disk& get_disk() override { return get_linux_disk(); }
@@ -149,7 +155,8 @@ class EpollEventLoop final : public LinuxEventLoop {
   }
 
   void write_on_thread(FileWrite write) {
-    write_pool_.enqueue_task([this, write = std::move(write)]() mutable {
+    WorkerPool& pool = *write.pool;
+    pool.enqueue_task([this, write = std::move(write)]() mutable {
       Result<> result = write.file->write_at(write.position, write.bytes);
       post_task([write = std::move(write), result = std::move(result)]() mutable {
         write.on_done(std::move(result));

@@ -15,6 +15,7 @@ namespace vrlog::io {
 
 class ListenerTable;
 class TlsContext;
+class WorkerPool;
 
 // How EventLoop::start_write reaches the kernel. journal/durable-write-path.md compares them.
 enum class WriteMethod : std::uint8_t { kIoUring, kThreads };
@@ -49,6 +50,11 @@ class LinuxEventLoop : public EventLoop {
   // Starts one thread for each kind of blocking work, so that a later shortage of threads only
   // reduces concurrency. Call it after blocking signals.
   virtual Result<> reserve_threads() = 0;
+
+  // Like start_write, but a write that needs a thread gets one of pool.
+  virtual void start_pooled_write(WorkerPool& pool, std::shared_ptr<File> file,
+                                  std::uint64_t position, Buffer bytes,
+                                  Function<void(Result<>)> on_done) = 0;
 
   // Calls on_readable in every iteration in which descriptor is readable.
   virtual std::unique_ptr<DescriptorWatch> watch_descriptor(int descriptor, Task on_readable) = 0;

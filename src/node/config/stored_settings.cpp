@@ -35,6 +35,7 @@ std::optional<storage::NodeRecord> read_node_record(const NodeOptions& options,
 std::string choose_data_directory(const NodeOptions& options) {
   const std::vector<std::string> paths = options.list_data_directories();
   for (const std::string& path : paths) {
+    if (std::ranges::count(options.hung_directories, path) > 0) continue;
     if (paths.size() > 1 && read_node_record(options, path)) return path;
   }
   return paths.front();

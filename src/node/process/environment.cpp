@@ -12,6 +12,7 @@
 #include "io/linux/host_resolver.h"
 #include "io/linux/linux_file.h"
 #include "node/config/stored_settings.h"
+#include "node/process/disk_probe.h"
 #include "node/process/mount_check.h"
 #include "storage/data_directory.h"
 #include "storage/files.h"
@@ -80,16 +81,21 @@ Result<> check_tree_access(const std::filesystem::path& directory, bool is_data_
 
 Result<> prepare_environment(NodeConfig& config) {
   TRY(check_optional_mounts(config.options));
+  NodeOptions& options = config.options;
+  std::vector<std::string> paths = options.list_data_directories();
+  const bool has_several_disks = paths.size() > 1;
+  if (has_several_disks)
+    options.hung_directories = find_hung_directories(paths, options.disk_failure_timeout);
+  for (const std::string& path : options.hung_directories) std::erase(paths, path);
   TRY(apply_directory_settings(config));
   TRY(fit_descriptor_limit(config));
   TRY(fit_file_size_limit(config));
-  const std::vector<std::string> paths = config.options.list_data_directories();
   if (std::ranges::any_of(paths, is_log_on_other_file_system)) start_log_thread();
   for (const std::string& path : paths) {
     if (std::error_code error; !std::filesystem::is_directory(path, error)) continue;
     if (Result<> access = io::check_path_access(path, true); access) {
       TRY(check_tree_access(path, true));
-    } else if (paths.size() == 1) {
+    } else if (!has_several_disks) {
       // Otherwise the boot continues without this directory, which may be a failed disk.
       return access;
     }

@@ -106,6 +106,15 @@ Result<std::vector<ListedSegment>> list_segments(io::Disk& disk, const std::stri
   return segments;
 }
 
+Result<> sync_segment_directory(io::Disk& disk, const std::string& segment_path) {
+  Result<> synced = disk.sync_directory(segment_path);
+  if (synced || synced.error().code != ErrorCode::kNotFound) return synced;
+  const std::string replica_path = segment_path.substr(0, segment_path.rfind('/'));
+  TRY(ensure_replica_directories(disk, replica_path));
+  TRY(disk.sync_directory(replica_path));
+  return disk.sync_directory(replica_path.substr(0, replica_path.rfind('/')));
+}
+
 Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) {
   if (names.empty()) return {};
   for (const SegmentName& name : names) {
@@ -115,7 +124,7 @@ Result<> remove_segments(io::Disk& disk, const std::vector<SegmentName>& names) 
     TRY(remove_tree(disk, name.get_index_path()));
     TRY(remove_tree(disk, name.get_data_path()));
   }
-  return disk.sync_directory(names.front().directory);
+  return sync_segment_directory(disk, names.front().directory);
 }
 
 Result<> remove_index(io::Disk& disk, const SegmentName& name) {

@@ -160,4 +160,7 @@ Checksum checksum_batches(Bytes batches, Checksum checksum);
 // Returns the size of the batches at the start of batches that fit in max_size.
 std::size_t measure_fitting_batches(Bytes batches, std::size_t max_size);
 
+// Creates the directory and its replica's again if they were deleted under the running node.
+Result<> sync_segment_directory(io::Disk& disk, const std::string& segment_path);
+
 }  // namespace vrlog::storage

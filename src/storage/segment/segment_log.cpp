@@ -57,6 +57,7 @@ Result<> SegmentLog::open_segments() {
       TRY(list_segments(cache_.get_loop().get_disk(), table_.get_directory()));
   for (const ListedSegment& segment : segments) {
     table_.insert_segment(segment.base_offset, segment.layout);
+    unmeasured_base_offsets_.push_back(segment.base_offset);
     if (!segment.has_data) missing_base_offsets_.push_back(segment.base_offset);
   }
   expiry_markers_ = TRY(list_expiry_markers(cache_.get_loop().get_disk(), table_.get_directory()));
@@ -124,6 +125,33 @@ void SegmentLog::close_segments(Task on_closed) {
       run_after_jobs(*maintenance_queue_, std::move(on_closed));
     });
   });
+}
+
+std::optional<std::uint64_t> SegmentLog::poll_stored_size() {
+  std::vector<SegmentName> names;
+  for (const Offset base_offset : std::exchange(unmeasured_base_offsets_, {})) {
+    if (table_.get_segment_count() > 0 && base_offset >= table_.get_first_base_offset())
+      names.push_back(table_.get_name(base_offset));
+  }
+  if (!names.empty() && !is_closed_) {
+    is_measuring_files_ = true;
+    maintenance_queue_->submit_job(
+        [names = std::move(names)](io::Disk& disk) {
+          std::map<Offset, std::uint64_t> sizes;
+          for (const SegmentName& name : names) {
+            if (const auto file = disk.open_file(name.get_data_path(), {}))
+              sizes[name.base_offset] = (*file)->get_size().value_or(0);
+          }
+          return sizes;
+        },
+        [this](const std::map<Offset, std::uint64_t>& sizes) {
+          is_measuring_files_ = false;
+          for (const auto& [base_offset, size] : sizes)
+            table_.set_file_size(base_offset, size, /*is_initial=*/true);
+        });
+  }
+  if (is_measuring_files_) return std::nullopt;
+  return table_.get_total_file_size() + tail_.get_unwritten_size();
 }
 
 bool SegmentLog::is_backlogged() const {

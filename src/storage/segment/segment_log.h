@@ -59,6 +59,9 @@ class SegmentLog {
   OffsetInterval get_range() const { return {committed_start_, table_.get_end()}; }
   const SegmentTable& get_table() const { return table_; }
   std::size_t get_segment_count() const { return table_.get_segment_count(); }
+  // Returns the size of the files and the unwritten batches. The first call starts measuring the
+  // files that boot has found, and the result is absent until then.
+  std::optional<std::uint64_t> poll_stored_size();
   bool is_out_of_space() const { return writer_.is_out_of_space(); }
   // While this is true the caller should append nothing. It is false when the disk is out of space,
   // so that retention can still be applied.
@@ -177,6 +180,9 @@ class SegmentLog {
   Offset scrub_offset_;
   std::pair<OffsetInterval, Checksum> scrub_digest_;
   mutable bool has_reported_backlog_ = false;
+  // The segments that boot has found, until poll_stored_size starts measuring them.
+  std::vector<Offset> unmeasured_base_offsets_;
+  bool is_measuring_files_ = false;
   bool is_closed_ = false;
 };
 

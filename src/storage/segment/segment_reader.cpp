@@ -257,6 +257,7 @@ std::size_t SegmentReader::estimate_stored_size(std::size_t max_size) const {
 
 void SegmentReader::replace_index(Offset base_offset, SegmentIndex index) {
   ++generation_;
+  table_.set_file_size(base_offset, index.end.position);
   clear_hints();
   if (base_offset >= table_.get_first_base_offset())
     table_.cache_index(base_offset, std::move(index));

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "storage/files.h"
 #include "storage/segment/block_combination.h"
 #include "storage/segment/saved_pages.h"
 #include "storage/segment/segment_log.h"
@@ -188,6 +189,16 @@ void SegmentLog::start_repair(SegmentReader::Location location, Buffer batches,
   };
   const SegmentName name = table_.get_name(location.segment_base);
   batches = batches.slice(0, size);
+  maintenance_queue_->submit_job(
+      [name](io::Disk& disk) {
+        return disk.open_file(name.get_data_path(), {})
+                   ? Result<>()
+                   : sync_segment_directory(disk, name.directory);
+      },
+      [this](const Result<>& synced) {
+        if (!synced && synced.error().code == ErrorCode::kIo)
+          listener_.handle_segment_error(synced.error());
+      });
   if (name.layout != kBlockLayout) {
     return maintenance_queue_->submit_job(RepairJob{name, location.cursor, batches, verify_end},
                                           std::move(on_repaired));

@@ -108,8 +108,8 @@ std::vector<SegmentName> SegmentTable::remove_segments_below(Offset limit) {
 
 SegmentName SegmentTable::remove_segment(Offset base_offset) {
   SegmentName name = get_name(base_offset);
-  segments_.erase(segments_.begin() + static_cast<std::ptrdiff_t>(find_segment_index(base_offset)));
   erase_derived_state(base_offset);
+  segments_.erase(segments_.begin() + static_cast<std::ptrdiff_t>(find_segment_index(base_offset)));
   return name;
 }
 
@@ -151,7 +151,18 @@ void SegmentTable::cache_index(Offset base_offset, SegmentIndex index) {
   cache_.charge_index(cached);
 }
 
+void SegmentTable::set_file_size(Offset base_offset, std::uint64_t size, bool is_initial) {
+  const auto segment = std::ranges::lower_bound(segments_, base_offset, {}, &Segment::base_offset);
+  if (segment == segments_.end() || segment->base_offset != base_offset ||
+      (is_initial && segment->file_size > 0))
+    return;
+  total_file_size_ -= segment->file_size;
+  segment->file_size = std::min<std::uint64_t>(size, UINT32_MAX);
+  total_file_size_ += segment->file_size;
+}
+
 void SegmentTable::erase_derived_state(Offset base_offset) {
+  set_file_size(base_offset, 0);
   cached_indexes_.erase(base_offset);
   clear_deferred(base_offset);
 }

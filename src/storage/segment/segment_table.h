@@ -74,6 +74,10 @@ class SegmentTable {
   // Counts the calls of remove_segments_from. A read that spans one may have read removed files.
   std::uint64_t get_truncation_count() const { return truncation_count_; }
 
+  // Ignores a segment that no longer exists, and with is_initial one whose size is known.
+  void set_file_size(Offset base_offset, std::uint64_t size, bool is_initial = false);
+  std::uint64_t get_total_file_size() const { return total_file_size_; }
+
   // The segments that are known to have a deferred block.
   void mark_deferred(Offset base_offset) { deferred_segments_.insert(base_offset); }
   void clear_deferred(Offset base_offset) { deferred_segments_.erase(base_offset); }
@@ -90,6 +94,8 @@ class SegmentTable {
   struct Segment {
     Offset base_offset;
     SegmentLayout layout;
+    // 0 if it is unknown.
+    std::uint32_t file_size = 0;
     // An upper bound, which is tight once the segment's index has been in memory.
     std::int64_t max_timestamp = INT64_MAX;
   };
@@ -115,6 +121,7 @@ class SegmentTable {
   // The index of the last segment, while batches are added to it.
   std::optional<SegmentIndex> active_index_;
   std::uint64_t restored_size_ = 0;
+  std::uint64_t total_file_size_ = 0;
   std::map<Offset, CachedIndex> cached_indexes_;
   std::set<Offset> deferred_segments_;
 };

@@ -23,7 +23,8 @@ Result<std::unique_ptr<io::File>> open_segment_file(io::Disk& disk, const Segmen
                                                     bool is_new) {
   constexpr io::OpenOptions kOptions{.is_writable = true, .should_create = true};
   auto file = disk.open_file(name.get_data_path(), kOptions);
-  if (file || file.error().code != ErrorCode::kNotFound || !is_new) return file;
+  if (file || file.error().code != ErrorCode::kNotFound) return file;
+  if (!is_new) TRY(sync_segment_directory(disk, name.directory));
   // A boot on a full disk may have been unable to create the directories.
   TRY(ensure_replica_directories(disk, name.directory.substr(0, name.directory.rfind('/'))));
   return disk.open_file(name.get_data_path(), kOptions);
@@ -55,7 +56,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
   file->release_cache(segment->end.position -
                       std::min(segment->end.position, options.page_cache_window));
   if (!std::exchange(segment->is_name_durable, true)) {
-    TRY(make_error_final(disk.sync_directory(segment->name.directory)));
+    TRY(make_error_final(sync_segment_directory(disk, segment->name.directory)));
   }
   if (index) update_index_file(disk, *index);
   return {};
@@ -227,8 +228,10 @@ void SegmentWriter::start_job(Permit permit) {
     statistics.sync_count += is_synced ? 1 : 0;
     if (size > 0 && !has_blocks) tail_.mark_written(end);
     // After a discard, another segment can have the same base offset.
-    if (segment == segment_)
+    if (segment == segment_) {
       table_.add_written_blocks(segment->name.base_offset, segment->written_blocks);
+      table_.set_file_size(segment->name.base_offset, segment->end.position);
+    }
     segment->written_blocks.clear();
     segment->unsynced_size = is_synced ? 0 : segment->unsynced_size + size;
     discarded_names_.erase(discarded_names_.begin(), discarded_names_.begin() + removed_count);
