@@ -67,6 +67,14 @@ bool has_replaced(const Candidate& kept, const Candidate& other) {
          state.membership.epoch > other.replica->state->membership.epoch;
 }
 
+bool may_have_replaced(const Candidate& learner, const Candidate& member) {
+  return learner.replica->is_usable() && member.replica->is_usable() &&
+         learner.replica->state->identity != member.replica->state->identity &&
+         learner.replica->state->damage == format::LogDamage{} &&
+         !learner.is_member_of(learner.replica->state->membership) &&
+         member.is_member_of(member.replica->state->membership);
+}
+
 Result<> remove_replica(io::Disk& disk, ShardImage& image, const RecoveredReplica& replica,
                         bool should_archive) {
   const std::string path = get_replica_path(image.path, replica.group);
@@ -74,21 +82,25 @@ Result<> remove_replica(io::Disk& disk, ShardImage& image, const RecoveredReplic
       (should_archive || TRY(read_fork_marker(disk, path))) && !TRY(list_names(disk, path)).empty();
   hit_probe<"storage.replica_superseded">();
   log_info("event=replica_superseded path={:?} is_archived={}", path, should_archive);
-  if (should_archive) {
-    format::EntryId head = replica.state ? replica.state->checkpoint.entry : format::EntryId{};
-    BufferBuilder frames;
-    for (const format::Entry& entry : replica.entries) {
-      frames.append(entry.frame);
-      head = std::max(head, entry.get_id());
-    }
-    TRY(archive_replica(disk, path, head, frames));
-  }
+  if (should_archive) TRY(archive_recovered_replica(disk, path, replica));
   ReplicaImage& slot = image.replicas.at(replica.group);
   slot = {.slot = slot.slot, .is_removed = true, .is_changed = true};
   return {};
 }
 
 }  // namespace
+
+Result<> archive_recovered_replica(io::Disk& disk, const std::string& path,
+                                   const RecoveredReplica& replica) {
+  if (TRY(list_names(disk, path)).empty()) return {};
+  format::EntryId head = replica.state ? replica.state->checkpoint.entry : format::EntryId{};
+  BufferBuilder frames;
+  for (const format::Entry& entry : replica.entries) {
+    frames.append(entry.frame);
+    head = std::max(head, entry.get_id());
+  }
+  return archive_replica(disk, path, head, frames);
+}
 
 SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories) {
   if (directories.size() == 1) return {};
@@ -108,10 +120,13 @@ SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories
     const Candidate& kept = *std::ranges::max_element(candidates, {}, [&](const Candidate& other) {
       return rank_candidate(other, membership, has_moved_copy);
     });
+    bool has_standby = false;
     for (const Candidate& other : candidates) {
       if (&other == &kept) continue;
-      superseded[*other.directory_path].push_back(
-          {group, !other.is_empty_learner() && !has_replaced(kept, other)});
+      const bool should_archive = !other.is_empty_learner() && !has_replaced(kept, other);
+      const bool is_standby =
+          should_archive && may_have_replaced(other, kept) && !std::exchange(has_standby, true);
+      superseded[*other.directory_path].push_back({group, should_archive, is_standby});
     }
   }
   return superseded;
@@ -122,7 +137,8 @@ Result<> remove_superseded_replicas(io::Disk& disk, DataDirectory& directory,
   if (replicas.empty()) return {};
   for (RecoveredShard& shard : directory.shards) {
     ShardImage& image = *shard.image;
-    for (const auto& [group, should_archive] : replicas) {
+    for (const auto& [group, should_archive, is_standby] : replicas) {
+      if (is_standby) continue;
       const auto found =
           std::ranges::lower_bound(shard.replicas, group, {}, &RecoveredReplica::group);
       if (found != shard.replicas.end() && found->group == group)

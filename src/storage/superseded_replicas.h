@@ -11,6 +11,9 @@ struct SupersededReplica {
   GroupId group;
   // Nothing proves that its group has all of its records, so its files are kept as an archive.
   bool should_archive = false;
+  // It is a learner that its group may have promoted, so the boot does not remove it. The other
+  // replica is then a member. See node::StandbyReplicas.
+  bool is_standby = false;
 };
 
 // By the path of the data directory.
@@ -19,6 +22,10 @@ using SupersededReplicas = std::map<std::string, std::vector<SupersededReplica>>
 // Keeps the replica that the newest membership in any of them names, and of equal ones that in the
 // earliest directory. It changes no file.
 SupersededReplicas find_superseded_replicas(std::span<DataDirectory> directories);
+
+// Turns the directory of replica at path into an archive, unless it is empty. Blocks.
+Result<> archive_recovered_replica(io::Disk& disk, const std::string& path,
+                                   const RecoveredReplica& replica);
 
 // Takes the replicas out of an inspected directory. start_shard then frees their slots. Blocks.
 Result<> remove_superseded_replicas(io::Disk& disk, DataDirectory& directory,

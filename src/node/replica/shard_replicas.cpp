@@ -32,8 +32,21 @@ ShardReplicas::ShardReplicas(const ReplicaSet::Dependencies& dependencies,
 }
 
 Result<> ShardReplicas::open_replicas(const std::vector<ShardVolume>& volumes) {
+  absl::flat_hash_map<GroupId, std::size_t> replica_counts;
+  for (const ShardVolume& volume : volumes) {
+    for (const auto& replica : volume.recovered.replicas) ++replica_counts[replica.group];
+  }
   for (std::size_t index = 0; index < volumes.size(); ++index) {
-    TRY(parts_[index]->replicas.open_replicas(std::move(volumes[index].recovered.replicas)));
+    std::vector<storage::RecoveredReplica> replicas;
+    for (auto& replica : std::exchange(volumes[index].recovered.replicas, {})) {
+      if (replica_counts[replica.group] > 1 &&
+          !replica.state->membership.contains(replica.state->identity)) {
+        standbys_.add_standby(parts_[index]->replicas, std::move(replica));
+      } else {
+        replicas.push_back(std::move(replica));
+      }
+    }
+    TRY(parts_[index]->replicas.open_replicas(std::move(replicas)));
     publish_status(*parts_[index]);
   }
   return {};
@@ -55,7 +68,8 @@ void ShardReplicas::apply_metadata(std::shared_ptr<const control::ClusterMetadat
 void ShardReplicas::place_replica(GroupId group, const control::Assignment* assignment) {
   if (assignment == nullptr || !assignment->includes_node(dependencies_.options.node_id) ||
       storage::get_shard_index(group, dependencies_.shard_count) != dependencies_.shard_index ||
-      search_sets([group](const ReplicaSet& set) { return set.has_group(group); })) {
+      search_sets([group](const ReplicaSet& set) { return set.has_group(group); }) ||
+      standbys_.start_standby(group)) {
     return;
   }
   // New replicas are empty, so the available bytes alone would put a whole topic on one volume.
@@ -90,6 +104,7 @@ void ShardReplicas::abandon_volume(const Volume& volume) {
   Part& part = *abandoned_parts_.emplace_back(std::move(*found));
   parts_.erase(found);
   balancer_.handle_volume_failure(part.replicas);
+  standbys_.handle_volume_failure(part.replicas);
   storage::ShardStore& store = part.replicas.get_context().store;
   abandoned_wal_position_ += store.get_wal_position();
   std::vector<GroupId> groups = part.replicas.list_groups();
@@ -163,12 +178,26 @@ ReplicaSet::HeartbeatsByNode ShardReplicas::handle_tick(MonotonicTime now) {
     publish_status(*part);
   }
   if (parts_.size() > 1) detect_stalls(now);
-  if (dependencies_.options.data_directories.size() > 1) {
+  reconcile_standbys();
+  if (dependencies_.options.data_directories.size() > 1 && !standbys_.is_changing_files()) {
     std::vector<ReplicaSet*> sets;
     for_each_set([&](ReplicaSet& set) { sets.push_back(&set); });
     balancer_.handle_tick(sets, now);
   }
   return heartbeats;
+}
+
+void ShardReplicas::reconcile_standbys() {
+  if (!metadata_) return;
+  for (const GroupId group : standbys_.list_groups()) {
+    if (ReplicaSet* active_set = search_sets(
+            [group](ReplicaSet& set) { return set.has_group(group) ? &set : nullptr; })) {
+      standbys_.reconcile_standby(group, *active_set, metadata_->find_assignment(group));
+    } else if (abandoned_parts_.empty()) {
+      // The member was removed, so the standby's set will remove it too.
+      standbys_.start_standby(group);
+    }
+  }
 }
 
 // It counts ticks, because a pause of the process must not look like a hung disk.

@@ -2,6 +2,7 @@
 
 #include "node/replica/replica_set.h"
 #include "node/replica/scrubber.h"
+#include "node/replica/standby_replicas.h"
 #include "node/replica/volume_balancer.h"
 
 namespace vrlog::node {
@@ -102,6 +103,7 @@ class ShardReplicas {
   void run_on_all(absl::FunctionRef<void(ReplicaSet&, Task)> action, Task on_done);
   void place_replica(GroupId group, const control::Assignment* assignment);
   void publish_status(Part& part) const;
+  void reconcile_standbys();
   void detect_stalls(MonotonicTime now);
 
   ReplicaSet::Dependencies dependencies_;
@@ -114,6 +116,9 @@ class ShardReplicas {
   std::vector<ShardStatistics> abandoned_statistics_;
   storage::WalPosition abandoned_wal_position_ = 0;
   VolumeBalancer balancer_;
+  StandbyReplicas standbys_{[this](GroupId group) {
+    if (metadata_) place_replica(group, metadata_->find_assignment(group));
+  }};
   Lifetime lifetime_;
 };
 
