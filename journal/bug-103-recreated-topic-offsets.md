@@ -18,6 +18,7 @@
 - **Cost:** Reusing a name waits for `session_timeout` beside a silent coordinator member, and for as long as a coordinator
   partition with such a member has no primary (`--purge --force` ends that wait).
 - **Third fix:** A member that stayed cut off from the control group, and became the coordinator afterwards, accepted the old ID. A
-  name is now free only once a majority of each coordinator partition knows of the deletion, and a new primary without current
-  metadata serves only after a majority has told it which topics are deleted (`DeletionSurvey`). That costs one round trip in a
-  failover without a control session. A member of release 1.4.0 reports no deletion.
+  name is now free only once a majority of each coordinator partition knows of the deletion, and a new primary
+  serves only after a majority has told it which topics are deleted (`DeletionSurvey`). That costs one round trip in each change of
+  a coordinator. A member of release 1.4.0 reports no deletion. A first version skipped this while the node's control session seemed
+  valid, and failed 8 of 10 runs: a name can be free before the node notices that its session has ended.

@@ -152,6 +152,11 @@ class Backend {
   // Reports true once the metadata has every change that any node had acknowledged before this
   // call, or false if the control group does not confirm that.
   virtual void sync_metadata(Function<void(bool)> on_done) = 0;
+  // Reports the lowest ID that no topic has had, if the leader of group answers that its metadata
+  // is not newer than this node's. Otherwise it reports TopicId{}. It needs no control quorum.
+  virtual void confirm_next_topic_id(GroupId /*group*/, Function<void(TopicId)> on_done) {
+    on_done({});
+  }
   // The version at which this node encodes requests to groups and exported sessions.
   virtual FormatVersion get_format_version() const = 0;
   // Every node reads this version, and no group is above it.

@@ -104,6 +104,20 @@ void KafkaBackend::sync_metadata(Function<void(bool)> on_done) {
   });
 }
 
+void KafkaBackend::confirm_next_topic_id(GroupId group, Function<void(TopicId)> on_done) {
+  const control::LeaderInfo* leader = view_.find_leader(group);
+  if (leader == nullptr) return on_done({});
+  auto reply = bind_to_loop(loop_, [this, on_done = std::move(on_done)](
+                                       const Result<control::PeerTopics>& topics) mutable {
+    const control::ClusterMetadata& metadata = *view_.metadata;
+    on_done(topics && topics->version <= metadata.version ? metadata.next_topic_id : TopicId{});
+  });
+  node_.call_agent(
+      [node = leader->leader, reply = std::move(reply)](control::Agent& agent) mutable {
+        agent.request_topics(node, std::move(reply));
+      });
+}
+
 std::uint64_t KafkaBackend::get_metadata_generation() const {
   const MonotonicTime now = loop_.get_monotonic_time();
   if (now - cache_check_time_ >= kMetadataCacheLifetime) {

@@ -54,6 +54,7 @@ class KafkaBackend final : public kafka::Backend {
 
   kafka::MetadataState get_metadata_state() const override;
   void sync_metadata(Function<void(bool)> on_done) override;
+  void confirm_next_topic_id(GroupId group, Function<void(TopicId)> on_done) override;
   ClusterId get_cluster_id() const override { return view_.metadata->cluster_id; }
   FormatVersion get_format_version() const override { return view_.metadata->formats.level; }
   FormatVersion get_format_floor() const override { return view_.metadata->formats.floor; }

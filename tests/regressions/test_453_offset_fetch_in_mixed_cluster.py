@@ -2,16 +2,12 @@
 
 import time
 
-import pytest
-
 from faults.node_faults import kill_nodes
 from harness.commands import VRLOG
-from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 from release_binaries import get_binary
 
 
-@pytest.mark.known_bug(453, is_race=True)
 def test_offsets_of_live_topic_are_returned(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(4, 1, binary=get_binary("1.4.0"))
     cluster.create_topic("deleted")
@@ -27,5 +23,4 @@ def test_offsets_of_live_topic_are_returned(start_fault_cluster, connect_client)
     with kill_nodes(cluster, [4]):
         time.sleep(6)
         results = [client.fetch_committed_offset(group) for group in groups]
-    with check_symptom():
-        assert results == [(0, 0)] * len(groups)
+    assert results == [(0, 0)] * len(groups)

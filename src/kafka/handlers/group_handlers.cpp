@@ -184,28 +184,36 @@ OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t
   return response;
 }
 
-bool has_unknown_live_topic(const Call& call, const OffsetMap& offsets) {
+// The unknown topics below next_topic_id are deleted.
+bool has_unknown_live_topic(const Call& call, const OffsetMap& offsets, TopicId next_topic_id) {
   return std::ranges::any_of(offsets, [&](const auto& entry) {
     const TopicId topic = entry.first.topic;
-    return topic >= kFirstUserTopic && call.context.backend.find_topic_by_id(topic) == nullptr &&
+    return topic >= std::max(kFirstUserTopic, next_topic_id) &&
+           call.context.backend.find_topic_by_id(topic) == nullptr &&
            !offsets.contains(make_deletion_marker(topic));
   });
 }
 
-void send_offsets(const CallPointer& call, const std::optional<TopicList<std::int32_t>>& topics,
-                  OffsetsResponse committed) {
+void send_offsets(const CallPointer& call, const std::string& group_id,
+                  const std::optional<TopicList<std::int32_t>>& topics, OffsetsResponse committed) {
   const bool knows_all_topics = std::ranges::all_of(committed.offsets, [&](const auto& entry) {
     return call->context.backend.find_topic_by_id(entry.first.topic) != nullptr;
   });
-  auto send = [call, topics, committed = std::move(committed)]() mutable {
-    if (call->has_stale_metadata && has_unknown_live_topic(*call, committed.offsets))
+  const bool has_unmarked_topic = has_unknown_live_topic(*call, committed.offsets, {});
+  auto send = [call, topics, committed = std::move(committed)](TopicId next_topic_id) mutable {
+    if (call->has_stale_metadata && has_unknown_live_topic(*call, committed.offsets, next_topic_id))
       committed.error = kCoordinatorLoadInProgress;
     call->send_response<OffsetFetchRequest>(build_offsets(
         *call, topics ? *topics : list_visible_partitions(*call, committed.offsets), committed));
   };
-  if (knows_all_topics) return send();
+  if (knows_all_topics) return send({});
   // The unknown topic was deleted, or this node's metadata is behind.
-  wait_for_current_metadata(call, kMetadataSyncTimeout, std::move(send));
+  wait_for_current_metadata(call, kMetadataSyncTimeout, [=, send = std::move(send)]() mutable {
+    const auto partition = locate_group(*call, Right::kDescribe, group_id);
+    if (!call->has_stale_metadata || !has_unmarked_topic || !partition) return send({});
+    // A coordinator before release 1.5 marks no deleted topic.
+    call->context.backend.confirm_next_topic_id(*partition, std::move(send));
+  });
 }
 
 void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request, int attempt_count);
@@ -338,7 +346,7 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
 void handle_request(const CallPointer& call, const OffsetFetchRequest& request) {
   call->is_repeatable = true;
   query_group(call, Right::kDescribe, OffsetsQuery{request.group_id},
-              std::bind_front(send_offsets, call, request.topics));
+              std::bind_front(send_offsets, call, request.group_id, request.topics));
 }
 
 void handle_request(const CallPointer& call, const OffsetDeleteRequest& request) {

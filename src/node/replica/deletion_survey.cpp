@@ -6,8 +6,10 @@ namespace vrlog::node {
 
 bool DeletionSurvey::poll_members() {
   const vsr::Replica& protocol = replica_.get_protocol();
-  if (std::exchange(view_, protocol.get_leading_view()) != protocol.get_leading_view())
+  if (std::exchange(view_, protocol.get_leading_view()) != protocol.get_leading_view()) {
     queried_nodes_ = answered_nodes_ = {context_.options.node_id};
+    latest_ = {};
+  }
   for (const format::Member& member : protocol.get_membership().members) {
     if (!queried_nodes_.insert(member.node).second) continue;
     auto on_reply =

@@ -89,8 +89,7 @@ Result<> ReplicaSet::open_replica(vsr::BootState boot,
       return kafka::create_coordinator(context_.loop, host, [this, &slot](TopicId topic) {
         using enum kafka::TopicStatus;
         if (!metadata_) return kLive;
-        if (slot.deletion_survey && slot.deletion_survey->is_deleted(topic, metadata_->version) &&
-            !has_current_metadata())
+        if (slot.deletion_survey && slot.deletion_survey->is_deleted(topic, metadata_->version))
           return kDeleted;
         return get_topic_status(*metadata_, topic);
       });

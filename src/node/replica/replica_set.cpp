@@ -169,7 +169,7 @@ bool ReplicaSet::prepare_leading(HostedReplica& replica) {
   if (replica.get_group().topic != kConsumerGroupTopic) return true;
   std::unique_ptr<DeletionSurvey>& survey = slots_.at(replica.get_group()).deletion_survey;
   if (!survey) survey = std::make_unique<DeletionSurvey>(context_, dependencies_.node, replica);
-  return survey->poll_members() || has_current_metadata();
+  return survey->poll_members();
 }
 
 void ReplicaSet::handle_primary_change(HostedReplica& replica) {

@@ -72,9 +72,6 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Also creates the group's replica if the metadata assigns one and the set has none.
   void reconcile_replica(GroupId group);
   bool is_process_registered() const;
-  bool has_current_metadata() const {
-    return context_.loop.get_monotonic_time() < context_.settings_deadline;
-  }
   // Lets the waiting sole members resume, unless a later epoch is known.
   void confirm_restore();
   // Closes every replica and the store. The set can then only be destroyed.
