@@ -55,9 +55,9 @@ class AgentHost {
   virtual void publish_partition_counts(std::map<TopicId, std::uint32_t> /*counts*/) {}
   // Each element replaces the leader table's entry for its group.
   virtual void publish_leaders(std::vector<LeaderInfo> changes) = 0;
-  // Replaces the set of nodes that the control primary considers down. It is empty while no control
+  // Replaces the set of nodes that control_primary considers down. It is empty while no control
   // primary is reachable.
-  virtual void publish_down_nodes(std::set<NodeId> down_nodes) = 0;
+  virtual void publish_down_nodes(std::set<NodeId> down_nodes, NodeId control_primary) = 0;
 
   // The cluster refuses this node (kRefused or kUnsupportedVersion). The node must stop.
   virtual void handle_join_refusal(const Error& error) = 0;

@@ -493,8 +493,11 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                                  changes))](Shard& shard) { shard.apply_leaders(*shared); });
   }
 
-  void publish_down_nodes(std::set<NodeId> down_nodes) override {
-    all_shards_.post_to_all([down_nodes](Shard& shard) { shard.apply_down_nodes(down_nodes); });
+  void publish_down_nodes(std::set<NodeId> down_nodes, NodeId control_primary) override {
+    all_shards_.post_to_all([down_nodes, control_primary](Shard& shard) {
+      shard.get_backend().record_down_nodes(down_nodes, control_primary);
+      shard.apply_down_nodes(down_nodes);
+    });
   }
 
   void handle_join_refusal(const Error& error) override {

@@ -233,7 +233,7 @@ void Session::end_session() {
 void Session::publish_down_nodes(const std::set<NodeId>& down_nodes) {
   if (down_nodes == down_nodes_) return;
   down_nodes_ = down_nodes;
-  context_.host.publish_down_nodes(down_nodes);
+  context_.host.publish_down_nodes(down_nodes, target_);
 }
 
 }  // namespace vrlog::control

@@ -327,6 +327,7 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
        .is_deleted = config.deletion.has_value(),
        .is_mirror_target = config.is_mirror_target,
        .may_have_predecessor = topic_names_.has_predecessor(*metadata_->find_topic(group.topic)),
+       .has_shared_name = topic_names_.has_shared_name(*metadata_->find_topic(group.topic)),
        .min_leader_epoch = metadata_->find_topic(group.topic)->min_leader_epoch});
   slot.replica->set_fenced_nodes(config.deletion ? config.deletion->fenced_nodes
                                                  : std::set<NodeId>());

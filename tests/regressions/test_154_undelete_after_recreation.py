@@ -1,0 +1,80 @@
+"""The clients of a recreated topic follow `topic undelete` of the original."""
+
+from kafka.protocol.types import Array, Int16, Int32, Int64, String
+
+from faults.node_client import define_request, make_batch
+from harness.commands import wait_until
+from regressions.appends import append_values
+from regressions.test_147_fetch_with_stale_epoch import FENCED_LEADER_EPOCH, fetch_partition
+
+OUT_OF_ORDER_SEQUENCE_NUMBER = 45
+
+EpochEndRequest = define_request(
+    23, 1,
+    {"topics": Array(("name", String()), ("partitions", Array(
+        ("index", Int32), ("epoch", Int32))))},
+    {"topics": Array(("name", String()), ("partitions", Array(
+        ("error", Int16), ("index", Int32), ("epoch", Int32), ("end_offset", Int64))))})
+
+
+def fetch_epoch_end(client, epoch):
+    def try_fetch():
+        fields = client.call_api(EpochEndRequest([("events", [(0, epoch)])])).topics[0][1][0]
+        return fields[0] == 0 and fields
+
+    return wait_until(try_fetch, f"the end of {epoch=}")[-1]
+
+
+def fetch_first_epoch(client):
+    # These bytes of a batch are its partition leader epoch.
+    return int.from_bytes(fetch_partition(client, 0, -1)[1][12:16], "big")
+
+
+def recreate_topic(cluster):
+    """Returns the name under which the original can be restored."""
+    cluster.run_admin("topic", "delete", "events")
+    [topic] = cluster.query_admin("topic", "list", "--deleted")["topics"]
+    cluster.create_topic("events", 1, 1)
+    return topic["deleted_name"]
+
+
+def restore_topic(cluster, deleted_name):
+    cluster.run_admin("topic", "delete", "events")
+    cluster.run_admin("topic", "undelete", deleted_name)
+
+
+def test_consumer_of_recreated_topic_starts_over(start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(1, 1, 1)
+    client = connect_client(cluster, 1)
+    append_values(cluster, 1, [b"original"] * 10)
+    original_epoch = fetch_first_epoch(client)
+    deleted_name = recreate_topic(cluster)
+    append_values(cluster, 1, [b"recreated"] * 20)
+    recreated_epoch = fetch_first_epoch(client)
+    restore_topic(cluster, deleted_name)
+    wait_until(lambda: fetch_epoch_end(client, recreated_epoch) >= 0, "a higher leader epoch")
+    restored_offset = append_values(cluster, 1, [b"restored"])
+
+    assert fetch_epoch_end(client, original_epoch) == restored_offset
+    assert fetch_epoch_end(client, recreated_epoch) == 0
+    for offset in (5, 20):
+        assert fetch_partition(client, offset, recreated_epoch) == (FENCED_LEADER_EPOCH, b"")
+
+
+def test_producer_continues_its_sequence(start_fault_cluster, connect_client):
+    def append_sequence(sequence):
+        def try_append():
+            error, offset = client.append_batch(make_batch([b"value"], producer_id, sequence))
+            assert error != OUT_OF_ORDER_SEQUENCE_NUMBER
+            return error == 0 and [offset]
+
+        return wait_until(try_append, f"the append of {sequence=}", timeout=90)[0]
+
+    cluster = start_fault_cluster(1, 1, 1)
+    client = connect_client(cluster, 1)
+    producer_id = client.allocate_producer_id()
+    assert append_sequence(0) == 0
+    deleted_name = recreate_topic(cluster)
+    assert append_sequence(1) == 0
+    restore_topic(cluster, deleted_name)
+    assert [append_sequence(sequence) for sequence in (2, 3, 2)] == [1, 2, 1]
