@@ -58,6 +58,8 @@ struct ReplicaContext {
   // Set while the disk may be an old copy that the control group has not checked. Until this time,
   // only the control group's replica may lead.
   std::optional<MonotonicTime> disk_check_deadline;
+  // Set while a rebalance has a rate. It replaces limiter for the learners of moves.
+  TransferLimiter* rebalance_limiter = nullptr;
   TransferStatistics statistics;
 };
 

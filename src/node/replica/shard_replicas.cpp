@@ -55,9 +55,12 @@ Result<> ShardReplicas::open_replicas(const std::vector<ShardVolume>& volumes) {
 void ShardReplicas::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   const std::uint64_t rebalance_rate = metadata_->rebalance.bytes_per_second;
-  limiter_.set_rate((rebalance_rate > 0 ? rebalance_rate : dependencies_.options.transfer_rate) /
-                    dependencies_.shard_count);
-  for (const auto& part : parts_) part->replicas.apply_metadata(metadata_);
+  if (rebalance_rate > 0) rebalance_limiter_.set_rate(rebalance_rate / dependencies_.shard_count);
+  for (const auto& part : parts_) {
+    part->replicas.get_context().rebalance_limiter =
+        rebalance_rate > 0 ? &rebalance_limiter_ : nullptr;
+    part->replicas.apply_metadata(metadata_);
+  }
   control::for_each_changed_group(previous.get(), *metadata_,
                                   std::bind_front(&ShardReplicas::place_replica, this));
   const ReplicaSet& replicas = parts_.front()->replicas;

@@ -108,6 +108,7 @@ class ShardReplicas {
 
   ReplicaSet::Dependencies dependencies_;
   TransferLimiter limiter_;
+  TransferLimiter rebalance_limiter_{dependencies_.loop, 0};
   FoundingProof founding_proof_;
   std::shared_ptr<const control::ClusterMetadata> metadata_;
   std::vector<std::unique_ptr<Part>> parts_;

@@ -58,6 +58,14 @@ void StateTransfer::verify_stored_records(Offset donor_end) {
                                                                   make_step<Ancestry>(on_compared));
 }
 
+// A member that catches up, and the learner that refills one, restore the group's redundancy.
+TransferLimiter& StateTransfer::select_limiter() const {
+  const bool is_move =
+      replica_.get_protocol().get_membership().find_member(context_.options.node_id) == nullptr;
+  return is_move && context_.rebalance_limiter != nullptr ? *context_.rebalance_limiter
+                                                          : context_.limiter;
+}
+
 void StateTransfer::read_chunk() {
   permit_.reset();
   const auto on_acquired = [this](TransferLimiter::Permit permit) {
@@ -69,7 +77,7 @@ void StateTransfer::read_chunk() {
         donor_, group_, arguments,
         lifetime_.guard_callback(std::bind_front(&StateTransfer::handle_read_result, this)));
   };
-  context_.limiter.acquire_permit(lifetime_.guard_callback(on_acquired), remaining_chunk_count_);
+  select_limiter().acquire_permit(lifetime_.guard_callback(on_acquired), remaining_chunk_count_);
 }
 
 void StateTransfer::handle_read_result(Result<ReadRecords::Reply> reply) {
@@ -116,7 +124,7 @@ void StateTransfer::import_chunk(ReadRecords::Reply reply) {
   const std::size_t size = reply.chunk.bytes.size();
   context_.statistics.transferred_bytes += size;
   throttled_end_ = throttled_end_.value_or(reply.stored.end);
-  if (range.start < *throttled_end_) context_.limiter.charge_bytes(size);
+  if (range.start < *throttled_end_) select_limiter().charge_bytes(size);
   remaining_chunk_count_ = (reply.stored.end - range.end) / (range.end - stored_end);
   const bool is_last = range.end >= reply.stored.end;
   records_->import_chunk(std::move(reply.chunk), make_step<void>([this, is_last] {

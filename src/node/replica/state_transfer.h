@@ -21,6 +21,7 @@ class StateTransfer {
   void verify_donor();
   // Compares the last stored records with the donor's, so that the import continues one history.
   void verify_stored_records(Offset donor_end);
+  TransferLimiter& select_limiter() const;
   void read_chunk();
   // Continues behind records that no member can restore.
   void handle_read_result(Result<ReadRecords::Reply> reply);
