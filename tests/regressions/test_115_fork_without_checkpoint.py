@@ -7,6 +7,7 @@ from faults.damage import damage_directory
 from faults.node_faults import stop_nodes
 from faults.test_forks import LOST, PREVIOUS_RELEASE, SHARED, fork_history
 from harness.commands import VRLOG, run_command, wait_until
+from regressions.formats import revert_to_format
 
 
 def dump_archives(cluster, pattern):
@@ -16,7 +17,9 @@ def dump_archives(cluster, pattern):
 
 def test_forked_replicas_are_archived(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
-                                  boot_wait="200ms")
+                                  boot_wait="200ms", checkpoint_interval="1h")
+    # A change of the format causes the only checkpoint, so the fork's entries stay in the WAL.
+    revert_to_format(cluster, 6)
     wait_until(lambda: cluster.list_replicas(2, "__control")[0]["checkpoint_op"], "a checkpoint")
     fork_history(cluster, "kill")
     damage_directory(cluster.get_data_directory(2), "checkpoint_deleted", None)

@@ -39,7 +39,8 @@ def damage_wal_end(cluster, node_id):
     path, start = wal_records.find_wal_block(cluster, node_id)
     zeros = bytes(damage.BLOCK_SIZE)
     damage.overwrite_bytes(path, wal_records.find_wal_head(path, start), zeros)
-    damage.overwrite_bytes(path.with_name("end-position"), 0, zeros)
+    for end_path in path.parent.glob("end-position"):
+        damage.overwrite_bytes(end_path, 0, zeros)
 
 
 def test_dev_command_accepts_no_loss_by_itself(start_fault_cluster):
