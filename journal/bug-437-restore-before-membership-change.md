@@ -23,10 +23,21 @@ The first version failed for a sole member that had moved: its empty learner was
 heard the former member, which stopped at a fork. A replica now runs for four failure timeouts before it replaces a member. A former
 member that starts later than that still stops at a fork and keeps its records.
 
+## What the first fix missed
+
+| Found by | Symptom | Fix |
+|---|---|---|
+| `test_restore_runbook.py`, and the `backups` tester | Confirming the control nodes revived a partition that had left them. Both groups acknowledged the same offsets. | A confirmed replica votes only after its process has registered, which a control group with outdated metadata defers. |
+| The same | The revived group's leader epoch hid the real primary, which then climbed toward it by one reconfiguration each. | The primary jumps to a view of that number. |
+| The `backups` tester | After every member had left, the partition resumed without the last records of the backup, because the stored commit point trailed them. Their copies were deleted. | A former member commits its whole log once every present member has shown that it lacks the later epoch. |
+
+A copy still resumes if every node that knows of the move is down. If some members stayed, a former one supplies only what it knew to be committed.
+The control group's own move is bug 462.
+
 ## Test
 
-`test_437_restore_before_membership_change.py`.
+`test_437_restore_before_membership_change.py` and `test_restore_runbook.py`.
 
 ## Cost
 
-Up to 2 s more until such a group resumes. No format changes.
+Up to 2 s more until such a group resumes. A restored partition also waits for the control group. No format changes.

@@ -30,8 +30,10 @@ void confirm_loss(HostedReplica& replica, const ClusterView& view, WallTime wall
         std::max(*epoch, leader != nullptr ? leader->leader_epoch : LeaderEpoch{}),
         replica.get_protocol().get_format_version(), wall_time);
   }
-  replica.send_event([min_view](vsr::Replica& protocol, MonotonicTime now) {
+  replica.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.set_min_view_after_loss(min_view);
+    // The next reconciliation updates this.
+    protocol.set_hint_outdated(replica.get_group() != kControlGroup);
     protocol.confirm_loss(now);
   });
 }

@@ -158,6 +158,10 @@ class Replica {
   bool is_loss_confirmed() const { return recovery_.is_loss_confirmed(); }
   // A view that starts only because of confirm_loss has at least this number.
   void set_min_view_after_loss(View view) { min_view_after_loss_ = view; }
+  // While true, the host's metadata can lack a later membership, and no confirmed restore proceeds.
+  void set_hint_outdated(bool is_outdated) { is_hint_outdated_ = is_outdated; }
+  // The primary starts a view change to a view above view that it leads too.
+  void skip_views(View view, MonotonicTime now);
   // The membership hint names a later epoch, but a majority of its nodes has no entry of it.
   bool is_hinted_epoch_lost() const;
   // The disk is restored and the group serves without this replica. The host replaces it with a
@@ -353,6 +357,7 @@ class Replica {
   bool awaits_min_view() const;
   bool may_vote_after_loss() const;
   bool may_vote_with_earlier_log() const;
+  void commit_former_log();
   void advance_restore();
 
   // replica_freshness.cpp
@@ -440,6 +445,7 @@ class Replica {
   const Op recorded_commit_;
   RecoveryState recovery_;
   View min_view_after_loss_;
+  bool is_hint_outdated_ = false;
   // See verify_shorter_log.
   Op commit_at_new_nonces_;
   bool is_sealed_;

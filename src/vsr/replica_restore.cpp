@@ -103,9 +103,17 @@ bool Replica::awaits_min_view() const {
   return peers_.count_peers(is_intact) < membership_.get_majority_size();
 }
 
-// A confirmation does not revive an epoch that has ended.
+// A confirmation does not revive an epoch that has ended, or may have.
 bool Replica::may_vote_after_loss() const {
-  return !is_loss_confirmed() || (!(is_restored() && is_behind_hint()) && !awaits_min_view());
+  if (!is_loss_confirmed()) return true;
+  return !(is_restored() && (is_behind_hint() || is_hint_outdated_)) && !awaits_min_view();
+}
+
+void Replica::skip_views(View view, MonotonicTime now) {
+  if (!is_primary() || next_view_ >= view) return;
+  advance_clock(now);
+  request_view(leadership_.find_next_view(view, identity_.node));
+  advance_protocol();
 }
 
 // The entry that opened this epoch is lost, and a log from an earlier one takes its place.
@@ -113,9 +121,27 @@ bool Replica::may_vote_with_earlier_log() const {
   return is_restored() && is_loss_confirmed() && have_commits_converged();
 }
 
+// If every member has left since the backup, no log of that time takes part in a view change. The
+// present members fetch only committed entries, and the stored commit point trails those that were
+// acknowledged. No later history exists that this could contradict.
+void Replica::commit_former_log() {
+  if (!is_restored() || !is_member() || has_holes() || !is_hinted_epoch_lost()) return;
+  const auto is_new_and_heard = [this](const format::Member& member) {
+    return membership_.find_member(member.node) == nullptr && has_reported_since_boot(member.node);
+  };
+  const auto is_ahead = [this](const Peer& peer) { return peer.heartbeat.commit.op > commit_; };
+  if (std::ranges::all_of(membership_hint_.members, is_new_and_heard) &&
+      peers_.count_peers(is_ahead) == 0 &&
+      (has_all_reports() || now_.time_since_epoch() >= 2 * options_.failure_timeout)) {
+    commit_through(log_.get_head().op - (has_pending_reconfiguration() ? 1U : 0U));
+  }
+}
+
 void Replica::advance_restore() {
+  commit_former_log();
   if (!is_loss_confirmed()) return;
   if (has_working_view() && !recovery_.is_recovering()) return recovery_.set_loss_confirmed(false);
+  if (is_hint_outdated_ && !recovery_.has_lost_completed_writes()) return;
   // No membership names the restored nodes that have left the group, so their heartbeats need time
   // to arrive. One that is later than this stops at a fork, and keeps its records.
   constexpr int kFormerMemberTimeoutFactor = 4;

@@ -77,6 +77,8 @@ std::string Replica::describe_old_disk() const {
   const std::string disk =
       fmt::format("its disk {} an old copy that ends at offset={}", is_restored() ? "is" : "may be",
                   log_.get_end_offset(log_.get_head().op));
+  if (is_loss_confirmed() && is_hint_outdated_)
+    return disk + ": it needs the control group, which knows whether its members have changed";
   if (needs_epoch_confirmation() && !is_restored()) {
     return disk +
            ": it needs answers from the other nodes and seeds, or `vrlog node attest-disk` if it "

@@ -2,11 +2,12 @@
 
 import pytest
 
+from faults.backups import Backup
 from faults.node_faults import stop_nodes
 from faults.test_restored_groups import back_up_nodes
 from harness.commands import wait_until
 from regressions.formats import revert_to_format
-from regressions.restores import confirm_restores, restore_nodes
+from regressions.restores import confirm_restores, confirm_until_recovered, restore_nodes
 
 MEMBER_IDS = [4, 5, 6]
 
@@ -55,3 +56,20 @@ def test_lagging_member_that_was_not_restored_skips_lost_epochs(start_fault_clus
     cluster.wait_until_recovered()
     cluster.produce_lines("events", ["new"])
     assert get_leader_epoch(cluster) > lost_epoch
+
+
+def test_old_format_is_raised_before_millions_of_epochs_are_skipped(start_fault_cluster):
+    cluster = start_cluster(start_fault_cluster, 3)
+    old_backups = back_up_nodes(cluster, MEMBER_IDS, "replace")
+    cluster.run_admin("upgrade", "finalize")
+    with stop_nodes(cluster, MEMBER_IDS):
+        new_backups = [Backup(cluster.get_data_directory(node_id), "replace", name="new")
+                       for node_id in MEMBER_IDS]
+    for backups in (new_backups, old_backups):
+        lost_epoch = get_leader_epoch(cluster)
+        restore_nodes(cluster, MEMBER_IDS, backups)
+        wait_until(lambda: all(cluster.call_node(node_id, "node.status").get("is_registered")
+                               for node_id in MEMBER_IDS), "the registrations")
+        confirm_until_recovered(cluster)
+        cluster.produce_lines("events", ["new"])
+        assert get_leader_epoch(cluster) > lost_epoch

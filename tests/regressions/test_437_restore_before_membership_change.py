@@ -69,3 +69,51 @@ def test_recovered_assignment_is_ahead_of_serving_partition(start_fault_cluster)
     cluster.run_admin("cluster", "recover-metadata", node_id=5)
     wait_for_removals(cluster, [4, 2, 3])
     check_partition_moves(cluster, [1, 2, 3], ["kept", "new"])
+
+
+def test_moved_partition_overtakes_leader_epoch_of_restored_copy(start_fault_cluster):
+    """The copy resumes while every node that knows of the move is down."""
+    cluster = start_fault_cluster(6, 1, rack_count=3)
+    move_partition(cluster, [1, 2, 3])
+    backups = back_up_nodes(cluster, [1, 2, 3], "replace")
+    move_partition(cluster, [4, 5, 6])
+    cluster.produce_lines("events", ["kept"])
+    assert "error" not in cluster.call_node(4, "cluster.sync_metadata")
+    cluster.run_dev("kill", *cluster.node_ids)
+    restore_nodes(cluster, [1, 2, 3], backups)
+    confirm_restores(cluster, [1, 2, 3])
+    cluster.produce_lines("events", ["forked"])
+    forked_epoch = cluster.list_partitions("events")[0]["leader_epoch"]
+    cluster.start_nodes([4, 5, 6])
+
+    def has_moved_partition_taken_over():
+        for node_id in (4, 5, 6):
+            cluster.call_node(node_id, "cluster.recover_metadata")
+        response = cluster.call_node(1, "topic.describe", name="events")
+        return any(partition["leader"] in (4, 5, 6) and partition["leader_epoch"] >= forked_epoch
+                   for partition in response.get("partitions", []))
+
+    wait_until(has_moved_partition_taken_over, "a primary on nodes 4 to 6")
+    assert cluster.consume_lines("events") == ["kept"]
+
+
+@pytest.mark.parametrize("old_ids, new_ids", [([4], [5]), ([4, 5, 6], [7, 8, 9])],
+                         ids=["sole_member", "three_members"])
+def test_former_members_supply_their_last_records(start_fault_cluster, old_ids, new_ids):
+    """The backup follows the appends at once, so its commit point trails them."""
+    node_ids = old_ids + new_ids
+    cluster = start_fault_cluster(max(node_ids), 1, len(old_ids), rack_count=3,
+                                  checkpoint_interval="1h")
+    move_partition(cluster, old_ids)
+    wait_for_removals(cluster, old_ids)
+    lines = [f"kept {index}" for index in range(4)]
+    for line in lines:
+        cluster.produce_lines("events", [line])
+    backups = back_up_nodes(cluster, node_ids, "replace")
+    move_partition(cluster, new_ids)
+    restore_nodes(cluster, node_ids, backups)
+    for node_id in node_ids:
+        wait_until(lambda: "error" not in cluster.call_node(node_id, "cluster.sync_metadata"),
+                   "the later assignment")
+    confirm_until_recovered(cluster)
+    assert cluster.consume_lines("events") == lines

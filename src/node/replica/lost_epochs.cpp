@@ -26,4 +26,9 @@ LeaderEpoch derive_min_leader_epoch(View view) {
   return LeaderEpoch{static_cast<std::int32_t>(std::min(view.value, kMaxMinEpoch))};
 }
 
+bool has_skipped_epochs(LeaderEpoch epoch, LeaderEpoch later_epoch) {
+  return std::cmp_greater_equal(later_epoch.value, kLostEpochMargin) &&
+         std::cmp_greater(later_epoch - epoch, kLostEpochMargin / 10);
+}
+
 }  // namespace vrlog::node

@@ -12,5 +12,7 @@ namespace vrlog::node {
 // known_epoch is the partition's highest leader epoch that this node knows, and version its format.
 View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, WallTime now);
 LeaderEpoch derive_min_leader_epoch(View view);
+// Whether only a restore explains the distance from epoch to later_epoch.
+bool has_skipped_epochs(LeaderEpoch epoch, LeaderEpoch later_epoch);
 
 }  // namespace vrlog::node

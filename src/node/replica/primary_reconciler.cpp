@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "control/policy/permits.h"
+#include "node/replica/lost_epochs.h"
 
 namespace vrlog::node {
 namespace {
@@ -109,6 +110,13 @@ void PrimaryReconciler::reconcile_members(const control::Assignment& assignment,
                                           const Progress& progress) {
   const format::Membership& membership = replica_.get_protocol().get_membership();
   if (!assignment.is_moving()) removal_check_.reset();
+  if (known_leader != nullptr && replica_.get_machine().find_client_epoch() &&
+      has_skipped_epochs(get_reported_epoch(), known_leader->leader_epoch)) {
+    // A restored copy of this partition has served, and clients ignore every lower epoch.
+    return replica_.send_event([&](vsr::Replica& protocol, MonotonicTime now) {
+      protocol.skip_views(View{static_cast<std::uint32_t>(known_leader->leader_epoch.value)}, now);
+    });
+  }
   const bool has_learner = progress.size() > membership.members.size();
   // A new epoch with the same member proves to the control group that the move did not commit.
   // Each one also raises the leader epoch, which a restore of all members leaves below the one that
@@ -164,7 +172,11 @@ void PrimaryReconciler::reconcile_format(FormatVersion version) {
   const FormatVersion current_version = replica_.get_protocol().get_format_version();
   // A group reports only what blocks the next lower version.
   version = std::max(version, current_version - 1);
-  if (version == current_version || !replica_.can_propose() ||
+  // A primary that skips lost leader epochs does not lead yet, and a later format needs only one
+  // entry for that.
+  const bool is_skipping_epochs =
+      !replica_.is_leading() && get_reported_epoch() < replica_.get_min_leader_epoch();
+  if (version == current_version || !(is_skipping_epochs || replica_.can_propose()) ||
       !replica_.get_protocol().is_format_target_shared() ||
       !replica_.get_machine().find_revert_blocker(version).empty()) {
     return;

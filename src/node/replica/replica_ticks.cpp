@@ -100,6 +100,10 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   slot.replica->run_periodic_tasks(now);
   cache_budget_.record_size(group, slot.replica->get_protocol().get_cache_size());
   if (!slot.replica->is_voting()) nonvoting_groups_.insert(group);
+  if (slot.replica->get_protocol().is_loss_confirmed() && is_process_registered()) {
+    slot.replica->send_event(
+        [](vsr::Replica& protocol, MonotonicTime /*now*/) { protocol.set_hint_outdated(false); });
+  }
   update_reconciler(slot);
   if (slot.reconciler) {
     if (slot.replica->get_protocol().is_hinted_epoch_lost()) reconcile_replica(group);
@@ -109,12 +113,10 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
     // It must apply its committed entries, so that a checkpoint holds them.
     slot.replica->set_suspended(false);
     if (slot.replica->get_fork_monitor().should_archive()) archive_replica(*slot.replica);
-  } else if (slot.removal_time) {
+  } else if (slot.removal_time || slot.is_assigned_epoch_lost) {
     reconcile_replica(group);
   } else if (slot.replica->get_protocol().needs_new_incarnation()) {
     reincarnate_replica(*slot.replica);
-  } else if (slot.is_assigned_epoch_lost) {
-    reconcile_replica(group);
   } else {
     // A view change with every member can make a started reincarnation unnecessary.
     slot.replica->set_suspended(false);
