@@ -26,6 +26,24 @@ constexpr std::size_t kMaxVisitedGroupCount = 64;
 constexpr std::size_t kMaxTimeoutCheckCount = 512;
 constexpr std::size_t kMaxTimeoutChangeCount = 64;
 
+// Takes at most one lookup for each element of offsets.
+OffsetMap select_offsets(const OffsetMap& offsets, const std::set<std::uint32_t>& indexes) {
+  if (indexes.empty()) return offsets;
+  OffsetMap selected;
+  for (auto next = offsets.begin(); next != offsets.end();) {
+    const auto [topic, partition] = next->first;
+    const auto index = indexes.lower_bound(partition);
+    if (index == indexes.end()) {
+      next = offsets.upper_bound({topic, UINT32_MAX});
+    } else if (*index == partition) {
+      selected.insert(selected.end(), *next++);
+    } else {
+      next = offsets.lower_bound({topic, *index});
+    }
+  }
+  return selected;
+}
+
 // Requests change the primary's ConsumerGroup objects at once, and their responses wait until the
 // resulting changes are applied. Reads are answered from the applied state at that same point.
 class Coordinator final : public vsr::StateMachine {
@@ -365,7 +383,7 @@ class Coordinator final : public vsr::StateMachine {
     replies_.add_read(std::move(requester), [this, query = std::move(query)] {
       const GroupContent* group = state_.find_group(resolve_copy_id(state_, query.group_id));
       if (group == nullptr) return OffsetsResponse{};
-      OffsetsResponse response{.offsets = group->offsets};
+      OffsetsResponse response{.offsets = select_offsets(group->offsets, query.partition_indexes)};
       for (const TopicId topic : list_deleted_topics(group->offsets))
         response.offsets.try_emplace(make_deletion_marker(topic));
       return response;

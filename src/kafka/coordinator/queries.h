@@ -120,7 +120,20 @@ struct NamedGroupQuery {
   static void visit_fields(auto& self, auto& field) { field("group_id", self.group_id); }
 };
 
-using OffsetsQuery = NamedGroupQuery<OffsetsResponse>;
+struct OffsetsQuery {
+  static constexpr format::VersionRange kIndexVersions{.min = FormatVersion{7}};
+  using Response = OffsetsResponse;
+
+  std::string group_id;
+  // Empty for all partitions. They apply to every topic, because the sender's IDs can be outdated.
+  std::set<std::uint32_t> partition_indexes;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("group_id", self.group_id);
+    field("partition_indexes", self.partition_indexes, kIndexVersions);
+  }
+};
+
 using DescribeQuery = NamedGroupQuery<protocol::DescribedGroup>;
 using DeleteQuery = NamedGroupQuery<protocol::DeletedGroup>;
 

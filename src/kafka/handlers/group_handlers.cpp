@@ -345,7 +345,13 @@ void handle_request(const CallPointer& call, const OffsetCommitRequest& request)
 
 void handle_request(const CallPointer& call, const OffsetFetchRequest& request) {
   call->is_repeatable = true;
-  query_group(call, Right::kDescribe, OffsetsQuery{request.group_id},
+  OffsetsQuery query{request.group_id};
+  if (request.topics &&
+      OffsetsQuery::kIndexVersions.contains(call->context.backend.get_format_version())) {
+    for (const auto& topic : *request.topics)
+      query.partition_indexes.insert(topic.partitions.begin(), topic.partitions.end());
+  }
+  query_group(call, Right::kDescribe, std::move(query),
               std::bind_front(send_offsets, call, request.group_id, request.topics));
 }
 
