@@ -21,7 +21,7 @@ def start_with_segments(start_fault_cluster, revert_count=0):
 
 
 def destroy_segment(cluster, node_ids, segment_index):
-    with stop_nodes(cluster, [1, 2, 3]):
+    with stop_nodes(cluster, node_ids):
         for node_id in node_ids:
             zero_file(list_segments(cluster, node_id)[segment_index], None)
 
@@ -44,8 +44,8 @@ def test_move_completes_despite_lost_range(start_fault_cluster, segment_index, r
 
 def test_move_waits_for_member_that_may_have_the_range(start_fault_cluster):
     cluster, lines = start_with_segments(start_fault_cluster)
-    destroy_segment(cluster, [2, 3], 1)
     with stop_nodes(cluster, [1]):
+        destroy_segment(cluster, [2, 3], 1)
         move_partition(cluster, "4,2,3", "--timeout=5s", expected_status=1)
     move_partition(cluster, "4,2,3")
     assert cluster.consume_lines("events") == lines
