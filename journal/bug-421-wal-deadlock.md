@@ -13,7 +13,7 @@
   `should_always_overflow`. With it on in all of 2,000 seeds, none failed.
 - **Cost:** nothing while no group is stalled. Otherwise the other groups wait for 200 ms and for one more write of the stalled
   entries. Those stay in memory, up to the pipeline of each stalled group. The scrubber does not read the files. 1.4.0 does not
-  read them either: it finds a hole, and waits if no peer has the entry.
+  read them either, and [refuses the directory](bug-454-older-release-ignores-overflow.md).
 
 `node upgrade` does not select a release before 1.5.0 while an overflow file exists. `test_rollback_waits_until_the_overflow_files_are_deleted`
 checks that with 1.4.0.

@@ -240,12 +240,14 @@ bool ShardStore::exceeds_unapplied_limit(GroupId group) {
   if (slot == nullptr) return true;
   WalIndex& index = slot->live->index;
   index.drop_abandoned_entries(slot->live->durable.log_view);
+  // The overflow may lack disk space, which only a deletion frees. A full disk admits no append.
+  const bool is_exempt = group == kControlGroup || is_disk_full();
   if (context_.unapplied_size > 3 * soft_limit) {
     overflow_.request_space();
-    return true;
+    if (!is_exempt) return true;
   }
   // The group that has just freed space does not take it again before the waiting ones.
-  if (is_notification_due_ && context_.unapplied_size > 2 * soft_limit) return true;
+  if (!is_exempt && is_notification_due_ && context_.unapplied_size > 2 * soft_limit) return true;
   return index.has_unapplied_overflow() ||
          (context_.unapplied_size > soft_limit &&
           index.get_unapplied_size() > soft_limit / catalog_.get_slot_count());

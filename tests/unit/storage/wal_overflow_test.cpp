@@ -63,6 +63,15 @@ TEST_F(WalOverflowTest, StalledGroupsStayBackloggedAndOthersResume) {
   EXPECT_FALSE(store.is_backlogged(make_group(1)));
 }
 
+TEST_F(WalOverflowTest, ControlGroupDoesNotWaitForAnOverflow) {
+  ShardStore& store = host->get_store();
+  host->create_replica(kControlGroup);
+  wait_until_idle();
+  for (std::uint32_t index = 1; !store.is_backlogged(make_group(kStalledGroupCount)); ++index)
+    write_entries({index}, kLargeBodySize);
+  EXPECT_FALSE(store.is_backlogged(kControlGroup));
+}
+
 TEST_F(WalOverflowTest, FreedSpaceGoesToTheWaitingGroupAndNeedsNoFile) {
   ShardStore& store = host->get_store();
   for (std::uint32_t index = 1; !store.is_backlogged(make_group(0)); ++index)
