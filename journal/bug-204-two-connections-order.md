@@ -13,7 +13,7 @@
 - **Test:** `tests/regressions/test_204_two_connections_order.py`; `Origins.*`.
 - **Cost:** A producer that moves to another node usually gets one `REQUEST_TIMED_OUT`, and so can others with its client ID. So does a
   connection that opens within a few milliseconds of its client's batch through another node. An entry grows by 4 bytes, and by up to 12 for each such
-  batch; a partition's state by up to 3 KB. Speed was not measured.
+  batch; a partition's state by [up to 1,024 rows](bug-463-many-client-ids.md). Speed was not measured.
 - **Measured** once for each format, with ten librdkafka producers of one client ID, `retries=0`, and metadata refreshes every 0.2 to 1.6 s:
 
   | Event | Acknowledged records | Format 6: inverted, failed | Format 7: inverted, failed |

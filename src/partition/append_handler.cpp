@@ -34,7 +34,7 @@ void AppendHandler::start_leading() {
   segment_size_ = last_span.size;
   segment_first_time_ = last_span.first_time;
   leader_epoch_ = log.get_leader_epoch();
-  origins_ = log.origins;
+  origins_ = log.origins.copy_for_primary();
   raise_leader_epoch();
 }
 

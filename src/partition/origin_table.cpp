@@ -9,21 +9,44 @@ void OriginTable::Row::merge_row(const Row& other) {
   origin.node = node;
 }
 
-void OriginTable::record_batch(const BatchOrigin& origin, Offset end_offset, LogTime log_time) {
-  const Row added{.origin = origin, .last = {end_offset, log_time}};
-  for (Row& row : rows_) {
-    if (row.origin.client_hash == origin.client_hash) return row.merge_row(added);
+OriginTable OriginTable::copy_for_primary() const {
+  OriginTable copy = *this;
+  copy.max_row_count_ = kMaxPrimaryRowCount;
+  return copy;
+}
+
+std::size_t OriginTable::find_row_index(std::uint64_t client_hash) const {
+  const auto get_hash = [](const Row& row) { return row.origin.client_hash; };
+  return static_cast<std::size_t>(std::ranges::lower_bound(rows_, client_hash, {}, get_hash) -
+                                  rows_.begin());
+}
+
+void OriginTable::evict_rows() {
+  std::vector<Position> positions(rows_.size());
+  std::ranges::transform(rows_, positions.begin(), &Row::last);
+  const auto newest_evicted = positions.begin() + (std::ssize(positions) / 8);
+  std::ranges::nth_element(positions, newest_evicted);
+  const auto is_evicted = [&](const Row& row) { return row.last <= *newest_evicted; };
+  for (const Row& row : rows_) {
+    if (is_evicted(row)) shared_row_.merge_row(row);
   }
-  if (rows_.size() < kMaxRowCount) return rows_.push_back(added);
-  shared_row_.merge_row(std::exchange(*std::ranges::min_element(rows_, {}, &Row::last), added));
+  std::erase_if(rows_, is_evicted);
+}
+
+void OriginTable::record_batch(const BatchOrigin& origin, Offset end_offset, LogTime log_time) {
+  Row added{.origin = origin, .last = {end_offset, log_time}};
+  const std::size_t index = find_row_index(origin.client_hash);
+  if (has_row_at(index, origin.client_hash)) return rows_[index].merge_row(added);
+  // An earlier row of this client may have been evicted.
+  added.merge_row(shared_row_);
+  rows_.insert(rows_.begin() + static_cast<std::ptrdiff_t>(index), added);
+  if (rows_.size() > max_row_count_) evict_rows();
 }
 
 bool OriginTable::may_be_overtaken(const vsr::Origin& origin, LogTime connect_time) const {
-  Position other = shared_row_.get_last_outside(origin.node);
-  for (const Row& row : rows_) {
-    if (row.origin.client_hash == origin.client_hash)
-      other = std::max(other, row.get_last_outside(origin.node));
-  }
+  const std::size_t index = find_row_index(origin.client_hash);
+  const Row& row = has_row_at(index, origin.client_hash) ? rows_[index] : shared_row_;
+  const Position other = row.get_last_outside(origin.node);
   if (origin.previous_offset) return other.end_offset > *origin.previous_offset;
   return other.end_offset > Offset{0} && other.log_time >= connect_time;
 }

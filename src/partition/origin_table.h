@@ -15,8 +15,11 @@ class OriginTable {
  public:
   // The clients that appended least recently share one row, which can only cause more refusals.
   // Changing it changes the replicated state, and needs a new format version.
-  static constexpr std::size_t kMaxRowCount = 64;
+  static constexpr std::size_t kMaxRowCount = 1024;
+  // The limit of a primary's copy, which is in no snapshot.
+  static constexpr std::size_t kMaxPrimaryRowCount = 65536;
 
+  OriginTable copy_for_primary() const;
   // A batch of origin was stored below end_offset, at log_time.
   void record_batch(const BatchOrigin& origin, Offset end_offset, LogTime log_time);
   // connect_time is a log time at which the connection of origin was not open yet.
@@ -59,8 +62,19 @@ class OriginTable {
     }
   };
 
+  // Returns the index at which the row of client_hash is, or would be inserted.
+  std::size_t find_row_index(std::uint64_t client_hash) const;
+  bool has_row_at(std::size_t index, std::uint64_t client_hash) const {
+    return index < rows_.size() && rows_[index].origin.client_hash == client_hash;
+  }
+  // Merges the oldest eighth of rows_ into shared_row_, so that the scan is amortized.
+  void evict_rows();
+
+  // Sorted by client_hash.
   std::vector<Row> rows_;
+  // Applies to every client that has no row.
   Row shared_row_;
+  std::size_t max_row_count_ = kMaxRowCount;
 };
 
 }  // namespace vrlog::partition

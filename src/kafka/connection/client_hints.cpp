@@ -75,7 +75,7 @@ void ClientHints::record_software(std::string_view name, std::string_view versio
 // Clients that send no software name predate those versions.
 bool ClientHints::should_renegotiate() const {
   return role_ != Role::kOtherProducer && role_ != Role::kIdempotentProducer &&
-         session_->software != Software::kUnknown && session_->software != Software::kUnnamed &&
+         has_software_name() &&
          has_withdrawn_version(negotiation_floor_, context_->backend.get_format_floor());
 }
 

@@ -55,6 +55,10 @@ class ClientHints {
   void record_call(const protocol::RequestFrame& frame);
   // Both are empty below ApiVersions 3.
   void record_software(std::string_view name, std::string_view version);
+  // KafkaJS and kafka-python send ApiVersions only on their first connection, and without a name.
+  bool has_software_name() const {
+    return session_->software != Software::kUnknown && session_->software != Software::kUnnamed;
+  }
   // Whether to close the connection in a takeover, because a revert has withdrawn a request version
   // that its client may use later.
   bool should_renegotiate() const;
@@ -76,8 +80,8 @@ class ClientHints {
   // A KafkaJS producer repeats a send() only to the nodes that have not answered it, and so drops
   // the records that now belong to the others. It must not get several leaders.
   bool needs_single_leader(protocol::ApiVersion metadata_version) const {
-    return metadata_version == kKafkajsMetadataVersion &&
-           session_->software == Software::kUnnamed && use_ != Use::kOther;
+    return metadata_version == kKafkajsMetadataVersion && !has_software_name() &&
+           use_ != Use::kOther;
   }
   MetadataHint choose_metadata_hint(protocol::ApiVersion version,
                                     absl::FunctionRef<BootstrapClient()> identify_client);

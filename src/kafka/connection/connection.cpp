@@ -21,6 +21,8 @@ constexpr std::size_t kMinInputProgress = 4096;
 constexpr Duration kEvictionTimeout = 5s;
 // Some consumers read only when the application polls, by default at least every 5 minutes.
 constexpr Duration kUnreadOutputTimeout = 10min;
+// Below the clients' retry back-off, so that the retry of a refused batch uses a new connection.
+constexpr Duration kCloseDelay = 50ms;
 
 bool is_bulk_request(Bytes frame) {
   return frame.size() >= BulkScheduler::kMinRequestSize &&
@@ -118,6 +120,8 @@ bool Connection::can_dispatch() const {
 std::size_t Connection::handle_input(Bytes input) {
   const bool was_incomplete = std::exchange(incomplete_frame_size_, 0) != 0;
   input_delays_.record_input(context_.get_coarse_time());
+  // Further requests would fail in the close too, and their retries could be reordered.
+  if (close_timer_) is_close_delayed_ = false;
   is_dispatching_ = true;
   const std::size_t consumed_size = is_closing_ ? input.size() : dispatch_frames(input);
   is_dispatching_ = false;
@@ -256,11 +260,23 @@ void Connection::close_after_responses(std::string_view reason) {
   context_.log_refusal(stream_->get_remote_address(), reason);
 }
 
+bool Connection::poll_close_delay() {
+  if (is_close_delayed_ && !close_timer_) {
+    close_timer_ = context_.loop.create_timer([this] {
+      is_close_delayed_ = false;
+      update_state();
+    });
+    close_timer_->start_timer(kCloseDelay);
+  }
+  return !is_close_delayed_;
+}
+
 void Connection::update_state() {
   if (is_dispatching_ || is_removal_scheduled_) return;
   const bool is_idle = !call_ && !pipeline_.is_validating() && !pipeline_.has_pending_appends();
   measure_output();
-  if (is_closing_ && is_idle && (queued_output_size_ == 0 || is_exporting_)) close_stream();
+  if (is_closing_ && is_idle && (is_exporting_ || (queued_output_size_ == 0 && poll_close_delay())))
+    close_stream();
   if (!stream_ || (is_idle && (is_exporting_ || can_detach()))) {
     is_removal_scheduled_ = is_idle;
     if (is_idle) owner_.schedule_removal(id_);

@@ -90,6 +90,9 @@ class Connection final : public io::StreamHandler {
   void finish_call(const Buffer& header, const std::vector<Buffer>& body);
   // Stores no more batches, and closes once the requests that have arrived are answered.
   void close_after_responses(std::string_view reason);
+  // Makes that close wait briefly, or until the next request. kafka-python discards the responses
+  // that it reads together with the end of the stream, and then repeats stored batches.
+  void enable_close_delay() { is_close_delayed_ = true; }
   bool is_closing() const { return is_closing_; }
   // Pauses or resumes input, and ends the connection if it is due. It follows every change.
   void update_state();
@@ -135,6 +138,8 @@ class Connection final : public io::StreamHandler {
   void schedule_timeout_check();
   // Returns the reason to close the connection, or an empty string.
   std::string_view find_expired_timeout(bool is_output_stalled) const;
+  // Starts the delay of enable_close_delay at the first call. Returns whether it is over.
+  bool poll_close_delay();
   void close_stream();
 
   const std::uint64_t id_;
@@ -147,6 +152,8 @@ class Connection final : public io::StreamHandler {
   // Null until the first Fetch.
   std::unique_ptr<FetchWaits> fetch_waits_;
   std::unique_ptr<ClientThrottle> throttle_;
+  // Null until the delay of the close starts.
+  std::unique_ptr<io::Timer> close_timer_;
   ClientIdentityPointer identity_;
   std::map<std::uint32_t, CoordinatorVersion> arrival_versions_;
   std::weak_ptr<Server::DetachCallback> on_detached_;
@@ -179,6 +186,7 @@ class Connection final : public io::StreamHandler {
   bool is_dispatching_ = false;
   bool is_input_paused_ = false;
   bool is_closing_ = false;
+  bool is_close_delayed_ = false;
   bool is_exporting_ = false;
   bool is_timeout_check_scheduled_ = false;
   bool is_input_retry_scheduled_ = false;

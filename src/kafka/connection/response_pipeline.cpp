@@ -276,6 +276,8 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
     session_.previous_offsets[batch.group] = result.base_offset;
   } else if (reply.outcome == vsr::Outcome::kCompleted) {
     context_.router.cancel_resubmissions(batch.group);
+    if (is_out_of_order && !connection_.get_hints().has_software_name())
+      connection_.enable_close_delay();
   }
   // After kNotLeaderOrFollower, librdkafka would send the batch again even with retries=0.
   complete_append(append_number, is_out_of_order ? kRequestTimedOut : error, result);

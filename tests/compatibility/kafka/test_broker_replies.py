@@ -82,6 +82,8 @@ def test_partition_without_leader_has_no_error_in_the_version_of_kafkajs(cluster
     cluster.create_topic("single", 3, 1)
     cluster.run_dev("kill", 3)
     call_node = connect(cluster, 1)
+    # A connection that could be a producer's gets one leader for all partitions.
+    call_node(ListGroupsRequest[1]())
 
     def list_errors_and_leaders():
         [(*_, partitions)] = call_node(MetadataRequestV6(["single"], False)).topics

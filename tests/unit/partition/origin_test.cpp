@@ -64,6 +64,31 @@ TEST_F(Origins, SurviveEvictionAndFailover) {
   EXPECT_TRUE(try_append(backup, others.front()));
 }
 
+TEST_F(Origins, PrimaryDistinguishesMoreClientsThanTheReplicatedState) {
+  std::vector<vsr::Origin> connections;
+  while (connections.size() < 2 * OriginTable::kMaxRowCount) {
+    for (const int node : {1, 2, 3})
+      connections.push_back(open_connection(connections.size(), node));
+  }
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    for (vsr::Origin& connection : connections) ASSERT_TRUE(try_append(primary, connection));
+  }
+}
+
+TEST_F(Origins, NewRowInheritsTheEvictedOne) {
+  OriginTable table;
+  std::int64_t end_offset = 1;
+  const auto record_batch = [&](std::uint64_t client_hash, int node) {
+    table.record_batch({client_hash, NodeId(node)}, Offset(++end_offset), {});
+  };
+  record_batch(0, 2);
+  for (std::uint64_t hash = 1; hash <= OriginTable::kMaxRowCount; ++hash) record_batch(hash, 1);
+  record_batch(0, 1);
+  vsr::Origin overtaken = open_connection(0, 1);
+  overtaken.previous_offset = Offset{0};
+  EXPECT_TRUE(table.may_be_overtaken(overtaken, {}));
+}
+
 TEST_F(Origins, ForwardedProducerDoesNotStarveDirectOne) {
   vsr::Origin forwarded = open_connection(1, 2);
   vsr::Origin direct = open_connection(1, 1, false);

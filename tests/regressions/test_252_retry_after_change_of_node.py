@@ -1,0 +1,54 @@
+"""The refusal that follows a client ID's change of node causes no duplicate and no reordering."""
+
+import time
+
+import pytest
+from kafka import KafkaProducer
+
+from faults.node_client import make_batch
+from faults.node_faults import pause_nodes
+from harness.symptoms import check_symptom
+from regressions.appends import append_values
+
+CLIENT_ID = "producer"
+REQUEST_TIMED_OUT = 7
+MIN_CLOSE_DELAY = 0.04
+
+
+def test_close_does_not_follow_the_refusal_at_once(start_fault_cluster, connect_client):
+    """kafka-python discards the responses that it reads together with the end of the stream."""
+    cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
+    primary_id = cluster.get_primary("events")
+    client = connect_client(cluster, primary_id, client_id=CLIENT_ID)
+    assert client.append_batch(make_batch([b"initial"])) == (0, 0)
+    append_values(cluster, primary_id % 3 + 1, [b"moved"], CLIENT_ID)
+    batch = make_batch([b"refused"])
+    start_time = time.monotonic()
+    assert client.append_batch(batch)[0] == REQUEST_TIMED_OUT
+    assert client.socket.recv(1) == b""
+    assert time.monotonic() - start_time >= MIN_CLOSE_DELAY
+
+
+@pytest.mark.parametrize("max_in_flight", [
+    1, pytest.param(5, marks=pytest.mark.known_bug(252, is_race=True))])
+def test_retries_keep_the_order(start_fault_cluster, request, max_in_flight):
+    cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
+    primary_id = cluster.get_primary("events")
+    producer = KafkaProducer(bootstrap_servers=cluster.bootstrap, client_id=CLIENT_ID, retries=10,
+                             max_in_flight_requests_per_connection=max_in_flight,
+                             api_version=(2, 1))
+    request.addfinalizer(producer.close)
+    producer.send("events", b"initial").get(20)
+    # As after a drain, another producer with this client ID uses another node.
+    offset = append_values(cluster, primary_id % 3 + 1, [b"moved"], CLIENT_ID)
+    values = ["first", "second", "third"]
+    # The pause keeps several requests in flight.
+    with pause_nodes(cluster, [primary_id]):
+        for value in values:
+            producer.send("events", value.encode())
+            time.sleep(0.05)
+    producer.flush(20)
+    stored_values = cluster.consume_lines("events")[offset + 1:]
+    assert set(stored_values) == set(values)
+    with check_symptom():
+        assert stored_values == values
