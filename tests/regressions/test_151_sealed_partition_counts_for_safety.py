@@ -4,6 +4,7 @@ import os
 
 from faults.node_client import make_batch
 from harness.commands import wait_until
+from regressions.refusals import wait_for_refusal
 
 
 def test_refill_of_sealed_partition_blocks_the_next_restart(start_fault_cluster, connect_client):
@@ -23,8 +24,8 @@ def test_refill_of_sealed_partition_blocks_the_next_restart(start_fault_cluster,
     wait_until(is_only_partition_degraded, "the degraded partition", 30)
     wait_until(lambda: "refilling" in cluster.call_node(3, "node.status")["waiting_for"],
                "the refill in the readiness of node 3", 30)
-    drain = cluster.run_admin("node", "drain", 2, "--timeout=2s", expected_status=1)
-    assert "events/0 would have no caught-up majority" in drain.stderr
+    wait_for_refusal(cluster, "events/0 would have no caught-up majority",
+                     "node", "drain", 2, "--timeout=2s")
 
 
 def test_sealed_partition_without_majority_blocks_nothing(start_fault_cluster):

@@ -17,7 +17,10 @@ def test_listing_is_complete_or_fails(start_fault_cluster, connect_client):
         return {node_id for node_id, *_ in response.brokers}
 
     def check_listing(source_id):
-        """Returns whether no broker that source_id names answered with an error."""
+        """Returns whether no broker that source_id names answered with an error.
+
+        Returns None, and checks nothing, if the list of brokers became too old.
+        """
         start_time = time.monotonic()
         node_ids = list_brokers(source_id, ["events"])
         for node_id in node_ids:
@@ -25,7 +28,9 @@ def test_listing_is_complete_or_fails(start_fault_cluster, connect_client):
         # A client with an old list of brokers has bug 227.
         is_current = time.monotonic() - start_time < 1
         responses = [clients[node_id].read_response() for node_id in node_ids]
-        if not is_current or any(response.error_code for response in responses):
+        if not is_current:
+            return None
+        if any(response.error_code for response in responses):
             return False
         assert {name for response in responses for name, _ in response.groups} == GROUPS
         return True
@@ -45,7 +50,7 @@ def test_listing_is_complete_or_fails(start_fault_cluster, connect_client):
     with drop_packets(cluster, links):
         wait_until(lambda: all(peer_id not in list_brokers(node_id, ["events"])
                                for node_id, peer_id in links), "the omission of the peers")
-        for node_id in (first_id, second_id):
-            check_listing(node_id)
+        wait_until(lambda: check_listing(first_id) is not None, f"a listing from {first_id=}")
+        wait_until(lambda: check_listing(second_id) is not None, f"a listing from {second_id=}")
         assert list_brokers(first_id, []) == set(cluster.node_ids)
         wait_until(lambda: check_listing(first_id), "a listing without an error")

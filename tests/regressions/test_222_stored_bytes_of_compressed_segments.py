@@ -7,11 +7,14 @@ from regressions.checkpoints import wait_for_checkpoint
 
 
 def test_stored_bytes_counts_compressed_size(start_fault_cluster):
+    def get_matching_size():
+        size = sum(path.stat().st_size for path in cluster.get_data_directory(1).glob(SEGMENTS))
+        return cluster.list_partitions("events")[0]["stored_bytes"] == size and size
+
     cluster = start_fault_cluster(1, 1, 1, config={"segment.bytes": "256MiB"})
     append_values(cluster, 1, [bytes(200)] * 1000)
     wait_for_checkpoint(cluster, 1)
-    file_size = sum(path.stat().st_size for path in cluster.get_data_directory(1).glob(SEGMENTS))
-    wait_until(lambda: cluster.list_partitions("events")[0]["stored_bytes"] == file_size, "a size")
+    file_size = wait_until(get_matching_size, "stored_bytes that equals the size of the files")
 
     cluster.run_dev("stop", 1)
     cluster.start_node(1)

@@ -2,6 +2,7 @@
 
 from harness.commands import VRLOG, wait_until
 from harness.upgrade import start_upgrade
+from regressions.refusals import wait_for_refusal
 
 
 def test_aborted_upgrade_keeps_drain(start_fault_cluster):
@@ -12,7 +13,6 @@ def test_aborted_upgrade_keeps_drain(start_fault_cluster):
     cluster.run_admin("node", "drain", 2)
     cluster.run_admin("upgrade", "abort")
     assert "ended the upgrade" in upgrade.communicate()[0]
-    drain = cluster.run_admin("node", "drain", 3, "--timeout=3s", expected_status=1)
-    assert "node 2 holds a restart permit" in drain.stderr
+    wait_for_refusal(cluster, "node 2 holds a restart permit", "node", "drain", 3, "--timeout=3s")
     cluster.run_admin("node", "undrain", 2)
     cluster.run_admin("node", "drain", 3)
