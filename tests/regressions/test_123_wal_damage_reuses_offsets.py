@@ -8,14 +8,18 @@ from harness.reboot import clear_machine_memory
 from regressions import wal_records
 
 
+def damage_acknowledged_entry(cluster, node_id):
+    damage.overwrite_bytes(*wal_records.find_wal_block(cluster, node_id),
+                           bytes(2 * damage.BLOCK_SIZE))
+
+
 def boot_with_lost_writes(cluster):
     """Returns the nodes that have lost the write of an acknowledged record, and the next."""
     node_ids = wal_records.append_on_majority(cluster)
     cluster.run_dev("kill", *cluster.node_ids)
     clear_machine_memory(cluster, cluster.node_ids)
     for node_id in node_ids:
-        damage.overwrite_bytes(*wal_records.find_wal_block(cluster, node_id),
-                               bytes(2 * damage.BLOCK_SIZE))
+        damage_acknowledged_entry(cluster, node_id)
     cluster.start_nodes(cluster.node_ids)
     # The second boot finds the damage only in the durable records.
     with node_faults.kill_nodes(cluster, node_ids):
@@ -43,11 +47,12 @@ def damage_wal_end(cluster, node_id):
         damage.overwrite_bytes(end_path, 0, zeros)
 
 
-def test_dev_command_accepts_no_loss_by_itself(start_fault_cluster):
+@pytest.mark.parametrize("damage_wal", [damage_acknowledged_entry, damage_wal_end])
+def test_dev_command_accepts_no_loss_by_itself(start_fault_cluster, damage_wal):
     cluster = start_fault_cluster(1, 1, 1, **wal_records.SETTINGS)
     wal_records.append_on_majority(cluster)
     cluster.run_dev("kill", 1)
-    damage_wal_end(cluster, 1)
+    damage_wal(cluster, 1)
     assert "its WAL has lost writes" in cluster.run_dev("start", 1, expected_status=1).stderr
     assert append_record(cluster, 1) != 0
     cluster.run_admin("node", "confirm-restore")

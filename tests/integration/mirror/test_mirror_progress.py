@@ -44,9 +44,11 @@ def withhold_records(kafka, first_offset):
     replace_handler(kafka, kafka.fetch_batches, fetch_batches)
 
 
+@pytest.mark.parametrize("has_topic_ids", [False, True])
 @pytest.mark.parametrize("new_count", [1, 3])
-def test_recreated_source_changes_nothing_in_backup(kafka, target, new_count):
+def test_recreated_source_changes_nothing_in_backup(kafka, target, new_count, has_topic_ids):
     """Bug 135. The copier notices nothing, as when it has not reconnected yet."""
+    kafka.has_topic_ids = has_topic_ids
     kafka.topics[TOPIC] = [create_log([b"old"] * 3)]
     kafka.commits = {"billing": {0: 3}}
     withhold_records(kafka, 3)
@@ -63,8 +65,10 @@ def test_recreated_source_changes_nothing_in_backup(kafka, target, new_count):
     assert read_commits(target, "billing") == {0: 3}
 
 
-def test_source_that_is_replaced_right_after_an_append_adds_no_record(kafka, target):
+@pytest.mark.parametrize("has_topic_ids", [False, True])
+def test_source_that_is_replaced_right_after_an_append_adds_no_record(kafka, target, has_topic_ids):
     """Bug 220. The replacement follows the append of offset 3 within milliseconds."""
+    kafka.has_topic_ids = has_topic_ids
     kafka.topics[TOPIC] = [log := create_log([b"old"] * 3)]
     with Follower(kafka, target, "--skip-groups") as follower:
         follower.wait_for_report(lambda report: report["copied_record_count"] == 3)
@@ -120,6 +124,22 @@ def test_stored_progress_covers_only_verified_appends(kafka, target, promoting_b
     target.run_admin("topic", "demote", TOPIC)
     log.append_values([b"d", b"e"])
     assert "has diverged" in get_refusal(kafka, target)
+
+
+def test_refuses_target_whose_unverified_append_was_deleted(kafka, target):
+    target.run_admin("upgrade", "revert", "--format-version", 6)
+    kafka.topics[TOPIC] = [log := create_log([b"a"])]
+    run_mirror(kafka, target)
+    log.append_values([b"b"])
+    run_released_mirror(kafka, target)
+    delete_records(target, 2)
+    log.append_values([b"c"])
+    kafka.settings, kafka.commits = {"retention.ms": "1"}, {"billing": {0: 1}}
+    assert "has diverged" in get_refusal(kafka, target)
+    with open_consumer(target) as consumer:
+        assert list(consumer.end_offsets([TopicPartition(TOPIC, 0)]).values()) == [2]
+    assert not target.query_admin("topic", "describe", TOPIC)["config"]
+    assert not read_commits(target, "billing")
 
 
 @pytest.mark.parametrize("run_first_mirror", [run_mirror, run_released_mirror])
