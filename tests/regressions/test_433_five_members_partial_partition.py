@@ -11,4 +11,4 @@ def test_member_with_two_separated_peers_leads(start_fault_cluster):
     wait_until(lambda: cluster.get_primary("events") == 4, "the preferred primary")
     with drop_packets(cluster, add_reverse_links([(2, 3)])):
         cluster.run_dev("kill", 4, 5)
-        wait_until(lambda: append_record(cluster, 1) == 0, "an append", timeout=40)
+        wait_until(lambda: append_record(cluster, 1) == 0, "an append", timeout=8)

@@ -26,7 +26,7 @@ def check_group_serves(client):
 def test_partition_resumes_after_forced_decommissions(cluster, connect_client):
     cluster.run_admin("node", "decommission", 5, "--timeout=1s", expected_status=1)
     for node_id in (5, 6):
-        cluster.run_admin("node", "decommission", node_id, "--force", "--timeout=30s")
+        cluster.run_admin("node", "decommission", node_id, "--force", "--timeout=8s")
     confirm_until_recovered(cluster, [1, 2, 3, 4])
     check_group_serves(connect_client(cluster, 1))
     cluster.run_admin("node", "drain", 4)
