@@ -18,7 +18,7 @@ def test_hung_disks_fail_while_another_works(tmp_path):
                  for disk in stack.enter_context(mount_volumes(tmp_path / name, DISK_SIZE)).disks]
         cluster = stack.enter_context(run_cluster(
             tmp_path / "cluster", 3, shard_count=1, wal_write_method="threads",
-            disk_failure_timeout="5s"))
+            disk_failure_timeout="10s"))
         with kill_nodes(cluster, [1]):
             set_directories(cluster, [disk.mount_point for disk in disks])
         wait_until(lambda: cluster.list_replicas(1, "__control"), "a new control replica")
