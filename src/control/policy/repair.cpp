@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "control/policy/layout.h"
 #include "control/policy/permits.h"
+#include "vsr/wait_reasons.h"
 
 namespace vrlog::control {
 namespace {
@@ -104,15 +105,20 @@ bool is_decommissioned(const ClusterView& view, NodeId node) {
   return view.get_metadata().find_node(node)->state == NodeState::kDecommissioned;
 }
 
-// Returns whether group holds consumer offsets, has no primary, and has no majority without the
-// nodes for which is_absent is true.
+// Returns whether group holds consumer offsets, has no primary, and has a member for whose node
+// is_absent is true. The other nodes that still have their members must be no majority.
 bool is_coordinator_lost(const ClusterView& view, GroupId group, auto is_absent) {
   if (group.topic != kConsumerGroupTopic || view.find_serving_report(group) != nullptr)
     return false;
-  const format::Membership& membership = view.get_metadata().find_assignment(group)->membership;
-  const std::size_t absent_count =
-      std::ranges::count_if(membership.members, is_absent, &format::Member::node);
-  return membership.members.size() - absent_count < membership.get_majority_size();
+  const auto has_member = [&](NodeId node) {
+    const auto& problems = view.get_observation(node).replica_problems;
+    const auto problem = problems.find(group);
+    return !is_absent(node) &&
+           (problem == problems.end() || !problem->second.starts_with(vsr::kLearnerWaitReason));
+  };
+  const std::vector<NodeId> nodes = view.get_metadata().find_assignment(group)->list_member_nodes();
+  return std::ranges::any_of(nodes, is_absent) &&
+         2 * std::ranges::count_if(nodes, has_member) <= std::ssize(nodes);
 }
 
 // Such a partition cannot be salvaged or deleted, and no decommissioned member votes again. It gets
