@@ -119,6 +119,22 @@ void query_named_groups(const CallPointer& call, Right right, const Request& req
   response->finish_part();
 }
 
+// FindCoordinator on another node can name this one before it knows the new coordinator partitions.
+// A KafkaJS consumer crashes on the resulting COORDINATOR_NOT_AVAILABLE, so the join waits for
+// them.
+void relay_join(const CallPointer& call, const JoinQuery& query, int poll_count) {
+  if (!query.group_id.empty() && poll_count < kMaxCreationPollCount) {
+    const auto partition = locate_group(*call, Right::kRead, query.group_id);
+    if (!partition && partition.error() == kCoordinatorNotAvailable) {
+      call->is_repeatable = true;
+      return call->start_timer(kCreationPollInterval,
+                               [=] { relay_join(call, query, poll_count + 1); });
+    }
+    if (!partition) return call->send_response<JoinGroupRequest>({.error = partition.error()});
+  }
+  relay_member_request<JoinGroupRequest>(call, query);
+}
+
 // The first request in a cluster's life waits here until the coordinator partitions exist.
 void find_coordinator(const CallPointer& call, const std::string& group_id, int poll_count) {
   Backend& backend = call->context.backend;
@@ -317,7 +333,7 @@ void handle_request(const CallPointer& call, const JoinGroupRequest& request) {
   query.reason.reset();
   // The group's leader returns this ID with the member's assignment.
   replace_invalid_utf8(query.new_member_id);
-  relay_member_request<JoinGroupRequest>(call, query);
+  relay_join(call, query, 0);
 }
 
 void handle_request(const CallPointer& call, const SyncGroupRequest& request) {
