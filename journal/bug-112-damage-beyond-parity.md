@@ -13,6 +13,9 @@ history it has verified (`ReadDamagedRecords`). It takes the majority of each by
 their differences, and tries every choice. Each candidate also gets the parity, and the block's checksum decides. The call belongs to format 7, but two
 nodes of this release exchange it at any format level, and nothing stored changes.
 
+The `blocks` tester broke it with three consecutive damaged blocks, whose differences took all regions. The copies are now cut to the first block
+(`test_112_consecutive_damaged_blocks.py`).
+
 **Where that attempt fails.** It needs two replicas with an equal block, and each cuts its blocks by the timing of its writes and checkpoints. The share of
 records in such blocks, for 15 s of 200-byte records on a loaded machine, with `checkpoint_interval = 3s`:
 

@@ -1,10 +1,11 @@
-"""A partition can move although no member has an intact copy of one range."""
+"""A member is refilled although no member has an intact copy of one range."""
 
 import pytest
 
-from faults.damage import zero_file
+from faults.damage import damage_directory, zero_file
 from faults.node_faults import stop_nodes
 from harness.commands import wait_until
+from harness.symptoms import check_symptom
 from regressions.segment_damage import LINES_PER_SEGMENT, OPTIONS, fill_segments, list_segments
 
 
@@ -27,13 +28,13 @@ def destroy_segment(cluster, node_ids, segment_index):
 
 
 @pytest.mark.parametrize("segment_index, revert_count", [(0, 0), (1, 2), (2, 1)])
-def test_move_completes_despite_lost_range(start_fault_cluster, segment_index, revert_count):
+def test_refill_completes_despite_lost_range(start_fault_cluster, segment_index, revert_count):
     cluster, lines = start_with_segments(start_fault_cluster, revert_count)
     destroy_segment(cluster, [1, 2, 3], segment_index)
-    move_partition(cluster, "4,2,3")
-    with stop_nodes(cluster, [4]):
-        pass
-    wait_until(lambda: cluster.list_replicas(4, "events")[0]["role"] == "primary", "a new primary")
+    cluster.produce_lines("events", ["later"])
+    with stop_nodes(cluster, [1]):
+        damage_directory(cluster.get_data_directory(1), "wiped", None)
+    wait_until(lambda: cluster.has_primary([1], "events"), "the refilled member to lead")
     for index in {0, 1, 2} - {segment_index}:
         start = index * LINES_PER_SEGMENT
         assert cluster.consume_lines("events", "--from", start, "--count", LINES_PER_SEGMENT) == (
@@ -49,3 +50,27 @@ def test_move_waits_for_member_that_may_have_the_range(start_fault_cluster):
         move_partition(cluster, "4,2,3", "--timeout=5s", expected_status=1)
     move_partition(cluster, "4,2,3")
     assert cluster.consume_lines("events") == lines
+
+
+def test_move_deletes_no_damaged_bytes(start_fault_cluster):
+    cluster, _ = start_with_segments(start_fault_cluster)
+    destroy_segment(cluster, [1, 2, 3], 1)
+    move_partition(cluster, "4,2,3", "--timeout=8s", expected_status=1)
+    assert sorted(cluster.list_members("events")[0]) == [1, 2, 3]
+
+
+@pytest.mark.known_bug(420)
+def test_damage_next_to_lost_range_is_repaired(start_fault_cluster):
+    cluster, lines = start_with_segments(start_fault_cluster)
+    with stop_nodes(cluster, [1, 2, 3]):
+        for node_id in (1, 2, 3):
+            zero_file(list_segments(cluster, node_id)[0], None)
+        # The boot finds both ranges at once, because only their indexes remain.
+        for path in list_segments(cluster, 1)[:2]:
+            path.with_suffix(".index").touch()
+            path.unlink()
+    wait_until(lambda: cluster.has_primary([1], "events"), "the damaged member to lead")
+    result = cluster.run_client("consume", "events", "--from", LINES_PER_SEGMENT, "--timeout=5s",
+                                expected_status=None)
+    with check_symptom():
+        assert result.stdout.splitlines() == lines[LINES_PER_SEGMENT:]

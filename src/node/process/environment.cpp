@@ -80,13 +80,14 @@ Result<> check_tree_access(const std::filesystem::path& directory, bool is_data_
 }  // namespace
 
 Result<> prepare_environment(NodeConfig& config) {
-  TRY(check_optional_mounts(config.options));
   NodeOptions& options = config.options;
   std::vector<std::string> paths = options.list_data_directories();
   const bool has_several_disks = paths.size() > 1;
   if (has_several_disks)
     options.hung_directories = find_hung_directories(paths, options.disk_failure_timeout);
   for (const std::string& path : options.hung_directories) std::erase(paths, path);
+  // A boot with a failed disk never takes the node for a new one.
+  if (options.hung_directories.empty()) TRY(check_optional_mounts(options));
   TRY(apply_directory_settings(config));
   TRY(fit_descriptor_limit(config));
   TRY(fit_file_size_limit(config));

@@ -2,7 +2,7 @@
 
 #include "node/replica/replica_caller.h"
 
-// Finds the records that no member can restore, so that transfers and moves need not wait for them.
+// Finds the records that no member can restore, so that a state transfer need not wait for them.
 namespace vrlog::node {
 
 // Whether a call has failed because the called replica's records are damaged.

@@ -1,7 +1,6 @@
 #include "node/replica/removal_check.h"
 
 #include "base/log.h"
-#include "node/replica/lost_range.h"
 
 namespace vrlog::node {
 namespace {
@@ -45,10 +44,6 @@ bool RemovalCheck::verify_records(const format::Member& member) {
   if (records == nullptr) return true;
   MemberState& state = members_[{member.node, member.incarnation}];
   state.verified_offset = std::max(state.verified_offset, records->get_retained_start());
-  if (state.lost_range && state.verified_offset >= state.lost_range->start) {
-    state.verified_offset = std::max(state.verified_offset, state.lost_range->end);
-    state.lost_range.reset();
-  }
   if (state.verified_offset >= end_offset_) return true;
   if (!std::exchange(state.is_reading, true)) {
     context_.limiter.acquire_permit(
@@ -71,27 +66,11 @@ void RemovalCheck::read_records(const format::Member& member, TransferLimiter::P
                   replica_.get_group(), node, reply.error().message);
     }
     state.has_failed = !reply;
-    if (!reply && is_damage_error(reply.error())) request_lost_range(node, state);
   };
-  const Offset end =
-      state.lost_range ? std::min(state.lost_range->start, end_offset_) : end_offset_;
   context_.caller.call_replica(
       member.node, replica_.get_group(),
-      ChecksumRecords{.range = {state.verified_offset, end}, .max_size = kMaxBytesPerCall},
+      ChecksumRecords{.range = {state.verified_offset, end_offset_}, .max_size = kMaxBytesPerCall},
       lifetime_.guard_callback(std::move(on_reply)));
-}
-
-void RemovalCheck::request_lost_range(NodeId node, MemberState& state) {
-  state.is_reading = true;
-  std::vector<NodeId> nodes;
-  for (const format::Member& member : replica_.get_protocol().get_membership().members)
-    nodes.push_back(member.node);
-  find_lost_range(context_.caller, replica_.get_group(), node, std::move(nodes),
-                  state.verified_offset,
-                  lifetime_.guard_callback([&state](const Result<ReadRecords::Reply>& lost) {
-                    state.is_reading = false;
-                    if (lost) state.lost_range = lost->chunk.range;
-                  }));
 }
 
 }  // namespace vrlog::node

@@ -18,10 +18,8 @@ class RemovalCheck {
 
  private:
   struct MemberState {
-    // The member's records below this offset are intact, expired or lost on all members.
+    // The member's records below this offset are intact or expired.
     Offset verified_offset;
-    // The next records that no member can restore.
-    std::optional<vsr::OffsetRange> lost_range;
     bool is_reading = false;
     bool has_failed = false;
   };
@@ -29,7 +27,6 @@ class RemovalCheck {
   bool have_agreed_state(const std::vector<format::Member>& new_members) const;
   bool verify_records(const format::Member& member);
   void read_records(const format::Member& member, TransferLimiter::Permit permit);
-  void request_lost_range(NodeId node, MemberState& state);
 
   const ReplicaContext& context_;
   const HostedReplica& replica_;

@@ -1,5 +1,7 @@
 #include "storage/segment/block_combination.h"
 
+#include <set>
+
 namespace vrlog::storage {
 namespace {
 
@@ -59,9 +61,7 @@ std::optional<Buffer> combine_pair(Bytes longer, Bytes shorter, GroupId group) {
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<Buffer> combine_blocks(std::span<const Buffer> copies, GroupId group) {
+std::optional<Buffer> combine_copies(std::span<const Buffer> copies, GroupId group) {
   std::optional<Buffer> block;
   if (copies.size() > 2) block = correct_block(select_majority_bytes(copies), group);
   for (std::size_t first = 0; first < copies.size(); ++first) {
@@ -69,6 +69,23 @@ std::optional<Buffer> combine_blocks(std::span<const Buffer> copies, GroupId gro
       block = combine_pair(copies[first], copies[second], group);
   }
   return block;
+}
+
+}  // namespace
+
+std::optional<Buffer> combine_blocks(std::span<const Buffer> copies, GroupId group) {
+  // Further damaged blocks can follow, whose differences must not determine the regions.
+  std::set<std::size_t> sizes;
+  for (const Buffer& copy : copies) {
+    const std::optional<BlockHeader> header = parse_block_header(copy);
+    sizes.insert(header ? header->size : copy.size());
+  }
+  for (const std::size_t size : sizes) {
+    std::vector<Buffer> prefixes(copies.begin(), copies.end());
+    for (Buffer& prefix : prefixes) prefix = prefix.slice(0, std::min(size, prefix.size()));
+    if (std::optional<Buffer> block = combine_copies(prefixes, group)) return block;
+  }
+  return std::nullopt;
 }
 
 }  // namespace vrlog::storage

@@ -33,7 +33,10 @@ InspectedDamage inspect_blocks(io::Disk& disk, const SegmentName& name, BlockSca
 Result<InspectedDamage> inspect_batches(io::Disk& disk, const SegmentName& name,
                                         BlockScanner& scanner, OffsetInterval suspected) {
   const Offset offset = suspected.start;
-  const SegmentIndex index = read_stored_index(disk, name);
+  const Result<SegmentIndex> stored_index = read_index(disk, name);
+  if (!stored_index && stored_index.error().code == ErrorCode::kIo)
+    return tl::make_unexpected(stored_index.error());
+  const SegmentIndex index = stored_index.value_or(make_empty_index(name.group, name.base_offset));
   const Cursor start = index.find_cursor(offset);
   const Cursor intact_end = TRY(scan_batches(disk, name, start, offset + 1));
   if (intact_end.offset > offset || read_corrected_batches(disk, name, start, offset))

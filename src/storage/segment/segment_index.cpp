@@ -12,6 +12,8 @@ auto find_point_above(const std::vector<IndexPoint>& points, Offset offset) {
                                   [](const IndexPoint& point) { return point.start.offset; });
 }
 
+}  // namespace
+
 Result<SegmentIndex> read_index(io::Disk& disk, const SegmentName& name) {
   const std::unique_ptr<io::File> file = TRY(disk.open_file(name.get_index_path(), {}));
   const std::size_t size = std::min(TRY(file->get_size()), kMaxIndexFileSize);
@@ -25,8 +27,6 @@ Result<SegmentIndex> read_index(io::Disk& disk, const SegmentName& name) {
   }
   return index;
 }
-
-}  // namespace
 
 void SegmentIndex::add_block(const LocatedBlock& block, std::size_t interval) {
   // A search by time must not skip the damaged batches.
@@ -88,7 +88,8 @@ SegmentIndex make_confirmed_prefix(SegmentIndex index, BlockScanner& scanner, Of
 
 Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset limit,
                                 std::size_t interval) {
-  SegmentIndex index = read_stored_index(disk, name);
+  const Result<SegmentIndex> stored = read_index(disk, name);
+  SegmentIndex index = stored.value_or(make_empty_index(name.group, name.base_offset));
   // An index of one point saves no read, so it has no file.
   std::size_t stored_count = std::max<std::size_t>(index.points.size(), 1);
   if (name.layout == kBlockLayout) {
@@ -108,7 +109,10 @@ Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset 
     TRY(scan_batches(disk, name, index.end, limit,
                      [&](BatchView batch) { index.add_batch(batch, name.layout, interval); }));
   }
-  if (index.points.size() > stored_count) {
+  // An unreadable index may be intact, and alone know the batch boundaries behind damage.
+  const bool may_store =
+      stored || stored.error().code != ErrorCode::kIo || index.end.offset >= limit;
+  if (may_store && index.points.size() > stored_count) {
     hit_probe<"segment.index_rebuilt">();
     store_index(disk, name, index);
   }

@@ -69,5 +69,7 @@ Result<SegmentIndex> load_index(io::Disk& disk, const SegmentName& name, Offset 
                                 std::size_t interval);
 // Returns index up to its last point below offset that the file of layout 3 confirms.
 SegmentIndex make_confirmed_prefix(SegmentIndex index, BlockScanner& scanner, Offset offset);
+// Like read_stored_index, but it reports why there is none.
+Result<SegmentIndex> read_index(io::Disk& disk, const SegmentName& name);
 
 }  // namespace vrlog::storage
