@@ -123,11 +123,21 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [104](bug-104-deletion-copies-applied-offsets.md): `group undelete` lacks acknowledged commits.
 - [105](bug-105-repair-destroys-correctable-block.md): a partial repair overwrote the only correctable block.
 - [106](bug-106-vote-below-acknowledgement.md): a replica voted with less than it had acknowledged.
+- [107](bug-107-observer-misses-learner.md): the simulator reported records above a replica's reserved offsets.
 - [108](bug-108-commit-goes-back.md): a committed offset goes back.
 - [109](bug-109-old-copy-after-move.md): an interrupted move between disks left the same member on both disks.
 - [110](bug-110-lost-peer-generations.md): a node without peer-generations.frame accepted the original of a cloned disk.
 - [111](bug-111-damaged-last-writes.md): damage in the last WAL writes was taken for a torn write.
 - [112](bug-112-damage-beyond-parity.md): different damage on each replica loses a whole block.
+- [113](bug-113-witness-after-older-release.md): the witness vouched for a block image from before a run of 1.2.4.
+- [114](bug-114-control-group-forks.md): the control group can fork.
+- [115](bug-115-silent-discard-after-fork.md): a forked history could be discarded without a report.
+- [116](bug-116-clone-beside-silent-original.md): a clone replaces an original that is paused or cut off.
+- [117](bug-117-old-disk-revives-deleted-topic.md): an old disk revives a deleted topic.
+- [118](bug-118-producer-ids-after-restore.md): a restore could issue a producer ID twice.
+- [119](bug-119-appends-after-confirmed-change.md): nodes that are cut off acknowledge appends after a deletion, demotion or seal.
+- [120](bug-120-snapshot-with-memory.md): a machine that resumes from a snapshot with its memory loses records.
+- [121](bug-121-full-disk-ends-undo.md): one full disk ends the time to undo a deletion.
 - [122](bug-122-read-error-erases-wal.md): read errors at boot erased an intact WAL.
 - [123](bug-123-wal-damage-reuses-offsets.md): damage in the middle of the WAL dropped a record silently.
 - [124](bug-124-torn-sector-destroys-records.md): a torn sector of an append destroyed checkpointed records.
@@ -154,12 +164,19 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [145](bug-145-mirror-changes-promoted-topic.md): the mirror changes a promoted topic.
 - [146](bug-146-reset-to-timestamp-skips-records.md): `group reset --to TIMESTAMP` skips newer records.
 - [147](bug-147-fetch-with-stale-epoch.md): A librdkafka consumer skips records after a change of primary.
+- [148](bug-148-kafkajs-drops-retried-partition.md): KafkaJS reports success for records that it never resends.
 - [149](bug-149-clean-stop-gives-up-unreadable-write.md): a clean stop or a scrub gave up an unreadable WAL write.
 - [150](bug-150-unreadable-run-given-up.md): carried records that one boot could not read were lost.
+- [151](bug-151-sealed-partition-counted-for-nothing.md): disk replacements destroyed a sealed partition.
+- [152](bug-152-unreadable-commit-hints.md): a read error discarded the commit hints.
+- [153](bug-153-list-groups-with-failed-link.md): with one link down, ListGroups omits groups and the mirror their commits.
+- [154](bug-154-undelete-after-recreation.md): clients of a recreated topic fail after `topic undelete` of the original.
+- [155](bug-155-unreadable-index.md): a temporary read error of an index loses intact records.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
-- [204](bug-204-two-connections-order.md): Batches without idempotence on two connections can be reordered (open).
+- [204](bug-204-two-connections-order.md): Batches without idempotence on two connections can be reordered.
+- [205](bug-205-sequence-timer.md): A timer lets an idempotent producer's second batch overtake its first (open).
 - [206](bug-206-retry-within-search-limit.md): A retry within the last 128 MiB gets a sequence error.
 - [207](bug-207-retry-beyond-search-limit.md): A retry beyond the last 128 MiB gets a sequence error.
 - [208](bug-208-deposed-primary-fetch.md): A deposed primary answers a Fetch with stale offsets.
@@ -176,6 +193,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [219](bug-219-truncated-header-key.md): the mirror truncates a header key at U+0000.
 - [220](bug-220-mirror-mixes-histories.md): the mirror can mix two histories.
 - [221](bug-221-lag-complete-after-failover.md): `top` omits groups after a failover and calls the lags complete.
+- [222](bug-222-misleading-status.md): status and figures that mislead.
 - [223](bug-223-empty-member-in-isr.md): Metadata lists a member with an empty disk as in sync.
 - [224](bug-224-takeover-answers-from-old-metadata.md): during a roll, a node acknowledges a change and then denies it.
 - [225](bug-225-undelete-records-reports-not-found.md): `partition undelete-records` restores the records and answers `not_found`.
@@ -201,9 +219,15 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [245](bug-245-commit-metadata-with-nul.md): the mirror writes its own memory into commit metadata.
 - [246](bug-246-groups-of-other-protocol-types.md): the mirror omits groups of other protocol types.
 - [247](bug-247-consume-added-partition.md): `consume --follow` never reads an added partition.
+- [248](bug-248-displaced-group-kept-serving.md): a group that recover-metadata displaced could take its partition back.
+- [249](bug-249-aborted-upgrade-ended-drain.md): an aborted upgrade ended a confirmed drain.
+- [250](bug-250-retry-above-size-limit.md): the retry of a stored batch gets `MESSAGE_TOO_LARGE`.
+- [252](bug-252-retry-after-change-of-node.md): a drain duplicates and reorders the records of producers that retry.
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
 - [303](bug-303-denied-change-not-logged.md): denied changes are not logged.
+- [304](bug-304-decoy-challenge-had-fixed-shape.md): the first SCRAM challenge revealed users that Kafka tools had created.
+- [307](bug-307-smaller-access-items.md): a user without rights obtained producer IDs.
 - [308](bug-308-http-trailer-aborts-node.md): one HTTP request without a certificate aborts a node.
 - [309](bug-309-unbounded-chunk-extension.md): the admin port buffers a chunk extension of any size.
 - [310](bug-310-takeover-ignores-revocations.md): a node ignores `user delete` during `node upgrade`.
@@ -214,6 +238,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [315](bug-315-plaintext-after-enabling-tls.md): connections stay in plaintext after `node upgrade` turns on TLS.
 - [316](bug-316-log-line-without-subject.md): log lines lack their subject.
 - [317](bug-317-waiting-fetch-outlives-revocation.md): a waiting Fetch outlives a revocation.
+- [318](bug-318-new-authority-reused-keys.md): a new CA could reuse the keys of the old one.
 - [401](bug-401-revert-aborts-forwarding-node.md): a revert to format 3 aborts a node that forwards appends.
 - [402](bug-402-unreadable-sector-exit-loop.md): one unreadable sector put a node into an exit loop.
 - [403](bug-403-failed-takeover-node-down.md): a `node upgrade` that fails because of node.toml leaves the node down.
@@ -222,7 +247,13 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [406](bug-406-blocked-later-repairs.md): one range without a reachable copy blocked all later repairs.
 - [407](bug-407-hung-disk-blocks-freeing.md): a hung disk stopped the freeing of deleted segments on other disks.
 - [408](bug-408-compressed-partitions-never-move.md): compressed partitions never moved to an added disk.
+- [409](bug-409-unsynced-member-after-failover.md): A new coordinator never removes a member that has not sent SyncGroup.
+- [410](bug-410-wait-for-former-learner.md): three intact members wait for a wiped node.
 - [411](bug-411-torn-sector-stops-refill.md): a torn sector beside a refill stopped the group.
+- [416 (open)](bug-416-client-hangs-after-restore.md): clients hang after a restore.
+- [417](bug-417-clients-on-silent-node.md): Clients stay on a silent machine (open).
+- [419](bug-419-disks-that-stop-a-node.md): disks that stop a node.
+- [420](bug-420-hard-ceilings.md): hard ceilings.
 - [421](bug-421-wal-deadlock.md): a short outage between racks deadlocks every WAL.
 - [422](bug-422-stalled-groups-block-others.md): partitions without a majority stop the other groups of their primary.
 - [423](bug-423-returning-node-blocks-groups.md): a node that returns from a partition takes back healthy groups, and stops them.
@@ -233,30 +264,58 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [428](bug-428-recover-metadata-older-release.md): recover-metadata aborted its node beside an older control node.
 - [429](bug-429-bulk-topic-creation.md): one large CreateTopics deposes each control primary.
 - [430](bug-430-dry-run-creation.md): one validate-only CreateTopics causes hundreds of view changes.
+- [431](bug-431-offset-fetch-copied-group.md): each OffsetFetch copied its whole group.
 - [432](bug-432-large-batch-on-slow-link.md): on a slow link a large batch is never acknowledged.
+- [433](bug-433-five-members-partial-partition.md): a group of five started no view although one member reached a majority.
 - [434](bug-434-drained-member-beside-full-disk.md): a drained member and a full disk refuse appends.
+- [435](bug-435-group-newer-than-backup.md): groups newer than the backup never resumed.
 - [436](bug-436-topic-created-after-restore.md): a topic created just after confirm-restore never had a primary.
+- [437](bug-437-restore-before-membership-change.md): a group restored to before a change of its members.
 - [438](bug-438-salvage-seals-intact-partition.md): salvage sealed a partition whose majority was intact.
+- [439 and 440](bug-439-late-mount-retires-disks.md): an intact disk counts as restored after its node has booted on another.
+- [441](bug-441-returning-disk-shard-count.md): an intact disk that missed a change of shard_count counted as failed.
+- [442](bug-442-boot-removes-promoted-replica.md): a boot removed the current member of a group and kept its predecessor.
 - [443](bug-443-saturation-starves-commands.md): producers that saturate a partition hold off its retention.
 - [444](bug-444-slow-upload.md): A producer on a slow link never delivers a batch.
 - [445](bug-445-encrypted-key-file.md): a key with a passphrase blocks a node.
 - [446](bug-446-attest-unknown-nodes.md): `node.attest_disk` with many IDs blocks the node.
 - [447](bug-447-mirror-never-ends.md): a mirror without `--follow` never ends when its source dies.
+- [448](bug-448-lost-coordinator-partition.md): a partition of `__consumer_offsets` that had lost its majority stayed lost.
 - [449](bug-449-partitions-on-dead-nodes.md): new partitions go to dead nodes after a control failover.
 - [450](bug-450-permit-held-by-sole-replica.md): a partition of one replica holds a restart permit forever.
 - [451](bug-451-rebalance-waits-for-dead-node.md): a rebalance with moves to a dead node never ends.
 - [452](bug-452-mirror-waits-for-dead-broker.md): a following mirror stops copying commits after a source node dies.
 - [453](bug-453-offset-fetch-in-mixed-cluster.md): OffsetFetch fails in a mixed cluster without a control quorum.
+- [454](bug-454-older-release-ignores-overflow.md): older releases boot a directory with overflow files and ignore them.
+- [455](bug-455-full-wals-on-full-disks.md): the WALs still deadlock if the disks are full too.
+- [456](bug-456-rebalance-rate-throttles-members.md): the rate of a rebalance throttles the catch-up of members.
+- [457](bug-457-replica-stays-on-full-disk.md): after a view change, a replica never leaves its full disk.
+- [458](bug-458-failed-link-to-control-primary.md): one failed link to the control primary stops partitions and groups.
+- [459](bug-459-forwarded-batch-on-slow-link.md): a large forwarded batch without idempotence is never acknowledged on a slow link.
+- [460](bug-460-deleted-partition-directory.md): a deleted partition directory is not repaired.
+- [461](bug-461-hung-disks-share-writers.md): several hung disks stop the working disks of their node.
+- [462 (open)](bug-462-control-group-restored-before-move.md): a control majority restored to before `cluster set-control-nodes`.
+- [463](bug-463-many-client-ids.md): a healthy cluster refuses batches above 64 client IDs.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
+- [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
 - [504](bug-504-salvage-large-record.md): salvage stopped at a record above a lowered max.message.bytes.
 - [505](bug-505-repeated-topic-setting.md): CreateTopics accepts a setting that is named twice.
+- [506](bug-506-records-block-revert.md): Retained records block a revert (open).
 - [508](bug-508-produce-long-line.md): `vrlog produce` refuses lines over 1 MB.
+- [511](bug-511-revert-undoes-finalize.md): One `upgrade revert` does not undo one `upgrade finalize`.
 - [512](bug-512-repair-blocks-rollback.md): after an accepted revert, 1.3.0 refuses a node that repaired a segment.
 - [513](bug-513-decommissioned-node-rejoins.md): a decommissioned node with a failed disk rejoined.
 - [514](bug-514-node-operations-ignore-arguments.md): node.confirm_restore ignored dry_run.
 - [515](bug-515-takeover-cuts-acl-request.md): `node upgrade` closes a connection whose CreateAcls is in progress.
 - [516](bug-516-static-leader-rejoin-during-roll.md): A roll rebalances a group whose static leader is rejoining.
 - [517](bug-517-retriable-errors-in-a-roll.md): a roll gives DeleteRecords and idle producers a retriable error.
+- [518](bug-518-certificate-lost-in-power-loss.md): a power loss undid `vrlog cert`.
+- [519](bug-519-sealed-partition-blocks-revert.md): A revert beside a sealed partition starts and never ends.
+- [520](bug-520-interrupted-move-leaks-files.md): an interrupted move between disks leaks its partial copy.
+- [521](bug-521-clock-outside-certificate-validity.md): the guarantee about wrong clocks omits certificates.
+- [522](bug-522-boot-positions-outlived-format-change.md): a change of format could complete beside a file of the other format.
+- [523](bug-523-first-batch-for-idle-partition.md): a roll fails a connection's first batch for an idle partition.
+- [524](bug-524-first-join-of-a-cluster.md): a cluster's first KafkaJS consumer can crash once.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.
