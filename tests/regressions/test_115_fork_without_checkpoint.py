@@ -3,10 +3,13 @@
 import base64
 import json
 
+import pytest
+
 from faults.damage import damage_directory
 from faults.node_faults import stop_nodes
 from faults.test_forks import LOST, PREVIOUS_RELEASE, SHARED, fork_history
 from harness.commands import VRLOG, run_command, wait_until
+from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
 
 
@@ -15,26 +18,56 @@ def dump_archives(cluster, pattern):
             for line in run_command(VRLOG, "storage", "dump-archive", path).stdout.splitlines()]
 
 
+def boot_fork_without_checkpoint(cluster, stop_command):
+    """Returns the metadata version from before the fork."""
+    wait_until(lambda: cluster.list_replicas(2, "__control")[0]["checkpoint_op"], "a checkpoint")
+    shared_version = cluster.call_node(2, "node.status")["metadata_version"]
+    fork_history(cluster, stop_command)
+    damage_directory(cluster.get_data_directory(2), "checkpoint_deleted", None)
+    cluster.start_node(2)
+    return shared_version
+
+
+def has_archived_forked_command(cluster, shared_version):
+    """That command is the registration of node 1 after its backup."""
+    return any(node["id"] == 1 and delta["version"] > shared_version
+               for item in dump_archives(cluster, "0-0.*") if item["type"] == "command"
+               for delta in item["command"]["deltas"] for node in delta["nodes"])
+
+
+def check_archives(cluster):
+    # A replica stops at the fork if it had no checkpoint to lose.
+    def resolve_forks():
+        cluster.call_node(2, "node.resolve_forks")
+        has_control_archive = any(cluster.get_data_directory(2).glob("*/0-0.*"))
+        return has_control_archive and dump_archives(cluster, "[1-9]*-0.*")
+
+    items = wait_until(resolve_forks, "archives of both groups", 30)
+    assert [base64.b64decode(item["value"]).decode() for item in items
+            if item["type"] == "record"] == SHARED + LOST
+
+
 def test_forked_replicas_are_archived(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
                                   boot_wait="200ms", checkpoint_interval="1h")
     # A change of the format causes the only checkpoint, so the fork's entries stay in the WAL.
     revert_to_format(cluster, 6)
-    wait_until(lambda: cluster.list_replicas(2, "__control")[0]["checkpoint_op"], "a checkpoint")
-    fork_history(cluster, "kill")
-    damage_directory(cluster.get_data_directory(2), "checkpoint_deleted", None)
-    cluster.start_node(2)
-    wait_until(lambda: list(cluster.get_data_directory(2).glob("*/0-0.*")), "a control archive", 30)
-    assert any(item["type"] in ("state", "command") for item in dump_archives(cluster, "0-0.*"))
+    shared_version = boot_fork_without_checkpoint(cluster, "kill")
+    check_archives(cluster)
+    assert has_archived_forked_command(cluster, shared_version)
 
-    # The partition stops at the fork if it had no checkpoint to lose.
-    def resolve_forks():
-        cluster.call_node(2, "node.resolve_forks")
-        return dump_archives(cluster, "[1-9]*-0.*")
 
-    items = wait_until(resolve_forks, "an archive of the partition")
-    assert [base64.b64decode(item["value"]).decode() for item in items
-            if item["type"] == "record"] == SHARED + LOST
+# The checkpoint of a clean stop can release the fork's entries in the WAL.
+@pytest.mark.known_bug(115, is_race=True)
+def test_control_fork_is_detected_after_clean_stop(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
+                                  boot_wait="200ms")
+    shared_version = boot_fork_without_checkpoint(cluster, "stop")
+    check_archives(cluster)
+    fork_archives = list(cluster.get_data_directory(2).glob("*/0-0.fork-*"))
+    has_forked_command = has_archived_forked_command(cluster, shared_version)
+    with check_symptom():
+        assert fork_archives or has_forked_command
 
 
 def test_state_is_archived_before_a_transfer_without_lineage(start_fault_cluster):
