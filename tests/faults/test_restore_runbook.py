@@ -36,6 +36,7 @@ def follow_status(cluster):
     return cluster.is_recovered()
 
 
+@pytest.mark.parametrize("stop_command", ["kill", "stop"])
 @pytest.mark.parametrize("restored_ids, current_topics", [
     pytest.param([1, 2, 3, 4, 5, 6], [], id="all"),
     pytest.param([1, 2, 3], ["moved", "replaced", "later", "deleted", "__consumer_offsets"],
@@ -44,7 +45,7 @@ def follow_status(cluster):
     pytest.param([1, 2, 3, 4, 5], ["moved", "replaced", "later", "__consumer_offsets"],
                  id="all_but_one")])
 def test_every_group_resumes_from_its_latest_copy(start_fault_cluster, restored_ids,
-                                                  current_topics):
+                                                  current_topics, stop_command):
     cluster = start_fault_cluster(6, 1, rack_count=3, consumer_group_partition_count=1)
     for topic, node_ids in PLACEMENTS.items():
         cluster.create_topic(topic)
@@ -53,7 +54,7 @@ def test_every_group_resumes_from_its_latest_copy(start_fault_cluster, restored_
     write_phase(cluster, PLACEMENTS, "early", histories)
     move_partition(cluster, "__consumer_offsets", "4,5,6")
     backup_histories = {topic: list(lines) for topic, lines in histories.items()}
-    cluster.run_dev("stop", *restored_ids)
+    cluster.run_dev(stop_command, *restored_ids)
     backups = back_up_nodes(cluster, restored_ids, "replace")
 
     cluster.create_topic("later")

@@ -24,17 +24,18 @@ def check_partition_moves(cluster, node_ids, expected_lines):
     cluster.verify_replicas()
 
 
+@pytest.mark.parametrize("stop_command", ["kill", "stop"])
 @pytest.mark.parametrize("old_ids, new_ids, restored_ids", [
     pytest.param([4, 5, 6], [5, 6, 7], [4, 5, 6, 7], id="with_former_member"),
     pytest.param([4, 5, 6], [5, 6, 7], [5, 6, 7], id="without_former_member"),
     pytest.param([4, 5, 6], [5, 6, 7], [6, 7], id="majority"),
     pytest.param([4], [7], [4, 7], id="sole_member")])
 def test_partition_restored_to_before_move_resumes(start_fault_cluster, old_ids, new_ids,
-                                                   restored_ids):
+                                                   restored_ids, stop_command):
     cluster = start_fault_cluster(7, 1, len(old_ids), rack_count=3)
     move_partition(cluster, old_ids)
     cluster.produce_lines("events", ["kept"])
-    cluster.run_dev("stop", *restored_ids)
+    cluster.run_dev(stop_command, *restored_ids)
     backups = back_up_nodes(cluster, restored_ids, "replace")
     move_partition(cluster, new_ids)
     wait_for_removals(cluster, new_ids)
