@@ -16,7 +16,7 @@ def test_deletions_succeed_through_a_roll(start_fault_cluster, connect_client):
         response = client.call_api(make_deletion("events", partition, offset + 1))
         errors.update([error, response.topics[0][1][0][-1]])
 
-    cluster = start_fault_cluster(partition_count=6, failure_timeout="1500ms")
+    cluster = start_fault_cluster(partition_count=6)
     errors = set()
     with contextlib.ExitStack() as cleanup:
         for index in range(6):
