@@ -30,6 +30,9 @@ power loss, in which A must replace e and carry on.
 and the primary has forgotten the views that wrote them. Nothing is left to compare, so a replica that was only absent for longer than the
 retention looks the same. Archiving every such replica would keep expired and deleted records for good, and can fill the disk before the refill.
 
+**A control replica that loses its checkpoint after a clean stop.** Its forked entries were in that checkpoint. It is archived and refilled,
+but no fork is reported, and the archive shows none of those commands. No fix has been tried.
+
 ## Test
 
 `test_115_fork_without_checkpoint.py`.
