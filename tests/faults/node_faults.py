@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from faults.background import repeat_in_background
 from faults.cluster import FaultCluster
@@ -13,9 +14,20 @@ from harness.commands import run_command
 from harness.reboot import clear_machine_memory
 
 
+def wait_until_stopped(pid: int) -> None:
+    """After SIGSTOP, the other threads run until the main thread is scheduled and stops them."""
+    deadline = time.monotonic() + 60
+    while Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] in "RS":
+        assert time.monotonic() < deadline, f"{pid=} has not stopped"
+        time.sleep(0.001)
+
+
 def send_signal(cluster: FaultCluster, node_ids: list[int], signal_number: int) -> None:
     for node_id in node_ids:
         os.kill(cluster.get_pid(node_id), signal_number)
+    if signal_number == signal.SIGSTOP:
+        for node_id in node_ids:
+            wait_until_stopped(cluster.get_pid(node_id))
 
 
 @contextlib.contextmanager

@@ -1,5 +1,7 @@
 """After `node confirm-restore`, a partition uses no leader epoch of the lost history again."""
 
+import struct
+
 import pytest
 
 from faults.backups import Backup
@@ -23,8 +25,22 @@ def get_leader_epoch(cluster):
     return cluster.list_partitions("events")[0]["leader_epoch"]
 
 
+def fetch_last_batch_epoch(client):
+    """Unlike the status, which follows a heartbeat later, it is what consumers get."""
+    def fetch_batches():
+        client.send_fetch({0: 0})
+        return client.read_response().topics[0][1][0][-1]
+
+    batches = wait_until(fetch_batches, "the records")
+    while batches:
+        _, size, epoch = struct.unpack_from(">qii", batches)
+        batches = batches[12 + size:]
+    return epoch
+
+
 @pytest.mark.parametrize("format_version", [6, 3])
-def test_confirmed_partition_has_higher_leader_epoch(start_fault_cluster, format_version):
+def test_confirmed_partition_has_higher_leader_epoch(
+        start_fault_cluster, connect_client, format_version):
     cluster = start_cluster(start_fault_cluster, format_version)
     backups = back_up_nodes(cluster, MEMBER_IDS, "replace")
     for _ in range(3):
@@ -36,10 +52,11 @@ def test_confirmed_partition_has_higher_leader_epoch(start_fault_cluster, format
     confirm_restores(cluster, MEMBER_IDS)
     cluster.wait_until_recovered()
     cluster.produce_lines("events", ["new"])
-    assert get_leader_epoch(cluster) > lost_epoch
+    assert fetch_last_batch_epoch(connect_client(cluster, 1)) > lost_epoch
 
 
-def test_lagging_member_that_was_not_restored_skips_lost_epochs(start_fault_cluster):
+def test_lagging_member_that_was_not_restored_skips_lost_epochs(
+        start_fault_cluster, connect_client):
     """Node 6 becomes the first primary, because it is the only member that is not recovering."""
     cluster = start_cluster(start_fault_cluster, 6)
     backups = back_up_nodes(cluster, [4, 5], "replace")
@@ -55,21 +72,25 @@ def test_lagging_member_that_was_not_restored_skips_lost_epochs(start_fault_clus
     confirm_restores(cluster, [4, 5])
     cluster.wait_until_recovered()
     cluster.produce_lines("events", ["new"])
-    assert get_leader_epoch(cluster) > lost_epoch
+    assert fetch_last_batch_epoch(connect_client(cluster, 1)) > lost_epoch
 
 
-def test_old_format_is_raised_before_millions_of_epochs_are_skipped(start_fault_cluster):
+def test_old_format_is_raised_before_millions_of_epochs_are_skipped(
+        start_fault_cluster, connect_client):
     cluster = start_cluster(start_fault_cluster, 3)
     old_backups = back_up_nodes(cluster, MEMBER_IDS, "replace")
     cluster.run_admin("upgrade", "finalize")
     with stop_nodes(cluster, MEMBER_IDS):
         new_backups = [Backup(cluster.get_data_directory(node_id), "replace", name="new")
                        for node_id in MEMBER_IDS]
+    lost_epoch = get_leader_epoch(cluster)
     for backups in (new_backups, old_backups):
-        lost_epoch = get_leader_epoch(cluster)
         restore_nodes(cluster, MEMBER_IDS, backups)
         wait_until(lambda: all(cluster.call_node(node_id, "node.status").get("is_registered")
                                for node_id in MEMBER_IDS), "the registrations")
         confirm_until_recovered(cluster)
         cluster.produce_lines("events", ["new"])
-        assert get_leader_epoch(cluster) > lost_epoch
+        epoch = fetch_last_batch_epoch(connect_client(cluster, 1))
+        assert epoch > lost_epoch
+        lost_epoch = epoch
+        wait_until(lambda: get_leader_epoch(cluster) >= lost_epoch, "the report of the epoch")
