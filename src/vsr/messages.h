@@ -102,7 +102,7 @@ struct Heartbeat {
   bool hears_receiver = false;
   // The sender's durable view.
   format::EpochView view;
-  // The view that the sender is making durable, or else view.view. See is_vote_observed.
+  // The view that the sender is making durable, or else view.view.
   View next_view;
   // StartViewChange: the sender asks to leave view. This promises nothing.
   bool requests_view_change = false;
@@ -119,13 +119,6 @@ struct Heartbeat {
   std::optional<StateDigest> digest;
   // FormatPolicy::target of the sender.
   FormatVersion target_format;
-
-  // The primary of view, which still votes, has seen enough other members in it for the receiver's
-  // vote. Every format can hold this, and releases before 1.5.0 ignore a next_view below view.
-  bool is_vote_observed() const {
-    return next_view < view.view && find_message<DoViewChange>() != nullptr;
-  }
-  void mark_vote_observed() { next_view = {}; }
 
   template <typename Message>
   const Message* find_message() const {

@@ -367,9 +367,7 @@ class Replica {
   bool is_above_view_floor() const;
   bool may_join_view() const;
   void prove_freshness();
-  bool has_view_observers(NodeId excluded_node) const;
   bool is_vote_observed() const;
-  bool may_relay_observers(const Peer& voter) const;
   VoteScope get_vote_scope() const;
   std::vector<NodeId> list_awaited_next_members(const format::Entry* head) const;
 

@@ -60,29 +60,14 @@ void Replica::prove_freshness() {
   recovery_.mark_fresh();
 }
 
-bool Replica::has_view_observers(NodeId excluded_node) const {
-  const std::size_t observer_count = peers_.count_peers([&](const Peer& peer) {
-    return peer.is_member() && peer.echoes_nonce() && peer.heartbeat.view >= view_ &&
-           peer.node != excluded_node;
-  });
-  return observer_count >= membership_.members.size() - get_strict_quorum_size(membership_);
-}
-
 // With five members, a later boot of this replica need not hear from the primary that holds its
 // vote. Enough other members must have the view for that boot to learn of it.
 bool Replica::is_vote_observed() const {
-  if (has_view_observers(get_view_primary().node)) return true;
-  const Peer* primary = find_primary_peer();
-  return primary != nullptr && primary->is_connected_member() && primary->heartbeat.view == view_ &&
-         primary->heartbeat.is_vote_observed();
-}
-
-// The voter must learn of the observers before its vote counts. Otherwise it could have been
-// restored, and have joined an earlier view, before they had this one.
-bool Replica::may_relay_observers(const Peer& voter) const {
-  return announced_.vote && announced_.next_view == view_.view && is_view_primary() &&
-         membership_.members.size() > get_strict_quorum_size(membership_) &&
-         voter.find_vote(view_) != nullptr && has_view_observers(voter.node);
+  const std::size_t observer_count = peers_.count_peers([this](const Peer& peer) {
+    return peer.is_member() && peer.echoes_nonce() && peer.heartbeat.view >= view_ &&
+           peer.node != get_view_primary().node;
+  });
+  return observer_count >= membership_.members.size() - get_strict_quorum_size(membership_);
 }
 
 VoteScope Replica::get_vote_scope() const {

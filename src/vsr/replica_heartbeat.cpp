@@ -126,7 +126,6 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
     heartbeat.digest = kForkDigest;
   } else if (announced_.vote) {
     heartbeat.view_message = *announced_.vote;
-    if (may_relay_observers(peer)) heartbeat.mark_vote_observed();
   } else if (announced_.is_operating && is_view_primary()) {
     heartbeat.view_message =
         StartView{.head = log_.get_head(),

@@ -117,14 +117,6 @@ TEST_F(FreshnessProof, FourOfFiveServeAfterAPowerLossThatToreAWrite) {
   EXPECT_TRUE(group.commit_command(10ms)) << group.describe_replicas();
 }
 
-TEST_F(FreshnessProof, ThreeOfFiveServeAlthoughOnlyOneReachesBothOthers) {
-  SimulatedGroup& group = start_strict_group({.member_count = 5});
-  group.blocked_links = {{kNode2, kNode4}, {kNode4, kNode2}};
-  group.kill_process(kNode1);
-  group.kill_process(NodeId{5});
-  EXPECT_TRUE(group.commit_command(5s)) << group.describe_replicas();
-}
-
 TEST_F(FreshnessProof, OldAndLaggingLogsDoNotOutvoteAnUndecidableTail) {
   SimulatedGroup& group = start_strict_group();
   const DiskImage backup = get_disk(kNode2);
