@@ -7,6 +7,7 @@ import pytest
 
 from faults.damage import damage_directory
 from faults.loop_disk import DISK_SIZE
+from faults.network import add_reverse_links, drop_packets
 from faults.node_faults import kill_nodes
 from faults.test_cloned_disks import clone_node_1
 from harness.commands import wait_until
@@ -54,7 +55,8 @@ def test_attestation_is_refused_until_the_other_members_have_reported(start_faul
 
 
 def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster):
-    cluster = start_fault_cluster(6, 1, 5, disk_size=DISK_SIZE, digest_interval=None)
+    cluster = start_fault_cluster(6, 1, 5, disk_size=DISK_SIZE, digest_interval=None,
+                                  has_private_network=True)
     cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=6", "--force")
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "2,1,3,4,5")
     cluster.wait_until_recovered()
@@ -84,6 +86,8 @@ def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster):
         clone.start_node(1)
         offset = append_values(cluster, 2, [b"acknowledged"])
         cluster.run_dev("kill", 2, 4)
-    cluster.start_nodes([1, 3, 5])
-    check_offset_not_reused(cluster, 3, offset)
+    # Node 3 would soon tell the original that it is one.
+    with drop_packets(cluster, add_reverse_links([(1, 3)])):
+        cluster.start_nodes([1, 3, 5])
+        check_offset_not_reused(cluster, 5, offset)
     wait_until(lambda: "event=process_restarting" in cluster.read_log(1), "the detection")
