@@ -17,3 +17,6 @@
   The other nodes receive the same messages in both, so a command that completes in the first also completes in the second. The
   majority in turn receives the same messages as during an outage of the control group, in which it must keep appending. One of the
   two promises would have to go: a lease ends appends without a control quorum, and a wait makes a lost topic permanent.
+- **Also open:** The test once got an acknowledgement after a confirmed deletion. By the logs, the fenced primary admitted the append and
+  learned of the deletion within milliseconds, which ended its fence, so the entry committed. A primary that knows of the deletion
+  should acknowledge no pending append. That has not been tried.
