@@ -227,7 +227,9 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
 - [303](bug-303-denied-change-not-logged.md): denied changes are not logged.
 - [304](bug-304-decoy-challenge-had-fixed-shape.md): the first SCRAM challenge revealed users that Kafka tools had created.
-- [307](bug-307-smaller-access-items.md): a user without rights obtained producer IDs.
+- [305](bug-305-handshake-memory.md): incomplete TLS handshakes exhaust the memory.
+- [306](bug-306-access-not-withdrawn.md): a replaced password or certificate stays valid.
+- [307](bug-307-smaller-access-items.md): a user without rights obtained producer IDs or blocked upgrades.
 - [308](bug-308-http-trailer-aborts-node.md): one HTTP request without a certificate aborts a node.
 - [309](bug-309-unbounded-chunk-extension.md): the admin port buffers a chunk extension of any size.
 - [310](bug-310-takeover-ignores-revocations.md): a node ignores `user delete` during `node upgrade`.

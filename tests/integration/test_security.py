@@ -108,7 +108,7 @@ def test_upgrade_works_once_the_socket_name_is_released(start_cluster, second_bi
     with socket.socket(socket.AF_UNIX) as other_socket:
         other_socket.bind(f"\0vrlog-upgrade-{status.st_dev}-{status.st_ino}")
         cluster.run_dev("start", 1)
-        assert "event=upgrades_unavailable" in cluster.read_log(1)
+        assert "event=upgrade_socket_name_unavailable" in cluster.read_log(1)
     upgrade_node(cluster, 1, second_binary)
 
 

@@ -107,7 +107,7 @@ def test_plaintext_and_old_tls_clients_are_refused(tls_cluster):
 
 def test_burst_completes_started_handshakes_first(start_cluster):
     cluster = start_cluster(1, "--secure", kafka_security_protocol="SSL", shard_count=1,
-                            frontend_count=0)
+                            frontend_count=0, input_buffer_size="64MiB")
     context = ssl.create_default_context(cafile=cluster.tls_directory / "ca.crt")
     output = ssl.MemoryBIO()
     slow_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -1,16 +1,18 @@
 """Connections that have not authenticated stay within the node's memory budgets."""
 
 import contextlib
+import select
 import socket
 import ssl
 
-import pytest
-
-from harness.symptoms import check_symptom
+from harness.commands import wait_until
 from regressions.node_usage import get_peak_memory_mib
 
 # input_buffer_size twice and output_buffer_size of the small profile, for one shard.
 BUDGET_MIB = 16
+CONNECTION_COUNT = 900
+# What the small profile admits, with the handshakes that replace them once they have stalled.
+ANSWER_COUNT = 3 * 128
 
 
 def make_client_hello(cluster):
@@ -20,18 +22,19 @@ def make_client_hello(cluster):
     return output.read()
 
 
-@pytest.mark.known_bug(305)
-def test_incomplete_handshakes_take_bounded_memory(start_fault_cluster):
+def test_incomplete_handshakes_take_bounded_memory(start_fault_cluster, connect_client):
     cluster = start_fault_cluster(1, 1, 1, is_secure=True, shard_count=1,
                                   authentication_timeout="5m", incomplete_request_timeout="5m")
     client_hello = make_client_hello(cluster)
     initial_mib = get_peak_memory_mib(cluster, 1)
-    with contextlib.ExitStack() as cleanup, contextlib.suppress(ConnectionError, TimeoutError):
-        for _ in range(900):
+    poller = select.poll()
+    with contextlib.ExitStack() as cleanup:
+        for _ in range(CONNECTION_COUNT):
             connection = cleanup.enter_context(
-                socket.create_connection(("127.0.0.1", cluster.get_kafka_port(1)), timeout=20))
+                socket.create_connection(("127.0.0.1", cluster.get_kafka_port(1)), timeout=60))
             connection.sendall(client_hello)
-            connection.recv(1)
-    growth_mib = get_peak_memory_mib(cluster, 1) - initial_mib
-    with check_symptom():
-        assert growth_mib < BUDGET_MIB
+            poller.register(connection, select.POLLIN)
+        wait_until(lambda: len(poller.poll(0)) >= ANSWER_COUNT, "the ServerHello messages")
+        # The constructor completes a handshake and authenticates.
+        connect_client(cluster, 1)
+    assert get_peak_memory_mib(cluster, 1) - initial_mib < BUDGET_MIB

@@ -26,6 +26,8 @@ struct LoopOptions {
   // TLS for accepted and opened connections of each StreamKind. Null means plaintext.
   std::shared_ptr<TlsContext> client_tls;
   std::shared_ptr<TlsContext> peer_tls;
+  // Limits the handshakes in progress of accepted kClient connections.
+  std::size_t max_client_handshake_count = 1024;
   // If set, listen_on takes its sockets from this table, where they outlive the Listener.
   std::shared_ptr<ListenerTable> listeners;
 };

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "io/linux/client_handshake_pool.h"
+#include "io/linux/handshake_limiter.h"
 #include "io/linux/host_resolver.h"
 #include "io/linux/poller.h"
 #include "io/linux/worker_pool.h"
@@ -60,6 +61,8 @@ class LinuxNetwork final : public Network {
   // The bytes of large outputs that one iteration sends to all clients, beyond those it received.
   static constexpr std::size_t kClientSendBudget = std::size_t{512} << 10U;
 
+  static constexpr std::size_t kMaxPeerHandshakeCount = 1024;
+
   using ReadyQueue = std::deque<EventTarget::Token>;
 
   struct WorkLists {
@@ -76,6 +79,9 @@ class LinuxNetwork final : public Network {
   const std::shared_ptr<TlsContext>& get_tls_context(StreamKind kind) const {
     return kind == StreamKind::kPeer ? options_.peer_tls : options_.client_tls;
   }
+  HandshakeLimiter& get_handshake_limiter(StreamKind kind) {
+    return kind == StreamKind::kPeer ? peer_handshakes_ : client_handshakes_;
+  }
   std::size_t run_ready_streams(WorkLists& lists, std::size_t max_count);
   void run_first_streams(ReadyQueue& queue, std::size_t count);
   void flush_large_senders(std::size_t max_count);
@@ -84,6 +90,8 @@ class LinuxNetwork final : public Network {
   Poller& poller_;
   NetworkWorkers& workers_;
   LoopOptions options_;
+  HandshakeLimiter peer_handshakes_{loop_, kMaxPeerHandshakeCount};
+  HandshakeLimiter client_handshakes_{loop_, options_.max_client_handshake_count};
   WorkLists peers_;
   WorkLists clients_;
   // Client streams that could send more. They take turns within client_send_budget_.

@@ -48,6 +48,7 @@ LinuxStream::LinuxStream(LinuxNetwork& network, LinuxSocket socket, StreamHandle
 }
 
 LinuxStream::~LinuxStream() {
+  release_handshake_slot();
   if (state_ != State::kOpen) return;
   if (socket_.tls) socket_.tls->request_close();
   is_writable_ = true;
@@ -215,6 +216,7 @@ std::optional<std::string> LinuxStream::get_certificate_name() const {
 }
 
 std::unique_ptr<Socket> LinuxStream::detach_socket() {
+  release_handshake_slot();
   // The session keeps an error for the next owner.
   if (handshake_step_ != HandshakeStep::kNone)
     std::ignore = socket_.tls->decrypt_input({}, socket_.input);
@@ -309,6 +311,7 @@ Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
   if (handshake_step_ == HandshakeStep::kDone) {
     handshake_step_ = HandshakeStep::kNone;
   } else if (!socket_.tls->has_ended()) {
+    if (!acquire_handshake_slot()) return {};
     TRY(receive_bytes(records));
     if (socket_.tls->get_handshake() && !records.empty()) {
       start_handshake_step(records);
@@ -316,10 +319,44 @@ Result<> LinuxStream::receive_plaintext(BufferBuilder& plaintext) {
     }
   }
   Result<> result = socket_.tls->decrypt_input(records, plaintext);
+  if (!socket_.tls->get_handshake()) release_handshake_slot();
   has_sent_handshake_ |= socket_.tls->has_output();
   // A peer that requests key updates and reads nothing must not grow the backlog.
   if (socket_.tls->has_output() && backlog_size_ == 0) mark_unflushed();
   return result;
+}
+
+bool LinuxStream::acquire_handshake_slot() {
+  HandshakeLimiter& limiter = network_.get_handshake_limiter(socket_.kind);
+  if (!socket_.tls->get_handshake() || !socket_.tls->is_server() || limiter.has_slot(*this))
+    return true;
+  slot_request_time_ = handshake_step_start_ = network_.loop_.get_monotonic_time();
+  if (limiter.acquire_slot(*this)) return true;
+  handshake_step_ = HandshakeStep::kRunning;
+  return false;
+}
+
+void LinuxStream::release_handshake_slot() {
+  network_.get_handshake_limiter(socket_.kind).remove_participant(*this);
+}
+
+void LinuxStream::handle_slot_granted() { finish_handshake_step(HandshakeStep::kNone); }
+
+bool LinuxStream::close_if_stalled() {
+  const Duration peer_delay =
+      network_.loop_.get_monotonic_time() - slot_request_time_ - handshake_delay_;
+  if (handshake_step_ != HandshakeStep::kNone || peer_delay < HandshakeLimiter::kMaxPeerDelay ||
+      has_unread_input()) {
+    return false;
+  }
+  record_failure({ErrorCode::kTimeout, "the TLS handshake stalled while others waited"});
+  return true;
+}
+
+void LinuxStream::finish_handshake_step(HandshakeStep next_step) {
+  handshake_delay_ = get_handshake_delay();
+  handshake_step_ = next_step;
+  handle_events(EPOLLIN);
 }
 
 void LinuxStream::start_handshake_step(Bytes records) {
@@ -327,11 +364,8 @@ void LinuxStream::start_handshake_step(Bytes records) {
   handshake_step_start_ = network_.loop_.get_monotonic_time();
   socket_.tls->get_handshake()->add_input(records);
   const auto resume_input = [&poller = network_.poller_, token = get_token()] {
-    if (auto* stream = static_cast<LinuxStream*>(poller.find_target(token))) {
-      stream->handshake_delay_ = stream->get_handshake_delay();
-      stream->handshake_step_ = HandshakeStep::kDone;
-      stream->handle_events(EPOLLIN);
-    }
+    if (auto* stream = static_cast<LinuxStream*>(poller.find_target(token)))
+      stream->finish_handshake_step(HandshakeStep::kDone);
   };
   WorkerPool& pool = network_.workers_.select_handshake_pool(socket_.kind);
   // A connection that is closed while it waits costs nothing more.

@@ -10,7 +10,7 @@ namespace vrlog::io {
 
 // A TCP connection under edge-triggered epoll. A request and its response cost one recv and one
 // send, and an idle stream holds no buffer.
-class LinuxStream final : public Stream, public EventTarget {
+class LinuxStream final : public Stream, public EventTarget, private HandshakeLimiter::Participant {
  public:
   LinuxStream(LinuxNetwork& network, LinuxSocket socket, StreamHandler& handler);
   ~LinuxStream() override;
@@ -45,7 +45,8 @@ class LinuxStream final : public Stream, public EventTarget {
   using Pieces = absl::InlinedVector<Bytes, 64>;
 
   enum class State : std::uint8_t { kConnecting, kOpen, kFailed, kClosed };
-  // A worker processes the input of a TLS handshake. The stream reads nothing meanwhile.
+  // kRunning: the TLS handshake waits for a slot, or a worker processes its input. The stream reads
+  // nothing meanwhile.
   enum class HandshakeStep : std::uint8_t { kNone, kRunning, kDone };
 
   // Output of this iteration: buffer, or if that is empty, a range of the shared write buffer.
@@ -61,7 +62,13 @@ class LinuxStream final : public Stream, public EventTarget {
 
   void read_input();
   Result<> receive_plaintext(BufferBuilder& plaintext);
+  // Returns false if an accepted connection must wait before it reads more of its handshake.
+  bool acquire_handshake_slot();
+  void release_handshake_slot();
+  void handle_slot_granted() override;
+  bool close_if_stalled() override;
   void start_handshake_step(Bytes records);
+  void finish_handshake_step(HandshakeStep next_step);
   Result<> receive_bytes(BufferBuilder& output);
   void retain_input(BufferBuilder buffer, std::size_t consumed_size);
 
@@ -106,6 +113,7 @@ class LinuxStream final : public Stream, public EventTarget {
   // The duration of the finished handshake steps, and the start of the latest one.
   Duration handshake_delay_{};
   MonotonicTime handshake_step_start_;
+  MonotonicTime slot_request_time_;
   LinuxSocket socket_;
   Address remote_address_;
   std::unique_ptr<Timer> resolution_timer_;

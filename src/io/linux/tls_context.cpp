@@ -129,12 +129,15 @@ OpenSslPointer<SSL> TlsContext::create_connection() const {
 }
 
 std::unique_ptr<TlsSession> TlsContext::create_server_session() const {
-  OpenSslPointer<SSL> connection = create_connection();
-  SSL_set_accept_state(connection.get());
-  if (verification_ == TlsVerification::kMutual) {
-    SSL_set_verify(connection.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  }
-  return std::make_unique<TlsSession>(std::move(connection));
+  const auto create_server_connection = [context = shared_from_this()] {
+    OpenSslPointer<SSL> connection = context->create_connection();
+    SSL_set_accept_state(connection.get());
+    if (context->verification_ == TlsVerification::kMutual) {
+      SSL_set_verify(connection.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    }
+    return connection;
+  };
+  return std::make_unique<TlsSession>(create_server_connection, /*is_server=*/true);
 }
 
 std::unique_ptr<TlsSession> TlsContext::create_client_session(const std::string& host) const {
@@ -147,7 +150,9 @@ std::unique_ptr<TlsSession> TlsContext::create_client_session(const std::string&
     const int status = SSL_set1_host(connection.get(), host.c_str());
     CHECK(status == 1, "{}", take_openssl_error());
   }
-  return std::make_unique<TlsSession>(std::move(connection));
+  return std::make_unique<TlsSession>(
+      [connection = std::move(connection)]() mutable { return std::move(connection); },
+      /*is_server=*/false);
 }
 
 }  // namespace vrlog::io

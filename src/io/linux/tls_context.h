@@ -30,7 +30,7 @@ struct CertificateExpiry {
 };
 
 // The certificates and settings for TLS 1.3 connections. Thread-safe.
-class TlsContext {
+class TlsContext : public std::enable_shared_from_this<TlsContext> {
  public:
   static Result<std::shared_ptr<TlsContext>> load_context(const TlsFiles& files,
                                                           TlsVerification verification);

@@ -38,23 +38,28 @@ void TlsHandshake::record_secret(const SSL* connection, const char* line) {
   OPENSSL_cleanse(secret.data(), secret.size());
 }
 
-TlsHandshake::TlsHandshake(OpenSslPointer<SSL> connection)
-    : connection_(std::move(connection)), has_work_(SSL_is_server(connection_.get()) != 1) {
+TlsHandshake::TlsHandshake(ConnectionFactory create_connection, bool is_server)
+    : create_connection_(std::move(create_connection)), has_work_(!is_server) {}
+
+SSL* TlsHandshake::get_connection() {
+  if (connection_) return connection_.get();
+  connection_ = create_connection_();
   SSL_set_app_data(connection_.get(), this);
   SSL_set_bio(connection_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  return connection_.get();
 }
 
 void TlsHandshake::add_input(Bytes input) {
   if (input.empty()) return;
   const std::lock_guard lock(mutex_);
-  BIO_write(SSL_get_rbio(connection_.get()), input.data(), static_cast<int>(input.size()));
+  BIO_write(SSL_get_rbio(get_connection()), input.data(), static_cast<int>(input.size()));
   has_work_ = true;
 }
 
 void TlsHandshake::process_input() {
   const std::lock_guard lock(mutex_);
   if (!std::exchange(has_work_, false)) return;
-  SSL* connection = connection_.get();
+  SSL* connection = get_connection();
   ERR_clear_error();
   const int status = SSL_do_handshake(connection);
   is_complete_ = status == 1;
@@ -72,6 +77,7 @@ Result<std::optional<TlsState>> TlsHandshake::take_progress(BufferBuilder& outpu
   process_input();
   const std::lock_guard lock(mutex_);
   SSL* connection = connection_.get();
+  if (connection == nullptr) return std::nullopt;
   move_bio_content(SSL_get_wbio(connection), output);
   if (!is_complete_) return tl::make_unexpected(is_complete_.error());
   if (!*is_complete_) return std::nullopt;

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/function.h"
 #include "io/linux/tls_record_cipher.h"
 
 namespace vrlog::io {
@@ -33,10 +34,13 @@ struct TlsState {
 // operations, which take about a millisecond.
 class TlsHandshake {
  public:
+  using ConnectionFactory = Function<OpenSslPointer<SSL>()>;
+
   // Applies the settings that handshakes and sessions depend on.
   static void configure_context(SSL_CTX& context);
 
-  explicit TlsHandshake(OpenSslPointer<SSL> connection);
+  // A server calls create_connection at its first input, so that it takes no memory until then.
+  TlsHandshake(ConnectionFactory create_connection, bool is_server);
 
   void add_input(Bytes input);
   // Does nothing if all input is processed.
@@ -49,7 +53,11 @@ class TlsHandshake {
  private:
   static void record_secret(const SSL* connection, const char* line);
 
+  // Requires mutex_.
+  SSL* get_connection();
+
   std::mutex mutex_;
+  ConnectionFactory create_connection_;
   OpenSslPointer<SSL> connection_;
   // A client has work to do before any input.
   bool has_work_;

@@ -42,9 +42,9 @@ TlsState TlsSession::export_session(std::unique_ptr<TlsSession> session) {
                   .certificate_name = session->certificate_name_};
 }
 
-TlsSession::TlsSession(OpenSslPointer<SSL> connection)
-    : is_server_(SSL_is_server(connection.get()) == 1) {
-  handshake_ = std::make_shared<TlsHandshake>(std::move(connection));
+TlsSession::TlsSession(TlsHandshake::ConnectionFactory create_connection, bool is_server)
+    : is_server_(is_server) {
+  handshake_ = std::make_shared<TlsHandshake>(std::move(create_connection), is_server);
   BufferBuilder plaintext;
   status_ = continue_handshake({}, plaintext);
 }

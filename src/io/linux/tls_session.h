@@ -15,8 +15,9 @@ class TlsSession {
   static TlsState export_session(std::unique_ptr<TlsSession> session);
 
   TlsSession() = default;
-  explicit TlsSession(OpenSslPointer<SSL> connection);
+  TlsSession(TlsHandshake::ConnectionFactory create_connection, bool is_server);
 
+  bool is_server() const { return is_server_; }
   // Null once the session is established. The next decrypt_input takes over the progress that
   // another thread has made.
   const std::shared_ptr<TlsHandshake>& get_handshake() const { return handshake_; }

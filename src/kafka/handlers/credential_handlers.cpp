@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
 #include "kafka/handlers/user_changes.h"
@@ -49,6 +51,28 @@ ChangePlan plan_upsertion(const NewCredential& credential) {
                       static_cast<std::uint32_t>(std::max(credential.iteration_count, 0)),
                       keys.stored_key, keys.server_key};
   return change;
+}
+
+// The parameters are the only trace of a verifier's origin. Kafka's Java tools make printable
+// salts.
+bool resembles_user_set(const ScramVerifier& verifier) {
+  return verifier.iteration_count == kIterationCount && verifier.salt.size() == kSaltSize &&
+         !std::ranges::all_of(verifier.salt, absl::ascii_isalnum);
+}
+
+// `vrlog user set` stores one password for both mechanisms. Returns an error if change, which is
+// not applied yet, replaces only one of those verifiers.
+Outcome check_password_withdrawal(const Backend& backend, const UserChange& change) {
+  const Account account = backend.find_account(change.user_name).value_or(Account{});
+  if (change.kind != UserChange::Kind::kSetVerifier || resembles_user_set(change.verifier) ||
+      !resembles_user_set(account.sha256) || !resembles_user_set(account.sha512)) {
+    return {};
+  }
+  return {kUnacceptableCredential,
+          fmt::format("the {} credential was replaced, but the previous password is still valid "
+                      "for {}; replace or delete that credential too",
+                      change.mechanism,
+                      change.mechanism == kScramSha256 ? kScramSha512 : kScramSha256)};
 }
 
 std::map<std::string, ChangePlan> plan_changes(const AlterUserScramCredentialsRequest& request) {
@@ -110,12 +134,19 @@ void handle_request(const CallPointer& call, const AlterUserScramCredentialsRequ
     return call->send_response<Request>(response);
   }
   std::vector<UserChange> changes;
+  std::vector<Outcome> withdrawals;
   for (auto& [name, plan] : plan_changes(request)) {
     response.results.push_back({plan ? Outcome{} : plan.error(), name});
-    if (plan) changes.push_back(*std::move(plan));
+    if (!plan) continue;
+    withdrawals.push_back(check_password_withdrawal(call->context.backend, *plan));
+    changes.push_back(*std::move(plan));
   }
   apply_user_changes(call, Request::kApi.name, std::move(changes),
-                     [call, response](const std::vector<Outcome>& outcomes) mutable {
+                     [call, response, withdrawals](std::vector<Outcome> outcomes) mutable {
+                       for (std::size_t index = 0; index < outcomes.size(); ++index) {
+                         if (outcomes[index].error == kNoError)
+                           outcomes[index] = withdrawals[index];
+                       }
                        for (auto outcome = outcomes.begin(); Outcome & result : response.results) {
                          if (result.error == kNoError) result = *outcome++;
                        }

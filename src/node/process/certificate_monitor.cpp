@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/node_problem.h"
+#include "io/linux/handshake_limiter.h"
 #include "net/identity.h"
 
 namespace vrlog::node {
@@ -40,6 +41,9 @@ Result<> check_certificate(const NodeConfig& config, const io::TlsContext& conte
 Result<io::LoopOptions> make_loop_options(const NodeConfig& config) {
   io::LoopOptions options{.write_method = config.wal_write_method};
   if (!config.has_tls()) return options;
+  constexpr std::size_t kMinHandshakeCount = 128;
+  options.max_client_handshake_count = std::max<std::size_t>(
+      kMinHandshakeCount, config.options.kafka.input_budget / io::HandshakeLimiter::kHandshakeSize);
   const auto load_context = [&](io::TlsVerification verification) {
     const io::TlsFiles files{config.tls_ca_file, config.tls_certificate_file, config.tls_key_file};
     return io::TlsContext::load_context(files, verification).map_error([](const Error& error) {

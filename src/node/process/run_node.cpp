@@ -27,7 +27,7 @@ Result<> boot_first_process(NodeProcess& process) {
   TRY(process.runtime.boot_node());
   TRY(admin_result);
   TRY(process.runtime.start_accepting_clients());
-  if (!upgrade_listener) upgrade_listener = listen_for_upgrades(config.options);
+  if (!upgrade_listener) upgrade_listener = listen_under_free_name(config.options);
   if (upgrade_listener) {
     process.upgrade_listener = *std::move(upgrade_listener);
   } else {
@@ -47,9 +47,8 @@ Result<> serve_until_stopped(NodeProcess& process) {
     process.runtime.reload_certificates(process.signals.take_reload_request());
     release_idle_memory();
     poll_environment();
-    // Any local user can bind the abstract name first, which must not disable upgrades for good.
     if (!process.upgrade_listener) {
-      if (auto listener = listen_for_upgrades(options)) {
+      if (auto listener = listen_under_free_name(options)) {
         process.upgrade_listener = *std::move(listener);
       }
     }

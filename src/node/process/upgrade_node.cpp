@@ -93,7 +93,9 @@ Result<UpgradeOutcome> upgrade_node(const ConfigSource& source, const UpgradeOpt
                                    to_milliseconds(options.catch_up_timeout)};
       return upgrade_running_node(*channel, request, on_progress);
     }
-    if (channel.error().code != ErrorCode::kUnavailable)
+    // Another user's socket does not show that the node runs.
+    const bool is_denied = channel.error().code == ErrorCode::kPermissionDenied;
+    if (channel.error().code != ErrorCode::kUnavailable && !is_denied)
       return tl::make_unexpected(channel.error());
     // The lock is released at once: a supervisor may be restarting the node.
     if (io::get_linux_disk().lock_directory(directory)) {
@@ -101,6 +103,7 @@ Result<UpgradeOutcome> upgrade_node(const ConfigSource& source, const UpgradeOpt
       on_progress("the node is down; running the preflight");
       return switch_stopped_node(source, config, binary);
     }
+    if (is_denied) return tl::make_unexpected(channel.error());
     std::this_thread::sleep_for(kRetryInterval);
   }
   return make_error(ErrorCode::kUnavailable,

@@ -1,11 +1,16 @@
 #include "node/process/upgrade_socket.h"
 #include "base/checksum.h"
+#include "base/log.h"
 #include "node/config/stored_settings.h"
 
+#include <fcntl.h>
+#include <openssl/rand.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
+
+#include <fstream>
 
 namespace vrlog::node {
 namespace {
@@ -26,17 +31,44 @@ std::string make_name_from_address(const NodeOptions& options) {
                      compute_checksum(to_bytes(fmt::format("{}", options.peer_listen_address))));
 }
 
-// attach is bind or connect.
+// attach is bind or connect, which does not wait for a listener whose backlog is full.
 Result<io::Descriptor> open_socket(const std::string& name, decltype(::connect)* attach) {
   sockaddr_un address{.sun_family = AF_UNIX};
   std::ranges::copy(name, &address.sun_path[1]);
-  io::Descriptor socket =
-      TRY(io::own_descriptor(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "create", "socket"));
+  io::Descriptor socket = TRY(io::own_descriptor(
+      ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "create", "socket"));
   if (attach(socket.get(), reinterpret_cast<sockaddr*>(&address),
              offsetof(sockaddr_un, sun_path) + 1 + name.size()) != 0) {
     return io::make_system_error("open the upgrade socket", name);
   }
+  ::fcntl(socket.get(), F_SETFL, 0);
   return socket;
+}
+
+Result<io::Descriptor> listen_on_name(const std::string& name) {
+  io::Descriptor socket = TRY(open_socket(name, ::bind));
+  if (::listen(socket.get(), SOMAXCONN) != 0) {
+    return io::make_system_error("listen on", "the upgrade socket");
+  }
+  return socket;
+}
+
+std::string add_suffix(const std::string& name, std::uint64_t suffix) {
+  return fmt::format("{}+{:016x}", name, suffix);
+}
+
+// Returns names, and then the bound names that add_suffix can have made from them.
+std::vector<std::string> add_suffixed_names(const std::vector<std::string>& names) {
+  std::vector<std::string> result = names;
+  std::ifstream sockets("/proc/net/unix");
+  for (std::string line; std::getline(sockets, line);) {
+    const std::string_view bound_name = std::string_view(line).substr(line.rfind('@') + 1);
+    for (const std::string& name : names) {
+      if (bound_name.starts_with(name + '+') && bound_name.size() == add_suffix(name, 0).size())
+        result.emplace_back(bound_name);
+    }
+  }
+  return result;
 }
 
 Result<> check_other_user(const Channel& channel, uid_t node_user) {
@@ -71,12 +103,17 @@ std::vector<std::string> list_upgrade_socket_names(const NodeOptions& options) {
 }
 
 Result<io::Descriptor> listen_for_upgrades(const NodeOptions& options) {
+  return listen_on_name(TRY(make_upgrade_socket_name(options)));
+}
+
+Result<io::Descriptor> listen_under_free_name(const NodeOptions& options) {
   const std::string name = TRY(make_upgrade_socket_name(options));
-  io::Descriptor socket = TRY(open_socket(name, ::bind));
-  if (::listen(socket.get(), SOMAXCONN) != 0) {
-    return io::make_system_error("listen on", "the upgrade socket");
-  }
-  return socket;
+  Result<io::Descriptor> socket = listen_on_name(name);
+  if (socket) return socket;
+  log_warning("event=upgrade_socket_name_unavailable reason={:?}", socket.error().message);
+  std::uint64_t suffix = 0;
+  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&suffix), sizeof(suffix)) == 1);
+  return listen_on_name(add_suffix(name, suffix));
 }
 
 Result<Channel> accept_upgrade_channel(const io::Descriptor& listener) {
@@ -90,14 +127,20 @@ Result<Channel> accept_upgrade_channel(const io::Descriptor& listener) {
 
 Result<Channel> connect_upgrade_channel(const NodeOptions& options) {
   const uid_t node_user = TRY(get_directory_status(choose_data_directory(options))).st_uid;
-  Result<io::Descriptor> socket;
-  for (const std::string& name : list_upgrade_socket_names(options)) {
-    socket = open_socket(name, ::connect);
-    if (socket) break;
+  Error error;
+  for (const std::string& name : add_suffixed_names(list_upgrade_socket_names(options))) {
+    Result<io::Descriptor> socket = open_socket(name, ::connect);
+    if (!socket) {
+      if (error.code != ErrorCode::kPermissionDenied)
+        error = {ErrorCode::kUnavailable, socket.error().message};
+      continue;
+    }
+    Channel channel(*std::move(socket));
+    const Result<> checked = check_other_user(channel, node_user);
+    if (checked) return channel;
+    error = checked.error();
   }
-  Channel channel(TRY(std::move(socket)));
-  TRY(check_other_user(channel, node_user));
-  return channel;
+  return tl::make_unexpected(error);
 }
 
 }  // namespace vrlog::node

@@ -15,11 +15,14 @@ Result<std::string> make_upgrade_socket_name(const NodeOptions& options);
 std::vector<std::string> list_upgrade_socket_names(const NodeOptions& options);
 
 Result<io::Descriptor> listen_for_upgrades(const NodeOptions& options);
+// Any local user can bind the name first. It then gets a random suffix, which
+// connect_upgrade_channel finds in /proc/net/unix. Requires the lock of the data directories.
+Result<io::Descriptor> listen_under_free_name(const NodeOptions& options);
 
 // Accepts only root and the user of this process.
 Result<Channel> accept_upgrade_channel(const io::Descriptor& listener);
 
-// Returns kUnavailable if no process listens.
+// Returns kUnavailable if no process listens, and kPermissionDenied if only other users do.
 Result<Channel> connect_upgrade_channel(const NodeOptions& options);
 
 }  // namespace vrlog::node
