@@ -21,6 +21,20 @@ bool awaits_confirmation(const control::ClusterMetadata& metadata, const control
          (has_replica(&topic, node) || has_replica(metadata.find_topic(kConsumerGroupTopic), node));
 }
 
+// A mirror that starts after a demotion must find every acknowledged append.
+void drain_demoted_replicas(const control::ClusterMetadata& metadata, Shard& shard, Task on_done) {
+  const Completion completion(std::move(on_done));
+  if (const ShardReplicas* replicas = shard.get_replicas()) {
+    replicas->for_each_replica([&](HostedReplica& replica) {
+      if (!replica.has_pending_proposals()) return;
+      const control::Topic* topic = metadata.find_topic(replica.get_group().topic);
+      if (topic != nullptr && topic->config.has_mirror_change && topic->config.is_mirror_target)
+        replica.drain_proposals(completion.add_part());
+    });
+  }
+  completion.seal_parts();
+}
+
 }  // namespace
 
 void DeletionConfirmer::confirm_deletions(control::Agent& agent) {
@@ -39,7 +53,9 @@ void DeletionConfirmer::confirm_deletions(control::Agent& agent) {
   });
   // A shard runs its tasks in order, so it has applied the metadata when it runs this one.
   shards_.run_on_all(
-      [](Shard&, Task on_shard_done) { on_shard_done(); },
+      [metadata](Shard& shard, Task on_shard_done) {
+        drain_demoted_replicas(*metadata, shard, std::move(on_shard_done));
+      },
       lifetime_.guard_callback([this, &agent, on_reply] {
         agent.call_admin(
             "topic.confirm_deletions",

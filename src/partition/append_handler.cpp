@@ -287,6 +287,8 @@ AppendReply AppendHandler::resolve_batch(BatchView batch, bool is_too_large) {
   ProducerTable& producers = context_.state.producers;
   const Offset start_offset = context_.state.log.get_low_watermark();
   if (const std::optional<ProducerBatch> original = producers.find_original(batch)) {
+    // The original can have been admitted after the deletion was confirmed.
+    if (context_.config.is_deleted) return {.status = get_refusal_status()};
     hit_probe<"partition.duplicate_batch">();
     return {.base_offset = original->base_offset,
             .append_time = original->append_time,

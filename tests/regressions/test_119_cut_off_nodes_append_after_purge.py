@@ -10,7 +10,6 @@ from regressions.cluster_setups import start_with_separate_control_node
 from regressions.refusals import wait_for_refusal
 
 
-@pytest.mark.known_bug(119, is_race=True)
 @pytest.mark.parametrize("command", [["delete"], ["delete", "--purge"], ["demote"]], ids=" ".join)
 def test_change_is_confirmed_only_after_the_last_append(start_fault_cluster, command):
     cluster = start_with_separate_control_node(start_fault_cluster)
@@ -28,8 +27,7 @@ def test_change_is_confirmed_only_after_the_last_append(start_fault_cluster, com
     else:
         wait_until(lambda: "error" not in cluster.call_node(
             1, "topic.check_deletion", topic_id=topic_id), "the confirmation of the deletion")
-        with check_symptom():
-            assert append_record(cluster, 2) != 0
+        assert append_record(cluster, 2) != 0
     assert all(append_record(cluster, 2) != 0 for _ in range(5))
 
 

@@ -149,6 +149,20 @@ void HostedReplica::write_state(const format::DurableState& state) {
   }));
 }
 
+void HostedReplica::set_deleted(bool is_deleted) {
+  if (!std::exchange(is_deleted_, is_deleted) && is_deleted) proposals_.abandon_proposals();
+}
+
+void HostedReplica::drain_proposals(Task on_done) {
+  if (!is_leading()) proposals_.abandon_proposals();
+  if (!proposals_.has_proposals()) return on_done();
+  ++drain_count_;
+  proposals_.add_follower([this, on_done = std::move(on_done)](vsr::Outcome) mutable {
+    --drain_count_;
+    on_done();
+  });
+}
+
 void HostedReplica::seal_group(Task on_durable) {
   if (replica_.get_durable_state().is_sealed) return on_durable();
   seal_waiters_.push_back(std::move(on_durable));
@@ -443,6 +457,8 @@ void HostedReplica::stop_leading() {
   machine_->stop_leading();
   proposals_.drop_waiting_barriers();
   proposals_.resolve_proposals({}, {});
+  // Without a majority, the replica would not learn their outcome.
+  if (drain_count_ > 0) proposals_.abandon_proposals();
   publish_location();
 }
 

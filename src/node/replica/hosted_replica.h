@@ -59,6 +59,11 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_suspended() const { return is_suspended_; }
   // The replica acts toward these nodes as if it were suspended.
   void set_fenced_nodes(std::set<NodeId> nodes) { fenced_nodes_ = std::move(nodes); }
+  // A deletion leaves the outcome of the pending proposals unknown. A fenced primary can have made
+  // them after the deletion was confirmed, and they commit once its fence ends.
+  void set_deleted(bool is_deleted);
+  // Runs on_done, possibly inside the call, once no pending proposal can still be acknowledged.
+  void drain_proposals(Task on_done);
   // on_durable may run inside the call, and is dropped if the replica is closed first.
   void seal_group(Task on_durable);
   // Answers every request. The replica then does no more I/O, and can only be destroyed.
@@ -211,6 +216,9 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   // can_propose has returned false. Its callers run again before the next request is admitted.
   mutable bool has_refused_proposal_ = false;
   bool is_seal_handled_ = false;
+  bool is_deleted_ = false;
+  // The calls of drain_proposals that have not completed.
+  std::uint32_t drain_count_ = 0;
   io::DeferredCall advance_call_{context_.loop, [this] { advance_replica(); }};
   Lifecycle lifecycle_ = Lifecycle::kServing;
   Lifetime lifetime_;

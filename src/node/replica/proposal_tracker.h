@@ -15,6 +15,11 @@ class ProposalTracker {
   void add_proposal(format::EpochView view, format::EntryId entry,
                     vsr::ProposalCallback on_outcome);
 
+  // on_outcome shares the outcome of the last proposal. Requires has_proposals().
+  void add_follower(vsr::ProposalCallback on_outcome) {
+    proposals_.push_back({proposals_.back().view, proposals_.back().entry, std::move(on_outcome)});
+  }
+
   // on_outcome shares the outcome of the next proposal.
   void add_barrier(vsr::ProposalCallback on_outcome) { barriers_.push_back(std::move(on_outcome)); }
   bool has_waiting_barriers() const { return !barriers_.empty(); }

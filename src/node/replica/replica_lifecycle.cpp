@@ -331,6 +331,7 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
        .min_leader_epoch = metadata_->find_topic(group.topic)->min_leader_epoch});
   slot.replica->set_fenced_nodes(config.deletion ? config.deletion->fenced_nodes
                                                  : std::set<NodeId>());
+  slot.replica->set_deleted(config.deletion.has_value());
 }
 
 // Returns whether the group of the slot's replica, a sole member, cannot have entered a later

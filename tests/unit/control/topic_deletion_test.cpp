@@ -29,18 +29,26 @@ class TopicDeletionTest : public testing::TestWithParam<int> {
     return options;
   }
 
+  kafka::TestConnection connect_to(int node) {
+    return {world, client_loop, cluster.get_node(node).options.kafka_advertised_address};
+  }
+
   auto call_broker(int node, const auto& request, auto... version) {
-    kafka::TestConnection connection(world, client_loop,
-                                     cluster.get_node(node).options.kafka_advertised_address);
-    return connection.call_broker(request, version...);
+    return connect_to(node).call_broker(request, version...);
+  }
+
+  static protocol::ProduceRequest make_append_request() {
+    const partition::Record record{.value = "payload"};
+    return {.topics = {{"events", {{0, partition::build_batch({&record, 1}, {})}}}}};
+  }
+
+  static auto receive_append_result(kafka::TestConnection& connection) {
+    return kafka::get_first_partition(connection.receive_response<protocol::ProduceRequest>());
   }
 
   // Returns the offset, or -1 if the record was not acknowledged.
   std::int64_t append_record(int node) {
-    const partition::Record record{.value = "payload"};
-    const protocol::ProduceRequest request{
-        .topics = {{"events", {{0, partition::build_batch({&record, 1}, {})}}}}};
-    return kafka::get_first_partition(call_broker(node, request)).base_offset;
+    return kafka::get_first_partition(call_broker(node, make_append_request())).base_offset;
   }
 
   bool can_read_first_record(int node, const std::string& topic = "events") {
@@ -138,6 +146,42 @@ TEST_P(TopicDeletionTest, CutOffPrimaryIsFencedBeforeTheNameIsReused) {
   cluster.call_admin(4, "topic.undelete", {{"name", "events"}, {"new_name", "old"}});
   cluster.wait_until_healthy();
   EXPECT_EQ(cluster.find_replica(4, "old").at("end_offset"), 1);
+}
+
+TEST_P(TopicDeletionTest, FencedPrimaryAcknowledgesNoAppendWhenItLearnsOfTheDeletion) {
+  set_cut_from_control({4}, true);
+  cluster.call_admin(1, "topic.delete", events);
+  kafka::TestConnection connection = connect_to(4);
+  connection.send_request(make_append_request());
+  world.run_for(10ms);
+  set_cut_from_control({4}, false);
+  EXPECT_NE(receive_append_result(connection).error, protocol::kNoError);
+}
+
+TEST_P(TopicDeletionTest, DemotionWaitsForPendingAppends) {
+  cluster.poll_admin(1, "upgrade.finalize", Json::object());
+  kafka::TestConnection connection = connect_to(4);
+  for (const int node : {5, 6}) cluster.set_partitioned(4, node, true);
+  connection.send_request(make_append_request());
+  world.run_for(10ms);
+  cluster.call_admin(1, "topic.demote", events);
+  world.run_for(200ms);
+  EXPECT_EQ(cluster.call_admin(1, "topic.demote", events).at("is_complete"), false);
+  for (const int node : {5, 6}) cluster.set_partitioned(4, node, false);
+  EXPECT_EQ(receive_append_result(connection).base_offset, 1);
+  cluster.poll_admin(1, "topic.demote", events);
+}
+
+TEST_P(TopicDeletionTest, PrimaryWithoutMajorityAcknowledgesNoAppendAfterADemotion) {
+  cluster.poll_admin(1, "upgrade.finalize", Json::object());
+  kafka::TestConnection connection = connect_to(4);
+  cluster.set_partitioned(5, 6, true);
+  for (const int node : {5, 6}) cluster.set_partitioned(4, node, true);
+  connection.send_request(make_append_request());
+  world.run_for(10ms);
+  cluster.poll_admin(1, "topic.demote", events);
+  for (const int node : {5, 6}) cluster.set_partitioned(4, node, false);
+  EXPECT_NE(receive_append_result(connection).error, protocol::kNoError);
 }
 
 TEST_P(TopicDeletionTest, ForcedPurgeFreesTheNameOfALostTopic) {

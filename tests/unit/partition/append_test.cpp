@@ -292,6 +292,14 @@ class UndeletedTopic : public PartitionTest {
   }
 };
 
+TEST_F(UndeletedTopic, DuplicateIsAcknowledgedOnlyAfterTheUndelete) {
+  primary.set_config({.is_deleted = true});
+  EXPECT_EQ(get_append_status(0), Status::kRetry);
+  undelete_topic(false);
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(0)).base_offset, Offset{0});
+  EXPECT_EQ(primary.append_batch(make_sequenced_batch(1)).base_offset, Offset{1});
+}
+
 TEST_F(UndeletedTopic, ProducerContinuesOnceAtItsLowestRefusedSequence) {
   undelete_topic(true);
   EXPECT_EQ(get_append_status(6), Status::kRetry);
