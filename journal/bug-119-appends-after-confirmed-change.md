@@ -17,6 +17,16 @@
   The other nodes receive the same messages in both, so a command that completes in the first also completes in the second. The
   majority in turn receives the same messages as during an outage of the control group, in which it must keep appending. One of the
   two promises would have to go: a lease ends appends without a control quorum, and a wait makes a lost topic permanent.
-- **Also open:** The test once got an acknowledgement after a confirmed deletion. By the logs, the fenced primary admitted the append and
-  learned of the deletion within milliseconds, which ended its fence, so the entry committed. A primary that knows of the deletion
-  should acknowledge no pending append. That has not been tried.
+
+## Pending appends
+
+- **Found by** the regression test, in about 2 of 48 runs.
+- **Cause:** A fenced primary admitted an append after the deletion was confirmed, and then learned of the deletion. That ended its fence,
+  so the entry committed and was acknowledged. Likewise, a node confirmed a demotion while an earlier append waited for its majority, so a
+  mirror that started after `topic demote` could miss an acknowledged record. A seal already abandoned the pending appends.
+- **Fix:** A replica that learns of a deletion reports its pending proposals as unknown, and acknowledges no duplicate until an undelete.
+  A node confirms a demotion only after the outcome of its pending proposals, and abandons them if it stops leading. Abandoning them at once
+  was rejected: a planned demotion under load would give producers a fatal error for stored records.
+- **Test:** `TopicDeletionTest.FencedPrimaryAcknowledgesNoAppendWhenItLearnsOfTheDeletion`, the two demotion tests beside it, and
+  `UndeletedTopic.DuplicateIsAcknowledgedOnlyAfterTheUndelete`.
+- **Cost:** The appends in flight at a deletion get a timeout, although an undelete can show them.
