@@ -172,6 +172,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [153](bug-153-list-groups-with-failed-link.md): with one link down, ListGroups omits groups and the mirror their commits.
 - [154](bug-154-undelete-after-recreation.md): clients of a recreated topic fail after `topic undelete` of the original.
 - [155](bug-155-unreadable-index.md): a temporary read error of an index loses intact records.
+- [156](bug-156-kafkajs-after-silent-node.md): an idempotent KafkaJS producer stores nothing after another node was silent.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.

@@ -176,7 +176,10 @@ MetadataHint ClientHints::choose_metadata_hint(
   if (role_ == Role::kConsumer) return MetadataHint::kOmitBrokers;
   if (is_java() && version >= kRebootstrapMetadataVersion) return choose_java_hint(identify_client);
   if (is_java() || accept_time_ > *avoidance_time) return MetadataHint::kOmitBrokers;
-  return role_ == Role::kUnknown ? MetadataHint::kReplaceLeaders : MetadataHint::kChangeAddresses;
+  if (role_ == Role::kUnknown) return MetadataHint::kReplaceLeaders;
+  // KafkaJS gives its seed broker the ID of any new entry with that address, and never restores it.
+  // It then finds no partition for that broker, and each send() succeeds without its records.
+  return may_be_kafkajs(version) ? MetadataHint::kOmitBrokers : MetadataHint::kChangeAddresses;
 }
 
 MetadataHint ClientHints::choose_java_hint(absl::FunctionRef<BootstrapClient()> identify_client) {

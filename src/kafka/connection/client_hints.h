@@ -80,8 +80,7 @@ class ClientHints {
   // A KafkaJS producer repeats a send() only to the nodes that have not answered it, and so drops
   // the records that now belong to the others. It must not get several leaders.
   bool needs_single_leader(protocol::ApiVersion metadata_version) const {
-    return metadata_version == kKafkajsMetadataVersion && !has_software_name() &&
-           use_ != Use::kOther;
+    return may_be_kafkajs(metadata_version) && use_ != Use::kOther;
   }
   MetadataHint choose_metadata_hint(protocol::ApiVersion version,
                                     absl::FunctionRef<BootstrapClient()> identify_client);
@@ -103,6 +102,9 @@ class ClientHints {
   enum class Use : std::uint8_t { kNegotiation, kMetadata, kProducerId, kRebootstrap, kOther };
   using Software = ClientSoftware;
 
+  bool may_be_kafkajs(protocol::ApiVersion metadata_version) const {
+    return metadata_version == kKafkajsMetadataVersion && !has_software_name();
+  }
   bool is_java() const;
   bool can_leave_avoided_nodes() const;
   bool can_refuse_consumer() const;

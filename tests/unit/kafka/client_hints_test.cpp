@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "kafka/connection/client_hints.h"
 #include "test_broker.h"
 
 namespace vrlog::kafka {
@@ -72,6 +73,13 @@ TEST_F(ClientHint, RefusesOneIdempotentBatchWithItsSuccessorsAndChangesTheAddres
 
   server->move_clients({}, false);
   EXPECT_THAT(list_brokers(request_metadata()), ElementsAre("1=node-1", "2=node-2"));
+}
+
+TEST_F(ClientHint, GivesKafkajsNoAddressTwice) {
+  EXPECT_EQ(append_batch(0), kNoError);
+  avoid_second_node();
+  EXPECT_THAT(list_brokers(client.call_broker(MetadataRequest{}, kKafkajsMetadataVersion)),
+              ElementsAre("1=node-1"));
 }
 
 TEST_F(ClientHint, LeavesProducerWithoutIdempotenceAlone) {
