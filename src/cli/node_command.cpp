@@ -144,6 +144,12 @@ void print_confirmed_replicas(const Json& result) {
   if (replicas.empty()) return;
   fmt::print("Records from end_offset on are lost, unless another member has them.\n");
   print_first_objects(replicas, {"topic", "partition", "end_offset"}, replicas.size());
+  for (const Json& replica : replicas) {
+    if (!replica.value("needs_salvage", false)) continue;
+    make_line_printer(
+        "Partition {partition} of {topic} has readable records after the lost ones. Unless its "
+        "other members are an undamaged majority, it needs `vrlog partition salvage`.")(replica);
+  }
 }
 
 void print_node_status(Json status) {

@@ -11,15 +11,10 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Includes the entries that are not applied yet, which the next view keeps.
-Offset get_log_end_offset(const vsr::Replica& protocol) {
-  const format::Entry* head = protocol.find_entry(protocol.get_status().head);
-  return head != nullptr ? head->end_offset : protocol.get_applied_end_offset();
-}
-
 // Any other restored replica waits for a member, or catches up from a primary.
 bool is_waiting_for_operator(const vsr::Replica& protocol) {
-  return !protocol.needs_new_incarnation() && protocol.get_status().awaited_nodes.empty();
+  return !protocol.needs_new_incarnation() && !protocol.needs_salvage() &&
+         protocol.get_status().awaited_nodes.empty();
 }
 
 void confirm_loss(HostedReplica& replica, const ClusterView& view, WallTime wall_time) {
@@ -56,13 +51,14 @@ Json confirm_shard(Shard& shard) {
     if (!protocol.needs_loss_confirmation() && !protocol.needs_epoch_confirmation()) return;
     // A disk that is out of service can return with the member that this learner would replace.
     if (protocol.get_role() == vsr::Role::kLearner && !has_all_disks) return;
-    const Offset end_offset = get_log_end_offset(protocol);
+    const Offset end_offset = protocol.compute_readable_end_offset();
     log_warning("event=restore_confirmed group={} is_restored={} end_offset={}",
                 replica.get_group(), protocol.is_restored(), end_offset);
     confirmed.push_back({{"topic", topic != nullptr ? topic->name : ""},
                          {"partition", replica.get_group().partition},
                          {"end_offset", end_offset.value},
                          {"was_waiting", is_waiting_for_operator(protocol)}});
+    if (protocol.needs_salvage()) confirmed.back()["needs_salvage"] = true;
     if (protocol.needs_loss_confirmation()) confirm_loss(replica, shard.get_view(), wall_time);
   });
   return confirmed;

@@ -43,6 +43,7 @@ class RecoveryState {
   const std::optional<Fork>& get_fork() const { return fork_; }
 
   void mark_restored() { freshness_ = Freshness::kRestored; }
+  void mark_completed_writes_lost() { is_head_unknown_ = were_writes_completed_ = true; }
   // Has no effect in Freshness::kRestored.
   void mark_fresh();
   // The replica has the log of a view that it may join. If that log ends the epoch, the replica may

@@ -151,11 +151,16 @@ class Replica {
   // The disk is restored, or has lost completed writes of unknown content. Until the host calls
   // confirm_loss, this member votes only after enough others to cover every committed entry. A
   // group whose majority is in that state therefore reuses no offset. It is also true if a group
-  // without a primary needs a member that this node has lost. This replica then replaces it.
+  // without a primary needs a member that this node has lost. This replica then replaces it. And it
+  // is true if no member can fill a hole that no record follows. The log then ends at that hole.
   bool needs_loss_confirmation() const;
   // The confirmation lasts until the replica has recovered in a working view.
   void confirm_loss(MonotonicTime now);
   bool is_loss_confirmed() const { return recovery_.is_loss_confirmed(); }
+  // No member can fill a hole, and confirm_loss does not discard the records that follow it.
+  bool needs_salvage() const { return has_unrepairable_hole() && readable_prefix_->omits_records; }
+  // The end of the records that precede every hole, whether or not they are committed.
+  Offset compute_readable_end_offset() const { return find_readable_prefix().end_offset; }
   // A view that starts only because of confirm_loss has at least this number.
   void set_min_view_after_loss(View view) { min_view_after_loss_ = view; }
   // While true, the host's metadata can lack a later membership, and no confirmed restore proceeds.
@@ -225,6 +230,14 @@ class Replica {
     // On the primary, its kViewStart entry and its last kReconfigure or kSetFormat entry.
     std::optional<Op> view_start_op;
     Op blocking_op;
+  };
+
+  // The part of the log that precedes its first hole.
+  struct ReadablePrefix {
+    format::EntryId head;
+    Offset end_offset;
+    // A readable entry after the hole can hold records, or ends the epoch.
+    bool omits_records = false;
   };
 
   // The part of a Heartbeat whose change is sent to every peer at once.
@@ -341,6 +354,12 @@ class Replica {
   void recover_log(std::vector<format::Entry> entries);
   void repair_holes();
   bool repair_chain(ChainTarget& target);
+  format::EntryId get_head_after_holes() const;
+  void record_repair_reply(NodeId sender, bool has_progress);
+  ReadablePrefix find_readable_prefix() const;
+  void detect_unrepairable_hole();
+  bool has_unrepairable_hole() const { return has_holes() && readable_prefix_; }
+  bool can_end_log_at_hole() const;
   std::size_t count_peer_votes() const;
   bool may_vote_after_restore() const;
   bool may_vote_after_damage() const;
@@ -391,6 +410,7 @@ class Replica {
   // replica_status.cpp
   std::vector<NodeId> list_unproven_nodes() const;
   std::string describe_old_disk() const;
+  std::string describe_unrepairable_hole() const;
   std::string describe_wait() const;
 
   const ReplicaOptions options_;
@@ -440,7 +460,11 @@ class Replica {
   // them. recorded_commit_ applies only to the chain of recorded_head_.
   std::optional<ChainTarget> recorded_head_;
   std::optional<ChainTarget> lost_head_;
-  const Op recorded_commit_;
+  Op recorded_commit_;
+  // The peers that could not fill a hole since the last reply with an entry.
+  std::set<NodeId> failed_repair_sources_;
+  // Set while those include every other member.
+  std::optional<ReadablePrefix> readable_prefix_;
   RecoveryState recovery_;
   View min_view_after_loss_;
   bool is_hint_outdated_ = false;

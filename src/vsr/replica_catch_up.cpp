@@ -163,6 +163,8 @@ Result<> Replica::receive_message(NodeId sender, const Entries& reply) {
       has_progress |= staged_.add_entry(std::move(entry));
     }
   }
+  if (has_progress || (sender == fetcher_.get_pending_source() && reply.commit <= commit_))
+    record_repair_reply(sender, has_progress);
   fetcher_.complete_request(sender, reply.request_id, has_progress, now_);
   needs_advance_ = true;
   return {};

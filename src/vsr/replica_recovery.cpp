@@ -1,6 +1,7 @@
 // Boot, and the rules for damaged and old disks.
 #include "base/log.h"
 #include "base/probe.h"
+#include "vsr/protocol_entry.h"
 #include "vsr/replica.h"
 
 namespace vrlog::vsr {
@@ -68,6 +69,52 @@ std::vector<format::Entry> Replica::list_unapplied_entries() const {
 bool Replica::repair_chain(ChainTarget& target) {
   auto chain = staged_.trace_chain(target, log_, commit_);
   return chain && splice_chain(*std::move(chain));
+}
+
+format::EntryId Replica::get_head_after_holes() const {
+  return (lost_head_ ? lost_head_ : recorded_head_)->head;
+}
+
+void Replica::record_repair_reply(NodeId sender, bool has_progress) {
+  if (has_progress) {
+    failed_repair_sources_.clear();
+    readable_prefix_.reset();
+  } else if (has_holes() && (!current_.target || current_.target->head == get_head_after_holes())) {
+    failed_repair_sources_.insert(sender);
+  }
+}
+
+Replica::ReadablePrefix Replica::find_readable_prefix() const {
+  const Op head = log_.get_head().op;
+  ReadablePrefix prefix{.head = log_.get_head(), .end_offset = log_.get_end_offset(head)};
+  if (!has_holes()) return prefix;
+  Offset previous_end_offset = prefix.end_offset;
+  for (const format::Entry& entry :
+       staged_.list_branch(get_durable_state().log_head, log_view_, head)) {
+    if (get_parent_id(entry) == prefix.head) {
+      prefix.head = entry.get_id();
+      prefix.end_offset = entry.end_offset;
+    } else {
+      prefix.omits_records |= ends_epoch(entry) || (entry.kind == format::EntryKind::kCommand &&
+                                                    entry.end_offset > previous_end_offset);
+    }
+    previous_end_offset = entry.end_offset;
+  }
+  return prefix;
+}
+
+void Replica::detect_unrepairable_hole() {
+  const auto may_fill_hole = [this](const Peer& peer) {
+    return peer.member_incarnation && !peer.is_stopped() &&
+           !failed_repair_sources_.contains(peer.node);
+  };
+  if (has_holes() && !readable_prefix_ && is_member() && peers_.count_peers(may_fill_hole) == 0)
+    readable_prefix_ = find_readable_prefix();
+}
+
+// The members of a later epoch can have the entry.
+bool Replica::can_end_log_at_hole() const {
+  return has_unrepairable_hole() && !needs_salvage() && !is_behind_hint();
 }
 
 bool Replica::needs_epoch_confirmation() const {

@@ -34,7 +34,8 @@ bool Replica::is_local_member_lost() const {
 }
 
 bool Replica::needs_loss_confirmation() const {
-  const bool has_lost_entries = is_restored() || recovery_.has_lost_completed_writes();
+  const bool has_lost_entries =
+      is_restored() || recovery_.has_lost_completed_writes() || can_end_log_at_hole();
   return !is_loss_confirmed() && ((has_lost_entries && is_member()) || is_local_member_lost());
 }
 
@@ -139,7 +140,13 @@ void Replica::commit_former_log() {
 
 void Replica::advance_restore() {
   commit_former_log();
+  detect_unrepairable_hole();
   if (!is_loss_confirmed()) return;
+  // The vote then omits entries that were acknowledged, so it must count toward no majority.
+  if (can_end_log_at_hole() && !recovery_.is_recovering()) {
+    recovery_.mark_completed_writes_lost();
+    writes_.mark_state_changed();
+  }
   if (has_working_view() && !recovery_.is_recovering()) return recovery_.set_loss_confirmed(false);
   if (is_hint_outdated_ && !recovery_.has_lost_completed_writes()) return;
   // No membership names the restored nodes that have left the group, so their heartbeats need time

@@ -95,12 +95,23 @@ std::string Replica::describe_old_disk() const {
                                     : "");
 }
 
+std::string Replica::describe_unrepairable_hole() const {
+  return fmt::format(
+      "{} from op={} and offset={} that no member has: it needs an undamaged majority; without "
+      "one, {}",
+      kLostWritesPrefix, readable_prefix_->head.op + 1, readable_prefix_->end_offset,
+      needs_salvage() ? "`vrlog partition salvage` copies the records before and after them"
+                      : "`vrlog node confirm-restore` accepts the loss, and reuses their offsets");
+}
+
 std::string Replica::describe_wait() const {
   if (get_fork()) return "its committed log differs from a peer's, so it has stopped";
   if (is_disk_stalled()) return "a disk write has not completed";
   // The log of a failed primary is no longer needed: the replica then waits for the next view.
   if (has_holes() || (!suspects_primary() && list_unproven_nodes().empty())) {
     if (fetcher_.needs_state_transfer()) return "it needs a state transfer";
+    if (needs_salvage() || (can_end_log_at_hole() && !is_loss_confirmed()))
+      return describe_unrepairable_hole();
     if (const std::optional<format::EntryId> missing = find_missing_entry()) {
       return fmt::format("it needs the entry at op={} from a peer", missing->op);
     }

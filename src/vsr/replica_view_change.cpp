@@ -80,7 +80,11 @@ std::optional<DoViewChange> Replica::make_vote() const {
                     .head = log_.get_head(),
                     .has_holes = has_holes() || (has_lost_writes_ && recovery_.is_head_unknown()),
                     .is_recovering = recovery_.is_recovering()};
-  if (has_holes()) vote.head = (lost_head_ ? lost_head_ : recorded_head_)->head;
+  if (is_loss_confirmed() && vote.is_recovering && can_end_log_at_hole()) {
+    vote.head = std::max(vote.head, readable_prefix_->head);
+  } else if (has_holes()) {
+    vote.head = get_head_after_holes();
+  }
   return vote;
 }
 
@@ -175,6 +179,8 @@ void Replica::advance_view_change() {
 void Replica::enter_normal_status() {
   const Op head = log_.get_head().op;
   recovery_.handle_log_installed(has_pending_reconfiguration());
+  // A confirmed loss can include committed entries.
+  recorded_commit_ = std::min(recorded_commit_, head);
   recorded_head_.reset();
   lost_head_.reset();
   log_view_ = view_;

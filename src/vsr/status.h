@@ -9,7 +9,7 @@
 // What a Replica reports to its host.
 namespace vrlog::vsr {
 
-// Starts the wait reason of a member that has lost completed writes of unknown content.
+// Starts the wait reason of a member that has lost completed writes, which no member can replace.
 inline constexpr std::string_view kLostWritesPrefix = "its WAL has lost writes";
 
 enum class Role : std::uint8_t {

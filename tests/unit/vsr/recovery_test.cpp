@@ -133,6 +133,35 @@ TEST_F(Recovery, MajorityThatLostCompletedWritesServesOnceTheLossIsConfirmed) {
   EXPECT_TRUE(group.commit_command(10ms));
 }
 
+TEST_F(Recovery, ConfirmedLossEndsTheLogAtAHoleOnlyIfEveryMemberLacksTheEntry) {
+  for (const std::uint32_t member_count : {3U, 5U}) {
+    SimulatedGroup& group = start_group({.member_count = member_count});
+    const NodeId last_id{member_count};
+    group.kill_process(last_id);
+    // No acknowledgement arrives, so the checker allows the loss.
+    for (const NodeId id : group.target_nodes) group.blocked_links.insert({id, kNode1});
+    const Op op = group.propose_command(kNode1).value().op;
+    group.run_for(1ms);
+    crash_all_nodes();
+    group.blocked_links.clear();
+    const std::span damaged_ids = std::span(group.target_nodes).first(member_count - 1);
+    for (const NodeId id : damaged_ids) {
+      get_disk(id).damage_entries([&](const format::Entry& entry) { return entry.op == op; });
+      group.get_node(id).start_process();
+    }
+    EXPECT_FALSE(group.commit_command(5s));
+    EXPECT_FALSE(group.get_replica(kNode1).needs_loss_confirmation());
+    start_nodes({last_id});
+    for (const NodeId id : damaged_ids) {
+      EXPECT_FALSE(group.commit_command(5s));
+      EXPECT_TRUE(group.get_replica(id).needs_loss_confirmation());
+      group.get_node(id).call_replica(std::mem_fn(&Replica::confirm_loss));
+    }
+    EXPECT_TRUE(group.commit_command(1s)) << group.describe_replicas();
+    expect_convergence();
+  }
+}
+
 TEST_F(Recovery, CombinesLogsWithHolesInDifferentRanges) {
   SimulatedGroup& group = start_majority_group();
   commit_without_node3(group);
