@@ -300,6 +300,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [462 (open)](bug-462-control-group-restored-before-move.md): a control majority restored to before `cluster set-control-nodes`.
 - [463](bug-463-many-client-ids.md): a healthy cluster refuses batches above 64 client IDs.
 - [464](bug-464-confirmed-loss-keeps-hole.md): after `confirm-restore`, a group with a hole changed views forever.
+- [465](bug-465-unreachable-advertised-address.md): `node upgrade` applies an unreachable peer address.
+- [466](bug-466-undrain-releases-upgrade-permit.md): `node undrain` releases the permit of a running upgrade.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
@@ -321,5 +323,6 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [522](bug-522-boot-positions-outlived-format-change.md): a change of format could complete beside a file of the other format.
 - [523](bug-523-first-batch-for-idle-partition.md): a roll fails a connection's first batch for an idle partition.
 - [524](bug-524-first-join-of-a-cluster.md): a cluster's first KafkaJS consumer can crash once.
+- [525](bug-525-polled-revert-forgets-target.md): a polled revert forgets its target.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

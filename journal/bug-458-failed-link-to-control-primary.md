@@ -9,5 +9,8 @@
   after an exit (metadata-after-leader-exit.md).
 - **Test:** `tests/regressions/test_458_failed_link_to_control_primary.py`.
 - **Cost:** Clients stall for `session_timeout`, those 2 s and the timeout of their request in progress.
-- **What remains:** Only a primary reports its group, so the status calls the partition unavailable. By reading, a KafkaJS producer whose
-  single leader is the control primary still waits. A primary without a control session could hand over to a member that has one; that was not tried.
+- **Second fix:** Only a primary reports its group, so the status called the partition unavailable. A backup without a primary reports a problem, however.
+  If enough backups report none for `session_timeout` after a member went down, the health is `unknown` and the reason says that they follow a primary.
+- **Rejected:** A primary without a control session could become unwilling to lead. In an outage of the control group the sessions end and return at
+  different times, so every group would change its view twice, and an overloaded control primary would add view changes to its load.
+- **What remains:** The members of such a group get no restart permit. By reading, a KafkaJS producer whose single leader is the control primary still waits.

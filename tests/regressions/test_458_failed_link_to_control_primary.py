@@ -6,7 +6,6 @@ from kafka.protocol.metadata import MetadataRequest
 
 from faults.network import add_reverse_links, drop_packets
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 from regressions.appends import append_values
 
 GROUPS = {f"group-{index}" for index in range(30)}
@@ -46,9 +45,11 @@ def test_clients_are_sent_to_node_that_reaches_primary(cluster, connect_client):
     wait_until(lambda: list_groups() == GROUPS, "a complete listing")
 
 
-@pytest.mark.known_bug(458, is_race=True)
 def test_serving_partition_is_not_reported_unavailable(cluster):
+    def is_reported_correctly():
+        partition = cluster.list_partitions("events")[0]
+        # A view change can have given the partition a primary that reports.
+        return partition["health"] == "degraded" or "follow a primary" in partition["reason"]
+
     append_values(cluster, 3, [b"value"])
-    wait_until(lambda: cluster.list_partitions("events")[0]["health"] != "unknown", "its health")
-    with check_symptom():
-        assert cluster.list_partitions("events")[0]["health"] != "unavailable"
+    wait_until(is_reported_correctly, "the report that the partition has a primary", timeout=30)

@@ -169,7 +169,7 @@ Result<Json> drain_nodes(ClusterView& view, const std::vector<NodeId>& nodes,
 
 Json activate_nodes(ClusterView& view, const std::vector<NodeId>& nodes) {
   return advance_nodes(nodes, [&](NodeId node) {
-    release_permit(view, node);
+    release_drain_permit(view, node);
     if (view.get_metadata().find_node(node)->state != NodeState::kActive)
       view.change_node(node, [](NodeInfo& info) { info.state = NodeState::kActive; });
     return "";

@@ -35,6 +35,14 @@ Json make_format_progress_json(const ClusterView& view, FormatVersion version,
   return json;
 }
 
+// Returns the target of a revert of the cluster that names none.
+FormatVersion select_revert_version(const ClusterView& view, bool is_poll) {
+  const std::optional<FormatVersion> previous = view.default_revert_version;
+  if (previous && (is_poll || *previous < get_active_versions(view.get_metadata()).max))
+    return *previous;
+  return get_revert_version(view.get_metadata());
+}
+
 // A node that died during its upgrade would otherwise hold its permit forever.
 void release_abandoned_permits(ClusterView& view) {
   for (const NodeId node : list_permit_holders(view.get_metadata())) {
@@ -170,7 +178,7 @@ Result<Json> get_upgrade_status(ClusterView& view, const Arguments& /*arguments*
   Json status{{"has_control_quorum", view.has_control_quorum()},
               {"format_level", metadata.formats.level},
               {"format_floor", metadata.formats.floor},
-              {"revert_format_version", get_revert_version(metadata)},
+              {"revert_format_version", select_revert_version(view, /*is_poll=*/false)},
               {"max_common_format_version", get_common_versions(view).max},
               {"can_finalize", has_newer_format && blockers.empty() && view.has_control_quorum()},
               {"finalize_blockers", blockers},
@@ -202,8 +210,10 @@ Result<Json> finalize_upgrade(ClusterView& view, const Arguments& arguments) {
 Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
   const ClusterMetadata& metadata = view.get_metadata();
   const std::set<TopicId> topics = TRY(get_selected_topics(view, arguments));
-  const FormatVersion version =
-      TRY(arguments.get_value("format_version", get_revert_version(metadata, topics)));
+  const auto named_version = TRY(arguments.find_value<FormatVersion>("format_version"));
+  const bool is_poll = TRY(arguments.get_value("is_poll", false));
+  const FormatVersion version = named_version.value_or(
+      topics.empty() ? select_revert_version(view, is_poll) : get_revert_version(metadata, topics));
   if (version < format::kFormat1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot revert: no format version precedes {}", format::kFormat1);
@@ -214,6 +224,8 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
   };
   if (!has_started()) TRY(check_may_start(arguments, "revert"));
   Json json = make_format_progress_json(view, version, TRY(revert_format(view, version, topics)));
+  if (topics.empty() && (!named_version || view.default_revert_version != version))
+    view.default_revert_version = named_version ? std::nullopt : std::optional(version);
   json["has_started"] = has_started();
   return json;
 }

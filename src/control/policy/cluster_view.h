@@ -113,6 +113,8 @@ class ClusterView {
   std::set<std::string> rolled_back_builds;
   // FormatState::previous_level, until the control group has a format that can hold it.
   std::optional<FormatVersion> unrecorded_previous_level;
+  // The default target of the latest revert of the cluster. Its first step changes that default.
+  std::optional<FormatVersion> default_revert_version;
   TopicTimers topic_timers;
   // The moves of the running rebalance that have not started. A new primary plans them again.
   std::optional<std::vector<Move>> pending_moves;

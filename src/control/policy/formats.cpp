@@ -244,6 +244,7 @@ Result<std::string> finalize_format(ClusterView& view, FormatVersion version,
     }
     std::string delay = find_finalize_delay(view, topics);
     if (!delay.empty()) return delay;
+    view.default_revert_version.reset();
     formats.pending_finalize = {
         .version = version, .previous_floor = formats.floor, .topics = topics};
     formats.floor = std::max(formats.floor, version);

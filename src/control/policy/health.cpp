@@ -50,6 +50,22 @@ void add_departed_forks(const ClusterView& view, GroupId group, std::vector<std:
   }
 }
 
+// A backup reports a problem soon after it has lost its primary. If none comes, that primary has
+// probably lost only its control session.
+bool has_unreported_primary(const ClusterView& view, GroupId group) {
+  const Assignment& assignment = *view.get_metadata().find_assignment(group);
+  std::size_t down_count = 0;
+  std::size_t backup_count = 0;
+  for (const format::Member& member : assignment.membership.members) {
+    const NodeObservation& observation = view.get_observation(member.node);
+    if (view.now - observation.liveness_change_time < view.options.session_timeout) return false;
+    if (view.is_down(member.node)) ++down_count;
+    if (view.is_up(member.node) && !observation.replica_problems.contains(group)) ++backup_count;
+  }
+  return !assignment.is_sealed && down_count > 0 && backup_count > 0 &&
+         1 + backup_count >= assignment.membership.get_majority_size();
+}
+
 }  // namespace
 
 NodeProblems list_node_problems(const ClusterView& view, NodeId node) {
@@ -98,7 +114,10 @@ bool is_in_sync(const ClusterView& view, const GroupObservation& report, NodeId 
 GroupHealth get_group_health(const ClusterView& view, GroupId group) {
   const GroupObservation* report = view.find_serving_report(group);
   std::vector<std::string> reasons;
-  if (report == nullptr) reasons.emplace_back("no primary");
+  const bool may_serve = report == nullptr && has_unreported_primary(view, group);
+  if (report == nullptr)
+    reasons.emplace_back(may_serve ? "its backups follow a primary that does not report"
+                                   : "no primary");
   if (view.get_mismatched_groups().contains(group))
     reasons.emplace_back("the state digests differ");
   std::size_t unknown_count = 0;
@@ -117,7 +136,8 @@ GroupHealth get_group_health(const ClusterView& view, GroupId group) {
   add_departed_forks(view, group, reasons);
   if (reasons.empty()) return {};
   Health health = unknown_count == reasons.size() ? Health::kUnknown : Health::kDegraded;
-  if (report == nullptr) health = unknown_count > 0 ? Health::kUnknown : Health::kUnavailable;
+  if (report == nullptr)
+    health = unknown_count > 0 || may_serve ? Health::kUnknown : Health::kUnavailable;
   if (lacks_disks) health = Health::kUnavailable;
   return {.health = health, .reason = join_values(reasons, "; ")};
 }

@@ -209,8 +209,9 @@ std::string acquire_permit(ClusterView& view, NodeId node, const std::string& ta
   const NodeInfo& info = *view.get_metadata().find_node(node);
   if (info.state == NodeState::kDecommissioned) return {};
   if (!target_build_id.empty() && !view.roll_start_time) view.roll_start_time = view.now;
+  // A drain shares the permit of a running upgrade.
   const bool is_held = info.permit && info.permit->process_id == info.process_id &&
-                       info.permit->target_build_id == target_build_id;
+                       (target_build_id.empty() || info.permit->target_build_id == target_build_id);
   PermitRequest& request = view.permit_requests[node];
   if (request.build_id != target_build_id) request = {.build_id = target_build_id};
   const bool is_new_rollback = !target_build_id.empty() && !request.precedes_pause &&
@@ -255,6 +256,16 @@ void release_upgrade_permit(ClusterView& view, NodeId node) {
   view.permit_requests.erase(node);
   if (info.permit->target_build_id.empty()) return;
   view.change_node(node, [](NodeInfo& changed) { changed.permit->target_build_id.clear(); });
+}
+
+void release_drain_permit(ClusterView& view, NodeId node) {
+  const NodeInfo& info = *view.get_metadata().find_node(node);
+  if (info.permit && !info.permit->target_build_id.empty()) {
+    if (info.is_draining)
+      view.change_node(node, [](NodeInfo& changed) { changed.is_draining = false; });
+    return;
+  }
+  release_permit(view, node);
 }
 
 std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata) {

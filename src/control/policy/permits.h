@@ -22,6 +22,8 @@ bool awaits_digests(const ClusterView& view, const NodeInfo& node, const std::st
 void release_permit(ClusterView& view, NodeId node);
 // The same, but a drained node keeps the permit of its drain.
 void release_upgrade_permit(ClusterView& view, NodeId node);
+// Ends a drain. The permit stays if an upgrade holds it.
+void release_drain_permit(ClusterView& view, NodeId node);
 
 std::vector<NodeId> list_permit_holders(const ClusterMetadata& metadata);
 

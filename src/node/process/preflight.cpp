@@ -22,12 +22,39 @@ struct ProbeHost final : net::PeerHost {
   void handle_disconnected(const net::Disconnection&) override {}
 };
 
+// The running process has answered at previous_address, so this machine can reach its own address.
+// A wrong one would cut other nodes off, and so block the permit for its correction.
+Result<> check_changed_address(io::LinuxEventLoop& loop, net::PeerNetwork& network,
+                               const net::PeerIdentity& identity, const io::Address& listen_address,
+                               const io::Address& previous_address) {
+  // This fails if the running process has the port, and that one must then answer.
+  const bool has_new_port = network.start_listening(listen_address).has_value();
+  if (!has_new_port && identity.advertised_address == previous_address) return {};
+  std::string problem;
+  network.probe_address(identity.advertised_address, [&](const Result<net::PeerIdentity>& peer) {
+    if (!peer) {
+      problem = peer.error().message;
+    } else if (peer->node_id != identity.node_id ||
+               (has_new_port && peer->process_id != identity.process_id)) {
+      problem = fmt::format("it leads to the current port of node {}", peer->node_id);
+    }
+    loop.request_stop();
+  });
+  loop.run_until_stopped();
+  if (problem.empty()) return {};
+  return make_error(ErrorCode::kRefused,
+                    "peer_advertised_address={} does not reach peer_listen_address={}: {}; correct "
+                    "the setting, or restart the node to change it",
+                    identity.advertised_address, listen_address, problem);
+}
+
 // A peer that is down does not fail the check, or a crashing release could not be rolled back.
 Result<> check_peers(io::LinuxEventLoop& loop, const net::PeerIdentity& identity,
-                     const std::set<io::Address>& addresses) {
+                     const io::Address& listen_address, const std::set<io::Address>& addresses) {
   ProbeHost host;
   const auto network = net::PeerNetwork::create_network(identity, {}, {}, loop, host);
   Result<> result;
+  std::optional<io::Address> previous_address;
   std::size_t pending_count = addresses.size();
   for (const io::Address& address : addresses) {
     network->probe_address(address, [&](const Result<net::PeerIdentity>& peer) {
@@ -35,11 +62,13 @@ Result<> check_peers(io::LinuxEventLoop& loop, const net::PeerIdentity& identity
           (is_refusal(peer.error()) || peer.error().code == ErrorCode::kPermissionDenied)) {
         result = make_error(ErrorCode::kRefused, "peer {}: {}", address, peer.error().message);
       }
+      if (peer && peer->node_id == identity.node_id) previous_address = peer->advertised_address;
       if (--pending_count == 0) loop.request_stop();
     });
   }
   if (pending_count > 0) loop.run_until_stopped();
-  return result;
+  if (!result || !previous_address) return result;
+  return check_changed_address(loop, *network, identity, listen_address, *previous_address);
 }
 
 Result<> check_volumes(io::Disk& disk, const storage::VolumeSet& volumes) {
@@ -99,7 +128,7 @@ Result<> run_preflight(const NodeConfig& config, const PreflightRequest& request
                                    .build_version = options.build_version,
                                    .build_id = options.build_id,
                                    .format_support = directory_options.support};
-  return check_peers(*loop, identity, addresses);
+  return check_peers(*loop, identity, options.peer_listen_address, addresses);
 }
 
 }  // namespace vrlog::node

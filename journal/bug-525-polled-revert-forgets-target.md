@@ -1,0 +1,10 @@
+# Bug 525: a polled revert forgets its target
+
+- **Found by** a reading of the fix of [511](bug-511-revert-undoes-finalize.md), and reproduced by the test.
+- **Symptom:** An HTTP client that repeated `upgrade.revert` without `format_version` got 4 as the target, then 6, and completion at 6.
+- **Cause:** The default is derived from the metadata, which the first step changes.
+- **Fix:** The control primary keeps the default until it is reached, or a finalize or another revert replaces it.
+- **Test:** `tests/regressions/test_525_polled_revert_forgets_target.py`.
+- **Cost:** None known.
+- **What remains:** A new control primary does not know the target, and the formats below 7, through which the revert passes, cannot hold it.
+  The command is not affected, nor is a client that passes `format_version` as docs/admin-api.md says.
