@@ -72,6 +72,8 @@ struct TopicSetting {
   std::string name;
   std::string value;
   bool is_default = true;
+  // The previous retention limit, while value is shorter and in its delay.
+  std::optional<std::string> enforced_value;
 };
 
 // Kafka's configuration keys. No value restores the default.

@@ -5,6 +5,7 @@
 #include "base/user_names.h"
 #include "control/cluster_settings.h"
 #include "control/decoy_key.h"
+#include "control/topic_state.h"
 #include "format/entry_limits.h"
 #include "node/kafka_conversions.h"
 #include "node/loop_callback.h"
@@ -189,7 +190,15 @@ const kafka::TopicInfo* KafkaBackend::find_topic_by_id(TopicId id) const {
 std::vector<kafka::TopicSetting> KafkaBackend::list_topic_settings(TopicId id) const {
   const control::Topic* topic = view_.metadata->find_topic(id);
   if (topic == nullptr) return {};
-  return to_kafka_settings(control::list_effective_settings(topic->settings));
+  std::vector<kafka::TopicSetting> settings =
+      to_kafka_settings(control::list_effective_settings(topic->settings));
+  for (kafka::TopicSetting& setting : settings) {
+    if (std::ranges::count(control::kRetentionKeys, setting.name) == 0) continue;
+    const std::int64_t limit = control::get_enforced_limit(topic->settings, setting.name);
+    if (limit != control::get_integer_setting(topic->settings, setting.name))
+      setting.enforced_value = std::to_string(limit);
+  }
+  return settings;
 }
 
 std::vector<kafka::TopicSetting> KafkaBackend::list_default_topic_settings() const {

@@ -60,6 +60,12 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
                       id.describe_partition(), progress.source_offset, start));
       progress.first_source_offset = progress.source_offset = start;
     }
+    if (target_ranges_.at(id).start > source_starts_.at(id)) {
+      context_.status.print_notice(
+          fmt::format("topic {:?}: the target has deleted records that the source retains; only a "
+                      "new copy of the topic has them",
+                      id.topic));
+    }
     progress.source_cluster_id = context_.source->get_cluster_id();
     progress.promotion_count = context_.promotion_counts.at(id.topic);
     if (context_.options.should_renumber && !progress.first_renumbered_offset)

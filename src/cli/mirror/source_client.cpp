@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "cli/mirror/topic_id.h"
+#include "kafka/protocol/configs.h"
 
 namespace vrlog::cli {
 namespace {
@@ -63,6 +64,16 @@ auto get_elements(auto get_array, const auto* object) {
   std::size_t count = 0;
   auto* const elements = get_array(object, &count);
   return std::span(elements, count);
+}
+
+// Returns null unless entry is a shorter retention limit that a vrlog source still delays.
+const char* find_enforced_value(const rd_kafka_ConfigEntry_t* entry) {
+  for (const auto* synonym : get_elements(rdkafka::rd_kafka_ConfigEntry_synonyms, entry)) {
+    if (std::string_view(rdkafka::rd_kafka_ConfigEntry_name(synonym)) ==
+        kafka::protocol::kEnforcedValueSynonym)
+      return rdkafka::rd_kafka_ConfigEntry_value(synonym);
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -223,9 +234,12 @@ Result<std::map<std::string, SourceSetting>> SourceClient::fetch_settings(
       if (value == nullptr) continue;
       // DescribeConfigs version 0 names an origin only for defaults.
       const auto origin = rdkafka::rd_kafka_ConfigEntry_source(entry);
+      const char* const enforced_value = find_enforced_value(entry);
       settings[rdkafka::rd_kafka_ConfigEntry_name(entry)] = {
-          value, origin == RD_KAFKA_CONFIG_SOURCE_DYNAMIC_TOPIC_CONFIG ||
-                     origin == RD_KAFKA_CONFIG_SOURCE_UNKNOWN_CONFIG};
+          .value = enforced_value != nullptr ? enforced_value : value,
+          .is_explicit = origin == RD_KAFKA_CONFIG_SOURCE_DYNAMIC_TOPIC_CONFIG ||
+                         origin == RD_KAFKA_CONFIG_SOURCE_UNKNOWN_CONFIG,
+          .has_delayed_change = enforced_value != nullptr};
     }
   }
   return settings;

@@ -16,6 +16,8 @@ struct SourceSetting {
   std::string value;
   // Set on the topic, as opposed to a default of the broker.
   bool is_explicit = false;
+  // value is the previous retention limit, because the source can still undo a shorter one.
+  bool has_delayed_change = false;
 };
 
 // One librdkafka handle for the source cluster, used by one thread at a time. Its errors are

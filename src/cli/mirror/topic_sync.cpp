@@ -120,6 +120,11 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
   if (policy == "compact") settings.insert({{"retention.ms", "-1"}, {"retention.bytes", "-1"}});
   for (const auto& [key, setting] : *source_settings) {
     if (control::is_inert_setting(key) && !setting.is_explicit) continue;
+    if (setting.has_delayed_change && !settings.contains(key)) {
+      context_.status.print_notice(fmt::format(
+          "topic {:?}: the shorter {} is not copied until its delay in the source has ended", name,
+          key));
+    }
     if (const auto value = control::normalize_setting(key, setting.value)) {
       settings.emplace(key, *value);
     } else if (setting.is_explicit && !settings.contains(key)) {

@@ -45,9 +45,13 @@ ConfigList list_topic_configs(const Call& call, const std::string& name) {
     return tl::unexpected(Outcome{error, describe_access_error(error, name)});
   }
   std::vector<DescribedConfig> configs;
-  for (const TopicSetting& setting : call.context.backend.list_topic_settings(access.topic->id))
+  for (const TopicSetting& setting : call.context.backend.list_topic_settings(access.topic->id)) {
     configs.push_back(
         {.name = setting.name, .value = setting.value, .source = get_config_source(setting)});
+    // A key of its own would break the tools that pass every described key to AlterConfigs.
+    if (setting.enforced_value)
+      configs.back().synonyms = {{kEnforcedValueSynonym, setting.enforced_value, kTopicConfigSource}};
+  }
   return configs;
 }
 
@@ -124,7 +128,8 @@ DescribedResource describe_resource(const Call& call, const ResourceQuery& query
       continue;
     config.is_default = config.source == kDefaultConfigSource;
     config.config_type = get_config_type(config.name, *config.value);
-    if (includes_synonyms) config.synonyms = {{config.name, config.value, config.source}};
+    config.synonyms.insert(config.synonyms.begin(), {config.name, config.value, config.source});
+    if (!includes_synonyms) config.synonyms.clear();
     result.configs.push_back(std::move(config));
   }
   return result;

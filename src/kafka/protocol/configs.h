@@ -21,6 +21,9 @@ inline constexpr std::int8_t kLongConfigType = 5;
 inline constexpr std::int8_t kDoubleConfigType = 6;
 inline constexpr std::int8_t kListConfigType = 7;
 
+// vrlog's synonym of a shorter retention limit that is in its delay. It has the previous limit.
+inline constexpr const char* kEnforcedValueSynonym = "vrlog.enforced.value";
+
 struct ConfigSynonym {
   std::string name;
   std::optional<std::string> value;
