@@ -9,8 +9,10 @@ from compatibility.releases.conftest import start_release
 from faults.conftest import start_fault_cluster
 from faults.node_client import NodeClient
 from faults.read_faults import ReadFaults
+from integration.mirror.conftest import kafka
 
-__all__ = ["driver_build_directory", "start_driver", "start_fault_cluster", "start_release"]
+__all__ = ["driver_build_directory", "kafka", "start_driver", "start_fault_cluster",
+           "start_release"]
 
 
 @pytest.fixture

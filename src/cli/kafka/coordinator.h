@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/kafka/client.h"
+#include "kafka/protocol/group_admin.h"
 #include "kafka/protocol/group_offsets.h"
 
 namespace vrlog::cli {
@@ -37,6 +38,20 @@ inline Result<protocol::TopicList<protocol::OffsetFetchPartition>> fetch_group_o
         return result.error != protocol::kNoError ? result.error : find_partition_error(result);
       }));
   return response.topics;
+}
+
+// Retries. Returns the state of each group that the client's user may describe, by name.
+inline Result<std::map<std::string, std::string>> fetch_group_states(KafkaClient& client) {
+  std::map<std::string, std::string> states;
+  TRY(client.run_with_retries([&]() -> Result<> {
+    for (const io::Address& address : TRY(client.list_brokers())) {
+      const auto response = TRY(client.call_broker(address, protocol::ListGroupsRequest{}));
+      TRY(check_kafka_error(response.error, fmt::format("{}", address)));
+      for (const auto& group : response.groups) states[group.group_id] = group.state;
+    }
+    return {};
+  }));
+  return states;
 }
 
 }  // namespace vrlog::cli

@@ -89,15 +89,7 @@ void add_total_lags(KafkaClient& client, Json& groups) {
 
 Result<> run_list(const Arguments& arguments) {
   KafkaClient client = TRY(KafkaClient::create_client(arguments));
-  std::map<std::string, std::string> states;
-  TRY(client.run_with_retries([&]() -> Result<> {
-    for (const io::Address& address : TRY(client.list_brokers())) {
-      const auto response = TRY(client.call_broker(address, protocol::ListGroupsRequest{}));
-      TRY(check_kafka_error(response.error, fmt::format("{}", address)));
-      for (const auto& group : response.groups) states[group.group_id] = group.state;
-    }
-    return {};
-  }));
+  const std::map<std::string, std::string> states = TRY(fetch_group_states(client));
   Json groups = Json::array();
   for (const auto& [name, state] : states)
     groups.push_back({{"name", name}, {"state", state}, {"lag", nullptr}});

@@ -44,6 +44,14 @@ CopyProgress parse_progress(const Commit& commit) {
   return progress;
 }
 
+// Returns an array, which is empty if the partition has no result of encode_copied_offsets.
+Json parse_copied_offsets(const GroupCommits& copied_offsets, const PartitionId& id) {
+  if (!copied_offsets.contains(id)) return Json::array();
+  const Json elements =
+      Json::parse(copied_offsets.at(id).metadata, nullptr, /*allow_exceptions=*/false);
+  return elements.is_array() ? elements : Json::array();
+}
+
 }  // namespace
 
 GroupCommits encode_progress(const ProgressMap& progress) {
@@ -80,16 +88,24 @@ std::string make_copied_offsets_group(std::string_view group) {
   return fmt::format("{}{:016x}", kCopiedOffsetsPrefix, compute_checksum(to_bytes(group)).value);
 }
 
-Commit encode_copied_offsets(const std::vector<std::int64_t>& offsets) {
-  return make_commit(offsets);
+Commit encode_copied_offsets(const std::vector<std::int64_t>& offsets,
+                             const std::optional<std::string>& source_topic_id) {
+  Json elements = offsets;
+  if (source_topic_id) elements.push_back(*source_topic_id);
+  return make_commit(elements);
 }
 
 bool has_copied_offset(const GroupCommits& copied_offsets, const PartitionId& id,
                        std::int64_t offset) {
-  if (!copied_offsets.contains(id)) return false;
-  const Json offsets =
-      Json::parse(copied_offsets.at(id).metadata, nullptr, /*allow_exceptions=*/false);
-  return offsets.is_array() && std::find(offsets.begin(), offsets.end(), offset) != offsets.end();
+  const Json elements = parse_copied_offsets(copied_offsets, id);
+  return std::find(elements.begin(), elements.end(), offset) != elements.end();
+}
+
+std::optional<std::string> find_copied_topic_id(const GroupCommits& copied_offsets,
+                                                const PartitionId& id) {
+  const Json elements = parse_copied_offsets(copied_offsets, id);
+  if (elements.empty() || !elements.back().is_string()) return std::nullopt;
+  return elements.back().get<std::string>();
 }
 
 bool is_mirror_group(std::string_view group) {

@@ -43,9 +43,15 @@ ProgressMap decode_progress(const GroupCommits& commits);
 
 // Returns the group that holds the offsets that a mirror has committed for group.
 std::string make_copied_offsets_group(std::string_view group);
-Commit encode_copied_offsets(const std::vector<std::int64_t>& offsets);
+// Among the copied offsets of a partition, it means that their first commit may have failed.
+inline constexpr std::int64_t kNoCommitOffset = -1;
+Commit encode_copied_offsets(const std::vector<std::int64_t>& offsets,
+                             const std::optional<std::string>& source_topic_id);
 bool has_copied_offset(const GroupCommits& copied_offsets, const PartitionId& id,
                        std::int64_t offset);
+// Returns the ID of the source's topic from which the offsets were copied, if it reported one.
+std::optional<std::string> find_copied_topic_id(const GroupCommits& copied_offsets,
+                                                const PartitionId& id);
 
 bool is_mirror_group(std::string_view group);
 

@@ -6,7 +6,7 @@ Result<SourceCommits> GroupSynchronizer::fetch_source_commits(const TopicSizes& 
   constexpr std::size_t kMaxConcurrentRequestCount = 64;
   SourceCommits commits;
   if (!context_.options.should_copy_groups) return commits;
-  has_omission_ = false;
+  omission_count_ = 0;
   const std::vector<std::string> groups = TRY(list_groups());
   for (std::span rest(groups); !rest.empty();) {
     const std::size_t count = std::min(rest.size(), kMaxConcurrentRequestCount);
@@ -26,6 +26,7 @@ Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCo
     refresh_time_ =
         now + (kSyncsPerRefresh * std::min<Duration>(context_.options.sync_interval, 2s));
     copied_commits_.clear();
+    should_list_target_groups_ = true;
   }
   // Later records can be those of producers, after a promotion.
   for (auto& [id, range] : ranges_) {
@@ -33,21 +34,27 @@ Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCo
     range.start = std::min(range.start, range.end);
   }
   for (const auto& [group, group_commits] : commits) TRY(sync_group(group, group_commits));
-  if (!has_omission_ || context_.options.should_follow) return {};
+  if (context_.options.should_copy_groups) TRY(sync_deletions(commits));
+  if (omission_count_ == 0 || context_.options.should_follow) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the records are copied, but not the offsets of every group; select groups "
                     "with --group or --skip-groups");
 }
 
 void GroupSynchronizer::report_omission(const std::string& reason) {
-  has_omission_ = true;
+  ++omission_count_;
   context_.status.print_notice(reason);
 }
 
 Result<std::vector<std::string>> GroupSynchronizer::list_groups() {
   Result<std::vector<std::string>> groups = context_.options.groups;
   if (groups->empty()) groups = context_.source->list_groups();
-  if (groups) std::erase_if(*groups, is_mirror_group);
+  if (groups) {
+    source_mirror_groups_.clear();
+    std::ranges::copy_if(*groups, std::inserter(source_mirror_groups_, source_mirror_groups_.end()),
+                         is_mirror_group);
+    std::erase_if(*groups, is_mirror_group);
+  }
   if (groups || groups.error().code != ErrorCode::kUnsupportedVersion) return groups;
   report_omission("the source lacks ListGroups, so only a group named by --group is copied");
   return std::vector<std::string>();
@@ -68,14 +75,18 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
       continue;
     }
     const std::int64_t end = ranges_.at(id).end;
+    const std::optional<std::string>& topic_id = progress_.at(id).source_topic_id;
     const auto last = copied.find(id);
     if (last != copied.end() && last->second.source == commit &&
+        last->second.source_topic_id == topic_id &&
         (!last->second.is_limited || last->second.target.offset == end)) {
       continue;
     }
     const std::int64_t offset = TRY(translate_offset(id, commit.offset));
-    changes[id] = {
-        .source = commit, .target = {offset, commit.metadata}, .is_limited = offset == end};
+    changes[id] = {.source = commit,
+                   .target = {offset, commit.metadata},
+                   .is_limited = offset == end,
+                   .source_topic_id = topic_id};
   }
   if (changes.empty()) return {};
   const GroupCommits commits = TRY(select_commits(group, changes));
@@ -84,13 +95,19 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
         fmt::format("group {:?} has members on the target, so its offsets are not copied", group));
     return {};
   }
-  for (const auto& [id, commit] : commits) copied[id] = changes.at(id);
+  GroupCommits confirmed_offsets;
+  for (const auto& [id, commit] : commits) {
+    const CopiedCommit& change = copied[id] = changes.at(id);
+    if (change.is_first)
+      confirmed_offsets[id] = encode_copied_offsets({commit.offset}, change.source_topic_id);
+  }
+  TRY(context_.target.store_mirror_commits(make_copied_offsets_group(group), confirmed_offsets));
   if (commits.size() == changes.size()) context_.status.record_group(group);
   return {};
 }
 
 Result<GroupCommits> GroupSynchronizer::select_commits(
-    const std::string& group, const std::map<PartitionId, CopiedCommit>& changes) {
+    const std::string& group, std::map<PartitionId, CopiedCommit>& changes) {
   const std::string copied_group = make_copied_offsets_group(group);
   const GroupCommits current = TRY(context_.target.fetch_commits(group));
   const GroupCommits old_copied_offsets = TRY(context_.target.fetch_commits(copied_group));
@@ -105,8 +122,9 @@ Result<GroupCommits> GroupSynchronizer::select_commits(
     latest = TRY(context_.source->fetch_commits({&group, 1}, lowered_ids)).at(group);
   GroupCommits commits;
   GroupCommits copied_offsets;
-  for (const auto& [id, change] : changes) {
-    const std::int64_t current_offset = current.contains(id) ? current.at(id).offset : -1;
+  for (auto& [id, change] : changes) {
+    change.is_first = !current.contains(id);
+    const std::int64_t current_offset = change.is_first ? kNoCommitOffset : current.at(id).offset;
     const bool is_copied = has_copied_offset(old_copied_offsets, id, current_offset);
     if (current_offset > change.target.offset) {
       if (latest[id] != change.source ||
@@ -126,10 +144,128 @@ Result<GroupCommits> GroupSynchronizer::select_commits(
     commits[id] = change.target;
     // The commit may fail, and the current offset is then still a copied one.
     copied_offsets[id] = encode_copied_offsets(
-        {change.target.offset, is_copied ? current_offset : change.target.offset});
+        {change.target.offset,
+         is_copied || change.is_first ? current_offset : change.target.offset},
+        change.source_topic_id);
   }
   TRY(context_.target.store_mirror_commits(copied_group, copied_offsets));
   return commits;
+}
+
+Result<> GroupSynchronizer::find_unchecked_groups() {
+  const std::vector<std::string>& selected = context_.options.groups;
+  const std::set<std::string> groups = TRY(context_.target.list_groups());
+  for (const std::string& group : groups) {
+    const std::string copied_group = make_copied_offsets_group(group);
+    if (selected.empty()
+            ? groups.contains(copied_group) || source_mirror_groups_.contains(copied_group)
+            : std::ranges::count(selected, group) > 0 && !is_mirror_group(group))
+      unchecked_groups_.insert(group);
+  }
+  should_list_target_groups_ = false;
+  return {};
+}
+
+Result<> GroupSynchronizer::sync_deletions(const SourceCommits& commits) {
+  const GroupCommits no_commits;
+  const auto get_commits = [&](const std::string& group) -> const GroupCommits& {
+    return commits.contains(group) ? commits.at(group) : no_commits;
+  };
+  for (auto& [group, copied] : copied_commits_) {
+    const GroupCommits& source_commits = get_commits(group);
+    if (std::erase_if(copied,
+                      [&](const auto& entry) { return !source_commits.contains(entry.first); }) > 0)
+      unchecked_groups_.insert(group);
+  }
+  if (should_list_target_groups_) TRY(find_unchecked_groups());
+  for (const std::string& group : std::set(unchecked_groups_)) {
+    const std::size_t initial_count = omission_count_;
+    if (TRY(sync_group_deletions(group, get_commits(group))) && omission_count_ == initial_count)
+      unchecked_groups_.erase(group);
+  }
+  return {};
+}
+
+Result<bool> GroupSynchronizer::sync_group_deletions(const std::string& group,
+                                                     const GroupCommits& source_commits) {
+  const GroupCommits current = TRY(context_.target.fetch_commits(group));
+  std::vector<PartitionId> ids;
+  for (const auto& [id, commit] : current) {
+    if (ranges_.contains(id) && !source_commits.contains(id)) ids.push_back(id);
+  }
+  if (ids.empty()) return true;
+  // A listing omits the groups that the user may not describe, and another mirror may have copied a
+  // later commit.
+  const std::optional<GroupCommits> latest = TRY(fetch_source_group(group, ids));
+  if (!latest) return true;
+  std::erase_if(ids, [&](const PartitionId& id) { return latest->contains(id); });
+  const std::vector<PartitionId> deleted_ids = TRY(select_deletions(group, ids, current));
+  if (deleted_ids.empty()) return latest->empty();
+  // A request to the source can take long, and the target's consumers can commit meanwhile.
+  GroupCommits confirmed = TRY(context_.target.fetch_commits(group));
+  GroupCommits cleared_offsets;
+  for (const PartitionId& id : deleted_ids) {
+    if (confirmed[id] != current.at(id))
+      return make_error(ErrorCode::kUnavailable,
+                        "the offsets of group {:?} changed during the copy", group);
+    cleared_offsets[id] = encode_copied_offsets({}, std::nullopt);
+  }
+  const Result<> deleted = context_.target.delete_offsets(group, deleted_ids);
+  if (!deleted && deleted.error().code == ErrorCode::kFailedPrecondition) {
+    report_omission(fmt::format(
+        "the target keeps offsets that the source has deleted, of {}; stop the group's consumers "
+        "there, and give the mirror's user the right `administer` on it",
+        deleted.error().message));
+    return false;
+  }
+  TRY(deleted);
+  TRY(context_.target.store_mirror_commits(make_copied_offsets_group(group), cleared_offsets));
+  return latest->empty();
+}
+
+Result<std::vector<PartitionId>> GroupSynchronizer::select_deletions(
+    const std::string& group, const std::vector<PartitionId>& ids, const GroupCommits& current) {
+  std::vector<PartitionId> deleted_ids;
+  if (ids.empty()) return deleted_ids;
+  const std::string copied_group = make_copied_offsets_group(group);
+  const GroupCommits target_copies = TRY(context_.target.fetch_commits(copied_group));
+  const GroupCommits source_copies =
+      TRY(fetch_source_group(copied_group, ids)).value_or(GroupCommits());
+  std::map<std::string, Result<std::string>> topic_ids;
+  for (const PartitionId& id : ids) {
+    const std::int64_t offset = current.at(id).offset;
+    const bool had_source_copy =
+        source_copies.contains(id) && !has_copied_offset(source_copies, id, kNoCommitOffset);
+    // A failback. Commits end with their topic, so the source's present topic had this one.
+    if (had_source_copy && has_copied_offset(source_copies, id, offset)) {
+      deleted_ids.push_back(id);
+    } else if (has_copied_offset(target_copies, id, offset)) {
+      const std::optional<std::string> copied_topic_id = find_copied_topic_id(target_copies, id);
+      if (copied_topic_id && !topic_ids.contains(id.topic))
+        topic_ids.emplace(id.topic, context_.source->fetch_topic_id(id.topic));
+      // A topic that is restored from this copy has its records before its commits.
+      if (!copied_topic_id || TRY(topic_ids.at(id.topic)) == *copied_topic_id) {
+        deleted_ids.push_back(id);
+        continue;
+      }
+      report_omission(fmt::format(
+          "topic {:?} of the source was restored without the offsets of group {:?}, which the "
+          "target keeps; mirror them back, or run `vrlog group delete` on the target",
+          id.topic, group));
+    } else if (had_source_copy) {
+      context_.status.print_notice(fmt::format(
+          "group {:?} has no commit for {} in the source, and keeps one of its own on the target",
+          group, id.describe_partition()));
+    }
+  }
+  return deleted_ids;
+}
+
+Result<std::optional<GroupCommits>> GroupSynchronizer::fetch_source_group(
+    const std::string& group, const std::vector<PartitionId>& ids) {
+  Result<SourceCommits> commits = context_.source->fetch_commits({&group, 1}, ids);
+  if (!commits && commits.error().code != ErrorCode::kUnavailable) return std::nullopt;
+  return TRY(std::move(commits)).at(group);
 }
 
 Result<std::int64_t> GroupSynchronizer::translate_offset(const PartitionId& id,

@@ -7,7 +7,7 @@ namespace vrlog::cli {
 
 using SourceCommits = std::map<std::string, GroupCommits>;
 
-// Copies the offsets that consumer groups have committed.
+// Copies the offsets that consumer groups have committed, and their deletions.
 class GroupSynchronizer {
  public:
   explicit GroupSynchronizer(MirrorContext& context) : context_(context) {}
@@ -24,6 +24,9 @@ class GroupSynchronizer {
     Commit target;
     // The target offset was the partition's end, so it can grow as more records are copied.
     bool is_limited = false;
+    std::optional<std::string> source_topic_id;
+    // The group had no commit for the partition in the target.
+    bool is_first = false;
   };
 
   Result<std::vector<std::string>> list_groups();
@@ -33,17 +36,37 @@ class GroupSynchronizer {
   // Returns those of changes that may replace the group's current commits in the target, and
   // records them as copied.
   Result<GroupCommits> select_commits(const std::string& group,
-                                      const std::map<PartitionId, CopiedCommit>& changes);
+                                      std::map<PartitionId, CopiedCommit>& changes);
+  // Adds the groups of the target of which a mirror, in either direction, has copied a commit.
+  Result<> find_unchecked_groups();
+  Result<> sync_deletions(const SourceCommits& commits);
+  // Deletes the group's commits from the target that the source had too, and has deleted.
+  // source_commits were fetched before the verification. Returns false if it has to be repeated.
+  Result<bool> sync_group_deletions(const std::string& group, const GroupCommits& source_commits);
+  // ids have the target's commits current, and none in the source. Returns the partitions for which
+  // that is proven to be a deletion.
+  Result<std::vector<PartitionId>> select_deletions(const std::string& group,
+                                                    const std::vector<PartitionId>& ids,
+                                                    const GroupCommits& current);
+  // Returns no value if the source refuses the request.
+  Result<std::optional<GroupCommits>> fetch_source_group(const std::string& group,
+                                                         const std::vector<PartitionId>& ids);
   void report_omission(const std::string& reason);
 
   MirrorContext& context_;
   std::map<PartitionId, PartitionRange> ranges_;
   ProgressMap progress_;
-  bool has_omission_ = false;
+  std::size_t omission_count_ = 0;
   // The last commits that this process has copied, by group.
   std::map<std::string, std::map<PartitionId, CopiedCommit>> copied_commits_;
   // When copied_commits_ is next cleared.
   MonotonicTime refresh_time_;
+  // find_unchecked_groups has not succeeded since copied_commits_ was cleared.
+  bool should_list_target_groups_ = false;
+  // The groups that may have a commit in the target that the source has deleted.
+  std::set<std::string> unchecked_groups_;
+  // The mirror's own groups in the source's last listing.
+  std::set<std::string> source_mirror_groups_;
 };
 
 }  // namespace vrlog::cli

@@ -120,6 +120,12 @@ Result<> TargetCluster::pipeline_appends(const PartitionId& id,
       });
 }
 
+Result<std::set<std::string>> TargetCluster::list_groups() {
+  std::set<std::string> groups;
+  for (const auto& [group, state] : TRY(fetch_group_states(client_))) groups.insert(group);
+  return groups;
+}
+
 Result<GroupCommits> TargetCluster::fetch_commits(const std::string& group) {
   GroupCommits commits;
   for (const auto& topic : TRY(fetch_group_offsets(client_, group))) {
@@ -146,6 +152,22 @@ Result<bool> TargetCluster::commit_offsets(const std::string& group, const Group
     return has_members ? protocol::kNoError : error;
   }));
   return !has_members;
+}
+
+Result<> TargetCluster::delete_offsets(const std::string& group,
+                                       const std::vector<PartitionId>& ids) {
+  protocol::OffsetDeleteRequest request{.group_id = group};
+  for (const PartitionId& id : ids) {
+    if (request.topics.empty() || request.topics.back().name != id.topic)
+      request.topics.push_back({.name = id.topic});
+    request.topics.back().partitions.push_back({id.index});
+  }
+  TRY(call_coordinator(client_, group, request, [](const auto& response) {
+    // An earlier attempt has deleted the group's last offset.
+    if (response.error == protocol::kGroupIdNotFound) return protocol::kNoError;
+    return response.error != protocol::kNoError ? response.error : find_partition_error(response);
+  }));
+  return {};
 }
 
 Result<> TargetCluster::store_mirror_commits(const std::string& group,

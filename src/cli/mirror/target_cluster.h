@@ -37,9 +37,13 @@ class TargetCluster {
   // on_appended for each in order. It makes no retry, and stops at the first error.
   Result<> pipeline_appends(const PartitionId& id, absl::FunctionRef<Buffer()> pack_next,
                             absl::FunctionRef<void()> on_appended);
+  Result<std::set<std::string>> list_groups();
   Result<GroupCommits> fetch_commits(const std::string& group);
   // Returns false if the group has members.
   Result<bool> commit_offsets(const std::string& group, const GroupCommits& commits);
+  // Returns kFailedPrecondition if the group's members consume a topic of ids, or a right is
+  // missing.
+  Result<> delete_offsets(const std::string& group, const std::vector<PartitionId>& ids);
   // For a group of the mirror's own, which must have no members.
   Result<> store_mirror_commits(const std::string& group, const GroupCommits& commits);
 

@@ -50,7 +50,8 @@ ConfigList list_topic_configs(const Call& call, const std::string& name) {
         {.name = setting.name, .value = setting.value, .source = get_config_source(setting)});
     // A key of its own would break the tools that pass every described key to AlterConfigs.
     if (setting.enforced_value)
-      configs.back().synonyms = {{kEnforcedValueSynonym, setting.enforced_value, kTopicConfigSource}};
+      configs.back().synonyms = {
+          {kEnforcedValueSynonym, setting.enforced_value, kTopicConfigSource}};
   }
   return configs;
 }
