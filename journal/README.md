@@ -173,6 +173,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [154](bug-154-undelete-after-recreation.md): clients of a recreated topic fail after `topic undelete` of the original.
 - [155](bug-155-unreadable-index.md): a temporary read error of an index loses intact records.
 - [156](bug-156-kafkajs-after-silent-node.md): an idempotent KafkaJS producer stores nothing after another node was silent.
+- [157](bug-157-mirror-copies-delayed-retention.md): a shorter retention that the source undid still empties the backup.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -224,6 +225,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [249](bug-249-aborted-upgrade-ended-drain.md): an aborted upgrade ended a confirmed drain.
 - [250](bug-250-retry-above-size-limit.md): the retry of a stored batch gets `MESSAGE_TOO_LARGE`.
 - [252](bug-252-retry-after-change-of-node.md): a drain duplicates and reorders the records of producers that retry.
+- [253](bug-253-mirror-keeps-deleted-offsets.md): deleted consumer offsets survive a failover.
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
 - [303](bug-303-denied-change-not-logged.md): denied changes are not logged.
