@@ -12,7 +12,18 @@
   that leader too, until they send another kind of request. A retry can duplicate the records of all partitions of the call.
 - **Second fix:** The `origins` tester found that a refresh of the metadata brought back several leaders. KafkaJS sends ApiVersions only on
   its first connection, and the rule required that request. It now applies to every connection without a software name.
-- **Open:** With `idempotent: true` and records without keys, the same tester lost 6 records in 8 crashes
-  (`test_148_idempotent_kafkajs_without_keys.py`). The inferred cause is that the retry assigns the records to other partitions under the
-  same sequences, so a partition takes a different batch for a duplicate. A fix must compare a duplicate with the stored batch. None was
-  tried, for lack of time.
+- **Third fix:** With `idempotent: true`, the `origins` tester lost 6 records without keys in 8 crashes. The `groups` tester lost 25 and 39
+  with keys in plain drains, with two calls in progress. After any error, KafkaJS takes back the sequences of the whole request, also those
+  of its stored batches. The next request uses them for other records. Apache Kafka compares only the sequences
+  (`ProducerStateEntry.findDuplicateBatch`), and so did vrlog. With another record count, the producer got a sequence error instead.
+  The primary now reads the stored batch and compares keys, values and headers (`DuplicateChecker`). It appends other records if they start
+  at the producer's last batch. The `groups` tester's script then lost none of about 9,000 records, in two runs.
+  The test is `test_148_idempotent_kafkajs_without_keys.py`.
+- **Rejected by reasoning:** An error for other records would be permanent, because KafkaJS never asks for a new producer ID. The CRC covers
+  timestamps that KafkaJS sets anew for each attempt. A checksum of the records in the replicated state needs a format, and makes every
+  replica decompress every batch.
+- **Cost of that fix:** Each duplicate reads one batch, and a partition checks one duplicate at a time. A duplicate whose original is
+  unreadable gets a retriable error. Speed was not measured.
+- **What remains:** Other records that equal the stored ones cannot be told from a retry, and expired ones cannot be compared. KafkaJS stores
+  records twice when it retries them under other sequences (3 to 6 for each producer in that script). If an abandoned attempt with another record count
+  arrives after its successor, it moves the expected sequence, and the producer gets sequence errors.

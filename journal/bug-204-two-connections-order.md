@@ -22,5 +22,7 @@
   | A drain, and three pauses of 0.5 s of that node | About 16,000 | 8, 0 | 0, 255 |
   | A crash | About 13,000 | 0, 10 | 0, 23 |
 
+- **Later change:** The fix of [bug 252](bug-252-retry-after-change-of-node.md) admits a batch at the primary's node by its timestamp. That removes the
+  error of a producer that moves there, and reopens this bug there for a producer whose timestamps decrease.
 - **Open below format 7:** The requests and entries of those formats are frozen, and have no field for the client or its node. A primary of
   1.4.0 stores whatever a node of 1.4.0 forwards. The thresholds of bugs 201 and 202 remain there.

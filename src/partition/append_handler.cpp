@@ -60,6 +60,7 @@ void AppendHandler::stop_leading() {
   entry_origins_.clear();
   std::exchange(replies_, {})(vsr::Outcome::kNotExecuted);
   for (DeferredAppend& append : std::exchange(deferred_, {})) append.responder.send_not_executed();
+  duplicates_.stop_leading();
 }
 
 void AppendHandler::handle_append(const vsr::Request& request, Responder responder) {
@@ -79,13 +80,13 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
   if (context_.host.is_sealed()) return refuse_batch(batch, responder);
   switch (admit_batch(batch)) {
     case Verdict::kAppend:
-      if (request.origin && !admit_origin(*request.origin))
+      if (request.origin && !admit_origin(*request.origin, batch))
         return responder.send_reply(AppendReply{.status = Status::kOutOfOrderSequence});
       accept_batch(batch, std::move(responder));
-      if (request.origin) record_origin(*request.origin);
+      if (request.origin) record_origin(*request.origin, batch);
       return;
     case Verdict::kDuplicate:
-      return responder.send_reply(resolve_batch(batch));
+      return resolve_append({request.body, std::move(responder)});
     case Verdict::kTableFull:
       log_full_table();
       [[fallthrough]];
@@ -94,8 +95,7 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
       return refuse_batch(batch, responder);
     case Verdict::kDefer:
       hit_probe<"partition.batch_deferred">();
-      deferred_.push_back({Buffer::copy_from(batch.get_bytes().first(storage::kBatchHeaderSize)),
-                           std::move(responder)});
+      deferred_.push_back({request.body, std::move(responder)});
   }
 }
 
@@ -106,7 +106,7 @@ void AppendHandler::handle_oversized_batch(Bytes batch, Responder responder) {
       {Buffer::copy_from(batch.first(storage::kBatchHeaderSize)), std::move(responder), true});
 }
 
-bool AppendHandler::admit_origin(const vsr::Origin& origin) {
+bool AppendHandler::admit_origin(const vsr::Origin& origin, BatchView batch) {
   auto& [refused, previously_refused] = refused_connections_;
   if (refused.contains(origin.connection_nonce) ||
       previously_refused.contains(origin.connection_nonce))
@@ -118,8 +118,8 @@ bool AppendHandler::admit_origin(const vsr::Origin& origin) {
     const std::int64_t now_ms = context_.loop.get_monotonic_time().time_since_epoch() / 1ms;
     connect_time = connect_time - (now_ms + 1 - *origin.connect_time_ms);
   }
-  if (!origins_.may_be_overtaken(origin, connect_time)) return true;
-  if (!origin.previous_offset) refused.insert(origin.connection_nonce);
+  if (!origins_.may_be_overtaken(origin, connect_time, batch.get_max_timestamp())) return true;
+  refused.insert(origin.connection_nonce);
   if (refused.size() == kMaxRefusedConnectionCount) previously_refused = std::exchange(refused, {});
   // Producers that share a client ID could otherwise keep this one out for as long as they are
   // forwarded. They are refused instead, and then look for the leader.
@@ -128,10 +128,13 @@ bool AppendHandler::admit_origin(const vsr::Origin& origin) {
   return false;
 }
 
-void AppendHandler::record_origin(const vsr::Origin& origin) {
-  const BatchOrigin recorded{origin.client_hash, origin.node};
-  if (entry_origins_.empty() || entry_origins_.back() != recorded)
+void AppendHandler::record_origin(const vsr::Origin& origin, BatchView batch) {
+  const BatchOrigin recorded{origin.client_hash, origin.node, batch.get_max_timestamp()};
+  if (entry_origins_.empty() || entry_origins_.back().client_hash != recorded.client_hash ||
+      entry_origins_.back().node != recorded.node)
     entry_origins_.push_back(recorded);
+  std::int64_t& max_timestamp = entry_origins_.back().max_timestamp;
+  max_timestamp = std::max(max_timestamp, recorded.max_timestamp);
   origins_.record_batch(recorded, next_offset_, entry_log_time_);
 }
 
@@ -141,6 +144,9 @@ ProducerTable::Verdict AppendHandler::admit_batch(BatchView batch) {
   if (!batch.is_idempotent()) return can_append ? Verdict::kAppend : Verdict::kRefuse;
   ProducerTable& producers = context_.state.producers;
   const Verdict verdict = producers.admit_batch(batch, can_append);
+  if ((verdict == Verdict::kDuplicate || verdict == Verdict::kDefer) &&
+      duplicates_.take_mismatch(batch))
+    return producers.admit_reused_sequences(batch, can_append);
   // The missing sequences may have gone to the topic that had this name meanwhile.
   if (verdict == Verdict::kDefer && can_append &&
       producers.record_resumable_gap(batch, get_undelete_offset())) {
@@ -188,8 +194,7 @@ void AppendHandler::flush_appends() {
       [this, appends = std::exchange(deferred_, {})](vsr::Outcome outcome) mutable {
         for (DeferredAppend& append : appends) {
           if (outcome == vsr::Outcome::kCompleted) {
-            append.responder.send_reply(
-                resolve_batch(BatchView(append.header), append.is_too_large));
+            resolve_append(std::move(append));
           } else {
             append.responder.send_not_executed();
           }
@@ -283,21 +288,25 @@ void AppendHandler::propose_entry() {
                                 std::exchange(replies_, {}));
 }
 
-AppendReply AppendHandler::resolve_batch(BatchView batch, bool is_too_large) {
+void AppendHandler::resolve_append(DeferredAppend append) {
   ProducerTable& producers = context_.state.producers;
-  const Offset start_offset = context_.state.log.get_low_watermark();
+  const BatchView batch(append.batch);
+  Responder& responder = append.responder;
   if (const std::optional<ProducerBatch> original = producers.find_original(batch)) {
     // The original can have been admitted after the deletion was confirmed.
-    if (context_.config.is_deleted) return {.status = get_refusal_status()};
-    hit_probe<"partition.duplicate_batch">();
-    return {.base_offset = original->base_offset,
-            .append_time = original->append_time,
-            .start_offset = start_offset};
+    if (context_.config.is_deleted)
+      return responder.send_reply(AppendReply{.status = get_refusal_status()});
+    return duplicates_.check_batch(std::move(append.batch), *original, std::move(responder));
   }
-  if (is_too_large) return {.status = Status::kMessageTooLarge};
+  if (append.is_too_large)
+    return responder.send_reply(AppendReply{.status = Status::kMessageTooLarge});
   const Status status = producers.classify_error(batch, context_.get_log_time());
-  return {.status = status == Status::kRetry ? get_refusal_status() : status,
-          .start_offset = start_offset};
+  if (const std::optional<ProducerBatch> stored = producers.find_same_start(batch);
+      stored && status == Status::kOutOfOrderSequence && producers.starts_at_last_batch(batch))
+    return duplicates_.check_batch(std::move(append.batch), *stored, std::move(responder));
+  responder.send_reply(
+      AppendReply{.status = status == Status::kRetry ? get_refusal_status() : status,
+                  .start_offset = context_.state.log.get_low_watermark()});
 }
 
 }  // namespace vrlog::partition

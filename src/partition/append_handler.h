@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
-#include "partition/context.h"
+#include "partition/duplicate_checker.h"
 
 namespace vrlog::partition {
 
@@ -36,7 +36,8 @@ class AppendHandler {
   };
 
   struct DeferredAppend {
-    Buffer header;
+    // Only the header if is_too_large.
+    Buffer batch;
     Responder responder;
     // The batch can only be a duplicate.
     bool is_too_large = false;
@@ -49,9 +50,9 @@ class AppendHandler {
   Status find_mirror_refusal(const vsr::Request& request) const;
   void skip_offsets(std::uint32_t offset_count, Responder responder);
   // Returns false if a later batch of the same producer may have been stored.
-  bool admit_origin(const vsr::Origin& origin);
+  bool admit_origin(const vsr::Origin& origin, BatchView batch);
   // Follows accept_batch.
-  void record_origin(const vsr::Origin& origin);
+  void record_origin(const vsr::Origin& origin, BatchView batch);
   ProducerTable::Verdict admit_batch(BatchView batch);
   // Returns the offset below which the records precede the last undelete of a topic with a shared
   // name, or else 0.
@@ -66,8 +67,8 @@ class AppendHandler {
   void accept_batch(BatchView batch, Responder responder);
   void open_entry(std::size_t batch_size);
   void propose_entry();
-  // Returns the answer to a duplicate or deferred batch.
-  AppendReply resolve_batch(BatchView batch, bool is_too_large = false);
+  // Answers a duplicate or deferred batch.
+  void resolve_append(DeferredAppend append);
 
   Context& context_;
   // The state that follows all accepted batches.
@@ -91,12 +92,12 @@ class AppendHandler {
   std::size_t previous_batch_count_ = 1;
 
   std::vector<DeferredAppend> deferred_;
+  DuplicateChecker duplicates_{context_};
   // A batch without a sequence was refused with this status. Its successors may be in flight, and
   // must not be stored ahead of its retry.
   std::optional<Status> unsequenced_refusal_;
-  // The nonces of the last connections that admit_origin refused for their connect_time_ms. That
-  // estimate varies, and their batches in flight must not be stored ahead of the retry. The first
-  // set replaces the second when it is full.
+  // The nonces of the last connections that admit_origin refused. Their batches in flight must not
+  // be stored ahead of the retry. The first set replaces the second when it is full.
   std::array<absl::flat_hash_set<std::uint64_t>, 2> refused_connections_;
   MonotonicTime next_warning_time_;
   Lifetime lifetime_;

@@ -20,12 +20,13 @@ using LogTime = StrongInteger<struct LogTimeTag, std::int64_t>;
 struct BatchOrigin {
   std::uint64_t client_hash = 0;
   NodeId node;
-
-  bool operator==(const BatchOrigin&) const = default;
+  // The highest timestamp that the producer gave to a record.
+  std::int64_t max_timestamp = INT64_MIN;
 
   static void visit_fields(auto& self, auto& field) {
     field("client_hash", self.client_hash);
     field("node", self.node);
+    field("max_timestamp", self.max_timestamp);
   }
 };
 

@@ -1,5 +1,7 @@
 #include "partition/producer_table.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 
 namespace vrlog::partition {
@@ -124,16 +126,33 @@ ProducerTable::Verdict ProducerTable::resume_producer(BatchView batch, LogTime l
   return Verdict::kAppend;
 }
 
-std::optional<ProducerBatch> ProducerTable::find_original(BatchView batch) const {
+ProducerTable::Verdict ProducerTable::admit_reused_sequences(BatchView batch, bool can_append) {
+  if (!can_append) return Verdict::kRefuse;
+  if (!starts_at_last_batch(batch)) return Verdict::kDefer;
+  Pending& pending = pending_[batch.get_producer_id()];
+  if (pending.proposed_count > 0) return Verdict::kDefer;
+  pending.record_proposal(batch);
+  return Verdict::kAppend;
+}
+
+std::optional<ProducerBatch> ProducerTable::find_same_start(BatchView batch) const {
   const std::optional<ProducerState> state = rows_.find_producer(batch.get_producer_id());
   if (!state || state->epoch != batch.get_producer_epoch()) return std::nullopt;
-  for (const ProducerBatch& original : state->window) {
-    if (original.base_sequence == batch.get_base_sequence() &&
-        original.record_count == batch.get_record_count()) {
-      return original;
-    }
+  for (const ProducerBatch& stored : std::views::reverse(state->window)) {
+    if (stored.base_sequence == batch.get_base_sequence()) return stored;
   }
   return std::nullopt;
+}
+
+std::optional<ProducerBatch> ProducerTable::find_original(BatchView batch) const {
+  const std::optional<ProducerBatch> stored = find_same_start(batch);
+  return stored && stored->record_count == batch.get_record_count() ? stored : std::nullopt;
+}
+
+bool ProducerTable::starts_at_last_batch(BatchView batch) const {
+  const std::optional<ProducerState> state = rows_.find_producer(batch.get_producer_id());
+  return state && state->epoch == batch.get_producer_epoch() &&
+         state->window.back().base_sequence == batch.get_base_sequence();
 }
 
 Status ProducerTable::classify_error(BatchView batch, LogTime log_time) {

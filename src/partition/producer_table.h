@@ -24,7 +24,7 @@ class ProducerTable {
   enum class Verdict : std::uint8_t {
     // The batch is recorded as proposed, and the caller must propose it.
     kAppend,
-    // The batch is committed already. find_original returns it.
+    // A batch with these sequences is committed. find_original returns it.
     kDuplicate,
     // The batch must get a retriable error.
     kRefuse,
@@ -62,7 +62,14 @@ class ProducerTable {
   bool record_resumable_gap(BatchView batch, Offset max_offset);
   // Returns kAppend once the predecessors of batch have had timeout_ms to arrive, or else kRefuse.
   Verdict resume_producer(BatchView batch, LogTime log_time, std::int64_t timeout_ms);
+  // Follows kDuplicate or kDefer if the result of find_same_start has other records.
+  Verdict admit_reused_sequences(BatchView batch, bool can_append);
+  // Returns the latest committed batch with the epoch and the base sequence of batch.
+  std::optional<ProducerBatch> find_same_start(BatchView batch) const;
+  // The same if the record counts are equal too.
   std::optional<ProducerBatch> find_original(BatchView batch) const;
+  // Whether find_same_start returns the producer's last committed batch.
+  bool starts_at_last_batch(BatchView batch) const;
   // Returns the error of a deferred batch that has no original.
   Status classify_error(BatchView batch, LogTime log_time);
   void discard_refusals();

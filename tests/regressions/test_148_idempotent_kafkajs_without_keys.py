@@ -2,12 +2,14 @@
 
 import pytest
 
+from faults.node_client import make_batch
 from harness.symptoms import check_symptom
 from kafka_clients import Driver, build_driver
+from regressions.appends import delete_records
 
 PRODUCER_PROGRAM = """
 const { Kafka } = require("kafkajs");
-(async (bootstrap, prefix) => {
+(async (bootstrap, prefix, length) => {
   const producer = new Kafka({ brokers: bootstrap.split(","), logLevel: 0 })
     .producer({ idempotent: true });
   let broker;
@@ -16,7 +18,7 @@ const { Kafka } = require("kafkajs");
   });
   await producer.connect();
   for (let count = 0; ; ++count) {
-    const values = [0, 1, 2, 3].map(index => `${prefix}-${count}-${index}`);
+    const values = Array.from({ length }, (_, index) => `${prefix}-${count}-${index}`);
     const messages = values.map(value => ({ value }));
     const error = await producer.send({ topic: "events", messages }).then(() => null, String);
     console.log(JSON.stringify({ kind: "sent", error, broker, values }));
@@ -25,13 +27,30 @@ const { Kafka } = require("kafkajs");
 """
 
 
-@pytest.mark.known_bug(148, is_race=True)
-def test_retry_stores_all_records(start_fault_cluster, driver_build_directory):
+@pytest.mark.parametrize("is_forwarded", [False, True])
+def test_other_records_with_the_same_sequence_are_stored(
+        start_fault_cluster, connect_client, is_forwarded):
+    """KafkaJS uses the sequences of a failed request again, also for another send()."""
+    cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
+    primary_id = cluster.get_primary("events")
+    client = connect_client(cluster, primary_id % 3 + 1 if is_forwarded else primary_id)
+    producer_id = client.allocate_producer_id()
+    for values, sequence, expected_offset in [(b"a", 0, 0), (b"b", 0, 1), (b"b", 0, 1),
+                                              (b"c d", 0, 2), (b"e", 0, 4), (b"f", 1, 5)]:
+        batch = make_batch(values.split(), producer_id, sequence)
+        assert client.append_batch(batch) == (0, expected_offset)
+    assert cluster.consume_lines("events") == list("abcdef")
+
+
+@pytest.mark.parametrize("record_count", [4, 10])
+def test_retry_stores_all_records(start_fault_cluster, driver_build_directory, record_count):
+    """With 10 records, a retry also changes the number of records for a partition."""
     build_driver("kafkajs", driver_build_directory)
     cluster = start_fault_cluster(partition_count=6)
     acknowledged = set()
     for index in range(3):
-        producer = Driver(["node", "-e", PRODUCER_PROGRAM, cluster.bootstrap, str(index)],
+        producer = Driver(["node", "-e", PRODUCER_PROGRAM, cluster.bootstrap, str(index),
+                           str(record_count)],
                           {"NODE_PATH": str(driver_build_directory / "node_modules")})
         try:
             producer.wait_for_events("sent", 50)
@@ -40,12 +59,25 @@ def test_retry_stores_all_records(start_fault_cluster, driver_build_directory):
                            if cluster.get_kafka_address(node_id) == broker]
             cluster.run_dev("kill", leader_id)
             producer.wait_for_events("sent", len(producer.events) + 50)
-            acknowledged |= {value for event in list(producer.events) if not event["error"]
+            events = list(producer.events)
+            assert not [event for event in events if "sequence" in (event["error"] or "")]
+            acknowledged |= {value for event in events if not event["error"]
                              for value in event["values"]}
         finally:
             producer.kill_process()
         cluster.start_node(leader_id)
         cluster.wait_until_recovered()
-    missing_values = acknowledged - set(cluster.consume_lines("events"))
+    assert not acknowledged - set(cluster.consume_lines("events"))
+
+
+@pytest.mark.known_bug(148, is_race=True)
+def test_other_records_with_the_sequence_of_deleted_ones_are_stored(
+        start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(1, 1, 1, record_deletion_delay="0s")
+    client = connect_client(cluster, 1)
+    producer_id = client.allocate_producer_id()
+    assert client.append_batch(make_batch([b"a"], producer_id, 0)) == (0, 0)
+    delete_records(client, 1)
+    result = client.append_batch(make_batch([b"b"], producer_id, 0))
     with check_symptom():
-        assert not missing_values
+        assert result != (0, 0)

@@ -6,6 +6,7 @@ import pytest
 
 from faults.node_client import make_batch
 from faults.node_faults import pause_nodes
+from faults.produce_connection import encode_records
 from harness.commands import VRLOG
 from harness.upgrade import upgrade_node
 from regressions.appends import append_values, check_not_overtaken
@@ -36,14 +37,26 @@ def test_briefly_delayed_batch_is_not_overtaken(start_fault_cluster, connect_cli
 
 
 def test_roll_forgets_no_later_batch(start_fault_cluster, connect_client):
-    """A node cannot tell a batch that is sent after the roll from one that is delayed that long."""
+    """The batch is older than the one through the other node, and is delayed for the roll."""
     cluster = start_fault_cluster(partition_count=1)
     primary_id = cluster.get_primary("events")
     clients = [connect_client(cluster, primary_id, client_id=CLIENT_ID) for _ in range(2)]
     clients[0].append_batch(make_batch([b"initial"]))
+    delayed_batch = make_batch([b"first"])
     later_offset = append_values(cluster, primary_id % 3 + 1, [b"second"], CLIENT_ID)
     for node_id in cluster.node_ids:
         upgrade_node(cluster, node_id, VRLOG)
     for client in clients:
-        client.send_batch(make_batch([b"first"]))
+        client.send_batch(delayed_batch)
         check_not_overtaken(client, later_offset)
+
+
+@pytest.mark.known_bug(204, is_race=True)
+def test_later_batch_with_lower_timestamp_does_not_overtake(start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(partition_count=1)
+    primary_id = cluster.get_primary("events")
+    client = connect_client(cluster, primary_id, client_id=CLIENT_ID)
+    delayed_batch = encode_records([(None, b"first")], -1, -1, int(time.time() + 3600) * 1000)
+    later_offset = append_values(cluster, primary_id % 3 + 1, [b"second"], CLIENT_ID)
+    client.send_batch(delayed_batch)
+    check_not_overtaken(client, later_offset)

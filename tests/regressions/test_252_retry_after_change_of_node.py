@@ -1,5 +1,6 @@
 """The refusal that follows a client ID's change of node causes no duplicate and no reordering."""
 
+import contextlib
 import time
 
 import pytest
@@ -21,17 +22,19 @@ def test_close_does_not_follow_the_refusal_at_once(start_fault_cluster, connect_
     primary_id = cluster.get_primary("events")
     client = connect_client(cluster, primary_id, client_id=CLIENT_ID)
     assert client.append_batch(make_batch([b"initial"])) == (0, 0)
-    append_values(cluster, primary_id % 3 + 1, [b"moved"], CLIENT_ID)
     batch = make_batch([b"refused"])
+    append_values(cluster, primary_id % 3 + 1, [b"moved"], CLIENT_ID)
     start_time = time.monotonic()
     assert client.append_batch(batch)[0] == REQUEST_TIMED_OUT
-    assert client.socket.recv(1) == b""
+    with contextlib.suppress(ConnectionError):
+        assert client.append_batch(make_batch([b"successor"]))[0] != 0
+        assert client.socket.recv(1) == b""
     assert time.monotonic() - start_time >= MIN_CLOSE_DELAY
 
 
-@pytest.mark.parametrize("max_in_flight", [
-    1, pytest.param(5, marks=pytest.mark.known_bug(252, is_race=True))])
-def test_retries_keep_the_order(start_fault_cluster, request, max_in_flight):
+@pytest.mark.parametrize(("is_forwarded", "max_in_flight"), [
+    (False, 5), (True, 1), pytest.param(True, 5, marks=pytest.mark.known_bug(252, is_race=True))])
+def test_retries_keep_the_order(start_fault_cluster, request, is_forwarded, max_in_flight):
     cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
     primary_id = cluster.get_primary("events")
     producer = KafkaProducer(bootstrap_servers=cluster.bootstrap, client_id=CLIENT_ID, retries=10,
@@ -39,14 +42,17 @@ def test_retries_keep_the_order(start_fault_cluster, request, max_in_flight):
                              api_version=(2, 1))
     request.addfinalizer(producer.close)
     producer.send("events", b"initial").get(20)
-    # As after a drain, another producer with this client ID uses another node.
+    if is_forwarded:
+        cluster.run_admin("node", "drain", primary_id)
+    # Another producer with this client ID uses another node.
     offset = append_values(cluster, primary_id % 3 + 1, [b"moved"], CLIENT_ID)
     values = ["first", "second", "third"]
     # The pause keeps several requests in flight.
     with pause_nodes(cluster, [primary_id]):
         for value in values:
-            producer.send("events", value.encode())
             time.sleep(0.05)
+            producer.send("events", value.encode())
+        time.sleep(0.05)
     producer.flush(20)
     stored_values = cluster.consume_lines("events")[offset + 1:]
     assert set(stored_values) == set(values)

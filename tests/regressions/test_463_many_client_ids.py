@@ -6,11 +6,12 @@ import pytest
 from kafka import KafkaProducer
 
 from faults.node_client import make_batch
-from harness.commands import VRLOG
+from harness.commands import VRLOG, wait_until
 from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 from kafka_clients import Driver, build_driver
 from regressions.appends import append_values
+from regressions.primaries import wait_for_preferred_primary
 
 PARTITION_COUNT = 3
 PRODUCER_COUNT = 100
@@ -60,16 +61,18 @@ def test_healthy_cluster_refuses_no_batch(start_fault_cluster, driver_build_dire
     assert len(cluster.consume_lines("events")) == expected_count
 
 
-@pytest.mark.known_bug(463, is_race=True)
-def test_roll_refuses_no_batch(start_fault_cluster, connect_client):
+@pytest.mark.parametrize("is_forwarded", [
+    False, pytest.param(True, marks=pytest.mark.known_bug(463, is_race=True))])
+def test_roll_refuses_no_batch(start_fault_cluster, connect_client, is_forwarded):
     cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
-    primary_id = cluster.get_primary("events")
-    client = connect_client(cluster, primary_id)
+    primary_id = wait_for_preferred_primary(cluster)
+    client = connect_client(cluster, (primary_id + 1) % 3 + 1 if is_forwarded else primary_id)
     assert client.append_batch(make_batch([b"first"])) == (0, 0)
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda _: append_values(cluster, primary_id % 3 + 1, [b"other"]),
                           range(REPLICATED_ROW_COUNT)))
     upgrade_node(cluster, primary_id, VRLOG)
+    wait_until(lambda: cluster.has_primary([primary_id], "events"), "the return of the primary")
     error, _ = client.append_batch(make_batch([b"second"]))
     with check_symptom():
         assert error == 0

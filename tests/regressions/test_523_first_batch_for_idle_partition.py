@@ -6,24 +6,28 @@ import pytest
 from kafka.protocol.metadata import MetadataRequest
 
 from faults.node_client import make_batch
-from harness.commands import VRLOG
+from harness.commands import VRLOG, wait_until
 from harness.symptoms import check_symptom
 from harness.upgrade import upgrade_node
 from regressions.appends import append_values
+from regressions.primaries import wait_for_preferred_primary
 
 CLIENT_ID = "producer"
 
 
-@pytest.mark.known_bug(523, is_race=True)
-def test_first_batch_after_roll_is_stored(start_fault_cluster, connect_client):
+@pytest.mark.parametrize("is_forwarded", [
+    False, pytest.param(True, marks=pytest.mark.known_bug(523, is_race=True))])
+def test_first_batch_after_roll_is_stored(start_fault_cluster, connect_client, is_forwarded):
     cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
-    primary_id = cluster.get_primary("events")
+    primary_id = wait_for_preferred_primary(cluster)
     append_values(cluster, primary_id % 3 + 1, [b"old"], CLIENT_ID)
     time.sleep(1)
-    client = connect_client(cluster, primary_id, client_id=CLIENT_ID)
+    node_id = (primary_id + 1) % 3 + 1 if is_forwarded else primary_id
+    client = connect_client(cluster, node_id, client_id=CLIENT_ID)
     client.call_api(MetadataRequest[1](["events"]))
     time.sleep(2)
     upgrade_node(cluster, primary_id, VRLOG)
+    wait_until(lambda: cluster.has_primary([primary_id], "events"), "the return of the primary")
     error, _ = client.append_batch(make_batch([b"new"]))
     with check_symptom():
         assert error == 0

@@ -120,10 +120,9 @@ bool Connection::can_dispatch() const {
 std::size_t Connection::handle_input(Bytes input) {
   const bool was_incomplete = std::exchange(incomplete_frame_size_, 0) != 0;
   input_delays_.record_input(context_.get_coarse_time());
-  // Further requests would fail in the close too, and their retries could be reordered.
-  if (close_timer_) is_close_delayed_ = false;
   is_dispatching_ = true;
-  const std::size_t consumed_size = is_closing_ ? input.size() : dispatch_frames(input);
+  const std::size_t consumed_size =
+      is_closing_ && !is_close_delayed_ ? input.size() : dispatch_frames(input);
   is_dispatching_ = false;
 
   holds_awaited_produce_ = (is_awaiting_metadata_ || (throttle_ && throttle_->is_throttled())) &&
@@ -255,6 +254,7 @@ void Connection::finish_call(const Buffer& header, const std::vector<Buffer>& bo
 }
 
 void Connection::close_after_responses(std::string_view reason) {
+  is_close_delayed_ = is_close_delayed_ && !is_closing_;
   if (std::exchange(is_closing_, true) || !stream_) return;
   ++context_.statistics.aborted_connection_count;
   context_.log_refusal(stream_->get_remote_address(), reason);

@@ -64,6 +64,45 @@ TEST_F(Append, AnswersDuplicateOnlyAfterOriginalCommits) {
   EXPECT_EQ(primary.partition->get_offset_range().end, Offset{1});
 }
 
+Buffer make_batch_with_value(std::string_view value, std::int32_t sequence,
+                             std::int64_t timestamp = 0,
+                             Compression compression = Compression::kNone) {
+  const std::array records{Record{.value = "first"},
+                           Record{.timestamp = timestamp, .value = value}};
+  return build_batch(records, {compression, 7, 0, sequence});
+}
+
+TEST_F(Append, DuplicateMayHaveOtherTimestampsAndCodec) {
+  primary.append_batch(make_batch_with_value("a", 0));
+  primary.append_batches(100);
+  EXPECT_EQ(primary.append_batch(make_batch_with_value("a", 0, 5, Compression::kGzip)).base_offset,
+            Offset{0});
+}
+
+TEST_F(Append, StoresOtherRecordsWithTheLastSequences) {
+  primary.append_batch(make_batch_with_value("a", 0));
+  const Buffer reused = make_batch_with_value("b", 0);
+  EXPECT_EQ(primary.wait_for_reply(primary.submit_batch(reused)).get_outcome(),
+            vsr::Outcome::kNotExecuted);
+  const auto resubmitted = primary.submit_batch(reused);
+  EXPECT_EQ(primary.wait_for_reply(resubmitted).get_body().base_offset, Offset{2});
+  EXPECT_EQ(primary.append_batch(reused).base_offset, Offset{2});
+  EXPECT_EQ(primary.append_batch(make_batch_with_value("c", 2)).base_offset, Offset{4});
+  EXPECT_EQ(primary.append_batch(make_batch_with_value("d", 0)).status, Status::kInvalidRecord);
+  EXPECT_EQ(primary.partition->get_offset_range().end, Offset{6});
+}
+
+TEST_F(Append, OversizedBatchWithReusedSequencesIsNoDuplicate) {
+  const auto look_up_batch = [&](const Buffer& batch) {
+    vsr::Request request = make_append_request(batch.slice(0, storage::kBatchHeaderSize));
+    request.offset_count = 0;
+    return primary.wait_for_reply(primary.submit_request<AppendReply>(request)).get_body().status;
+  };
+  primary.append_batch(make_sequenced_batch(0, 2));
+  EXPECT_EQ(look_up_batch(make_sequenced_batch(0, 2)), Status::kOk);
+  EXPECT_EQ(look_up_batch(make_batch_with_value("other", 0)), Status::kMessageTooLarge);
+}
+
 TEST_F(Append, DeposedPrimaryReportsNoSequenceError) {
   primary.append_batch(make_sequenced_batch(0));
   const auto call = primary.submit_batch(make_sequenced_batch(2));

@@ -17,8 +17,9 @@ class Origins : public PartitionTest {
             .connect_time_ms = primary.machine.get_monotonic_time().time_since_epoch() / 1ms};
   }
 
-  static bool try_append(TestReplica& replica, vsr::Origin& connection) {
-    vsr::Request request = make_append_request(make_batch());
+  static bool try_append(TestReplica& replica, vsr::Origin& connection,
+                         std::int64_t timestamp = 1000) {
+    vsr::Request request = make_append_request(make_batch(1, {}, timestamp));
     request.origin = connection;
     const AppendReply reply =
         replica.wait_for_reply(replica.submit_request<AppendReply>(request)).get_body();
@@ -86,7 +87,7 @@ TEST_F(Origins, NewRowInheritsTheEvictedOne) {
   record_batch(0, 1);
   vsr::Origin overtaken = open_connection(0, 1);
   overtaken.previous_offset = Offset{0};
-  EXPECT_TRUE(table.may_be_overtaken(overtaken, {}));
+  EXPECT_TRUE(table.may_be_overtaken(overtaken, {}, 0));
 }
 
 TEST_F(Origins, ForwardedProducerDoesNotStarveDirectOne) {
@@ -97,6 +98,27 @@ TEST_F(Origins, ForwardedProducerDoesNotStarveDirectOne) {
   direct = open_connection(1, 1, false);
   EXPECT_FALSE(try_append(primary, forwarded));
   EXPECT_TRUE(try_append(primary, direct));
+}
+
+TEST_F(Origins, LaterTimestampAdmitsOnlyBatchThatIsNotForwarded) {
+  vsr::Origin direct = open_connection(1, 1, false);
+  vsr::Origin delayed = open_connection(1, 1, false);
+  vsr::Origin forwarded = open_connection(1, 2);
+  ASSERT_TRUE(try_append(primary, delayed, 1000));
+  vsr::Origin moved = open_connection(1, 3);
+  ASSERT_TRUE(try_append(primary, moved, 2000));
+  ASSERT_TRUE(try_append(primary, moved, 1500));
+  backup.copy_entries_from(primary);
+  backup.start_view();
+  backup.set_format(vsr::Origin::kFirstVersion.value);
+  for (TestReplica* replica : {&primary, &backup}) {
+    EXPECT_FALSE(try_append(*replica, delayed, 2000));
+    // The successor of a refused batch.
+    EXPECT_FALSE(try_append(*replica, delayed, 3000));
+    EXPECT_FALSE(try_append(*replica, forwarded, 3000));
+    vsr::Origin connection = direct;
+    EXPECT_TRUE(try_append(*replica, connection, 2001));
+  }
 }
 
 TEST_F(Origins, RevertRemovesThem) {
