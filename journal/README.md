@@ -255,6 +255,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [409](bug-409-unsynced-member-after-failover.md): A new coordinator never removes a member that has not sent SyncGroup.
 - [410](bug-410-wait-for-former-learner.md): three intact members wait for a wiped node.
 - [411](bug-411-torn-sector-stops-refill.md): a torn sector beside a refill stopped the group.
+- [414](bug-414-busy-control-primary-drained.md): many topic changes cause thousands of view changes.
+- [415](bug-415-control-plane-overload.md): the control group loses its quorum on an overloaded machine (open).
 - [416 (open)](bug-416-client-hangs-after-restore.md): clients hang after a restore.
 - [417](bug-417-clients-on-silent-node.md): Clients stay on a silent machine (open).
 - [419](bug-419-disks-that-stop-a-node.md): disks that stop a node.
@@ -311,6 +313,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [505](bug-505-repeated-topic-setting.md): CreateTopics accepts a setting that is named twice.
 - [506](bug-506-records-block-revert.md): Retained records block a revert (open).
 - [508](bug-508-produce-long-line.md): `vrlog produce` refuses lines over 1 MB.
+- [509](bug-509-librdkafka-test-failures.md): three of librdkafka's tests fail (open).
+- [510](bug-510-documented-speeds.md): documents state speeds that the code does not reach.
 - [511](bug-511-revert-undoes-finalize.md): One `upgrade revert` does not undo one `upgrade finalize`.
 - [512](bug-512-repair-blocks-rollback.md): after an accepted revert, 1.3.0 refuses a node that repaired a segment.
 - [513](bug-513-decommissioned-node-rejoins.md): a decommissioned node with a failed disk rejoined.

@@ -7,6 +7,9 @@ namespace {
 
 // For all peers together in one heartbeat interval. It takes 8 ms at 100 Mbit/s.
 constexpr std::size_t kPaddingSize = 96 << 10;
+// A control primary that makes this many changes in kChangeWindow counts as loaded.
+constexpr std::uint64_t kMinLoadedChangeCount = 10;
+constexpr Duration kChangeWindow = 2s;
 
 }  // namespace
 
@@ -75,12 +78,25 @@ bool HealthMonitor::may_be_slow(MonotonicTime now) const {
   return is_within_minority(options_.node_id, is_slow(), agent_.get_slow_nodes(), node_count);
 }
 
+bool HealthMonitor::detect_control_load(const HealthReport& local_report, MonotonicTime now) {
+  const control::MetadataVersion version = agent_.get_metadata()->version;
+  metadata_versions_.emplace_back(now, version);
+  // One sample precedes the window, so that a stall of the loop hides no change.
+  while (metadata_versions_.size() > 1 && metadata_versions_[1].first < now - kChangeWindow)
+    metadata_versions_.pop_front();
+  return agent_.get_control_primary() == options_.node_id &&
+         version >= metadata_versions_.front().second + kMinLoadedChangeCount &&
+         local_report.timer_latency_us.value_or(0) * 1us >= options_.slow_node_threshold / 2;
+}
+
 void HealthMonitor::update_state(const HealthReport& local_report, MonotonicTime now) {
   const Duration elapsed = std::min(now - std::exchange(comparison_time_, now),
                                     LatencyWindow::kOutlierCount * options_.heartbeat_interval);
   if (now < boot_time_ + options_.slow_node_grace_period) return;
   const bool was_slow = is_slow();
   suspected_resource_ = find_slow_resource(local_report, peers_, options_.slow_node_threshold, now);
+  if (detect_control_load(local_report, now) && !was_slow)
+    suspected_resource_ = SlowResource::kNone;
   if (may_be_slow(now)) {
     state_.record_comparison(suspected_resource_, elapsed);
   } else {

@@ -28,6 +28,9 @@ class HealthMonitor {
   void update_peers(MonotonicTime now);
   // Whether the slow nodes would be a minority both of the peers and of the cluster.
   bool may_be_slow(MonotonicTime now) const;
+  // Records the metadata version. Returns whether the changes that this node makes as the control
+  // primary explain its latencies. They would slow the next one down as well.
+  bool detect_control_load(const HealthReport& local_report, MonotonicTime now);
   void update_state(const HealthReport& local_report, MonotonicTime now);
   void send_reports(const PeerSender& sender, const HealthReport& local_report, MonotonicTime now);
   void publish_congested_peers();
@@ -43,6 +46,8 @@ class HealthMonitor {
   std::int64_t tick_count_ = 0;
   ResourceMeter meter_{options_, shards_};
   PeerHealthMap peers_;
+  // The recent samples, oldest first.
+  std::deque<std::pair<MonotonicTime, control::MetadataVersion>> metadata_versions_;
   // The latest result of find_slow_resource.
   SlowResource suspected_resource_ = SlowResource::kNone;
   SlowState state_;

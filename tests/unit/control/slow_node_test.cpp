@@ -187,6 +187,22 @@ TEST(SlowNode, SaturatedNodeIsNotSlow) {
   EXPECT_EQ(cluster.list_slow_nodes(), Nodes{});
 }
 
+// Bug 414. The simulated processor takes no time, so the test adds that of the changes.
+TEST(SlowNode, LoadedControlPrimaryIsNotSlow) {
+  SlowNodeCluster cluster;
+  const std::uint64_t initial_count = cluster.count_view_changes();
+  cluster.get_node(1).machine.get_options().iteration_time = {35ms, 35ms};
+  for (int index = 0; index < 60; ++index)
+    cluster.call_admin(2, "topic.create",
+                       {{"name", fmt::format("topic-{}", index)}, {"partitions", 1}});
+  EXPECT_EQ(cluster.list_slow_nodes(), Nodes{});
+  EXPECT_EQ(cluster.count_view_changes(), initial_count);
+
+  // Without the changes, the same latency shows a slow processor.
+  cluster.world.run_for(6s);
+  EXPECT_EQ(cluster.list_slow_nodes(), Nodes{1});
+}
+
 TEST(SlowNode, OnlyMinorityHandsOver) {
   for (const Duration interval : {0s, 4s}) {
     SlowNodeCluster cluster;
