@@ -12,7 +12,7 @@ from regressions.node_usage import get_peak_memory_mib
 BUDGET_MIB = 16
 CONNECTION_COUNT = 900
 # What the small profile admits, with the handshakes that replace them once they have stalled.
-ANSWER_COUNT = 3 * 128
+ANSWER_COUNT = 2 * 128
 
 
 def make_client_hello(cluster):

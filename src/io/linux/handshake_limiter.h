@@ -12,7 +12,7 @@ class HandshakeLimiter {
  public:
   static constexpr std::size_t kHandshakeSize = std::size_t{64} << 10U;
   // A handshake whose peer has taken longer is closed if another connection waits.
-  static constexpr Duration kMaxPeerDelay = 2s;
+  static constexpr Duration kMaxPeerDelay = 5s;
 
   class Participant {
    public:
