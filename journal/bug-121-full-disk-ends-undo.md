@@ -8,7 +8,32 @@
   acknowledged them.
 - **Test:** `tests/regressions/test_121_full_disk_ends_undo.py`; `SafeguardTest.FullDiskPurgesADeletedTopic`.
 - **Cost:** A single node stays full, and its groups have no spare member, until the delay ends or an operator uses `--purge`.
-- **What remains:** With a majority of full disks, the space holds either the deleted records or new appends. No fix keeps both,
-  and `test_nearly_full_disk_ends_the_delays_before_appends_fail` guards the promise that appends win. The primary of an older
-  release deletes at once, which no later release can change. An undo for `user delete` and DeleteAcls was not attempted: none is
-  promised, and it would keep revoked credentials.
+
+## A disk that holds none of the topic
+
+- **Found by** the `failover` tester.
+- **Cause:** The fix counted nodes, and a node with several disks reports `low_disk_space` for any one of them.
+- **Fix:** Such a node also reports the replicas on that disk, under keys of `replica_problems` that 1.4.0 ignores, and only those count.
+  A node or a control primary of 1.4.0 still counts the whole node.
+- **Test:** `test_nearly_full_disk_purges_only_its_own_topics`.
+- **Cost:** One report of about 25 bytes for each replica on a disk that becomes nearly full.
+
+## Users and ACLs
+
+No document promises an undo here, only that `user delete` prints the rights. Two things can be lost.
+
+| What | Result |
+|---|---|
+| The rights | The response had the only copy, so a timeout lost them. The control primary now logs each grant that it removes, also for DeleteAcls, with the fields that `user.grant` takes (`test_log_has_the_grants_of_a_deleted_user`). |
+| The verifiers | `user set` with the clients' password derives equivalent ones. No response or log may hold a verifier. |
+
+An undo in one step needs a request that means "restore". Every existing one has a promised meaning that excludes it: a user that `user set`,
+AlterUserScramCredentials or CreateAcls creates has no other rights, so none may revive those of a deleted user. A delay is excluded too, because a
+deletion closes the user's connections and a revocation applies to open ones. Only a new command could close this.
+
+## What remains
+
+With a majority of full disks, the space holds either the deleted records or new appends. The guarantees say that a deletion and retention work on a full
+disk, and a Kafka client cannot purge or force, so the delay must end there. It ends somewhat earlier, at twice the free space, so that no append fails
+(`test_nearly_full_disk_ends_the_delays_before_appends_fail`). That margin is a choice: waiting for a full disk would keep the records for one more
+320 MiB of appends, and then fail producers. The primary of an older release deletes at once, which no later release can change.

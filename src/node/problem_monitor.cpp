@@ -13,10 +13,20 @@ constexpr Duration kRefusalLifetime = 5s;
 
 struct ShardProblems {
   NodeProblems problems;
+  // See control::get_low_space_key.
+  std::set<GroupId> low_space_keys;
   std::uint64_t refused_connection_count = 0;
 };
 
-void add_disk_problems(ReplicaSet& set, NodeProblems& problems) {
+void add_low_space_keys(const ReplicaSet& set, std::set<GroupId>& keys) {
+  keys.insert(control::kLowSpaceListKey);
+  for (const GroupId group : set.list_groups()) {
+    if (group != kControlGroup) keys.insert(control::get_low_space_key(group));
+  }
+}
+
+void add_disk_problems(ReplicaSet& set, ShardProblems& result) {
+  NodeProblems& problems = result.problems;
   const ReplicaContext& context = set.get_context();
   const bool has_several_disks = context.options.data_directories.size() > 1;
   const std::string disk =
@@ -29,6 +39,7 @@ void add_disk_problems(ReplicaSet& set, NodeProblems& problems) {
     problems[NodeProblem::kLowDiskSpace] =
         disk +
         " is nearly full, so deleting its topics or shortening their retention cannot be undone";
+    if (has_several_disks) add_low_space_keys(set, result.low_space_keys);
   }
   if (context.store.has_write_older_than(context.loop.get_monotonic_time() - kMaxWriteDuration)) {
     problems[NodeProblem::kDiskStall] = fmt::format(
@@ -53,8 +64,7 @@ ShardProblems list_shard_problems(Shard& shard) {
   if (const HealthMonitor* health = shard.get_health_monitor();
       health != nullptr && health->is_slow())
     result.problems[NodeProblem::kSlow] = health->describe_problem();
-  shard.get_replicas()->for_each_set(
-      [&](ReplicaSet& set) { add_disk_problems(set, result.problems); });
+  shard.get_replicas()->for_each_set([&](ReplicaSet& set) { add_disk_problems(set, result); });
   if (const std::optional<GroupId> group =
           shard.get_replicas()->search_sets(std::mem_fn(&ReplicaSet::find_full_producer_table))) {
     const control::Topic* topic = shard.get_view().metadata->find_topic(group->topic);
@@ -90,9 +100,11 @@ void ProblemMonitor::poll_problems() {
     timer_->start_timer(kPollInterval);
     NodeProblems problems = environment_.list_problems();
     add_disk_failures(volumes_, problems);
+    std::set<GroupId> low_space_keys;
     std::uint64_t refused_count = 0;
     for (ShardProblems& shard : shards) {
       problems.merge(shard.problems);
+      low_space_keys.merge(shard.low_space_keys);
       refused_count += shard.refused_connection_count;
     }
     const MonotonicTime now = shards_.loop.get_monotonic_time();
@@ -101,8 +113,17 @@ void ProblemMonitor::poll_problems() {
     if (now < refusal_expiry_time_)
       problems[NodeProblem::kConnectionLimit] =
           "it refuses connections; raise max_connection_count";
+    publish_low_space_keys(std::move(low_space_keys));
     publish_problems(std::move(problems));
   });
+}
+
+void ProblemMonitor::publish_low_space_keys(std::set<GroupId> keys) {
+  for (const GroupId key : low_space_keys_) {
+    if (!keys.contains(key)) agent_.report_replica_problem(key, "");
+  }
+  for (const GroupId key : keys) agent_.report_replica_problem(key, "low space");
+  low_space_keys_ = std::move(keys);
 }
 
 void ProblemMonitor::publish_problems(NodeProblems problems) {

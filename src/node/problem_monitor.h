@@ -20,6 +20,7 @@ class ProblemMonitor {
 
  private:
   void poll_problems();
+  void publish_low_space_keys(std::set<GroupId> keys);
   void publish_problems(NodeProblems problems);
 
   const ShardSet& shards_;
@@ -27,6 +28,7 @@ class ProblemMonitor {
   NodeEnvironment& environment_;
   control::Agent& agent_;
   NodeProblems problems_;
+  std::set<GroupId> low_space_keys_;
   std::uint64_t refused_connection_count_ = 0;
   MonotonicTime refusal_expiry_time_;
   std::unique_ptr<io::Timer> timer_;

@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include "base/log.h"
 #include "base/topic_name.h"
 #include "base/user_names.h"
 #include "control/admin/handlers.h"
@@ -62,17 +63,25 @@ Result<> add_verifier(User& user, const Json& json) {
   return {};
 }
 
+Json make_grant_json(const Grant& grant) {
+  Json json{{"resource", kResourceNames.at(static_cast<std::size_t>(grant.resource))},
+            {grant.is_exact ? "resource_name" : "prefix", grant.pattern},
+            {"right", kRightNames.at(static_cast<std::size_t>(grant.right))}};
+  if (grant.is_denied) json["deny"] = true;
+  return json;
+}
+
+// The response has the only other copy of the grant, and can be lost.
+void log_removed_grant(const std::string& name, const Grant& grant) {
+  log_info("event=grant_removed user={:?} grant={:?}", name,
+           make_grant_json(grant).dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
 Json make_user_json(const std::string& name, const User& user) {
   Json json{{"name", name}, {"mechanisms", Json::array()}, {"grants", Json::array()}};
   for (const auto& [mechanism, verifier] : user.verifiers)
     json["mechanisms"].push_back(kMechanismNames.at(static_cast<std::size_t>(mechanism)));
-  for (const Grant& grant : user.grants) {
-    json["grants"].push_back(
-        {{"resource", kResourceNames.at(static_cast<std::size_t>(grant.resource))},
-         {grant.is_exact ? "resource_name" : "prefix", grant.pattern},
-         {"right", kRightNames.at(static_cast<std::size_t>(grant.right))}});
-    if (grant.is_denied) json["grants"].back()["deny"] = true;
-  }
+  for (const Grant& grant : user.grants) json["grants"].push_back(make_grant_json(grant));
   return json;
 }
 
@@ -82,8 +91,17 @@ Result<User> get_user(const ClusterView& view, const std::string& name) {
   return *user;
 }
 
-Json store_user(ClusterView& view, const std::string& name, const User& user) {
+// No value of user deletes it.
+void replace_user(ClusterView& view, const std::string& name, const std::optional<User>& user) {
+  const User previous = get_user(view, name).value_or(User{});
+  for (const Grant& grant : previous.grants) {
+    if (!user || !user->grants.contains(grant)) log_removed_grant(name, grant);
+  }
   view.change_metadata({.users = {{name, user}}});
+}
+
+Json store_user(ClusterView& view, const std::string& name, const User& user) {
+  replace_user(view, name, user);
   return make_user_json(name, user);
 }
 
@@ -207,7 +225,7 @@ Result<Json> delete_verifier(ClusterView& view, const Arguments& arguments) {
 Result<Json> delete_user(ClusterView& view, const Arguments& arguments) {
   const std::string name = TRY(arguments.get_value<std::string>("name"));
   const User user = TRY(get_user(view, name));
-  view.change_metadata({.users = {{name, std::nullopt}}});
+  replace_user(view, name, std::nullopt);
   return make_user_json(name, user);
 }
 

@@ -19,6 +19,14 @@ constexpr GroupId get_problem_key(NodeProblem problem) {
   return {.topic = kControlTopic, .partition = static_cast<std::uint32_t>(problem)};
 }
 
+// A node with several disks also reports each replica on one that is nearly full, under this key.
+// No topic has such a partition, so release 1.4.0 ignores it. It is not for the control group.
+constexpr GroupId get_low_space_key(GroupId group) {
+  return {.topic = group.topic, .partition = group.partition | (1U << 31U)};
+}
+// It accompanies those keys. Without it, kLowDiskSpace applies to every replica of the node.
+inline constexpr GroupId kLowSpaceListKey{.topic = kConsumerGroupTopic, .partition = UINT32_MAX};
+
 // Returns what node has reported, unless it is down.
 NodeProblems list_node_problems(const ClusterView& view, NodeId node);
 

@@ -57,6 +57,12 @@ bool is_disk_nearly_full(const ClusterView& view, NodeId node) {
          observation.replica_problems.contains(get_problem_key(NodeProblem::kLowDiskSpace));
 }
 
+bool is_replica_disk_nearly_full(const ClusterView& view, GroupId group, NodeId node) {
+  const std::map<GroupId, std::string>& problems = view.get_observation(node).replica_problems;
+  return problems.contains(kLowSpaceListKey) ? problems.contains(get_low_space_key(group))
+                                             : is_disk_nearly_full(view, node);
+}
+
 bool is_any_disk_full(const ClusterView& view) {
   return std::ranges::any_of(view.get_metadata().nodes, [&](const auto& node) {
     return is_disk_nearly_full(view, node.first);
@@ -141,12 +147,14 @@ Result<> check_name_is_free(const ClusterView& view, const std::string& name,
 }
 
 bool has_full_disk(const ClusterView& view, const Topic& topic) {
-  return std::ranges::any_of(topic.partitions, [&](const auto& assignment) {
-    const auto full_count = std::ranges::count_if(
-        assignment->membership.members,
-        [&](const format::Member& member) { return is_disk_nearly_full(view, member.node); });
-    return 2 * full_count >= std::ssize(assignment->membership.members);
-  });
+  for (GroupId group{topic.id}; group.partition < topic.partitions.size(); ++group.partition) {
+    const auto& members = topic.partitions[group.partition]->membership.members;
+    const auto full_count = std::ranges::count_if(members, [&](const format::Member& member) {
+      return is_replica_disk_nearly_full(view, group, member.node);
+    });
+    if (2 * full_count >= std::ssize(members)) return true;
+  }
+  return false;
 }
 
 void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay) {
