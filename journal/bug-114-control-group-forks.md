@@ -1,6 +1,6 @@
 # Bug 114: the control group can fork
 
-Open. Found by reading the design in [metadata-lineage.md](metadata-lineage.md).
+Partly open. Found by reading the design in [metadata-lineage.md](metadata-lineage.md).
 
 ## A disk from the time of one node
 
@@ -10,10 +10,18 @@ The node cannot detect this. Its disk and configuration are those of a one-node 
 arrives. A real one-node cluster has the same inputs after each reboot, and must serve. A rule that refuses the first refuses the
 second. Seeds that name the newer nodes change the inputs, and the node then waits for them.
 
-## One partition, added by both histories
+The argument needs the configuration to be as old as the disk. Refusing to grow until the first node's seeds name another node would protect a restore of
+only the data directory. It would not protect a restored machine, and an empty node could no longer join by itself. It was not built.
+
+## One partition, added by both histories (fixed)
 
 The ID of a group is its topic and partition, so a restored control group that reaches no newer node can issue it again.
-[Bug 248](bug-248-displaced-group-kept-serving.md) makes `recover-metadata` stop one of the groups, unless they have a common member
-or the restored history's has the later membership epoch. The assignments then look like those of one group that has moved. The merge
-keeps the later epoch, and does not stop the other replicas at a fork. A fix needs an identity of the group in its assignment, which
-is a new field. It has not been tried.
+[Bug 248](bug-248-displaced-group-kept-serving.md) makes `recover-metadata` stop one of the groups. It missed those that have a common member,
+or of which the restored history's has the later membership epoch, because the assignments then look like those of one group that has moved.
+
+- **Symptom:** After the merge, the partition had no primary in the status, or a member that never caught up.
+- **Fix:** From format 7 an assignment names the branch of the metadata that founded its group, and different branches mean two groups. The one with
+  the later membership epoch in the restored history stays, so no epoch decreases for a replica that keeps running. A common member is stopped only if its node follows
+  the displaced history. A report counts as displaced only for a member that the kept group lacks.
+- **Test:** `test_114_partition_founded_twice.py`.
+- **Cost:** 5 bytes for each partition. A revert clears the field, and groups that were founded below format 7 have none, so they keep the bug.

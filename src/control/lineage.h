@@ -4,10 +4,6 @@
 
 namespace vrlog::control {
 
-// Names a run of metadata versions. A control group that may have restarted from old disks starts a
-// new branch, so a version and its branch together identify one metadata state.
-using BranchId = StrongInteger<struct BranchIdTag, std::uint32_t>;
-
 // The setting of kControlTopic that holds the encoded Lineage. Every format version can store it.
 inline constexpr const char* kLineageSetting = "lineage";
 

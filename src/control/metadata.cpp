@@ -113,7 +113,10 @@ bool ClusterMetadata::is_displaced(GroupId group, const format::Member& member) 
 
 bool ClusterMetadata::is_displaced(GroupId group, const format::Membership& membership) const {
   return std::ranges::any_of(membership.members, [&](const format::Member& member) {
-    return is_displaced(group, member);
+    if (!is_displaced(group, member)) return false;
+    // Both groups can have a founder on one disk.
+    const Assignment* kept = find_assignment(group);
+    return kept == nullptr || !kept->membership.contains(member);
   });
 }
 

@@ -10,6 +10,9 @@ namespace vrlog::control {
 void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
   if (version < kFirstPreviousLevelVersion && snapshot.formats)
     snapshot.formats->previous_level.reset();
+  if (version < kFirstFoundingBranchVersion) {
+    for (auto& [group, assignment] : snapshot.assignments) assignment.founding_branch.reset();
+  }
   if (!kMinLeaderEpochVersions.contains(version)) {
     snapshot.min_leader_epoch.reset();
     for (TopicDefinition& topic : snapshot.topics) topic.min_leader_epoch = {};

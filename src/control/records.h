@@ -16,6 +16,10 @@ namespace vrlog::control {
 // The number of deltas that the control group has committed. `cluster init` creates version 1.
 using MetadataVersion = StrongInteger<struct MetadataVersionTag, std::uint64_t>;
 
+// Names a run of metadata versions. A control group that may have restarted from old disks starts a
+// new branch, so a version and its branch together identify one metadata state.
+using BranchId = StrongInteger<struct BranchIdTag, std::uint32_t>;
+
 // What a process declares when it registers.
 struct NodeRegistration {
   NodeId id;
@@ -87,6 +91,8 @@ struct NodeInfo : NodeRegistration {
   }
 };
 
+inline constexpr FormatVersion kFirstFoundingBranchVersion{7};
+
 struct Assignment {
   // The founders, or the latest membership that a serving primary reported.
   format::Membership membership;
@@ -100,6 +106,8 @@ struct Assignment {
   // members can then be on any node, and an old copy of a sole member's disk must not resume the
   // epoch. The next membership clears this.
   bool has_abandoned_move = false;
+  // It tells apart the groups that two histories of the control group have added with one GroupId.
+  std::optional<BranchId> founding_branch;
 
   bool has_target(NodeId node) const { return std::ranges::count(target_nodes, node) > 0; }
   bool includes_node(NodeId node) const {
@@ -115,6 +123,7 @@ struct Assignment {
     field("founding_format_version", self.founding_format_version);
     field("is_sealed", self.is_sealed);
     field("has_abandoned_move", self.has_abandoned_move);
+    field("founding_branch", self.founding_branch, {.min = kFirstFoundingBranchVersion});
   }
 };
 

@@ -62,3 +62,16 @@ def fork_metadata(cluster, backups, has_forked_replicas=False):
         wait_for_status_text(cluster, "it has stopped at a fork")
     else:
         cluster.wait_until_recovered()
+
+
+def add_partition(cluster, node_ids, value):
+    """Adds events/1 on node_ids, and appends value. Nodes 1 to 3 must run."""
+    def get_metadata_version(node_id):
+        return cluster.call_node(node_id, "node.status")["metadata_version"]
+
+    assert "error" not in cluster.call_node(node_ids[0], "topic.alter", name="events",
+                                            partitions=2, assignments=[node_ids])
+    # As in Kafka, a Metadata response can briefly lack a new partition.
+    version = get_metadata_version(node_ids[0])
+    wait_until(lambda: min(map(get_metadata_version, (1, 2, 3))) >= version, "the partition")
+    cluster.produce_lines("events", [value], "--partition", 1)

@@ -3,8 +3,7 @@
 import pytest
 
 from faults.test_restored_groups import back_up_nodes
-from harness.commands import wait_until
-from regressions.restores import fork_metadata
+from regressions.restores import add_partition, fork_metadata
 
 
 # Only node 4 follows the lost history.
@@ -14,24 +13,13 @@ from regressions.restores import fork_metadata
 ])
 def test_partition_that_both_histories_added(start_fault_cluster, lost_nodes, restored_nodes,
                                              kept_value, stopped_node, displaced_value):
-    def get_metadata_version(node_id):
-        return cluster.call_node(node_id, "node.status")["metadata_version"]
-
-    def add_partition(node_ids, value):
-        assert "error" not in cluster.call_node(node_ids[0], "topic.alter", name="events",
-                                                partitions=2, assignments=[node_ids])
-        # As in Kafka, a Metadata response can briefly lack a new partition.
-        version = get_metadata_version(node_ids[0])
-        wait_until(lambda: min(map(get_metadata_version, (1, 2, 3))) >= version, "the partition")
-        cluster.produce_lines("events", [value], "--partition", 1)
-
     cluster = start_fault_cluster(4, 1, len(lost_nodes), rack_count=3)
     cluster.run_admin("partition", "move", "events", 0, "--nodes",
                       ",".join(map(str, restored_nodes)))
     backups = back_up_nodes(cluster, [1, 2, 3], "replace")
-    add_partition(lost_nodes, "lost")
+    add_partition(cluster, lost_nodes, "lost")
     with fork_metadata(cluster, backups, has_forked_replicas=True):
-        add_partition(restored_nodes, "restored")
+        add_partition(cluster, restored_nodes, "restored")
     nodes = {"lost": lost_nodes, "restored": restored_nodes}
     assert any(f"partition 1 is on nodes {nodes[kept_value]}, and the other history has it on "
                f"nodes {nodes[displaced_value]}" in cluster.read_log(node_id)

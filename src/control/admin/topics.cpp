@@ -110,6 +110,10 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
         TRY(node_lists == nullptr
                 ? place_partitions(view, topic, partition_count)
                 : parse_assignments(view, topic, old_count, partition_count, *node_lists));
+    if (view.can_use_format(kFirstFoundingBranchVersion)) {
+      for (auto& [group, assignment] : delta.assignments)
+        assignment.founding_branch = metadata.lineage->branch;
+    }
   }
   if (!is_dry_run) {
     for (const TopicId id : purged_topics) remove_topic(view, id);

@@ -72,8 +72,14 @@ void displace_groups(const ClusterView& view, const ClusterMetadata& copy, Topic
   for (GroupId group{topic.id}; group.partition < known.partitions.size(); ++group.partition) {
     const Assignment* displaced = find_displaced_assignment(view, copy, group);
     if (displaced == nullptr) continue;
-    for (const format::Member& member : displaced->membership.members)
-      incarnations.insert(member.incarnation);
+    const bool is_copy_displaced = displaced == copy.find_assignment(group);
+    const Assignment& kept = *(is_copy_displaced ? metadata : copy).find_assignment(group);
+    for (const format::Member& member : displaced->membership.members) {
+      // The replica of a common member belongs to the history that its node follows.
+      if (!kept.membership.contains(member) ||
+          has_registered_since_fork(metadata, copy, member.node) != is_copy_displaced)
+        incarnations.insert(member.incarnation);
+    }
     const GroupObservation* report = view.find_last_report(group);
     const LeaderEpoch epoch =
         std::max({report != nullptr ? report->leader_epoch : LeaderEpoch{}, known.min_leader_epoch,
@@ -115,14 +121,20 @@ const Assignment* find_displaced_assignment(const ClusterView& view, const Clust
   if (metadata.is_displaced(group, copied->membership)) return copied;
   const std::vector<format::Member>& members = copied->membership.members;
   const auto is_shared = [&](format::Member member) { return known->membership.contains(member); };
-  if (known->membership.epoch > copied->membership.epoch || std::ranges::any_of(members, is_shared))
-    return nullptr;
+  // With equal memberships, the replicas find the fork themselves.
+  const bool was_founded_twice = known->founding_branch && copied->founding_branch &&
+                                 known->founding_branch != copied->founding_branch &&
+                                 known->membership != copied->membership;
+  if (known->membership.epoch > copied->membership.epoch)
+    return was_founded_twice ? copied : nullptr;
+  if (!was_founded_twice && std::ranges::any_of(members, is_shared)) return nullptr;
   const auto remaining_count = std::ranges::count_if(members, [&](format::Member member) {
     return !has_registered_since_fork(metadata, copy, member.node);
   });
   const bool has_majority =
       std::cmp_greater_equal(remaining_count, copied->membership.get_majority_size());
-  if (known->membership.epoch == copied->membership.epoch) return has_majority ? known : copied;
+  if (was_founded_twice || known->membership.epoch == copied->membership.epoch)
+    return has_majority ? known : copied;
   // Former members are a second group once they have served again.
   const GroupObservation* report = view.find_last_report(group);
   return has_majority && report != nullptr && report->membership == known->membership ? known

@@ -15,7 +15,8 @@ std::vector<TopicDefinition> merge_topics(const ClusterView& view, const Cluster
                                           MetadataVersion merge_version);
 
 // If the histories have two groups with this ID, returns the assignment of the one that the merge
-// replaces. That of copy stays if a majority of its members still follows that history.
+// replaces. That of copy stays if a majority of its members still follows that history, unless
+// the other has the later membership epoch.
 const Assignment* find_displaced_assignment(const ClusterView& view, const ClusterMetadata& copy,
                                             GroupId group);
 
