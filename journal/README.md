@@ -301,11 +301,12 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [459](bug-459-forwarded-batch-on-slow-link.md): a large forwarded batch without idempotence is never acknowledged on a slow link.
 - [460](bug-460-deleted-partition-directory.md): a deleted partition directory is not repaired.
 - [461](bug-461-hung-disks-share-writers.md): several hung disks stop the working disks of their node.
-- [462 (open)](bug-462-control-group-restored-before-move.md): a control majority restored to before `cluster set-control-nodes`.
+- [462](bug-462-control-group-restored-before-move.md): a control majority restored to before `cluster set-control-nodes`.
 - [463](bug-463-many-client-ids.md): a healthy cluster refuses batches above 64 client IDs.
 - [464](bug-464-confirmed-loss-keeps-hole.md): after `confirm-restore`, a group with a hole changed views forever.
 - [465](bug-465-unreachable-advertised-address.md): `node upgrade` applies an unreachable peer address.
 - [466](bug-466-undrain-releases-upgrade-permit.md): `node undrain` releases the permit of a running upgrade.
+- [469](bug-469-empty-control-majority.md): `confirm-restore` did not resume a control group with two empty disks.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.

@@ -138,8 +138,9 @@ class Agent {
   virtual std::shared_ptr<const ClusterMetadata> get_metadata() const = 0;
   // Returns the control primary that this process is registered with now, or NodeId{}.
   virtual NodeId get_control_primary() const = 0;
-  // Returns the other control nodes, if a peer has named them from newer metadata than this node's.
-  virtual std::vector<NodeId> list_later_control_nodes() const = 0;
+  // Fails if a peer has named other control nodes, from newer metadata than this node's. The node
+  // first adopts that metadata if it can, and the next call then succeeds.
+  virtual void check_control_nodes(Function<void(Result<>)> on_done) = 0;
   // Returns the nodes that have declared themselves slow, as a control primary last listed them.
   virtual const std::set<NodeId>& get_slow_nodes() const = 0;
   virtual AgentStatistics get_statistics() const = 0;

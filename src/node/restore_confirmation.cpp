@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
-#include "control/text.h"
 #include "node/replica/lost_epochs.h"
 
 namespace vrlog::node {
@@ -45,37 +44,36 @@ Json confirm_shard(Shard& shard) {
     has_all_disks = ++set_count == set.get_context().options.list_data_directories().size();
     wall_time = set.get_context().loop.get_wall_time();
   });
+  const auto add_replica = [&](GroupId group, Offset end_offset, bool was_waiting) {
+    const control::Topic* topic = shard.get_view().metadata->find_topic(group.topic);
+    confirmed.push_back({{"topic", topic != nullptr ? topic->name : ""},
+                         {"partition", group.partition},
+                         {"end_offset", end_offset.value},
+                         {"was_waiting", was_waiting}});
+  };
+  shard.get_replicas()->for_each_set([&](ReplicaSet& set) {
+    if (!has_all_disks) return;
+    for (const GroupId group : set.confirm_unusable_replicas()) {
+      log_warning("event=restore_confirmed group={} has_durable_record=false", group);
+      add_replica(group, Offset{0}, true);
+    }
+  });
   shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
     const vsr::Replica& protocol = replica.get_protocol();
-    const control::Topic* topic = shard.get_view().metadata->find_topic(replica.get_group().topic);
     if (!protocol.needs_loss_confirmation() && !protocol.needs_epoch_confirmation()) return;
     // A disk that is out of service can return with the member that this learner would replace.
     if (protocol.get_role() == vsr::Role::kLearner && !has_all_disks) return;
     const Offset end_offset = protocol.compute_readable_end_offset();
     log_warning("event=restore_confirmed group={} is_restored={} end_offset={}",
                 replica.get_group(), protocol.is_restored(), end_offset);
-    confirmed.push_back({{"topic", topic != nullptr ? topic->name : ""},
-                         {"partition", replica.get_group().partition},
-                         {"end_offset", end_offset.value},
-                         {"was_waiting", is_waiting_for_operator(protocol)}});
+    add_replica(replica.get_group(), end_offset, is_waiting_for_operator(protocol));
     if (protocol.needs_salvage()) confirmed.back()["needs_salvage"] = true;
     if (protocol.needs_loss_confirmation()) confirm_loss(replica, shard.get_view(), wall_time);
   });
   return confirmed;
 }
 
-}  // namespace
-
-void confirm_restore(const ShardSet& shards, const control::Agent& agent,
-                     control::Agent::AdminCallback on_done) {
-  if (const Result<> started = agent.check_identity_verified(); !started)
-    return on_done(tl::make_unexpected(started.error()));
-  if (const std::vector<NodeId> nodes = agent.list_later_control_nodes(); !nodes.empty()) {
-    return on_done(make_error(ErrorCode::kFailedPrecondition,
-                              "another node has newer metadata, in which the control group is on "
-                              "nodes [{}]; this node rejoins once it reaches them",
-                              control::join_values(nodes, ", ")));
-  }
+void confirm_shards(const ShardSet& shards, control::Agent::AdminCallback on_done) {
   shards.query_all(confirm_shard,
                    [on_done = std::move(on_done)](const std::vector<Json>& shard_replicas) mutable {
                      Json replicas = Json::array();
@@ -86,6 +84,19 @@ void confirm_restore(const ShardSet& shards, const control::Agent& agent,
                          [](const Json& replica) { return replica.at("was_waiting").get<bool>(); });
                      on_done(Json{{"replica_count", waiting_count}, {"replicas", replicas}});
                    });
+}
+
+}  // namespace
+
+void confirm_restore(const ShardSet& shards, control::Agent& agent,
+                     control::Agent::AdminCallback on_done) {
+  if (const Result<> started = agent.check_identity_verified(); !started)
+    return on_done(tl::make_unexpected(started.error()));
+  agent.check_control_nodes(
+      [&shards, on_done = std::move(on_done)](const Result<>& checked) mutable {
+        if (!checked) return on_done(tl::make_unexpected(checked.error()));
+        confirm_shards(shards, std::move(on_done));
+      });
 }
 
 }  // namespace vrlog::node

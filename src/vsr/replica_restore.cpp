@@ -17,7 +17,7 @@ bool Replica::has_working_view() const {
 bool Replica::is_local_member_lost() const {
   const format::Membership& latest = get_latest_membership();
   if ((is_member() && !is_behind_hint()) || latest.find_member(identity_.node) == nullptr ||
-      is_sealed_ || get_fork() || has_working_view()) {
+      get_fork() || has_working_view()) {
     return false;
   }
   const auto is_serving = [](const Peer& peer) {

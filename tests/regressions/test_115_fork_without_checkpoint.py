@@ -18,11 +18,16 @@ def dump_archives(cluster, pattern):
             for line in run_command(VRLOG, "storage", "dump-archive", path).stdout.splitlines()]
 
 
-def boot_fork_without_checkpoint(cluster, stop_command):
+def boot_fork_without_checkpoint(cluster, stop_command, restarts_majority=False):
     """Returns the metadata version from before the fork."""
     wait_until(lambda: cluster.list_replicas(2, "__control")[0]["checkpoint_op"], "a checkpoint")
     shared_version = cluster.call_node(2, "node.status")["metadata_version"]
     fork_history(cluster, stop_command)
+    if restarts_majority:
+        for index in range(20):
+            cluster.run_admin("topic", "alter", "events", f"--config=segment.ms={10**9 + index}")
+        with stop_nodes(cluster, [1, 3]):
+            pass
     damage_directory(cluster.get_data_directory(2), "checkpoint_deleted", None)
     cluster.start_node(2)
     return shared_version
@@ -58,16 +63,23 @@ def test_forked_replicas_are_archived(start_fault_cluster):
 
 
 # The checkpoint of a clean stop can release the fork's entries in the WAL.
-@pytest.mark.known_bug(115, is_race=True)
 def test_control_fork_is_detected_after_clean_stop(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
                                   boot_wait="200ms")
     shared_version = boot_fork_without_checkpoint(cluster, "stop")
     check_archives(cluster)
     fork_archives = list(cluster.get_data_directory(2).glob("*/0-0.fork-*"))
-    has_forked_command = has_archived_forked_command(cluster, shared_version)
+    assert fork_archives or has_archived_forked_command(cluster, shared_version)
+
+
+@pytest.mark.known_bug(115, is_race=True)
+def test_control_fork_is_detected_after_restart_of_the_primary(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
+                                  boot_wait="200ms")
+    boot_fork_without_checkpoint(cluster, "stop", restarts_majority=True)
+    check_archives(cluster)
     with check_symptom():
-        assert fork_archives or has_forked_command
+        assert list(cluster.get_data_directory(2).glob("*/0-0.fork-*"))
 
 
 def test_state_is_archived_before_a_transfer_without_lineage(start_fault_cluster):

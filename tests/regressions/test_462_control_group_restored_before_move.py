@@ -4,21 +4,41 @@ import pytest
 
 from faults.test_restored_groups import back_up_nodes
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
-from regressions.restores import restore_nodes
+from regressions.restores import confirm_until_recovered, restore_nodes
 
 
-@pytest.mark.known_bug(462)
-def test_control_group_resumes(start_fault_cluster):
+def resume_cluster(cluster, node_ids):
     def confirm_and_check_quorum():
-        for node_id in (3, 4):
+        for node_id in node_ids:
             cluster.call_node(node_id, "node.confirm_restore")
-        return cluster.has_primary([2, 3, 4], "__control") and cluster.list_replicas(4, "__control")
+        return cluster.has_primary(cluster.node_ids, "__control")
 
+    def recover_metadata():
+        cluster.call_node(2, "cluster.recover_metadata")
+        return all(cluster.call_node(node_id, "node.status")["is_registered"]
+                   for node_id in cluster.node_ids)
+
+    wait_until(confirm_and_check_quorum, "a control quorum", 30)
+    wait_until(recover_metadata, "the registrations", 30)
+    confirm_until_recovered(cluster)
+    cluster.produce_lines("later", ["new"])
+    assert cluster.consume_lines("later") == ["kept", "new"]
+
+
+def create_later_topic(cluster):
+    """Its only replica is on node 2, which no test restores."""
+    assert "error" not in cluster.call_node(2, "topic.create", name="later", replicas=1,
+                                            assignments=[[2]])
+    cluster.produce_lines("later", ["kept"])
+
+
+@pytest.mark.parametrize("control_nodes, former_member, restored_nodes", [
+    ("2,3,4", 1, [3, 4]), ("1", 2, [1]), ("1,3,4", 2, [1, 3, 4])])
+def test_control_group_resumes(start_fault_cluster, control_nodes, former_member, restored_nodes):
     cluster = start_fault_cluster(4, 1, rack_count=3)
-    backups = back_up_nodes(cluster, [3, 4], "replace")
-    cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=2,3,4")
-    wait_until(lambda: not cluster.list_replicas(1, "__control"), "the removal")
-    restore_nodes(cluster, [3, 4], backups)
-    with check_symptom():
-        wait_until(confirm_and_check_quorum, "a control quorum", 10)
+    backups = back_up_nodes(cluster, restored_nodes, "replace")
+    cluster.run_admin("cluster", "set-control-nodes", f"--control-nodes={control_nodes}", "--force")
+    wait_until(lambda: not cluster.list_replicas(former_member, "__control"), "the removal")
+    create_later_topic(cluster)
+    restore_nodes(cluster, restored_nodes, backups)
+    resume_cluster(cluster, restored_nodes)

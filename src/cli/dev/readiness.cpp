@@ -68,7 +68,8 @@ Result<> confirm_restore_if_alone(const std::vector<LocalNode>& nodes, NodeLaunc
   if (TRY(node::load_config({nodes[0].config_path})).options.seeds.size() > 1) return {};
   return poll_nodes(launcher, timeout, [&]() -> Result<std::string> {
     AdminClient client = TRY(create_admin_client(nodes[0]));
-    const nlohmann::json replicas = TRY(client.call_operation("node.status")).at("replicas");
+    const nlohmann::json status = TRY(client.call_operation("node.status"));
+    const nlohmann::json& replicas = status.at("replicas");
     if (replicas.empty()) return "the node has started no replica";
     for (const nlohmann::json& replica : replicas) {
       // Nobody has chosen this loss, as they have that of a restore.
@@ -80,7 +81,12 @@ Result<> confirm_restore_if_alone(const std::vector<LocalNode>& nodes, NodeLaunc
     const bool has_learner = std::any_of(
         replicas.begin(), replicas.end(),
         [](const nlohmann::json& replica) { return replica.value("role", "") == "learner"; });
-    if (!has_learner) TRY(client.call_operation("node.confirm_restore"));
+    // The same holds for one that does not run, whose directory would become an archive.
+    std::size_t directory_count = 0;
+    for (const nlohmann::json& disk : status.value("disks", nlohmann::json::array()))
+      directory_count += disk.at("replica_count").get<std::size_t>();
+    if (!has_learner && directory_count <= replicas.size())
+      TRY(client.call_operation("node.confirm_restore"));
     return "";
   });
 }

@@ -123,7 +123,7 @@ bool may_have_replica(const ClusterView& view, GroupId group, NodeId node) {
   const auto problem = problems.find(group);
   return !view.is_down(node) &&
          (problem == problems.end() || (!problem->second.starts_with(vsr::kLearnerWaitReason) &&
-                                        problem->second != vsr::kUnusableWaitReason));
+                                        !problem->second.starts_with(vsr::kUnusableWaitReason)));
 }
 
 }  // namespace

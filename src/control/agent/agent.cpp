@@ -84,16 +84,9 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   }
   NodeId get_control_primary() const override { return session_.get_primary(); }
   const std::set<NodeId>& get_slow_nodes() const override { return session_.get_slow_nodes(); }
-  std::vector<NodeId> list_later_control_nodes() const override {
-    const Contacts contacts = discovery_.make_contacts({});
-    const Assignment* known = cache_.get_latest().find_assignment(kControlGroup);
-    std::vector<NodeId> nodes;
-    for (const auto& [node, address] : contacts.control_nodes) {
-      if (contacts.version > cache_.get_latest().version && node != context_.get_node_id() &&
-          (known == nullptr || known->membership.find_member(node) == nullptr))
-        nodes.push_back(node);
-    }
-    return nodes;
+  void check_control_nodes(Function<void(Result<>)> on_done) override {
+    control::check_control_nodes(context_, cache_, discovery_.make_contacts({}),
+                                 std::move(on_done));
   }
   AgentStatistics get_statistics() const override { return context_.statistics; }
 
@@ -337,6 +330,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       context_.host.report_load(*nodes, [on_reply = std::move(on_reply)](std::string text) mutable {
         on_reply(AdminReply{.result_json = std::move(text)});
       });
+    } else if (request.operation == kSnapshotOperation) {
+      on_reply(make_snapshot_reply(*cache_.get_published(), request));
     } else if (request.operation == PartitionSurvey::kOperation) {
       on_reply(partition_survey_.make_reply(request));
     } else if (request.operation == MetadataFollower::kWaitOperation) {

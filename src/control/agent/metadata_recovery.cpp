@@ -1,6 +1,10 @@
 #include "control/agent/metadata_recovery.h"
 
+#include <deque>
+
+#include "base/log.h"
 #include "control/admin/arguments.h"
+#include "control/text.h"
 
 namespace vrlog::control {
 namespace {
@@ -11,7 +15,83 @@ struct Offer {
   Result<Json> result = make_error(ErrorCode::kUnavailable, "no control node is the primary");
 };
 
+// Each node costs a connection, and session_timeout if it is silent.
+constexpr std::size_t kMaxSourceCount = 64;
+
+// Returns false if snapshot belongs to another history than the metadata in cache.
+bool adopt_snapshot(MetadataCache& cache, const MetadataDelta& snapshot) {
+  const ClusterMetadata& metadata = cache.get_latest();
+  ClusterMetadata later;
+  return later.apply_delta(snapshot) &&
+         later.includes_version(metadata.lineage->branch, metadata.version) &&
+         cache.apply_deltas({snapshot});
+}
+
+// Asks the sources in turn for metadata of at least version. on_done receives whether the node has
+// adopted and published it.
+void fetch_metadata(AgentContext& context, MetadataCache& cache, std::deque<NodeId> sources,
+                    MetadataVersion version, Function<void(bool)> on_done) {
+  if (sources.empty() || context.is_stopped) return on_done(false);
+  const NodeId source = sources.front();
+  sources.pop_front();
+  context.transport.call_node<DiscoverReply>(
+      source, AdminRequest{std::string(kSnapshotOperation), "{}", version},
+      context.options.control.session_timeout,
+      [&context, &cache, source, sources, version,
+       on_done = std::move(on_done)](const Result<DiscoverReply>& reply) mutable {
+        if (!reply || !reply->founding_snapshot || context.is_stopped ||
+            !adopt_snapshot(cache, *reply->founding_snapshot))
+          return fetch_metadata(context, cache, std::move(sources), version, std::move(on_done));
+        log_warning("event=metadata_adopted node={} metadata_version={}", source,
+                    reply->founding_snapshot->version);
+        cache.wait_for_version(version,
+                               [on_done = std::move(on_done)]() mutable { on_done(true); });
+      });
+}
+
 }  // namespace
+
+DiscoverReply make_snapshot_reply(const ClusterMetadata& metadata, const AdminRequest& request) {
+  if (metadata.version < request.base_version) return {};
+  return {.founding_snapshot = metadata.make_snapshot()};
+}
+
+void check_control_nodes(AgentContext& context, MetadataCache& cache, const Contacts& contacts,
+                         Function<void(Result<>)> on_done) {
+  const ClusterMetadata& metadata = cache.get_latest();
+  if (contacts.version <= metadata.version) return on_done(Result<>());
+  const Assignment* known = metadata.find_assignment(kControlGroup);
+  const std::vector<NodeId> members =
+      known != nullptr ? known->list_member_nodes() : std::vector<NodeId>();
+  const auto keys = std::views::keys(contacts.control_nodes);
+  const std::vector<NodeId> nodes(keys.begin(), keys.end());
+  if (std::ranges::is_permutation(nodes, members)) return on_done(Result<>());
+  const NodeId local_node = context.get_node_id();
+  const bool has_new_peer = std::ranges::any_of(nodes, [&](NodeId node) {
+    return node != local_node && std::ranges::count(members, node) == 0;
+  });
+  std::deque<NodeId> sources;
+  // Any other empty node joins through the control primary.
+  if (known != nullptr || contacts.control_nodes.contains(local_node))
+    sources.assign(nodes.begin(), nodes.end());
+  for (const auto& [id, node] : metadata.nodes) {
+    if (sources.size() < kMaxSourceCount && !contacts.control_nodes.contains(id))
+      sources.push_back(id);
+  }
+  std::erase(sources, local_node);
+  fetch_metadata(context, cache, std::move(sources), contacts.version,
+                 [nodes, has_new_peer, on_done = std::move(on_done)](bool is_adopted) mutable {
+                   if (!is_adopted && !has_new_peer) return on_done(Result<>());
+                   on_done(make_error(
+                       ErrorCode::kFailedPrecondition,
+                       "another node has newer metadata, in which the control group is on nodes "
+                       "[{}]; this node rejoins once it reaches them{}",
+                       join_values(nodes, ", "),
+                       is_adopted ? ". It has now copied that metadata; if a majority of those "
+                                    "nodes was restored or emptied, repeat this command"
+                                  : ""));
+                 });
+}
 
 void offer_metadata(AgentContext& context, const ClusterMetadata& metadata,
                     const Contacts& contacts, const Json& arguments, Agent::AdminCallback on_done) {

@@ -22,6 +22,12 @@ void Lineage::add_entry(const format::Entry& entry) {
   view_starts.push_back({.id = head, .is_unique = !entry.body.empty()});
 }
 
+void Lineage::truncate_after(format::EntryId entry) {
+  std::erase_if(view_starts, [&](const ViewStart& start) { return start.id.op > entry.op; });
+  base = std::min(base, entry.op);
+  head = entry;
+}
+
 Ancestry compare_lineages(const Lineage& left, const Lineage& right) {
   const Op common_op = std::min(left.head.op, right.head.op);
   if (common_op == Op{} || left.head == right.head) return Ancestry::kShared;

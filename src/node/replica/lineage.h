@@ -31,6 +31,8 @@ struct Lineage {
 
   // entry must follow head.
   void add_entry(const format::Entry& entry);
+  // entry must be part of the log.
+  void truncate_after(format::EntryId entry);
 
   static void visit_fields(auto& self, auto& field) {
     field("base", self.base);

@@ -198,6 +198,10 @@ void ReplicaSet::reconcile_replica(GroupId group) {
     remove_replica(group);
     return;
   }
+  slot.is_archiving_confirmed &= needs_loss_confirmation(slot);
+  // Only a working control group knows whether the group still exists.
+  if (slot.is_archiving_confirmed && (group == kControlGroup || is_process_registered()))
+    return archive_unusable_replica(group, true);
   if (assignment == nullptr) return;
   if (slot.replica) {
     apply_assignment(slot, *assignment);
@@ -210,22 +214,43 @@ void ReplicaSet::reconcile_replica(GroupId group) {
 
 UnusableSegments& ReplicaSet::get_unusable_segments(GroupId group) {
   const auto on_verdict = [this, group](UnusableSegments::Verdict verdict) {
-    const control::Assignment* assignment = metadata_->find_assignment(group);
-    if (verdict != UnusableSegments::Verdict::kRedundant) {
-      archive_directory(group, [verdict, log = find_unusable_segments(group)->get_log()](
-                                   io::Disk& disk, const std::string& path) {
-        return log.write_archive(disk, path, verdict == UnusableSegments::Verdict::kUnverified);
-      });
-    } else if (assignment != nullptr && assignment->includes_node(context_.options.node_id)) {
-      create_learner(group);
-    } else {
-      remove_replica(group);
-    }
+    if (verdict == UnusableSegments::Verdict::kRedundant) return discard_unusable_replica(group);
+    archive_unusable_replica(group, verdict == UnusableSegments::Verdict::kUnverified);
   };
   std::unique_ptr<UnusableSegments>& segments = slots_.at(group).unusable_segments;
   if (!segments)
     segments = std::make_unique<UnusableSegments>(context_, segment_cache_, group, on_verdict);
   return *segments;
+}
+
+void ReplicaSet::archive_unusable_replica(GroupId group, bool is_unverified) {
+  archive_directory(group, [is_unverified, log = find_unusable_segments(group)->get_log()](
+                               io::Disk& disk, const std::string& path) {
+    return log.write_archive(disk, path, is_unverified);
+  });
+}
+
+void ReplicaSet::discard_unusable_replica(GroupId group) {
+  const control::Assignment* assignment = metadata_->find_assignment(group);
+  if (assignment != nullptr && assignment->includes_node(context_.options.node_id))
+    return create_learner(group);
+  remove_replica(group);
+}
+
+bool ReplicaSet::needs_loss_confirmation(const Slot& slot) {
+  return slot.state == SlotState::kUnusable && !slot.is_moved && slot.unusable_segments &&
+         slot.unusable_segments->needs_loss_confirmation();
+}
+
+std::vector<GroupId> ReplicaSet::confirm_unusable_replicas() {
+  std::vector<GroupId> groups;
+  for (auto& [group, slot] : slots_) {
+    if (!metadata_ || !needs_loss_confirmation(slot)) continue;
+    slot.is_archiving_confirmed = true;
+    groups.push_back(group);
+  }
+  for (const GroupId group : groups) reconcile_replica(group);
+  return groups;
 }
 
 void ReplicaSet::keep_unusable_replica(const storage::RecoveredReplica& replica) {
@@ -429,6 +454,8 @@ void ReplicaSet::archive_directory(GroupId group, const ArchiveWriter& archive) 
     store_.submit_replica_work(group, archive, [this, group] {
       log_info("event=fork_resolved group={} outcome=archived", group);
       slots_.at(group).state = SlotState::kUnusable;
+      if (std::exchange(slots_.at(group).is_archiving_confirmed, false))
+        return discard_unusable_replica(group);
       reconcile_replica(group);
     });
   });

@@ -121,8 +121,13 @@ void answer_call(HostedReplica& replica, const ChecksumRecords& call, CallCallba
 
 void answer_call(HostedReplica& replica, const ExchangeLineages& call, CallCallback on_done) {
   Lineage lineage = replica.get_lineage();
-  if (compare_lineages(lineage, call.lineage) == Ancestry::kForked)
-    replica.get_fork_monitor().report_different_log(call.caller);
+  const Ancestry ancestry = compare_lineages(lineage, call.lineage);
+  if (ancestry == Ancestry::kForked) replica.get_fork_monitor().report_different_log(call.caller);
+  // Two heads at one op can always be compared.
+  if (ancestry == Ancestry::kUnknown && call.lineage.head.op < lineage.head.op) {
+    if (const format::Entry* entry = replica.get_protocol().find_entry(call.lineage.head.op))
+      lineage.truncate_after(entry->get_id());
+  }
   on_done(ExchangeLineages::Reply{std::move(lineage)});
 }
 

@@ -211,6 +211,12 @@ void ReplicaSet::report_group(Slot& slot) {
 std::string ReplicaSet::describe_problem(const Slot& slot) {
   if (slot.state == SlotState::kUnusable && slot.is_moved)
     return "its move between disks was interrupted, and it waits for the other disk or a primary";
+  if (needs_loss_confirmation(slot)) {
+    return fmt::format(
+        "{}; if it is newer than a restored backup, `vrlog node confirm-restore` on this node "
+        "makes it an archive, which `vrlog partition salvage` cannot read",
+        vsr::kUnusableWaitReason);
+  }
   if (slot.state == SlotState::kUnusable) return vsr::kUnusableWaitReason;
   if (slot.state != SlotState::kRunning) return "its files are being created or removed";
   const vsr::Replica& protocol = slot.replica->get_protocol();

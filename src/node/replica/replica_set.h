@@ -74,6 +74,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   bool is_process_registered() const;
   // Lets the waiting sole members resume, unless a later epoch is known.
   void confirm_restore();
+  // Returns the unusable replicas that need a confirmation. Each becomes an archive, and is then
+  // treated as a replica that the backup lacked.
+  std::vector<GroupId> confirm_unusable_replicas();
   // Closes every replica and the store. The set can then only be destroyed.
   void close_replicas(Task on_closed);
   // Follows close_replicas. Returns what would take long to destroy.
@@ -200,6 +203,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     MembershipEpoch heard_epoch;
     // The epoch that confirm_restore declared to be the group's latest.
     std::optional<MembershipEpoch> operator_confirmed_epoch;
+    // Set by confirm_unusable_replicas, until the directory is archived or a primary serves.
+    bool is_archiving_confirmed = false;
     // A restore has lost the assignment's epoch, so a node that has left can have the only copy.
     bool is_assigned_epoch_lost = false;
     std::unique_ptr<EpochSurvey> epoch_survey;
@@ -271,6 +276,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   void archive_replica(HostedReplica& replica);
   using ArchiveWriter = std::function<Result<>(io::Disk&, const std::string& replica_path)>;
   void archive_directory(GroupId group, const ArchiveWriter& archive);
+  void archive_unusable_replica(GroupId group, bool is_unverified);
+  void discard_unusable_replica(GroupId group);
+  static bool needs_loss_confirmation(const Slot& slot);
   void create_replica(const format::DurableState& state,
                       std::optional<storage::RecoveredCheckpoint> checkpoint = {});
   void remove_replica(GroupId group);

@@ -16,8 +16,11 @@ class SurvivingLog {
   // Adds the log to the replica's directory, and makes that an archive. Blocks.
   Result<> write_archive(io::Disk& disk, const std::string& replica_path, bool is_unverified) const;
 
+  bool has_state() const { return has_state_; }
   // It is DurableState{} if the record is lost.
   const format::DurableState& get_state() const { return state_; }
+  // The last entry that is known to be committed.
+  format::EntryId get_commit() const { return commit_; }
   // In op order. There can be gaps.
   const std::vector<format::Entry>& get_entries() const { return entries_; }
   const std::vector<Buffer>& get_checkpoint_parts() const { return checkpoint_parts_; }

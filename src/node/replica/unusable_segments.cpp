@@ -31,6 +31,12 @@ UnusableSegments::UnusableSegments(ReplicaContext& context, storage::SegmentCach
       on_verdict_(std::move(on_verdict)),
       queue_(context.loop.create_disk_queue(io::DiskPriority::kBackground)) {}
 
+bool UnusableSegments::needs_loss_confirmation() const {
+  const Duration timeout = kApplyTimeoutFactor * context_.options.replica.failure_timeout;
+  return !log_.has_state() &&
+         (!last_served_time_ || context_.loop.get_monotonic_time() - *last_served_time_ > timeout);
+}
+
 void UnusableSegments::compare_records(NodeId primary) {
   primary_ = primary;
   if (std::exchange(is_comparing_, true)) return;
@@ -142,13 +148,29 @@ void UnusableSegments::compare_log() {
     const Ancestry ancestry = log_.compare_lineage(reply ? reply->lineage : Lineage{});
     if (ancestry == Ancestry::kShared) return report_verdict(Verdict::kRedundant);
     if (ancestry == Ancestry::kForked) return report_verdict(Verdict::kDifferent);
-    if (!salvage_reader_) return report_verdict(Verdict::kUnverified);
+    if (!salvage_reader_) return reply ? compare_commit() : report_verdict(Verdict::kUnverified);
     context_.caller.call_replica(primary_, group_, ReadRecords{.start = Offset{INT64_MAX}},
                                  lifetime_->guard_callback(on_range));
   };
   context_.caller.call_replica(primary_, group_,
                                ExchangeLineages{.caller = context_.options.node_id},
                                lifetime_->guard_callback(on_lineage));
+}
+
+// The durable record names the last entry of a lost checkpoint, which had the lineage.
+void UnusableSegments::compare_commit() {
+  const format::EntryId commit = log_.get_commit();
+  auto on_reply = [this, commit](const Result<ExchangeLineages::Reply>& reply) {
+    if (!reply) return stop_pass();
+    if (reply->lineage.head.op < commit.op) return wait_for_primary(Verdict::kDifferent);
+    const Ancestry ancestry = log_.compare_lineage(reply->lineage);
+    if (ancestry == Ancestry::kUnknown) return report_verdict(Verdict::kUnverified);
+    report_verdict(ancestry == Ancestry::kShared ? Verdict::kRedundant : Verdict::kDifferent);
+  };
+  context_.caller.call_replica(
+      primary_, group_,
+      ExchangeLineages{context_.options.node_id, {.base = commit.op, .head = commit}},
+      lifetime_->guard_callback(on_reply));
 }
 
 // Compares the batches behind damage in the last segment, in the checkpoint log and in the WAL.

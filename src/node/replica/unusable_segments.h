@@ -24,8 +24,12 @@ class UnusableSegments final : storage::SegmentListener {
   Duration measure_serving_duration() {
     const MonotonicTime now = context_.loop.get_monotonic_time();
     if (!first_served_time_) first_served_time_ = now;
+    last_served_time_ = now;
     return now - *first_served_time_;
   }
+  // Whether the directory has no durable record, and no primary serves. A restore over existing
+  // files leaves such a directory for each replica that is newer than the backup.
+  bool needs_loss_confirmation() const;
   // Starts a pass over the unverified offsets, unless one is running.
   void compare_records(NodeId primary);
   void allow_salvage(const storage::RecoveredReplica& replica);
@@ -48,6 +52,7 @@ class UnusableSegments final : storage::SegmentListener {
   void read_chunk(vsr::OffsetRange primary_range);
   void compare_chunk(Bytes batches, Offset primary_end);
   void compare_log();
+  void compare_commit();
   void compare_later_records(Offset start);
   void wait_for_primary(Verdict verdict);
   void handle_read_error(const Error& error);
@@ -58,6 +63,7 @@ class UnusableSegments final : storage::SegmentListener {
   storage::SegmentCache& cache_;
   GroupId group_;
   std::optional<MonotonicTime> first_served_time_;
+  std::optional<MonotonicTime> last_served_time_;
   Function<void(Verdict)> on_verdict_;
   std::unique_ptr<io::DiskQueue> queue_;
   std::unique_ptr<storage::SegmentLog> segments_;
