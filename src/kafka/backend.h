@@ -151,6 +151,8 @@ class Backend {
   // Empty while the node has no metadata at all.
   virtual ClusterId get_cluster_id() const = 0;
   virtual MetadataState get_metadata_state() const { return MetadataState::kCurrent; }
+  // Whether this node reaches neither the control group nor a majority of its peers.
+  virtual bool is_isolated() const { return false; }
   // Reports true once the metadata has every change that any node had acknowledged before this
   // call, or false if the control group does not confirm that.
   virtual void sync_metadata(Function<void(bool)> on_done) = 0;

@@ -27,6 +27,7 @@ class ClientMigration {
   std::set<NodeId> avoided_nodes_;
   std::set<NodeId> silent_nodes_;
   bool is_shedding_ = false;
+  bool is_in_minority_ = false;
 };
 
 }  // namespace vrlog::node

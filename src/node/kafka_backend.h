@@ -44,6 +44,7 @@ class KafkaBackend final : public kafka::Backend {
     first_new_topic_ = source.first_new_topic_;
     upgrades_ = source.upgrades_;
     silence_expiry_times_ = source.silence_expiry_times_;
+    is_in_minority_ = source.is_in_minority_;
     down_times_ = source.down_times_;
     control_primary_ = source.control_primary_;
     record_partition_counts(source.peer_partition_counts_);
@@ -83,6 +84,10 @@ class KafkaBackend final : public kafka::Backend {
   bool has_lost_coordinator_in_pause() const override;
   bool was_peer_silent(NodeId node) const override;
   void set_silent_nodes(const std::set<NodeId>& nodes);
+  bool is_isolated() const override {
+    return is_in_minority_ && get_metadata_state() == kafka::MetadataState::kUnconfirmed;
+  }
+  void set_in_minority(bool is_in_minority) { is_in_minority_ = is_in_minority; }
   void record_down_nodes(const std::set<NodeId>& nodes, NodeId control_primary);
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override;
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
@@ -121,6 +126,8 @@ class KafkaBackend final : public kafka::Backend {
   MonotonicTime coordinator_loss_time_ = MonotonicTime::min();
   // Until when was_peer_silent is true for each node.
   std::map<NodeId, MonotonicTime> silence_expiry_times_;
+  // See SilenceDetector::is_in_minority.
+  bool is_in_minority_ = false;
   // When control_primary_ reported each of the nodes that are down.
   std::map<NodeId, MonotonicTime> down_times_;
   NodeId control_primary_;

@@ -49,6 +49,14 @@ bool SilenceDetector::has_responsive_majority() const {
   return margin > 0;
 }
 
+bool SilenceDetector::is_in_minority() const {
+  std::int64_t margin = 1;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.is_regular) margin += peer.idle_time < failure_timeout_ ? 1 : -1;
+  }
+  return margin <= 0;
+}
+
 void SilenceDetector::update_suspects(const std::set<NodeId>* down_nodes) {
   for (auto& [node, suspect] : suspects_) {
     suspect.age += tick_interval_;

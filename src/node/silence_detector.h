@@ -53,6 +53,8 @@ class SilenceDetector {
   std::vector<NodeId> handle_tick(const std::set<NodeId>* down_nodes);
 
   const std::set<NodeId>& get_silent_nodes() const { return silent_nodes_; }
+  // Whether this node and the watched peers that answer are no majority of them all.
+  bool is_in_minority() const;
 
  private:
   struct Peer {

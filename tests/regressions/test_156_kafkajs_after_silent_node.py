@@ -11,7 +11,7 @@ let is_running = true;
 process.stdin.on("end", () => { is_running = false; }).resume();
 const run_producer = async (clientId) => {
   const producer = new Kafka({ clientId, brokers: [process.argv[1]], logLevel: 0 }).producer(
-    { idempotent: true, maxInFlightRequests: 1 });
+    { idempotent: true, maxInFlightRequests: 1, metadataMaxAge: 100 });
   await producer.connect();
   for (let index = 0; is_running; ++index) {
     const value = `${clientId}:${index}`;
@@ -37,7 +37,7 @@ def test_successful_sends_are_stored(start_fault_cluster, driver_build_directory
     with pause_nodes(cluster, [3]):
         wait_until(lambda: "event=client_migration" in cluster.read_log(1)[log_size:],
                    "node 1 to avoid node 3")
-        # That many sends take longer than the delay of the refusal that provokes Metadata.
+        # That many sends take longer than metadataMaxAge.
         producer.wait_for_events("sent", len(producer.get_events("sent")) + 150)
     assert producer.finish_process() == 0
     assert sorted(cluster.consume_lines("events")) == sorted(

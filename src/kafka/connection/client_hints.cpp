@@ -168,6 +168,15 @@ bool ClientHints::take_shedding_hint(GroupId group) {
   return true;
 }
 
+// The client asks no other node than its leader, and asks again after each failure. An isolated
+// node cannot tell which side serves the partitions, so every other answer names a further broker.
+NodeId ClientHints::choose_single_leader(std::string_view client_id) {
+  const std::vector<BrokerInfo> brokers = context_->backend.list_brokers();
+  has_named_other_broker_ = !has_named_other_broker_ && context_->backend.is_isolated();
+  return has_named_other_broker_ ? context_->migration.choose_other_broker(brokers)
+                                 : context_->migration.choose_single_leader(brokers, client_id);
+}
+
 MetadataHint ClientHints::choose_metadata_hint(
     protocol::ApiVersion version, absl::FunctionRef<BootstrapClient()> identify_client) {
   const std::optional<MonotonicTime> avoidance_time = context_->migration.get_avoidance_time();

@@ -66,8 +66,9 @@ class ClientHints {
   // Each returns whether to answer with a retriable error, and not to execute the request.
   bool should_refuse_batch(GroupId group, bool is_idempotent) {
     role_ = std::max(role_, is_idempotent ? Role::kIdempotentProducer : Role::kOtherProducer);
+    // After one refusal, KafkaJS reuses the sequences of all batches of the request.
     return context_->migration.is_active() && role_ == Role::kIdempotentProducer &&
-           take_hint(group);
+           has_software_name() && take_hint(group);
   }
   bool should_refuse_fetch(GroupId group);
   bool should_refuse_heartbeat(GroupId group);
@@ -82,6 +83,8 @@ class ClientHints {
   bool needs_single_leader(protocol::ApiVersion metadata_version) const {
     return may_be_kafkajs(metadata_version) && use_ != Use::kOther;
   }
+  // Call it once for each Metadata request that needs_single_leader.
+  NodeId choose_single_leader(std::string_view client_id);
   MetadataHint choose_metadata_hint(protocol::ApiVersion version,
                                     absl::FunctionRef<BootstrapClient()> identify_client);
 
@@ -132,6 +135,8 @@ class ClientHints {
   Role role_ = Role::kUnknown;
   Use use_ = Use::kNegotiation;
   bool has_correlation_gap_ = false;
+  // The last choose_single_leader has returned the result of choose_other_broker.
+  bool has_named_other_broker_ = false;
 };
 
 }  // namespace vrlog::kafka

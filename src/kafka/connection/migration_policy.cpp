@@ -51,6 +51,11 @@ NodeId MigrationPolicy::choose_single_leader(const std::vector<BrokerInfo>& brok
   return std::ranges::max_element(brokers, {}, rank_broker)->node;
 }
 
+NodeId MigrationPolicy::choose_other_broker(std::vector<BrokerInfo> brokers) {
+  std::erase_if(brokers, [this](const BrokerInfo& broker) { return broker.node == local_node_; });
+  return brokers.empty() ? local_node_ : brokers[other_broker_index_++ % brokers.size()].node;
+}
+
 void MigrationPolicy::expect_bootstrap_client(BootstrapClient client) {
   if (avoidance_time_) bootstrap_clients_.insert(std::move(client));
 }

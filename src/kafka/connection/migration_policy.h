@@ -29,6 +29,8 @@ class MigrationPolicy {
   // Every node chooses the same broker for client_id, for as long as that broker is usable.
   NodeId choose_single_leader(const std::vector<BrokerInfo>& brokers,
                               std::string_view client_id) const;
+  // Returns each of the other brokers in turn, or this node if there is none.
+  NodeId choose_other_broker(std::vector<BrokerInfo> brokers);
 
   void expect_bootstrap_client(BootstrapClient client);
   // Removes and returns the expected client whose correlation ID is at or just below request's.
@@ -40,6 +42,7 @@ class MigrationPolicy {
   std::optional<MonotonicTime> avoidance_time_;
   std::optional<MonotonicTime> shedding_time_;
   std::uint64_t generation_ = 0;
+  std::size_t other_broker_index_ = 0;
   std::multiset<BootstrapClient> bootstrap_clients_;
 };
 

@@ -350,6 +350,9 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
 void ResponsePipeline::close_after_refusal(KafkaError error) {
   if (connection_.is_closing()) return;
   hit_probe<"kafka.closed_after_refusal">();
+  // KafkaJS requests Metadata on this connection, and keeps its leader if that request fails.
+  if (!connection_.get_hints().has_software_name() && context_.backend.is_isolated())
+    connection_.enable_close_delay();
   connection_.close_after_responses(
       fmt::format("a batch was refused with error={}", get_error_name(error)));
 }

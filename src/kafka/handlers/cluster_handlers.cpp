@@ -46,10 +46,8 @@ void send_metadata(const CallPointer& call, const MetadataRequest& request) {
                            std::string(frame.client_id), frame.correlation_id};
   });
   ClientState client{is_polling_interval(*call, interval), hint};
-  if (connection.get_hints().needs_single_leader(frame.version)) {
-    client.single_leader = call->context.migration.choose_single_leader(
-        call->context.backend.list_brokers(), frame.client_id);
-  }
+  if (connection.get_hints().needs_single_leader(frame.version))
+    client.single_leader = connection.get_hints().choose_single_leader(frame.client_id);
   if (call->get_throttle_time_ms() > 0) {
     MetadataBuilder builder(call, request, client);
     std::optional<MetadataResponse> response;

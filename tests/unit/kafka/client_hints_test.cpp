@@ -82,6 +82,16 @@ TEST_F(ClientHint, GivesKafkajsNoAddressTwice) {
               ElementsAre("1=node-1"));
 }
 
+TEST_F(ClientHint, RefusesNoBatchOfClientWithoutSoftwareName) {
+  EXPECT_EQ(append_batch(0), kNoError);
+  avoid_second_node();
+  EXPECT_EQ(append_batch(1), kNoError);
+  client.call_broker(ApiVersionsRequest{}, 2);
+  backend.forwarded_groups = {get_partition(0)};
+  server->move_clients({}, true);
+  EXPECT_EQ(append_batch(2), kNoError);
+}
+
 TEST_F(ClientHint, LeavesProducerWithoutIdempotenceAlone) {
   client.call_broker(make_produce(0, "value"));
   avoid_second_node();
@@ -120,6 +130,7 @@ TEST_F(ClientHint, RefusesNothingOnConnectionThatIsNewerThanTheFailure) {
   server->move_clients({NodeId(2)}, false);
   world.run_for(300ms);
   TestClient new_client(*this);
+  new_client.call_broker(ApiVersionsRequest{"librdkafka"});
   const auto request =
       make_produce(0, "", {.producer_id = 9, .producer_epoch = 0, .base_sequence = 0});
   EXPECT_EQ(get_first_partition(new_client.call_broker(request)).error, kNoError);
@@ -266,6 +277,7 @@ TEST_F(ClientHint, ShedsConsumerWithoutErrorAndRefusesItIfItStays) {
 }
 
 TEST_F(ClientHint, ShedsOnlyPartitionsOfOtherNodesAndServesTheRetry) {
+  name_software("librdkafka");
   backend.forwarded_groups = {get_partition(2)};
   server->move_clients({}, true);
   EXPECT_EQ(append_batch(0), kNoError);
