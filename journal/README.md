@@ -175,6 +175,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [156](bug-156-kafkajs-after-silent-node.md): an idempotent KafkaJS producer stores nothing after another node was silent.
 - [157](bug-157-mirror-copies-delayed-retention.md): a shorter retention that the source undid still empties the backup.
 - [158](bug-158-kafkajs-in-a-drain.md): a drain loses records of an idempotent KafkaJS producer.
+- [159](bug-159-overflow-files-not-scrubbed.md): the scrubber skipped overflow files. [Other suspected disk bugs](suspected-disk-bugs.md) needed no fix.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -307,8 +308,10 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [464](bug-464-confirmed-loss-keeps-hole.md): after `confirm-restore`, a group with a hole changed views forever.
 - [465](bug-465-unreachable-advertised-address.md): `node upgrade` applies an unreachable peer address.
 - [466](bug-466-undrain-releases-upgrade-permit.md): `node undrain` releases the permit of a running upgrade.
+- [467](bug-467-small-entries-fill-wal.md): on full disks, fetches filled the WAL.
 - [468](bug-468-kafkajs-leader-cut-off.md): KafkaJS producers append nothing while their single leader is cut off.
 - [469](bug-469-empty-control-majority.md): `confirm-restore` did not resume a control group with two empty disks.
+- [470](bug-470-full-backup-stops-applying.md): a backup with a full disk stopped applying.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.

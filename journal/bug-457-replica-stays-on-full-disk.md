@@ -8,6 +8,6 @@
 - **Fix:** on a full disk, a replica in a view change moves too, with its vote and the log of its last view, as a restart would find them.
   The other conditions stay: it is fresh and undamaged, and its log in memory has the head that its durable record names.
 - **Second case:** the test failed once under load, because the balancer chose no replica without applied records. It now does.
-- **Still open:** a replica that knows of no commit has no checkpoint, and a move needs one.
+- **Third case:** a replica that knew of no commit had no checkpoint, and a move needed one. It now moves with its log alone.
 - **Test:** `tests/regressions/test_457_replica_stays_on_full_disk.py`.
 - **Cost:** none in format or speed. The replica does not vote while its last files are copied.

@@ -33,8 +33,11 @@ void ShardStore::scrub_wal(std::size_t max_size, Function<void(std::size_t)> on_
   if (scrub_range_.end == 0) scrub_range_.end = context_.wal.get_durable_position();
   const WalPosition start = std::max(scrub_range_.start, context_.wal.get_tail());
   if (start >= scrub_range_.end || context_.is_closing) {
-    scrub_range_ = {};
-    return on_done(0);
+    return overflow_.scrub_next_file(
+        [this, on_done = std::move(on_done)](std::size_t size) mutable {
+          if (size == 0) scrub_range_ = {};
+          on_done(size);
+        });
   }
   const std::uint64_t size =
       std::min({std::max(max_size / io::kBlockSize, std::size_t{1}) * io::kBlockSize,

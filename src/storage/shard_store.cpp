@@ -205,7 +205,7 @@ bool ShardStore::is_backlogged(GroupId group) {
   const bool is_backlogged =
       context_.wal.is_full() ||
       context_.wal.get_queued_size() > std::min(soft_limit, kMaxQueuedSize) ||
-      exceeds_unapplied_limit(group);
+      exceeds_unapplied_limit(group) || is_denied_ring_space(group);
   if (is_backlogged) backlogged_groups_.insert(group);
   return is_backlogged;
 }
@@ -229,6 +229,16 @@ bool ShardStore::admit_peer_entries(std::size_t size) {
   reclaimer_.request_space();
   overflow_.request_space();
   return false;
+}
+
+bool ShardStore::is_denied_ring_space(GroupId group) {
+  // It lies between the limit of admit_peer_entries and the smallest capacity.
+  const std::uint64_t max_used_size = context_.record.wal.size / 16 * 11;
+  if (group.topic != kConsumerGroupTopic || !is_disk_full() ||
+      context_.wal.get_head() - context_.wal.get_tail() <= max_used_size)
+    return false;
+  reclaimer_.request_space();
+  return true;
 }
 
 // Unapplied entries can only be rewritten, never freed. Groups that hold more than their share wait

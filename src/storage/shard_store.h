@@ -78,8 +78,8 @@ class ShardStore {
   void scrub_records() {
     context_.records.scrub_slots(context_.is_closing ? 0 : context_.record.slot_count);
   }
-  // Verifies up to max_size more bytes of the used WAL, and reports the count, or 0 at the end of a
-  // pass. After damage, every entry is checkpointed or written again.
+  // Verifies up to max_size more bytes of the used WAL, or then one overflow file. Reports the
+  // count, or 0 at the end of a pass. After damage, every entry is checkpointed or written again.
   void scrub_wal(std::size_t max_size, Function<void(std::size_t)> on_done);
   // The same for one more file of the checkpoint log. scrub_checkpoint reports its damage.
   void scrub_checkpoint_log(Function<void(std::size_t)> on_done) {
@@ -95,6 +95,9 @@ class ShardStore {
   // Whether size more bytes of entries leave a part of the ring free, or the disk has space for all
   // that the ring holds. If not, it starts to free the ring.
   bool admit_peer_entries(std::size_t size);
+  // Whether group is a coordinator, the disk is full, and the rest of the ring is kept for the
+  // entries that delete data. If so, it starts to free the ring.
+  bool is_denied_ring_space(GroupId group);
   const io::DiskSpace& get_disk_space() const { return context_.space.get_space(); }
   bool is_disk_nearly_full() const { return context_.space.is_nearly_full(); }
   bool is_disk_full() const { return context_.space.is_full(); }

@@ -140,7 +140,9 @@ void WalOverflow::write_file(PendingFile pending) {
     add_file(file);
     context_.space.report_write(pending.size);
     for (const WalEntry& entry : pending.entries) {
-      if (find_current_entry(entry) != nullptr)
+      // After a replacement of the replica, the same entry does not count in this file.
+      const WalEntry* current = find_current_entry(entry);
+      if (current != nullptr && current->overflow_file == entry.overflow_file)
         catalog_.get_live_slot(entry.group).live->index.set_overflow_file(entry.id, file);
     }
   });
@@ -164,6 +166,46 @@ void WalOverflow::release_entries(const std::vector<WalEntry>& entries) {
     is_busy_ = false;
     callbacks_.on_checked();
   });
+}
+
+void WalOverflow::scrub_next_file(Function<void(std::size_t)> on_done) {
+  if (!unscrubbed_files_) unscrubbed_files_.emplace(files_.begin(), files_.end());
+  OverflowFile next;
+  for (; !next && !unscrubbed_files_->empty(); unscrubbed_files_->pop_back())
+    next = unscrubbed_files_->back().lock();
+  if (!next || context_.is_stopped()) {
+    unscrubbed_files_.reset();
+    return on_done(0);
+  }
+  const auto content = std::make_shared<OverflowContent>();
+  file_queue_.submit_work(
+      [content, path = fmt::format("{}/{}", context_.path, *next)](io::Disk& disk) {
+        *content = verify_overflow_file(disk, path);
+        return Result<>();
+      },
+      [this, next, content, on_done = std::move(on_done)]() mutable {
+        if (!context_.is_stopped()) repair_file(next, content->intact_ids);
+        on_done(std::max(content->size, io::kBlockSize));
+      });
+}
+
+void WalOverflow::repair_file(const OverflowFile& file, const std::set<StoredEntryId>& intact_ids) {
+  PendingFile pending;
+  for (const auto& [group, slot] : catalog_.get_slots()) {
+    if (!slot.live) continue;
+    for (const WalEntry& entry : slot.live->index.get_unapplied_entries()) {
+      if (entry.overflow_file != file || intact_ids.contains({group, entry.id})) continue;
+      pending.entries.push_back(entry);
+      pending.size += entry.frame.size();
+    }
+  }
+  if (pending.entries.empty()) return;
+  hit_probe<"storage.overflow_damage_scrubbed">();
+  ++context_.statistics.damaged_file_count;
+  log_warning("event=file_damaged path={:?} entry_count={}",
+              fmt::format("{}/{}", context_.path, *file), pending.entries.size());
+  // A write without space would hold back the deletion of files. The next pass tries again.
+  if (pending.size <= context_.space.get_space().available_bytes) write_file(std::move(pending));
 }
 
 void WalOverflow::add_file(OverflowFile file) {

@@ -30,6 +30,9 @@ class WalOverflow {
   void request_space();
   // Whether boot would use an entry of an overflow file with a version outside range.
   bool has_version_outside(format::VersionRange range) const;
+  // Verifies one more file, and reports its size, or 0 at the end of a pass. The unapplied entries
+  // that it has lost are written to a new file. A checkpoint of the applied ones is already due.
+  void scrub_next_file(Function<void(std::size_t)> on_done);
   bool has_files() const { return !files_.empty(); }
   FileQueue& get_file_queue() { return file_queue_; }
 
@@ -51,6 +54,7 @@ class WalOverflow {
   void write_files(const std::vector<WalEntry>& entries);
   void write_file(PendingFile pending);
   void release_entries(const std::vector<WalEntry>& entries);
+  void repair_file(const OverflowFile& file, const std::set<StoredEntryId>& intact_ids);
   void add_file(OverflowFile file);
   void delete_unused_files();
 
@@ -62,6 +66,8 @@ class WalOverflow {
   // A later boot may read more of these. They stay until each group has applied its awaited op.
   std::vector<OverflowFile> damaged_files_;
   std::map<GroupId, Op> awaited_ops_;
+  // During a pass of scrub_next_file, the files that it has not read yet.
+  std::optional<std::vector<OverflowFile::weak_type>> unscrubbed_files_;
   // The unapplied entries of the ring when stall_timer_ started.
   std::vector<WalEntry> candidates_;
   // From request_space until on_checked.

@@ -119,4 +119,14 @@ Result<std::vector<ScannedOverflowFile>> scan_overflow_files(io::Disk& disk,
   return files;
 }
 
+OverflowContent verify_overflow_file(io::Disk& disk, const std::string& path) {
+  const Buffer bytes = read_file_for_scrub(disk, path).value_or(Buffer());
+  ScannedOverflowFile file;
+  parse_entries(bytes, 0, {.is_needed = [](const ScannedEntry&) { return true; }}, file);
+  OverflowContent content{.size = bytes.size()};
+  for (const format::Entry& entry : file.entries)
+    content.intact_ids.emplace(entry.group, entry.get_id());
+  return content;
+}
+
 }  // namespace vrlog::storage

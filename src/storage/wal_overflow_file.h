@@ -38,4 +38,14 @@ Result<std::vector<ScannedOverflowFile>> scan_overflow_files(io::Disk& disk,
                                                              const WalScanOptions& options,
                                                              ReadErrors& errors);
 
+using StoredEntryId = std::pair<GroupId, format::EntryId>;
+
+struct OverflowContent {
+  std::size_t size = 0;
+  std::set<StoredEntryId> intact_ids;
+};
+
+// Finds the entries that a boot would read from the device. A missing file has none. Blocks.
+OverflowContent verify_overflow_file(io::Disk& disk, const std::string& path);
+
 }  // namespace vrlog::storage

@@ -10,7 +10,9 @@ std::uint64_t PeerTable::allocate_nonce() {
 
 Peer& PeerTable::add_peer(NodeId node, MonotonicTime now) {
   if (Peer* peer = find_peer(node)) return *peer;
-  return peers_.emplace_back(Peer{.node = node, .nonce = allocate_nonce(), .receive_time = now});
+  const std::uint64_t nonce = allocate_nonce();
+  return peers_.emplace_back(
+      Peer{.node = node, .nonce = nonce, .first_nonce = nonce, .receive_time = now});
 }
 
 std::size_t PeerTable::count_stopped_members(const format::Membership& membership) const {
@@ -44,7 +46,7 @@ PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& he
   const bool has_rebooted = !is_same_boot && peer.has_heartbeat();
   if (has_rebooted) {
     // A new nonce invalidates every delayed message of the peer's other boots.
-    peer.nonce = allocate_nonce();
+    peer.first_nonce = peer.nonce = allocate_nonce();
     peer.stream = {};
     peer.first_cached_op = {};
     peer.has_forked = false;
@@ -61,6 +63,10 @@ PeerTable::Update PeerTable::record_heartbeat(NodeId sender, const Heartbeat& he
 
 void PeerTable::renew_nonces() {
   ++renewal_count_;
+  for (Peer& peer : peers_) peer.first_nonce = peer.nonce = allocate_nonce();
+}
+
+void PeerTable::advance_nonces() {
   for (Peer& peer : peers_) peer.nonce = allocate_nonce();
 }
 

@@ -27,7 +27,9 @@ struct Peer {
   std::optional<Incarnation> member_incarnation;
   // The latest heartbeat. Its sequence is 0 until one arrives.
   Heartbeat heartbeat;
+  // Heartbeats carry nonce. The echo of any value from first_nonce to nonce is valid.
   std::uint64_t nonce = 0;
+  std::uint64_t first_nonce = 0;
   MonotonicTime receive_time;
   // The last time that the peer reported that it cannot acknowledge.
   std::optional<MonotonicTime> stall_time;
@@ -48,7 +50,10 @@ struct Peer {
 
   bool has_heartbeat() const { return heartbeat.sequence != 0; }
   bool is_member() const { return has_heartbeat() && member_incarnation == heartbeat.incarnation; }
-  bool echoes_nonce() const { return has_heartbeat() && heartbeat.echoed_nonce == nonce; }
+  bool echoes_nonce() const {
+    return heartbeat.echoed_nonce != 0 &&
+           heartbeat.echoed_nonce - first_nonce <= nonce - first_nonce;
+  }
   bool is_heard() const { return has_heartbeat() && !has_failed; }
   // Messages pass in both directions, and may be used.
   bool is_connected() const {
@@ -102,6 +107,8 @@ class PeerTable {
 
   // Afterwards only heartbeats that were sent later echo the nonce.
   void renew_nonces();
+  // Gives each peer a new nonce to echo. Its earlier echoes stay valid.
+  void advance_nonces();
   std::uint64_t get_renewal_count() const { return renewal_count_; }
 
   // Removes the silent peers that neither the membership nor hint names.

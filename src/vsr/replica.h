@@ -94,6 +94,12 @@ class Replica {
   void set_disk_full(bool is_full, MonotonicTime now);
   // Whether a commit needs a peer with a full disk. The primary must then add no retained data.
   bool depends_on_full_peer() const;
+  bool has_full_peer() const;
+  // Confirms the leadership as a kBarrier entry would, but with one exchange of heartbeats and no
+  // write.
+  void start_leadership_check(MonotonicTime now);
+  // Whether a majority has been in the leading view after the last start_leadership_check.
+  bool is_leadership_confirmed() const;
   // On the primary, returns every member, itself included, and every learner. Otherwise empty.
   std::vector<ReplicaProgress> get_progress() const;
 
@@ -117,6 +123,10 @@ class Replica {
   Log take_log() { return std::move(log_); }
   // Names a durable checkpoint file of applied state in the next Effects::write_state.
   void record_checkpoint(const format::CheckpointId& checkpoint, MonotonicTime now);
+  // True on a full disk unless the replica needs entries that no peer caches.
+  bool should_skip_checkpoint_install() const {
+    return is_disk_full_ && !fetcher_.needs_state_transfer();
+  }
   // False if a checkpoint at id would replace committed entries. The host verifies the ancestry of
   // one that lies beyond them.
   bool may_install_checkpoint(format::EntryId id) const;

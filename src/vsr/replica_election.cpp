@@ -136,11 +136,14 @@ bool Replica::is_saving_space() const {
          count_storing_peers(full_disk_commit_) >= membership_.get_majority_size();
 }
 
-bool Replica::depends_on_full_peer() const {
-  const auto is_full = [](const Peer& peer) {
+bool Replica::has_full_peer() const {
+  return std::ranges::any_of(peers_, [](const Peer& peer) {
     return peer.heartbeat.is_disk_full && peer.is_connected_member();
-  };
-  return std::ranges::any_of(peers_, is_full) &&
+  });
+}
+
+bool Replica::depends_on_full_peer() const {
+  return has_full_peer() &&
          1 + count_storing_peers(log_.get_base_op()) < membership_.get_majority_size();
 }
 

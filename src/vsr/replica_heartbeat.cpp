@@ -138,6 +138,27 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
   return heartbeat;
 }
 
+// Every release answers a new nonce at once.
+void Replica::start_leadership_check(MonotonicTime now) {
+  advance_clock(now);
+  peers_.advance_nonces();
+  // make_heartbeat repeats the last announcement, which must be current.
+  announce_changes();
+  for (const Peer& peer : peers_) {
+    if (peer.is_member()) send_message(peer.node, make_heartbeat(peer));
+  }
+}
+
+// StartViewOk has the conditions of PrepareOk, so its sender has voted in no later view.
+bool Replica::is_leadership_confirmed() const {
+  const auto has_confirmed = [this](const Peer& peer) {
+    return peer.is_connected_member() && peer.heartbeat.echoed_nonce == peer.nonce &&
+           peer.heartbeat.view == view_ && peer.heartbeat.find_message<StartViewOk>() != nullptr;
+  };
+  return get_leading_view() &&
+         1 + peers_.count_peers(has_confirmed) >= membership_.get_majority_size();
+}
+
 void Replica::announce_changes() {
   const Announcement announcement = make_announcement();
   if (announcement == announced_) return;

@@ -7,7 +7,6 @@ from faults.node_faults import kill_nodes
 from harness.commands import wait_until
 from harness.filler import make_filler_lines
 from harness.reboot import clear_machine_memory
-from harness.symptoms import check_symptom
 from regressions.stalled_groups import create_assigned_topic
 from regressions.two_disks import run_two_disk_cluster, set_available_size, sort_disks
 
@@ -41,7 +40,6 @@ def test_replica_in_view_change_leaves_full_disk(tmp_path, is_reboot, is_empty):
         assert cluster.consume_lines("events") == first_lines + LINES
 
 
-@pytest.mark.known_bug(457, is_race=True)
 def test_replica_without_known_commit_leaves_full_disk(tmp_path):
     with run_two_disk_cluster(tmp_path, DISK_SIZE, checkpoint_interval="1h") as (cluster, disks):
         create_assigned_topic(cluster, "events", [[1, 2, 3]])
@@ -53,5 +51,9 @@ def test_replica_without_known_commit_leaves_full_disk(tmp_path):
             # As after a power loss in the group's first half second.
             (source.mount_point / "shard-0" / "commits").unlink(missing_ok=True)
             cluster.produce_lines("events", LINES)
-        with check_symptom():
-            wait_until(lambda: sort_disks(cluster, disks)[0] is target, "the move", 8)
+        wait_until(lambda: sort_disks(cluster, disks)[0] is target, "the move")
+        (source.mount_point / "filler").unlink()
+        with kill_nodes(cluster, [1]):
+            pass
+        cluster.verify_replicas()
+        assert cluster.consume_lines("events") == LINES

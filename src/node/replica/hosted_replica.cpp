@@ -269,6 +269,9 @@ Result<ReplicaSnapshot> HostedReplica::check_snapshot(ReplicaSnapshot snapshot, 
 
 void HostedReplica::install_snapshot(Result<ReplicaSnapshot> snapshot, NodeId donor) {
   if (snapshot) snapshot = check_snapshot(*std::move(snapshot), donor);
+  // An installation cannot be cancelled, and nothing is applied until its checkpoint has space.
+  if (snapshot && replica_.should_skip_checkpoint_install())
+    snapshot = make_error(ErrorCode::kNoSpace, "the disk is too full to install a snapshot");
   if (!snapshot) {
     hit_probe<"node.state_transfer_failed">();
     log_warning("event=state_transfer_failed group={} reason={:?}", group_,
@@ -337,7 +340,8 @@ void HostedReplica::activate_replica() {
 
 bool HostedReplica::deactivate_replica() {
   is_active_ = !replica_.is_quiescent() || transfer_ || (repair_ && repair_->is_running()) ||
-               is_suspended_ || cache_pin_deadline_ || !admission_.get_requests().empty();
+               is_suspended_ || cache_pin_deadline_ || !admission_.get_requests().empty() ||
+               proposals_.has_waiting_barriers();
   return !is_active_;
 }
 
@@ -379,9 +383,27 @@ void HostedReplica::advance_replica() {
   if (!is_leading()) {
     proposals_.drop_waiting_barriers();
     proposals_.resolve_proposals({}, {});
+  } else if (context_.store.is_disk_full() || replica_.has_full_peer()) {
+    advance_leadership_check();
   } else if (replica_.can_propose()) {
     propose_entry(format::EntryKind::kBarrier, {}, 0, nullptr);
   }
+}
+
+// On a full disk, no checkpoint may be able to free the WAL space of a kBarrier entry.
+void HostedReplica::advance_leadership_check() {
+  const format::EntryId applied = replica_.get_applied_id();
+  if (!replica_.can_propose() || proposals_.has_proposals() ||
+      std::pair(*leading_view_, applied.op) < last_proposal_)
+    return;
+  if (!proposals_.has_leadership_check()) {
+    proposals_.start_leadership_check();
+    replica_.start_leadership_check(get_time());
+  }
+  if (!replica_.is_leadership_confirmed()) return;
+  hit_probe<"node.leadership_checked_without_entry">();
+  schedule_advance();
+  proposals_.finish_leadership_check(*leading_view_, applied);
 }
 
 void HostedReplica::apply_entries() {

@@ -130,7 +130,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void request_state_transfer(NodeId donor) override;
   bool should_defer_entries() override;
   bool has_entry_space(std::size_t size) override {
-    return machine_->get_record_store() == nullptr || context_.store.admit_peer_entries(size);
+    return machine_->get_record_store() == nullptr ? !context_.store.is_denied_ring_space(group_)
+                                                   : context_.store.admit_peer_entries(size);
   }
   bool has_node_failed(NodeId node) override { return context_.owner.has_node_failed(node); }
   bool is_applying_paused() const;
@@ -164,6 +165,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void checkpoint_loaded_snapshot(ReplicaSnapshot snapshot);
   void repair_state(NodeId donor);
   void advance_replica();
+  void advance_leadership_check();
   void update_witness();
   void apply_entries();
   bool can_start_leading() const;

@@ -10,6 +10,7 @@ void ProposalTracker::add_proposal(format::EpochView view, format::EntryId entry
     proposals_.push_back({view, entry, std::move(barrier)});
   }
   barriers_.clear();
+  checked_barrier_count_ = 0;
   if (on_outcome) proposals_.push_back({view, entry, std::move(on_outcome)});
 }
 
@@ -26,6 +27,16 @@ void ProposalTracker::resolve_proposals(format::EpochView view, format::EntryId 
       return;
     }
   }
+}
+
+void ProposalTracker::finish_leadership_check(format::EpochView view, format::EntryId applied) {
+  const auto end = barriers_.begin() + static_cast<std::ptrdiff_t>(checked_barrier_count_);
+  std::vector<vsr::ProposalCallback> later_barriers(std::make_move_iterator(end),
+                                                    std::make_move_iterator(barriers_.end()));
+  barriers_.erase(end, barriers_.end());
+  add_proposal(view, applied, nullptr);
+  barriers_ = std::move(later_barriers);
+  resolve_proposals(view, applied);
 }
 
 void ProposalTracker::abandon_proposals() {

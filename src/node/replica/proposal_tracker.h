@@ -8,7 +8,7 @@
 namespace vrlog::node {
 
 // Finds the outcome of each entry that a replica proposed, also after its view has ended.
-// Only resolve_proposals and abandon_proposals run callbacks.
+// Only resolve_proposals, finish_leadership_check and abandon_proposals run callbacks.
 class ProposalTracker {
  public:
   // on_outcome may be null. The entry also serves every barrier that still waits for one.
@@ -23,6 +23,11 @@ class ProposalTracker {
   // on_outcome shares the outcome of the next proposal.
   void add_barrier(vsr::ProposalCallback on_outcome) { barriers_.push_back(std::move(on_outcome)); }
   bool has_waiting_barriers() const { return !barriers_.empty(); }
+  // A leadership check serves the barriers that wait at its start, unless a proposal comes first.
+  void start_leadership_check() { checked_barrier_count_ = barriers_.size(); }
+  bool has_leadership_check() const { return checked_barrier_count_ > 0; }
+  // Completes those barriers. Requires that applied includes every proposal.
+  void finish_leadership_check(format::EpochView view, format::EntryId applied);
   // The replica will propose nothing more: waiting barriers end with the proposals before them.
   void drop_waiting_barriers() { add_proposal({}, {}, nullptr); }
 
@@ -43,6 +48,7 @@ class ProposalTracker {
 
   std::deque<Proposal> proposals_;
   std::vector<vsr::ProposalCallback> barriers_;
+  std::size_t checked_barrier_count_ = 0;
 };
 
 }  // namespace vrlog::node

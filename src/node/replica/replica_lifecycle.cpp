@@ -490,7 +490,7 @@ void ReplicaSet::open_and_start_replica(
 }
 
 void ReplicaSet::reopen_replica(vsr::BootState boot,
-                                const storage::RecoveredCheckpoint& checkpoint) {
+                                const std::optional<storage::RecoveredCheckpoint>& checkpoint) {
   if (is_closing_) return;
   const GroupId group = boot.durable.group;
   open_and_start_replica(std::move(boot), checkpoint);

@@ -122,11 +122,12 @@ bool ReplicaMove::prepare_source(HostedReplica& replica) {
   if (store.is_backlogged(group_) || store.get_statistics().wal_used_bytes >
                                          source_->get_context().options.storage.wal_size / 8 * 5)
     return false;
-  if (protocol.get_durable_state().checkpoint == format::CheckpointId{} ||
+  // Without an applied entry there is nothing to checkpoint, and the log is the whole replica.
+  const bool has_applied = protocol.get_applied_id().op > Op{};
+  if ((has_applied && protocol.get_durable_state().checkpoint == format::CheckpointId{}) ||
       store.is_checkpoint_in_log(group_) ||
       !collect_entries(protocol, store.get_max_entry_size())) {
-    if (protocol.get_applied_id().op > Op{})
-      replica.get_checkpointer().write_standalone_checkpoint();
+    if (has_applied) replica.get_checkpointer().write_standalone_checkpoint();
     return false;
   }
   if (protocol.get_role() != vsr::Role::kPrimary) return true;
@@ -177,6 +178,7 @@ void ReplicaMove::close_source(const HostedReplica& replica) {
 }
 
 void ReplicaMove::write_target() {
+  if (!checkpoint_) return mark_source();
   storage::ShardStore& store = target_->get_context().store;
   auto on_written = [this](const format::CheckpointId& id) {
     CHECK(id == boot_.durable.checkpoint, "group={} op={}", group_, id.entry.op);
@@ -184,8 +186,8 @@ void ReplicaMove::write_target() {
   };
   const format::CheckpointId& id = boot_.durable.checkpoint;
   store.write_checkpoint(
-      group_, id.entry, id.end_offset, {checkpoint_.content, checkpoint_.version},
-      lifetime_->guard_callback(on_written), {.annex = *checkpoint_.annex, .is_standalone = true});
+      group_, id.entry, id.end_offset, {checkpoint_->content, checkpoint_->version},
+      lifetime_->guard_callback(on_written), {.annex = *checkpoint_->annex, .is_standalone = true});
 }
 
 void ReplicaMove::mark_source() {

@@ -66,7 +66,7 @@ class ReplicaMove {
   MonotonicTime preparation_deadline_;
   std::unique_ptr<SegmentCopier> copier_;
   vsr::BootState boot_;
-  storage::RecoveredCheckpoint checkpoint_;
+  std::optional<storage::RecoveredCheckpoint> checkpoint_;
   // Replaced to drop the callbacks of a cancelled step.
   std::optional<Lifetime> lifetime_{std::in_place};
 };

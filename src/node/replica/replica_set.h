@@ -89,7 +89,8 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     slots_.erase(group);
     target.slots_.try_emplace(group);
   }
-  void reopen_replica(vsr::BootState boot, const storage::RecoveredCheckpoint& checkpoint);
+  void reopen_replica(vsr::BootState boot,
+                      const std::optional<storage::RecoveredCheckpoint>& checkpoint);
   // The replica must not run. Its records stay until a primary has them, and can be salvaged.
   void keep_unusable_replica(const storage::RecoveredReplica& replica);
   // The steps of StandbyReplicas. The second follows a removal from the store.

@@ -69,10 +69,8 @@ void VolumeBalancer::start_move(ReplicaSet& source, ReplicaSet& target) {
     std::uint64_t size = records != nullptr ? records->get_stored_size() : 0;
     // Compression can make the files much smaller than their records.
     if (size > max_size) size = poll_file_size(source, replica.get_group());
-    // An empty replica frees no space, but needs some to catch up. A move needs a checkpoint.
-    if (size == 0 && replica.get_protocol().get_role() == vsr::Role::kViewChange &&
-        replica.get_protocol().get_applied_id().op > Op{})
-      size = 1;
+    // An empty replica frees no space, but needs some to catch up.
+    if (size == 0 && replica.get_protocol().get_role() == vsr::Role::kViewChange) size = 1;
     if (size > largest.first && size <= max_size &&
         ReplicaMove::can_move(replica, source.get_context().store))
       largest = {size, replica.get_group()};

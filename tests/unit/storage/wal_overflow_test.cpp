@@ -133,6 +133,30 @@ TEST_F(WalOverflowTest, UnreadableFileStaysUntilItsGroupsHaveAppliedTheirLogs) {
   EXPECT_THAT(list_overflow_files(), testing::IsEmpty());
 }
 
+TEST_F(WalOverflowTest, ScrubWritesTheEntriesOfDamagedAndMissingFilesAgain) {
+  for (int round = 0; round < 2; ++round) append_large_entries();
+  world.run_for(5s);
+  const auto scrub_wal = [&] {
+    for (std::optional<std::size_t> size; size != 0;) {
+      size.reset();
+      host->get_store().scrub_wal(kMinWalSize, [&](std::size_t count) { size = count; });
+      ASSERT_TRUE(world.run_until([&] { return size.has_value(); }));
+    }
+    world.run_for(5s);
+  };
+  const std::vector<std::string> paths = list_overflow_files();
+  ASSERT_GE(paths.size(), 2);
+  scrub_wal();
+  EXPECT_EQ(list_overflow_files(), paths);
+  get_files().mark_unreadable(paths[0], 0);
+  ASSERT_TRUE(process->get_loop().get_disk().remove_path(paths[1]));
+  scrub_wal();
+  EXPECT_EQ(host->get_store().get_statistics().damaged_file_count, 2);
+  EXPECT_THAT(list_overflow_files(), testing::Not(testing::Contains(paths[0])));
+  restart_node();
+  verify_promises(directory.shards[0], expected, false);
+}
+
 TEST_F(WalOverflowTest, ReplacedReplicaInheritsNoEntry) {
   append_large_entries();
   ASSERT_THAT(list_overflow_files(), testing::Not(testing::IsEmpty()));
