@@ -228,6 +228,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [250](bug-250-retry-above-size-limit.md): the retry of a stored batch gets `MESSAGE_TOO_LARGE`.
 - [252](bug-252-retry-after-change-of-node.md): a drain duplicates and reorders the records of producers that retry.
 - [253](bug-253-mirror-keeps-deleted-offsets.md): deleted consumer offsets survive a failover.
+- [254](bug-254-dump-archive-below-format-4.md): below format 4, `dump-archive` called an intact checkpoint damaged.
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
 - [303](bug-303-denied-change-not-logged.md): denied changes are not logged.
@@ -246,6 +247,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [316](bug-316-log-line-without-subject.md): log lines lack their subject.
 - [317](bug-317-waiting-fetch-outlives-revocation.md): a waiting Fetch outlives a revocation.
 - [318](bug-318-new-authority-reused-keys.md): a new CA could reuse the keys of the old one.
+- [319](bug-319-decoys-of-both-mechanisms.md): the challenges of both SCRAM mechanisms together revealed unknown names.
 - [401](bug-401-revert-aborts-forwarding-node.md): a revert to format 3 aborts a node that forwards appends.
 - [402](bug-402-unreadable-sector-exit-loop.md): one unreadable sector put a node into an exit loop.
 - [403](bug-403-failed-takeover-node-down.md): a `node upgrade` that fails because of node.toml leaves the node down.
@@ -312,6 +314,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [468](bug-468-kafkajs-leader-cut-off.md): KafkaJS producers append nothing while their single leader is cut off.
 - [469](bug-469-empty-control-majority.md): `confirm-restore` did not resume a control group with two empty disks.
 - [470](bug-470-full-backup-stops-applying.md): a backup with a full disk stopped applying.
+- [471](bug-471-takeover-below-format-4.md): below format 4, a takeover from 1.3.0 or 1.4.0 counted as a reboot.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
@@ -336,5 +339,6 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [523](bug-523-first-batch-for-idle-partition.md): a roll fails a connection's first batch for an idle partition.
 - [524](bug-524-first-join-of-a-cluster.md): a cluster's first KafkaJS consumer can crash once.
 - [525](bug-525-polled-revert-forgets-target.md): a polled revert forgets its target.
+- [526](bug-526-interrupted-finalize-message.md): a finalize that a failover interrupted blamed a later change.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

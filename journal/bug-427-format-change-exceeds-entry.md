@@ -9,5 +9,5 @@
   considered and is unsafe: after a failover, `cancel_pending_finalize` would lower the floor below topics that were already
   raised. A finalize that names more topics than one entry can list is refused.
 - **Test:** `tests/regressions/test_427_format_change_with_many_topics.py`.
-- **Cost:** a change above 1 MiB, or a quarter of the largest entry, is not atomic. After a failover, the command's next poll or
-  its repetition completes it.
+- **Cost:** a change above 1 MiB, or a quarter of the largest entry, is not atomic. After a failover, a repetition of the command
+  completes it.

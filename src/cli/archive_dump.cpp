@@ -50,13 +50,13 @@ Result<Offset> print_checkpoint(const std::string& path) {
   const format::Frame frame =
       TRY(storage::read_frame_file(io::get_linux_disk(), path, format::kSupportedVersions));
   const auto file = TRY(format::decode_frame<storage::CheckpointFile>(frame));
-  const FormatVersion version = frame.envelope.version;
-  const auto snapshot = TRY(format::decode_value<node::ReplicaSnapshot>(file.content, version));
+  const auto snapshot =
+      TRY(format::decode_value<node::ReplicaSnapshot>(file.content, frame.envelope.version));
   std::string type_name = file.group == kControlGroup ? "control.Command" : "partition.Snapshot";
   if (file.group.topic == kConsumerGroupTopic) type_name = "kafka.CoordinatorState";
   const format::Catalog catalog = node::make_catalog();
-  const Json state =
-      TRY(catalog.get_schemas().at(type_name).dump_body(snapshot.machine_state, version));
+  const Json state = TRY(catalog.get_schemas().at(type_name).dump_body(
+      snapshot.machine_state, snapshot.protocol_state.format_version));
   print_line({{"type", "state"}, {"op", file.id.entry.op.value}, {"state", state}});
   return file.id.end_offset;
 }

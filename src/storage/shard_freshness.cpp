@@ -19,8 +19,10 @@ Result<> consult_witness(io::Disk& disk, DataDirectory& directory, RecoveredShar
   ShardImage& image = *shard.image;
   if (image.is_restored) return {};
   const ShardWitness& witness = image.table->get_witness();
+  const bool is_closed = image.record.wal.phase == WalPhase::kClosed;
   const WitnessVerdict verdict =
-      witness.compare_positions(TRY(read_positions(disk, image)), directory.node.format_floor);
+      witness.compare_positions(TRY(read_positions(disk, image)), directory.node.format_floor,
+                                directory.options.has_witnessing_predecessor && is_closed);
   if (verdict.kind == WitnessVerdict::Kind::kRolledBack) {
     hit_probe<"storage.rollback_witnessed">();
     directory.findings.push_back(
@@ -29,8 +31,7 @@ Result<> consult_witness(io::Disk& disk, DataDirectory& directory, RecoveredShar
     return {};
   }
   shard.is_current = verdict.kind == WitnessVerdict::Kind::kCurrent;
-  const bool was_handed_over =
-      directory.options.has_voting_predecessor && image.record.wal.phase == WalPhase::kClosed;
+  const bool was_handed_over = directory.options.has_voting_predecessor && is_closed;
   if (!was_handed_over) image.unproven_reason = verdict.reason;
   for (RecoveredReplica& recovered : shard.replicas) {
     const ReplicaImage& replica = image.replicas.at(recovered.group);

@@ -65,7 +65,8 @@ WalPosition ShardWitness::get_completed_wal_position(std::uint64_t directory_id)
 }
 
 WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files,
-                                               FormatVersion format_floor) const {
+                                               FormatVersion format_floor,
+                                               bool is_handed_over) const {
   using enum WitnessVerdict::Kind;
   if (!has_positions(files.directory_id))
     return {kUnknown, "this machine has no witness of the directory, as after a reboot"};
@@ -77,7 +78,8 @@ WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files,
     return {kUnknown, "a process that did not update the witness has written to the directory"};
   }
   // A restore that undoes all writes of such a process needs a new mount, or rewrites every copy.
-  if (format_floor < kFirstWitnessVersion && region_->get_mount_id() != load_word(kMountIdWord)) {
+  if (!is_handed_over && format_floor < kFirstWitnessVersion &&
+      region_->get_mount_id() != load_word(kMountIdWord)) {
     return {kUnknown,
             fmt::format("the file system may have been mounted again, and format_floor={} admits "
                         "releases that keep no witness",

@@ -71,7 +71,9 @@ class ShardWitness {
 
   bool is_available() const { return !words_.empty(); }
   // format_floor is that of the node record, and decides which releases can open the files.
-  WitnessVerdict compare_positions(const ShardPositions& files, FormatVersion format_floor) const;
+  // is_handed_over says that the process which last updated the witness has just released them.
+  WitnessVerdict compare_positions(const ShardPositions& files, FormatVersion format_floor,
+                                   bool is_handed_over) const;
 
   // Returns the ShardPositions::wal_position up to which all writes have completed, or 0.
   WalPosition get_completed_wal_position(std::uint64_t directory_id) const;

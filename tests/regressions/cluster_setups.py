@@ -2,6 +2,7 @@
 
 from faults.security import USER_NAME
 from faults.test_forks import fork_history, wait_for_fork_report
+from regressions.formats import revert_to_format
 
 
 def start_secure_node(start_fault_cluster):
@@ -12,10 +13,12 @@ def start_secure_node(start_fault_cluster):
     return cluster
 
 
-def start_forked_cluster(start_fault_cluster):
+def start_forked_cluster(start_fault_cluster, format_version=None):
     """Node 2's replica of events/0 has stopped at a fork, with test_forks.SHARED and LOST."""
     cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
                                   boot_wait="200ms")
+    if format_version:
+        revert_to_format(cluster, format_version)
     fork_history(cluster, "stop")
     cluster.start_node(2)
     wait_for_fork_report(cluster)

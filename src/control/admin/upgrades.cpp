@@ -200,8 +200,13 @@ Result<Json> finalize_upgrade(ClusterView& view, const Arguments& arguments) {
   };
   // finalize_format names the blocker that has cancelled a finalize.
   if (!view.get_metadata().formats.pending_finalize && !has_started() &&
-      list_finalize_blockers(view, version).empty())
-    TRY(check_may_start(arguments, "finalize"));
+      list_finalize_blockers(view, version).empty()) {
+    // A revert of some topics leaves the same metadata as a failover between two parts of the
+    // delta.
+    TRY(check_may_start(arguments,
+                        "finalize, or a failover of the control group has interrupted it; run it "
+                        "again to complete it"));
+  }
   Json json = make_format_progress_json(view, version, TRY(finalize_format(view, version, topics)));
   json["has_started"] = has_started();
   return json;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "io/event_loop.h"
@@ -28,11 +27,17 @@ class DecoyVerifiers {
     auto operator<=>(const Parameters&) const = default;
   };
 
+  // Those of one user for SHA-256 and SHA-512, which a client can ask for under the same name.
+  using ParameterPair = std::pair<Parameters, Parameters>;
+
+  // An absent credential has the parameters of the other. Returns nothing if both are absent.
+  std::optional<ParameterPair> find_parameters(const std::string& user_name) const;
   void refresh_parameters();
+  ParameterPair select_parameters(const std::string& user_key) const;
 
   io::EventLoop& loop_;
   const Backend& backend_;
-  std::map<ScramHash, std::set<Parameters>> parameters_;
+  std::set<ParameterPair> parameters_;
   std::optional<std::uint64_t> generation_;
   MonotonicTime next_refresh_time_ = MonotonicTime::min();
 };

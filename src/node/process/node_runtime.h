@@ -26,8 +26,9 @@ class NodeRuntime final : private NodeEnvironment {
   // In either order. Until the node has booted, the admin server reports that it is not ready.
   Result<> start_admin_server();
   Result<> boot_node();
-  // Precedes boot_node. See storage::DirectoryOptions::has_voting_predecessor.
+  // These precede boot_node. See storage::DirectoryOptions.
   void record_voting_predecessor() { has_voting_predecessor_ = true; }
+  void record_witnessing_predecessor() { has_witnessing_predecessor_ = true; }
 
   void set_loop_class(io::ThreadClass thread_class);
   void post_call(Function<void(Node&)> call);
@@ -56,6 +57,7 @@ class NodeRuntime final : private NodeEnvironment {
   io::VolatileMemory& get_volatile_memory() override { return volatile_memory_; }
   LoopPool* get_loop_pool() override { return &loops_; }
   bool has_voting_predecessor() const override { return has_voting_predecessor_; }
+  bool has_witnessing_predecessor() const override { return has_witnessing_predecessor_; }
   NodeProblems list_problems() override { return list_process_problems(); }
   Result<std::unique_ptr<io::EventLoop>> create_volume_loop(io::EventLoop& loop) override;
   Result<> create_node();
@@ -71,6 +73,7 @@ class NodeRuntime final : private NodeEnvironment {
   NodeConfig config_;
   io::TmpfsMemory volatile_memory_{get_witness_directory(::geteuid())};
   bool has_voting_predecessor_ = false;
+  bool has_witnessing_predecessor_ = false;
   std::shared_ptr<io::ListenerTable> listeners_ = std::make_shared<io::ListenerTable>();
   io::LoopOptions loop_options_;
   CertificateMonitor certificate_monitor_{config_};

@@ -48,8 +48,11 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   TRY(run_preflight(runtime.get_config(), TRY(predecessor.receive_message<PreflightRequest>())));
   TRY(predecessor.send_message(StepReport{TakeoverStep::kPreflightPassed}));
   const BootRequest request = TRY(receive_boot_request(process, predecessor));
-  if (request.must_catch_up && predecessor.get_version() < kFirstWitnessVersion)
+  if (predecessor.get_version() >= kFirstWitnessVersion) {
+    runtime.record_witnessing_predecessor();
+  } else if (request.must_catch_up) {
     runtime.record_voting_predecessor();
+  }
 
   // From here on, this process serves the node even if the predecessor dies.
   TRY(runtime.boot_node());
