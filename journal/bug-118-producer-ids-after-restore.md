@@ -27,7 +27,7 @@ random numbers. No promise of vrlog rests on a clock.
 
 ## Test
 
-`test_118_producer_ids_after_restore.py`.
+`test_118_producer_ids_after_restore.py`. The remainder has no expected failure: a collision needs equal random numbers, which only a changed build would draw.
 
 ## Cost
 

@@ -13,4 +13,11 @@
 - **Cost:** Such a consumer reads the whole restored topic again, as does one whose position is behind more than 50 empty epochs at
   an undelete. The producer stalls for 30 s; the 250 ms of a new topic would widen bug 205.
 - **Limits:** A client that sends no leader epochs, or any client below format 4, does not show which topic its offset belongs
-  to. A primary that boots after the purge of the other topic does not know of it, and refuses the producer's gap.
+  to. Nothing can fix the first. The second needs the minimum epoch in a hidden setting, and one `kViewStart` entry for each skipped epoch, as in
+  bug 230; that has not been tried. It is an expected failure in the test.
+
+## The other topic was purged before the primary booted
+
+- **Cause:** Only the memory of a process recorded that two topics had shared a name, so a later primary refused the producer's gap.
+- **Fix:** The deletion of a topic marks the restorable topics of its name, in a hidden setting that every format can hold. A control primary of 1.4.0 sets no mark.
+- **Test:** `TopicDeletionTest.ProducerContinuesAfterItsOtherTopicWasPurgedAndThePrimaryHasRestarted`.

@@ -26,7 +26,8 @@ It now moves to the topic's format first. A cluster that is reverted to format 3
 
 ## Test
 
-`test_230_restore_reuses_leader_epoch.py`.
+`test_230_restore_reuses_leader_epoch.py`. Two restores of a whole cluster below format 4 are an expected failure. Both have the same disks, so only a clock
+could order their epochs, and each step of that clock costs an entry in every partition.
 
 ## Cost
 

@@ -15,7 +15,8 @@ TopicConfig make_topic_config(const TopicSettings& settings) {
       .is_mirror_target = load_mirror_state(settings) == MirrorState::kTarget,
       .has_mirror_change = load_mirror_change(settings).has_value(),
       .deletion = load_deletion(settings),
-      .displaced_replicas = load_displaced_replicas(settings)};
+      .displaced_replicas = load_displaced_replicas(settings),
+      .has_shared_name = load_shared_name(settings)};
 }
 
 }  // namespace vrlog::control

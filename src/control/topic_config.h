@@ -19,6 +19,8 @@ struct TopicConfig {
   // Set from `topic delete` until the topic leaves the metadata. Clients do not see such a topic.
   std::optional<TopicDeletion> deletion;
   std::set<Incarnation> displaced_replicas;
+  // See load_shared_name.
+  bool has_shared_name = false;
 
   bool operator==(const TopicConfig&) const = default;
 };

@@ -14,6 +14,7 @@ constexpr const char* kRemainingTimeKey = "@deleted.remaining.ms";
 constexpr const char* kFencedNodesKey = "@deleted.fenced.nodes";
 constexpr const char* kStoppedKey = "@deleted.stopped";
 constexpr const char* kDisplacedReplicasKey = "@displaced.replicas";
+constexpr const char* kSharedNameKey = "@shared.name";
 
 std::string make_previous_key(std::string_view name) { return fmt::format("@previous.{}", name); }
 
@@ -82,6 +83,10 @@ void add_displaced_replicas(const std::set<Incarnation>& incarnations, TopicSett
   displaced.insert(incarnations.begin(), incarnations.end());
   if (!displaced.empty()) settings[kDisplacedReplicasKey] = join_values(displaced, ",");
 }
+
+bool load_shared_name(const TopicSettings& settings) { return settings.contains(kSharedNameKey); }
+
+void mark_shared_name(TopicSettings& settings) { settings[kSharedNameKey] = "true"; }
 
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name) {
   const std::int64_t limit = get_integer_setting(settings, name);

@@ -42,6 +42,10 @@ void store_deletion(const std::optional<TopicDeletion>& deletion, TopicSettings&
 std::set<Incarnation> load_displaced_replicas(const TopicSettings& settings);
 void add_displaced_replicas(const std::set<Incarnation>& incarnations, TopicSettings& settings);
 
+// Whether another topic has had this topic's name while it was deleted.
+bool load_shared_name(const TopicSettings& settings);
+void mark_shared_name(TopicSettings& settings);
+
 // Returns the limit that partitions apply now for "retention.ms" or "retention.bytes".
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name);
 bool has_delayed_retention(const TopicSettings& settings);

@@ -1,10 +1,13 @@
 """The clients of a recreated topic follow `topic undelete` of the original."""
 
+import pytest
 from kafka.protocol.types import Array, Int16, Int32, Int64, String
 
 from faults.node_client import define_request, make_batch
 from harness.commands import wait_until
+from harness.symptoms import check_symptom
 from regressions.appends import append_values
+from regressions.formats import revert_to_format
 from regressions.test_147_fetch_with_stale_epoch import FENCED_LEADER_EPOCH, fetch_partition
 
 OUT_OF_ORDER_SEQUENCE_NUMBER = 45
@@ -59,6 +62,22 @@ def test_consumer_of_recreated_topic_starts_over(start_fault_cluster, connect_cl
     assert fetch_epoch_end(client, recreated_epoch) == 0
     for offset in (5, 20):
         assert fetch_partition(client, offset, recreated_epoch) == (FENCED_LEADER_EPOCH, b"")
+
+
+@pytest.mark.known_bug(154, is_race=True)
+def test_consumer_starts_over_below_format_4(start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(1, 1, 1)
+    revert_to_format(cluster, 3)
+    client = connect_client(cluster, 1)
+    append_values(cluster, 1, [b"original"] * 10)
+    deleted_name = recreate_topic(cluster)
+    append_values(cluster, 1, [b"recreated"] * 5)
+    recreated_epoch = fetch_first_epoch(client)
+    restore_topic(cluster, deleted_name)
+    append_values(cluster, 1, [b"restored"])
+    end_offset = fetch_epoch_end(client, recreated_epoch)
+    with check_symptom():
+        assert end_offset == 0
 
 
 def test_producer_continues_its_sequence(start_fault_cluster, connect_client):

@@ -8,6 +8,7 @@ from faults.backups import Backup
 from faults.node_faults import stop_nodes
 from faults.test_restored_groups import back_up_nodes
 from harness.commands import wait_until
+from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
 from regressions.restores import confirm_restores, confirm_until_recovered, restore_nodes
 
@@ -94,3 +95,19 @@ def test_old_format_is_raised_before_millions_of_epochs_are_skipped(
         assert epoch > lost_epoch
         lost_epoch = epoch
         wait_until(lambda: get_leader_epoch(cluster) >= lost_epoch, "the report of the epoch")
+
+
+@pytest.mark.known_bug(230, is_race=True)
+def test_second_restore_of_a_cluster_below_format_4_has_higher_epoch(
+        start_fault_cluster, connect_client):
+    cluster = start_fault_cluster(1, 1, 1)
+    revert_to_format(cluster, 3)
+    backups = back_up_nodes(cluster, [1], "replace")
+    epochs = []
+    for _ in range(2):
+        restore_nodes(cluster, [1], backups)
+        confirm_until_recovered(cluster)
+        cluster.produce_lines("events", ["new"])
+        epochs.append(fetch_last_batch_epoch(connect_client(cluster, 1)))
+    with check_symptom():
+        assert epochs[1] > epochs[0]

@@ -38,6 +38,17 @@ void change_deletion(ClusterView& view, TopicDefinition topic, const TopicDeleti
   view.change_metadata({.topics = {std::move(topic)}});
 }
 
+// Precedes the deletion of live_topic. A node that boots after its purge would not know that it has
+// had the name of those topics.
+void mark_deleted_predecessors(ClusterView& view, const Topic& live_topic) {
+  for (const auto& topic : list_deleted_topics(view.get_metadata(), live_topic.name)) {
+    if (topic->config.has_shared_name || topic->config.deletion->is_purged()) continue;
+    TopicDefinition marked = *topic;
+    mark_shared_name(marked.settings);
+    view.change_metadata({.topics = {std::move(marked)}});
+  }
+}
+
 void advance_run_time(ClusterView& view) {
   TopicTimers& timers = view.topic_timers;
   if (const std::optional<MonotonicTime> last = std::exchange(timers.last_tick_time, view.now)) {
@@ -158,6 +169,7 @@ bool has_full_disk(const ClusterView& view, const Topic& topic) {
 }
 
 void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay) {
+  if (!topic.config.deletion) mark_deleted_predecessors(view, topic);
   const MetadataVersion version = view.get_metadata().version + 1;
   TopicTimers& timers = view.topic_timers;
   timers.deletions.try_emplace(topic.id, DeletionTimer{.fence_version = version})
@@ -180,7 +192,9 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
 }
 
 void remove_topic(ClusterView& view, TopicId topic) {
-  log_info("event=topic_removed topic={:?}", view.get_metadata().find_topic(topic)->name);
+  const std::shared_ptr<const Topic> removed = view.get_metadata().topics.at(topic);
+  if (!removed->config.deletion) mark_deleted_predecessors(view, *removed);
+  log_info("event=topic_removed topic={:?}", removed->name);
   view.topic_timers.deletions.erase(topic);
   MetadataDelta delta{.deleted_topics = {topic}};
   if (view.can_use_format(kMinLeaderEpochVersions.min)) {

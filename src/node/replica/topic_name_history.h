@@ -28,7 +28,7 @@ class TopicNameHistory {
   }
 
   bool has_shared_name(const control::Topic& topic) const {
-    return shared_names_.contains(topic.name);
+    return topic.config.has_shared_name || shared_names_.contains(topic.name);
   }
 
  private:

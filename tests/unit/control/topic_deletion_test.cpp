@@ -184,6 +184,37 @@ TEST_P(TopicDeletionTest, PrimaryWithoutMajorityAcknowledgesNoAppendAfterADemoti
   EXPECT_NE(receive_append_result(connection).error, protocol::kNoError);
 }
 
+TEST_P(TopicDeletionTest, ProducerContinuesAfterItsOtherTopicWasPurgedAndThePrimaryHasRestarted) {
+  const auto append_sequence = [&](std::int32_t sequence) {
+    const partition::Record record{.value = "payload"};
+    const Buffer batch = partition::build_batch(
+        {&record, 1}, {.producer_id = 7, .producer_epoch = 0, .base_sequence = sequence});
+    protocol::KafkaError error = protocol::kRequestTimedOut;
+    for (int attempt = 0; attempt < 40 && error != protocol::kNoError; ++attempt) {
+      world.run_for(1s);
+      const protocol::ProduceRequest request{.topics = {{"events", {{0, batch}}}}};
+      error = kafka::get_first_partition(call_broker(4, request)).error;
+    }
+    return error;
+  };
+  cluster.poll_admin(1, "upgrade.finalize", Json::object());
+  ASSERT_EQ(append_sequence(0), protocol::kNoError);
+  cluster.call_admin(1, "topic.delete", events);
+  const Json other_id = cluster.call_admin(1, "topic.create", events).at("topic_id");
+  ASSERT_EQ(append_sequence(1), protocol::kNoError);
+  cluster.call_admin(1, "topic.delete", events);
+  cluster.call_admin(1, "topic.delete",
+                     {{"name", "events"}, {"topic_id", other_id}, {"purge", true}});
+  world.run_for(5s);
+  for (const int node : {4, 5, 6}) {
+    cluster.get_node(node).kill_process();
+    cluster.get_node(node).start_process();
+    cluster.get_node(node).accept_clients();
+  }
+  cluster.call_admin(1, "topic.undelete", events);
+  EXPECT_EQ(append_sequence(2), protocol::kNoError);
+}
+
 TEST_P(TopicDeletionTest, ForcedPurgeFreesTheNameOfALostTopic) {
   for (const int node : {4, 5, 6}) cluster.get_node(node).kill_process();
   EXPECT_TRUE(has_error(cluster.try_admin(1, "topic.delete", events), ErrorCode::kTimeout));
