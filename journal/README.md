@@ -229,6 +229,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [252](bug-252-retry-after-change-of-node.md): a drain duplicates and reorders the records of producers that retry.
 - [253](bug-253-mirror-keeps-deleted-offsets.md): deleted consumer offsets survive a failover.
 - [254](bug-254-dump-archive-below-format-4.md): below format 4, `dump-archive` called an intact checkpoint damaged.
+- [256](bug-256-consumer-without-epochs-in-recreated-topic.md): kafka-python skips the first records of a recreated topic (open).
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
 - [303](bug-303-denied-change-not-logged.md): denied changes are not logged.

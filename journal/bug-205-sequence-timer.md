@@ -12,3 +12,7 @@
 - **Not tried:** Never accepting from a producer whose ID was issued after the topic's creation, and has not expired. That needs a
   replicated record of the IDs issued by then, and leaves the timer for all older producers.
 - **Test:** `tests/regressions/test_205_sequence_timer.py`, an expected failure.
+- **Review of the untried idea:** An ID does not show when it was issued. Its block belongs to a process, which counts on its own, so a topic's
+  creation would need the counter of every node, also of one that is cut off. A primary also forgets producers without a trace in a
+  restore, after a revert below format 4, and beyond 1,024 expired blocks. Never accepting would stall those for good. The idea was
+  therefore not built. The bug loses and reorders no acknowledged record, because the first batch gets an error.

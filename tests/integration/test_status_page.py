@@ -24,6 +24,8 @@ def test_page_shows_nodes_builds_groups_and_load(start_cluster, second_binary, t
     cluster = start_cluster(rack="<img src=x>")
     cluster.create_topic("events", 5)
     cluster.run_dev("roll", "--binary", second_binary, 2)
+    wait_until(lambda: not cluster.query_admin("upgrade", "status")["permit_holders"],
+               "the release of the permit")
     cluster.run_dev("kill", 3)
     with Load(cluster, "events"):
         wait_until(is_load_reported, "the load to be reported")

@@ -10,7 +10,6 @@ import pytest
 
 from harness.browser import Browser
 from harness.commands import SOURCE_DIRECTORY
-from harness.symptoms import check_symptom
 
 # The IDs have the same preferred color.
 OLD_BUILD = {"build_version": "1.3.0", "build_id": "12345678"}
@@ -161,10 +160,14 @@ def test_refresh_keeps_node_details_focus_and_text_selection(admin, browser):
     assert browser.evaluate_script("document.activeElement.innerText") == "12"
 
 
-@pytest.mark.known_bug(222)
 def test_page_that_opens_during_a_roll_shows_no_false_drop(admin, browser):
     admin.start_roll()
     browser.open_tab(admin.url)
-    browser.wait_for_text("#throughput .value", ",000")
-    with check_symptom():
-        assert browser.get_text("#throughput .value") == "30,000"
+    browser.wait_for_text("#roll", "Restarting")
+    for node in admin.nodes:
+        node["records_per_second"] = 1000
+    admin.publish_status()
+    browser.wait_for_text("#throughput .value", "30,000")
+    points = browser.evaluate_script(
+        "document.querySelector('#throughput polyline').getAttribute('points')")
+    assert {point.split(",")[1] for point in points.split()} == {"0"}, "a point is below the peak"

@@ -14,6 +14,8 @@ const [GOOD, WARNING, BAD] = ["var(--good)", "var(--warning)", "var(--bad)"];
 const samples = [];
 // By node ID: { rate, time, buildId } of the last measured rate.
 const measuredRates = new Map();
+// The time of the first response, if a node was restarting then. Its previous rate is unknown.
+let rollOpeningTime = null;
 // The last responses: { cluster, upgrade, time }.
 let snapshot = null;
 let requestError = null;
@@ -276,19 +278,26 @@ function estimateRate(node, time) {
   return { rate, isEstimated: false };
 }
 
-function showLoad({ nodes }, time) {
+function showLoad({ nodes }, upgrade, time) {
+  if (samples.length === 0 && upgrade.permit_holders.length > 0) rollOpeningTime = time;
+  const isRateKnown = rollOpeningTime === null || time - rollOpeningTime >= MAX_RATE_AGE_MS;
   const rates = nodes.map((node) => estimateRate(node, time));
   const liveNodes = nodes.filter((node) => node.liveness === "up");
   samples.push({
     time,
-    rate: rates.reduce((sum, { rate }) => sum + rate, 0),
+    rate: isRateKnown ? rates.reduce((sum, { rate }) => sum + rate, 0) : null,
     latency: Math.max(0, ...liveNodes.map((node) => node.append_p99_us)),
   });
   const estimatedCount = rates.filter(({ isEstimated }) => isEstimated).length;
   const note = estimatedCount > 0 ? `; estimated for ${estimatedCount} of ${nodes.length} nodes` : "";
   samples.splice(0, samples.length - HISTORY_LENGTH);
   const period = `in the last ${formatCount((samples.at(-1).time - samples[0].time) / 1000)} s`;
-  showChart("throughput", samples.map(({ rate }) => rate), formatCount, period + note);
+  if (isRateKnown) {
+    const knownRates = samples.map(({ rate }) => rate).filter((rate) => rate !== null);
+    showChart("throughput", knownRates, formatCount, period + note);
+  } else {
+    replaceContent("throughput", createElement("p", "legend", "Measuring: nodes are restarting."));
+  }
   showChart("latency", samples.map(({ latency }) => latency), formatLatency, period);
 }
 
@@ -327,7 +336,7 @@ async function refreshPage() {
       await Promise.all(["cluster.status", "upgrade.status"].map(fetchStatus));
     snapshot = { cluster, upgrade, time: performance.now() };
     requestError = null;
-    showLoad(cluster, snapshot.time);
+    showLoad(cluster, upgrade, snapshot.time);
     showGroups(cluster, upgrade);
     showRoll(cluster, upgrade);
     showNodes(cluster);
