@@ -174,8 +174,9 @@ def test_every_replica_loses_a_sector_of_one_block(start_cluster, node_count):
         damage.overwrite_bytes(path, node_id * damage.BLOCK_SIZE, bytes(damage.BLOCK_SIZE))
     cluster.run_dev("start", *cluster.node_ids)
     assert cluster.consume_lines("events") == lines
-    assert any("event=segment_repaired" in cluster.read_log(node_id)
-               for node_id in cluster.node_ids)
+    # A read corrects the block in memory, and does not wait for the rewrite.
+    wait_until(lambda: any("event=segment_repaired" in cluster.read_log(node_id)
+                           for node_id in cluster.node_ids), "the repair")
 
 
 def test_two_of_five_nodes_are_damaged_at_once(start_fault_cluster):
