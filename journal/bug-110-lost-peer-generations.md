@@ -23,7 +23,7 @@ A peer that runs a release before 1.5.0 cannot report its file. It is heard with
 
 ## Test
 
-`test_110_original_of_clone_without_generations.py`.
+`test_110_original_of_clone_without_generations.py`. Its attested case at format 3 is an expected failure, and reused the offset in 20 of 20 runs.
 
 ## Cost
 

@@ -13,6 +13,9 @@
   have only the limit on their own share; 48 of 48 runs then passed (`ControlGroupDoesNotWaitForAnOverflow`). **Open:** after a view change,
   the partitions whose entries do not fit serve no reads until space is freed. By reading, a ring that was full before its disk, or that
   fills with exempt entries behind such a committed one, still stops its shard until space is added.
+- **Later:** [bug 467](bug-467-small-entries-fill-wal.md) limits the exempt entries of reads and coordinators. A reserve in proportion to `wal_size` was
+  rejected by arithmetic, and not built: a node must store the uncommitted entries of all its primaries' rings, which its own ring does not bound. In the
+  expected failure those are at least 55 MB, against five eighths of a 32 MiB ring and 32 MiB of such a reserve. Any program can also take a released reserve.
 - **Test:** `tests/regressions/test_455_full_wals_on_full_disks.py`.
 - **Cost:** on a disk with less available space than its rings hold, a backup can defer an entry until a checkpoint or an overflow, which
   lowers the throughput. This was not measured. In the tester's two cases, the control quorum was back within 24 s of the script's start.

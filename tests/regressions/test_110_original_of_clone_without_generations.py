@@ -14,9 +14,14 @@ from harness.commands import wait_until
 from regressions.appends import append_values, check_offset_not_reused
 
 
-@pytest.mark.parametrize("is_attested", [False, True])
-def test_original_does_not_reuse_offset_of_clone(start_fault_cluster, is_attested):
+@pytest.mark.parametrize("is_attested, format_version", [
+    (False, None), (True, None),
+    pytest.param(True, 3, marks=pytest.mark.known_bug(110, is_race=True))])
+def test_original_does_not_reuse_offset_of_clone(start_fault_cluster, is_attested, format_version):
     cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, digest_interval=None)
+    if format_version:
+        cluster.run_admin("upgrade", "revert", "--format-version", format_version)
+        cluster.wait_until_recovered()
     with kill_nodes(cluster, [1]), clone_node_1(cluster) as clone:
         clone.start_node(1)
         wait_until(lambda: "event=control_session_started" in clone.read_log(1), "a registration")
