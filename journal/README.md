@@ -316,6 +316,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [469](bug-469-empty-control-majority.md): `confirm-restore` did not resume a control group with two empty disks.
 - [470](bug-470-full-backup-stops-applying.md): a backup with a full disk stopped applying.
 - [471](bug-471-takeover-below-format-4.md): below format 4, a takeover from 1.3.0 or 1.4.0 counted as a reboot.
+- [476](bug-476-mirror-request-size.md): a mirror with a backlog stalls on a target with a low `max_request_size`.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
@@ -341,5 +342,6 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [524](bug-524-first-join-of-a-cluster.md): a cluster's first KafkaJS consumer can crash once.
 - [525](bug-525-polled-revert-forgets-target.md): a polled revert forgets its target.
 - [526](bug-526-interrupted-finalize-message.md): a finalize that a failover interrupted blamed a later change.
+- [527](bug-527-salvage-with-small-wal.md): with a small WAL, salvage seals the partition and then always fails.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

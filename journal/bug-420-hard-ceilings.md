@@ -20,8 +20,11 @@
 ## One topic stops a whole mirror
 
 - **Fix:** a following mirror continues without a topic that has diverged or cannot be copied. It reports that as its `problem`, and exits with 1 once no other topic is left.
-- **Open:** an unavailable partition still delays the start of all topics. They would need separate sessions, and a way to join them again.
-- **Test:** `test_420_mirror_with_failed_topic.py`, with an expected failure for the open case.
+- **Second fix:** an unavailable partition kept all topics from starting. After a session has failed, `TopicProber` lists the offsets of each topic on both sides, and the next
+  session omits those that fail. A thread repeats that probe, and a new session includes a topic that has returned.
+- **Cost:** up to 5 s for each unavailable topic before the others start. The lag of all topics is null meanwhile. A source partition that fails during a session
+  still pauses the copying of all commits and settings until the next one.
+- **Test:** `test_420_mirror_with_failed_topic.py`.
 
 ## The producer table
 

@@ -1,16 +1,19 @@
 """A topic that a following mirror cannot copy does not stop its other topics."""
 
-import pytest
-
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 from mirroring import TOPIC, Follower, run_mirror
 
 
-def create_topics(source, target, node_ids):
+def place_topics(cluster, node_ids):
     for topic, node_id in zip((TOPIC, "other"), node_ids):
-        source.create_topic(topic, 1, 1)
-        source.run_admin("partition", "move", topic, 0, "--nodes", node_id)
+        cluster.create_topic(topic, 1, 1)
+        cluster.run_admin("partition", "move", topic, 0, "--nodes", node_id)
+    cluster.wait_for_moves()
+
+
+def create_topics(source, target, node_ids):
+    place_topics(source, node_ids)
+    for topic in (TOPIC, "other"):
         source.produce_lines(topic, ["old"])
     run_mirror(source, target, "--topic=other")
     source.produce_lines(TOPIC, ["new"])
@@ -29,10 +32,33 @@ def test_diverged_topic(start_cluster):
     assert target.consume_lines("other") == ["old"]
 
 
-@pytest.mark.known_bug(420)
+def check_resumption(follower, failed_cluster, target):
+    """Node 3 of failed_cluster is down, and has the topic "other"."""
+    wait_until(lambda: target.consume_lines(TOPIC)[-1] == "last", "the copy")
+    follower.wait_for_report(lambda report: 'topic "other"' in (report["problem"] or ""))
+    failed_cluster.run_dev("up")
+    follower.wait_for_report(lambda report: report["lag"] == 0)
+    assert target.consume_lines("other") == ["old", "new"]
+
+
 def test_unavailable_topic(start_cluster):
     source, target = start_cluster(3), start_cluster(1)
     create_topics(source, target, [1, 3])
+    source.produce_lines("other", ["new"])
+    source.produce_lines(TOPIC, ["last"])
     source.run_dev("kill", 3)
-    with Follower(source, target, "--topic=other"), check_symptom():
-        wait_until(lambda: target.consume_lines(TOPIC) == ["old", "new"], "the copy", 12)
+    with Follower(source, target, "--topic=other") as follower:
+        check_resumption(follower, source, target)
+
+
+def test_unavailable_topic_of_target(start_cluster):
+    source, target = start_cluster(1), start_cluster(3)
+    place_topics(target, [1, 3])
+    create_topics(source, target, [1, 1])
+    with Follower(source, target, "--topic=other", "--threads=1", "--timeout=3s") as follower:
+        follower.wait_for_report(lambda report: report["lag"] == 0)
+        target.run_dev("kill", 3)
+        source.produce_lines("other", ["new"])
+        follower.wait_for_report(lambda report: report["problem"])
+        source.produce_lines(TOPIC, ["last"])
+        check_resumption(follower, target, target)

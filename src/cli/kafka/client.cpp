@@ -143,6 +143,30 @@ Result<std::string> KafkaClient::get_topic_setting(const std::string& topic,
   return value;
 }
 
+Result<std::uint64_t> KafkaClient::fetch_max_request_size(const std::set<std::string>& topics) {
+  std::uint64_t max_size = UINT32_MAX;
+  TRY(run_with_retries([&]() -> Result<> {
+    std::map<std::int32_t, io::Address> addresses;
+    for (const std::string& topic : topics) {
+      for (const auto& [index, leader_id] : *TRY(get_leaders(topic)))
+        addresses[leader_id] = TRY(find_leader(topic, index));
+    }
+    for (const auto& [id, address] : addresses) {
+      const protocol::DescribeConfigsRequest request{
+          .resources = {{protocol::kBrokerResource, std::to_string(id),
+                         std::vector<std::string>{"socket.request.max.bytes"}}}};
+      const protocol::DescribedResource result = TRY(call_broker(address, request)).results.at(0);
+      if (protocol::is_retriable(result.error))
+        return check_kafka_error(result.error, fmt::format("settings of node {}", id));
+      for (const protocol::DescribedConfig& config : result.configs)
+        max_size =
+            std::min(max_size, TRY(node::parse_integer(config.value.value_or(""), 1, UINT32_MAX)));
+    }
+    return {};
+  }));
+  return max_size;
+}
+
 Result<io::Address> KafkaClient::find_leader(const std::string& topic, std::int32_t partition) {
   const auto& leaders = *TRY(get_leaders(topic));
   if (!leaders.contains(partition)) {

@@ -110,6 +110,10 @@ class KafkaClient {
   // Retries. Returns max.message.bytes of a topic that is known to exist.
   Result<std::uint64_t> get_max_batch_size(const std::string& topic);
   Result<std::string> get_topic_setting(const std::string& topic, const std::string& key);
+  // Retries. Returns the lowest max_request_size of the leaders of topics, or UINT32_MAX if they
+  // are too old to report it.
+  Result<std::uint64_t> fetch_max_request_size(const std::set<std::string>& topics);
+  void limit_timeout(Duration timeout) { timeout_ = std::min(timeout_, timeout); }
   // From now on, a broker that does not know topic has stale metadata, which is retriable.
   void expect_topic(const std::string& topic) { expected_topics_.insert(topic); }
   Result<io::Address> find_leader(const std::string& topic, std::int32_t partition);

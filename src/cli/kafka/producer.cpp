@@ -15,18 +15,19 @@ Result<> Producer::append_records(const PartitionRecords& records,
                                   partition::Compression compression) {
   std::vector<protocol::ProducePartition> batches;
   for (const auto& [index, batch_records] : records) {
-    std::int32_t& sequence = sequences_[index];
     const Buffer batch =
         partition::build_batch(batch_records, {.compression = compression,
                                                .producer_id = identity_.producer_id,
                                                .producer_epoch = identity_.producer_epoch,
-                                               .base_sequence = sequence});
+                                               .base_sequence = sequences_[index]});
     batches.push_back({index, batch});
-    sequence = partition::advance_sequence(sequence, std::ssize(batch_records));
   }
-  return client_.run_with_retries([&] {
+  TRY(client_.run_with_retries([&] {
     return client_.call_leaders<protocol::ProduceRequest>(topic_, batches, [](const auto&) {});
-  });
+  }));
+  for (const auto& [index, batch_records] : records)
+    sequences_[index] = partition::advance_sequence(sequences_[index], std::ssize(batch_records));
+  return {};
 }
 
 }  // namespace vrlog::cli

@@ -17,7 +17,8 @@ class Producer {
   Result<> acquire_producer_id();
   std::int64_t get_producer_id() const { return identity_.producer_id; }
 
-  // Appends one batch to each partition, and returns once all are acknowledged.
+  // Appends one batch to each partition, and returns once all are acknowledged. After an error, the
+  // next call uses the same sequences.
   Result<> append_records(const PartitionRecords& records, partition::Compression compression = {});
 
  private:

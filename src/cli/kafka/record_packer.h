@@ -23,7 +23,7 @@ class RecordPacker {
   }
 
   Result<> flush_records() {
-    if (!records_.empty()) TRY(producer_.append_records({{partition_, records_}}, compression_));
+    if (!records_.empty()) TRY(append_records(records_));
     records_.clear();
     texts_.clear();
     size_ = 0;
@@ -42,6 +42,17 @@ class RecordPacker {
       visitor(header.key);
       if (header.value) visitor(*header.value);
     }
+  }
+
+  // Halves a batch that is refused, because no request reports the limit that a WAL's size sets.
+  Result<> append_records(std::span<const partition::Record> records) {
+    Result<> result =
+        producer_.append_records({{partition_, {records.begin(), records.end()}}}, compression_);
+    if (result || result.error().code != ErrorCode::kFailedPrecondition || records.size() == 1)
+      return result;
+    max_size_ = std::min(max_size_, size_ * (records.size() / 2) / records_.size());
+    TRY(append_records(records.first(records.size() / 2)));
+    return append_records(records.subspan(records.size() / 2));
   }
 
   Result<> add_record(partition::Record record) {

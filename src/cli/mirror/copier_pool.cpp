@@ -7,8 +7,13 @@ Result<> CopierPool::start_copiers(MirrorContext& context, const TargetCluster& 
   std::vector<CopyPositions> shares(std::min(context.options.thread_count, positions.size()));
   for (std::size_t index = 0; const auto& entry : positions)
     shares[index++ % shares.size()].insert(entry);
+  std::set<std::string> topics;
+  for (const auto& [id, position] : positions) topics.insert(id.topic);
+  const std::size_t max_request_size = TRY(context.target.fetch_max_request_size(topics));
   for (CopyPositions& share : shares) {
-    TRY(copiers_.emplace_back(context.options, context.status, anchors_, target, std::move(share))
+    TRY(copiers_
+            .emplace_back(context.options, context.status, anchors_, target, std::move(share),
+                          max_request_size)
             .start_reading());
   }
   for (RecordCopier& copier : copiers_)

@@ -21,7 +21,9 @@ Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCo
   ranges_ = TRY(context_.target.list_ranges(topics));
   progress_ = progress;
   // Repeating the unchanged commits keeps their groups from expiring in the target.
-  if (const MonotonicTime now = std::chrono::steady_clock::now(); now >= refresh_time_) {
+  if (const MonotonicTime now = std::chrono::steady_clock::now();
+      now >= refresh_time_ || topics != topics_) {
+    topics_ = topics;
     constexpr int kSyncsPerRefresh = 1000;
     refresh_time_ =
         now + (kSyncsPerRefresh * std::min<Duration>(context_.options.sync_interval, 2s));

@@ -61,6 +61,8 @@ class GroupSynchronizer {
   std::map<std::string, std::map<PartitionId, CopiedCommit>> copied_commits_;
   // When copied_commits_ is next cleared.
   MonotonicTime refresh_time_;
+  // Those of the last sync_groups.
+  TopicSizes topics_;
   // find_unchecked_groups has not succeeded since copied_commits_ was cleared.
   bool should_list_target_groups_ = false;
   // The groups that may have a commit in the target that the source has deleted.

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/mirror/copier_pool.h"
 #include "cli/mirror/group_sync.h"
+#include "cli/mirror/topic_prober.h"
 #include "cli/mirror/topic_sync.h"
 
 namespace vrlog::cli {
@@ -29,6 +30,7 @@ class Mirror {
         continue;
       if (abandon_failed_topic(result.error())) continue;
       context_.status.set_problem(TRY(describe_transient_error(result.error())));
+      if (suspend_unavailable_topics()) continue;
       const MonotonicTime now = std::chrono::steady_clock::now();
       if (context_.status.get_copied_record_count() > initial_count) progress_time = now;
       if (!has_followed_ && now - progress_time >= context_.options.timeout) return result;
@@ -53,8 +55,28 @@ class Mirror {
     return true;
   }
 
-  std::string describe_abandoned_topic() const {
-    return topic_result_ ? "" : topic_result_.error().message;
+  // A following mirror continues without the topics that have an unavailable partition, unless all
+  // have one. Returns whether it has suspended a further topic.
+  bool suspend_unavailable_topics() {
+    const std::set<std::string>& names = topics_.get_names();
+    if (!context_.options.should_follow || names.size() < 2) return false;
+    std::set<std::string> unavailable_names = create_prober().find_unavailable_topics(names, {});
+    if (unavailable_names == names) unavailable_names.clear();
+    return !std::ranges::includes(std::exchange(topics_.get_suspended_names(), unavailable_names),
+                                  unavailable_names);
+  }
+
+  TopicProber create_prober() {
+    add_known_brokers();
+    return {context_.options.source_properties, unconnected_target_, topics_.get_target_sizes()};
+  }
+
+  std::string describe_omitted_topics() {
+    if (!topic_result_) return topic_result_.error().message;
+    const std::set<std::string>& names = topics_.get_suspended_names();
+    if (names.empty()) return "";
+    return fmt::format("topic {:?} has an unavailable partition; the other topics are still copied",
+                       *names.begin());
   }
 
   // New clients can then reach the source while the brokers of --from are down.
@@ -96,7 +118,7 @@ class Mirror {
     if (TRY(topics_.sync_topics(tracker.list_topics_with_gap())) != topics) return {};
     CopierPool copiers;
     TRY(copiers.start_copiers(context_, unconnected_target_, positions));
-    context_.status.set_problem(describe_abandoned_topic());
+    context_.status.set_problem(describe_omitted_topics());
     if (context_.options.should_follow) return follow_source(copiers, tracker, topics);
     for (bool is_complete = false; !is_complete;)
       is_complete = TRY(copiers.wait_for_completion(1h));
@@ -107,11 +129,16 @@ class Mirror {
   // Returns once the set of partitions has changed, or with an error.
   Result<> follow_source(CopierPool& copiers, ProgressTracker& tracker, const TopicSizes& topics) {
     has_followed_ = true;
+    const TopicWatcher watcher(create_prober(), topics_.get_suspended_names());
     while (true) {
+      if (const std::set<std::string> names = watcher.get_available_topics(); !names.empty()) {
+        for (const std::string& name : names) topics_.get_suspended_names().erase(name);
+        return {};
+      }
       const Result<bool> is_unchanged = sync_metadata(tracker, topics);
       if (is_unchanged && !*is_unchanged) return {};
       context_.status.set_problem(is_unchanged
-                                      ? describe_abandoned_topic()
+                                      ? describe_omitted_topics()
                                       : TRY(describe_transient_error(is_unchanged.error())));
       if (!is_unchanged) TRY(renew_source_client(topics.begin()->first));
       TRY(copiers.wait_for_completion(context_.options.sync_interval));

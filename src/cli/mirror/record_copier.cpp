@@ -8,7 +8,7 @@
 namespace vrlog::cli {
 namespace {
 
-// For all partitions. It keeps a request below the target's default max_request_size.
+// For all partitions.
 constexpr std::size_t kMaxRoundSize = std::size_t{12} << 20U;
 constexpr std::size_t kPipelinedAppendSize = std::size_t{512} << 10U;
 
@@ -164,6 +164,13 @@ Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
     }
     PackedRecords packed = pack_records(chunk, first - chunk.records.begin(),
                                         Offset{position.target_end}, max_append_size_, options_);
+    if (packed.batches.size() > max_request_size_) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{}: the record at offset={} exceeds the target's max_request_size={}",
+                        id.describe_partition(), first->offset.value, max_request_size_);
+    }
+    // The rest is for the names and headers of the request.
+    if (round_size > 0 && round_size + packed.batches.size() > max_request_size_ / 4 * 3) break;
     const auto last = first + static_cast<std::ptrdiff_t>(packed.record_count - 1);
     appends[id] = {packed.record_count, last->offset.value + 1};
     round_size += packed.batches.size();

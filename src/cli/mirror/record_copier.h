@@ -22,12 +22,13 @@ class RecordCopier {
  public:
   // target is a client of its own, so that copy_records can run on another thread.
   RecordCopier(const MirrorOptions& options, MirrorStatus& status, AnchorTable& anchors,
-               TargetCluster target, CopyPositions positions)
+               TargetCluster target, CopyPositions positions, std::size_t max_request_size)
       : options_(options),
         status_(status),
         anchors_(anchors),
         target_(std::move(target)),
-        positions_(std::move(positions)) {}
+        positions_(std::move(positions)),
+        max_request_size_(max_request_size) {}
 
   Result<> start_reading();
   // Returns when stop is requested or, unless the mirror follows, at the source's initial ends.
@@ -54,8 +55,10 @@ class RecordCopier {
   CopyPositions positions_;
   std::unique_ptr<SourceReader> reader_;
   SourceVerifier verifier_;
+  // The target closes the connection of a larger request.
+  std::size_t max_request_size_;
   // For one partition. It shrinks if the target's WAL is too small for it.
-  std::size_t max_append_size_ = std::size_t{4} << 20U;
+  std::size_t max_append_size_ = std::min(std::size_t{4} << 20U, max_request_size_ / 2);
 };
 
 }  // namespace vrlog::cli

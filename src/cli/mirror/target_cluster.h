@@ -26,6 +26,10 @@ class TargetCluster {
 
   Result<std::string> fetch_cluster_id();
   Result<std::map<PartitionId, PartitionRange>> list_ranges(const TopicSizes& topics);
+  Result<std::uint64_t> fetch_max_request_size(const std::set<std::string>& topics) {
+    return client_.fetch_max_request_size(topics);
+  }
+  void limit_timeout(Duration timeout) { client_.limit_timeout(timeout); }
   Result<std::int64_t> fetch_end_offset(const PartitionId& id);
   // Returns kUnavailable if the partition does not hold offset.
   Result<RecordIdentity> fetch_identity(const PartitionId& id, std::int64_t offset,

@@ -14,7 +14,12 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
   std::map<std::string, Json> targets = TRY(list_targets());
   // No topic is created unless the source can serve all of them.
   source_sizes_.clear();
+  std::erase_if(suspended_names_, [&](const std::string& name) {
+    return !names_.contains(name) || (known_targets_.contains(name) && !targets.contains(name));
+  });
+  if (suspended_names_ == names_) suspended_names_.clear();
   for (const std::string& name : names_) {
+    if (suspended_names_.contains(name)) continue;
     source_sizes_[name] = TRY(context_.source->fetch_partition_count(name));
     source_settings_[name] = TRY(fetch_settings(name));
   }
@@ -25,7 +30,7 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
       targets[name] = TRY(create_target(name, partition_count, source_settings_.at(name)));
     const Json& target = targets.at(name);
     if (target.value("mirror_state", "") != "target") TRY(adopt_topic(target));
-    known_targets_.insert(name);
+    known_targets_[name] = target.at("partition_count");
     std::optional<std::uint64_t>& promotion_count = context_.promotion_counts[name];
     promotion_count.reset();
     if (target.contains("promotion_count"))

@@ -20,6 +20,10 @@ class TopicSynchronizer {
   Result<bool> remove_promoted_topics();
   // Returns the topics that are still to be copied.
   const std::set<std::string>& get_names() const { return names_; }
+  // The other methods omit these topics, except to notice their promotion.
+  std::set<std::string>& get_suspended_names() { return suspended_names_; }
+  // Returns the sizes of the target's topics, as of the last prepare_topics that reached each.
+  const TopicSizes& get_target_sizes() const { return known_targets_; }
   void remove_topic(const std::string& name) {
     context_.status.remove_topic(name);
     names_.erase(names_.find(name));
@@ -44,7 +48,8 @@ class TopicSynchronizer {
   TopicSizes source_sizes_;
   std::map<std::string, Properties> source_settings_;
   // The topics that this process has seen as mirror targets.
-  std::set<std::string> known_targets_;
+  TopicSizes known_targets_;
+  std::set<std::string> suspended_names_;
 };
 
 }  // namespace vrlog::cli
