@@ -6,3 +6,4 @@
 - **Fix:** each disk has its own writer threads, which also take a write that finds no slot. The ring may use as many kernel workers as it has slots.
 - **Test:** `test_461_hung_disks_share_writers.py`.
 - **Cost:** one more idle thread for each disk and shard, on a node with several disks.
+- **Settings of the test:** `disk_failure_timeout` is 10 s. At 5 s the one working disk of a loaded machine was sometimes that slow, and rightly failed.

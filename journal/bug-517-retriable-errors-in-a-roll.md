@@ -10,3 +10,5 @@
 - **Test:** `tests/regressions/test_517_delete_records_in_a_roll.py` and `test_517_plain_producer_in_a_roll.py`.
 - **Cost:** `node upgrade` waits until all nodes can know of its permit: 50 ms plus 1 ms for each node, or two control heartbeats from 128 nodes.
 - **Open below format 7:** An idle producer still gets the error, because its batch looks like one that an outage has delayed.
+- **Settings of the test:** It raises `failure_timeout` to 3 s and `slow_node_threshold` to 10 s. On a loaded machine a real stall causes a view change or a
+  handover, which moves leaders by design. So it does not show a stall below 3 s in a roll.

@@ -6,6 +6,7 @@ from kafka.protocol.metadata import MetadataRequest
 
 from faults.network import add_reverse_links, drop_packets
 from harness.commands import wait_until
+from harness.symptoms import check_symptom
 from regressions.appends import append_values
 
 GROUPS = {f"group-{index}" for index in range(30)}
@@ -53,3 +54,16 @@ def test_serving_partition_is_not_reported_unavailable(cluster):
 
     append_values(cluster, 3, [b"value"])
     wait_until(is_reported_correctly, "the report that the partition has a primary", timeout=30)
+
+
+@pytest.mark.known_bug(458, is_race=True)
+def test_first_report_does_not_call_partition_unavailable(cluster):
+    append_values(cluster, 3, [b"value"])
+
+    def has_final_report():
+        partition = cluster.list_partitions("events")[0]
+        with check_symptom():
+            assert partition["health"] != "unavailable"
+        return partition["health"] == "degraded" or "follow a primary" in partition["reason"]
+
+    wait_until(has_final_report, "the report that the partition has a primary", timeout=30)
