@@ -64,6 +64,7 @@ void UnusableSegments::open_segments(const Result<storage::OffsetInterval>& rang
 }
 
 void UnusableSegments::continue_pass() {
+  permit_.reset();
   if (!pending_ranges_.empty() && pending_ranges_.front().start >= pending_ranges_.front().end)
     pending_ranges_.pop_front();
   if (pending_ranges_.empty()) {
