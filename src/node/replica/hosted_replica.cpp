@@ -314,6 +314,7 @@ void HostedReplica::run_periodic_tasks(MonotonicTime now) {
   if (is_leading()) machine_->handle_tick();
   if (++period_count_ % kPeriodsPerProbeAnswer == 0) admission_.answer_probes();
   if (cache_pin_deadline_ && *cache_pin_deadline_ <= now) cache_pin_deadline_.reset();
+  probe_stalled_disk(now);
   expire_requests(now);
   checkpointer_.handle_tick(now);
   fork_monitor_->run_periodic_tasks(!transfer_ && !is_suspended_ && lineage_.head.op > Op{}, now);
@@ -557,6 +558,18 @@ void HostedReplica::expire_requests(MonotonicTime now) {
     admission_stall_start_ = now;
   } else if (now - *admission_stall_start_ > context_.options.request_hold_timeout) {
     publish_location();
+  }
+}
+
+// The protocol detects a stall by its own writes, and it gets none while other groups fill the WAL
+// queue. A kBarrier entry bypasses that backlog.
+void HostedReplica::probe_stalled_disk(MonotonicTime now) {
+  const bool is_waiting = !admission_.get_requests().empty() || has_refused_proposal_;
+  if (is_waiting && wal_sequences_.empty() && lifecycle_ == Lifecycle::kServing && is_leading() &&
+      leading_view_ == replica_.get_leading_view() && replica_.can_propose() &&
+      context_.store.is_backlogged(group_) &&
+      context_.store.has_write_older_than(now - context_.options.replica.failure_timeout)) {
+    propose_entry(format::EntryKind::kBarrier, {}, 0, nullptr);
   }
 }
 

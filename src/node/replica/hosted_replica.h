@@ -176,6 +176,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void admit_requests();
   void execute_request(AdmissionQueue::WaitingRequest& waiting);
   void expire_requests(MonotonicTime now);
+  void probe_stalled_disk(MonotonicTime now);
   void propose_entry(format::EntryKind kind, Buffer body, std::uint32_t offset_count,
                      vsr::ProposalCallback on_outcome);
 
