@@ -217,7 +217,10 @@ void ShardReplicas::detect_stalls(MonotonicTime now) {
     has_working_volume |= get_stall_duration(part) < kMinStallDuration;
   }
   for (const auto& part : parts_) {
-    if (!has_working_volume || get_stall_duration(part) < options.disk_failure_timeout) continue;
+    // The volumes do not resume in the same tick after a stall of all, so its ticks do not count.
+    part->failing_tick_count =
+        part->stalled_tick_count == 0 ? 0 : part->failing_tick_count + (has_working_volume ? 1 : 0);
+    if (part->failing_tick_count * options.tick_interval < options.disk_failure_timeout) continue;
     part->volume.report_failure(
         make_error(ErrorCode::kTimeout,
                    "a write has not completed within disk_failure_timeout={}ms",

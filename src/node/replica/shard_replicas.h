@@ -94,6 +94,8 @@ class ShardReplicas {
     std::int64_t published_replica_count = 0;
     // For how many ticks one write has been incomplete.
     std::int64_t stalled_tick_count = 0;
+    // In how many of those ticks a volume has worked.
+    std::int64_t failing_tick_count = 0;
     // The completions of run_on_all that the volume still owes.
     std::list<Task> pending_completions;
   };

@@ -1,0 +1,32 @@
+"""The time for which all disks of a node stall does not count toward disk_failure_timeout."""
+
+import time
+
+from faults.loop_disk import DISK_SIZE
+from faults.node_client import make_batch
+from regressions.stalled_groups import wait_for_append
+from regressions.two_disks import create_topic_on_node_1, run_two_disk_cluster
+
+FAILURE_TIMEOUT_SECONDS = 8
+PARTITION_COUNT = 4
+
+
+def test_disk_that_resumes_last_does_not_fail(tmp_path, connect_client):
+    with run_two_disk_cluster(
+            tmp_path, DISK_SIZE,
+            disk_failure_timeout=f"{FAILURE_TIMEOUT_SECONDS}s") as (cluster, disks):
+        create_topic_on_node_1(cluster, PARTITION_COUNT)
+        assert len({replica["data_directory"]
+                    for replica in cluster.list_replicas(1, "events")}) == len(disks)
+        for partition in range(PARTITION_COUNT):
+            wait_for_append(cluster, 1, "events", partition=partition)
+        clients = [connect_client(cluster, 1) for _ in range(PARTITION_COUNT)]
+        with disks[0].block_writes():
+            with disks[1].block_writes():
+                for partition, client in enumerate(clients):
+                    client.send_batch(make_batch([b"value"]), "events", partition)
+                time.sleep(FAILURE_TIMEOUT_SECONDS + 2)
+            time.sleep(0.3)
+        assert "event=disk_failed" not in cluster.read_log(1)
+        for partition in range(PARTITION_COUNT):
+            wait_for_append(cluster, 1, "events", partition=partition)
