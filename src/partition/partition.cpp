@@ -246,6 +246,15 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
   void handle_backlog_change() override { context_.host.resume_applying(); }
   Offset get_applied_end() const override { return log_.end_offset; }
+  storage::SegmentLayout find_oldest_layout(storage::OffsetInterval range) const override {
+    if (range.start < log_.start_offset || range.start >= log_.end_offset)
+      return storage::kMinSegmentLayout;
+    storage::SegmentLayout oldest = log_.find_layout_and_end(range.start).first;
+    for (const auto& [layout, start] : log_.layouts) {
+      if (start > range.start && start < range.end) oldest = std::min(oldest, layout);
+    }
+    return oldest;
+  }
   void handle_damage() override { context_.host.request_repair(); }
 
   Context context_;

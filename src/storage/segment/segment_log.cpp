@@ -111,7 +111,7 @@ void SegmentLog::adopt_range(OffsetInterval range) {
   }
   if (table_.get_first_base_offset() > table_.get_start()) {
     hit_probe<"segment.first_segment_missing">();
-    replace_first_segment();
+    restore_leading_segments(range.end);
   }
 }
 

@@ -19,6 +19,10 @@ class SegmentListener {
   virtual void handle_damage() {}
   // The log will discard no batch below this offset, except by retention.
   virtual Offset get_applied_end() const = 0;
+  // Returns the oldest of the replicated layouts of range. A revert checks only those layouts.
+  virtual SegmentLayout find_oldest_layout(OffsetInterval /*range*/) const {
+    return kMinSegmentLayout;
+  }
 };
 
 // Returns the offsets of batches, or kInvalidArgument unless they are whole and consecutive.
@@ -49,7 +53,7 @@ class SegmentLog {
   // blocks if a run is damaged.
   Result<> adopt_checkpoint(OffsetInterval range);
   // Follows adopt_checkpoint. If the checkpoint lists a segment at base_offset whose files are
-  // gone, its records are repaired into a file of layout, and not into a predecessor with a newer
+  // gone, its records are repaired into a file of layout, and not into a predecessor with another
   // layout.
   void restore_lost_segment(Offset base_offset, SegmentLayout layout);
   // Starts no more writes or deletions, and reports when those in flight have ended.
@@ -152,6 +156,11 @@ class SegmentLog {
   Result<> finish_repair(Offset segment_base, OffsetInterval range, const RepairResult& result);
   // Starts a segment at the log's start, with all of its offsets damaged.
   void replace_first_segment();
+  // Covers the offsets below the first file with damaged segments. Those that the checkpoint lists
+  // below end keep their base offsets.
+  void restore_leading_segments(Offset end);
+  // range ends at the next segment or at the log's end.
+  void insert_damaged_segment(OffsetInterval range);
   Result<> write_runs_to_files(std::span<const RecordRun> runs);
 
   SegmentCache& cache_;

@@ -1,5 +1,7 @@
 // The members of SegmentLog that find and repair damage.
 
+#include <ranges>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "storage/files.h"
@@ -22,6 +24,7 @@ struct SegmentLog::RepairJob {
   Buffer batches;
   // After the write, the job verifies the file up to this offset.
   Offset verify_end;
+  bool is_disk_full = false;
 
   Result<RepairResult> operator()(io::Disk& disk) const {
     const Offset first_offset = BatchView(batches).get_base_offset();
@@ -35,6 +38,7 @@ struct SegmentLog::RepairJob {
     BufferBuilder bytes;
     encode_batches(bytes, name, cursor, {&batches, 1});
     BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
+    TRY(check_repair_position(name, scanner, cursor.position, is_disk_full));
     if (const Result<> written = patch_segment(disk, name, scanner, {cursor.position, bytes});
         !written)
       return make_failed_repair(written.error());
@@ -200,8 +204,9 @@ void SegmentLog::start_repair(SegmentReader::Location location, Buffer batches,
           listener_.handle_segment_error(synced.error());
       });
   if (name.layout != kBlockLayout) {
-    return maintenance_queue_->submit_job(RepairJob{name, location.cursor, batches, verify_end},
-                                          std::move(on_repaired));
+    return maintenance_queue_->submit_job(
+        RepairJob{name, location.cursor, batches, verify_end, cache_.is_disk_full()},
+        std::move(on_repaired));
   }
   compressor_.cancel_rewrite();
   // The writer may remove a segment of unapplied records at any time, and reuse its name.
@@ -211,7 +216,8 @@ void SegmentLog::start_repair(SegmentReader::Location location, Buffer batches,
                      .verify_end = verify_end,
                      .limit = limit,
                      .index_interval = cache_.get_options().index_interval,
-                     .can_replace_file = name.base_offset < listener_.get_applied_end()},
+                     .can_replace_file = name.base_offset < listener_.get_applied_end(),
+                     .is_disk_full = cache_.is_disk_full()},
       std::move(on_repaired));
 }
 
@@ -248,13 +254,29 @@ Result<> SegmentLog::finish_repair(Offset segment_base, OffsetInterval range,
 }
 
 void SegmentLog::replace_first_segment() {
-  table_.insert_segment(table_.get_start(), kMinSegmentLayout);
-  damage_.add_range(table_.find_segment(table_.get_start()));
+  const Offset start = table_.get_start();
+  const Offset first_base_offset = table_.get_first_base_offset();
+  insert_damaged_segment(
+      {start, first_base_offset > start ? first_base_offset : table_.find_segment(start).end});
+}
+
+void SegmentLog::restore_leading_segments(Offset end) {
+  for (const Offset base_offset : std::views::reverse(lost_base_offsets_)) {
+    const Offset next_base_offset = table_.get_first_base_offset();
+    if (base_offset > table_.get_start() && base_offset < std::min(next_base_offset, end))
+      insert_damaged_segment({base_offset, next_base_offset});
+  }
+  replace_first_segment();
+}
+
+void SegmentLog::insert_damaged_segment(OffsetInterval range) {
+  table_.insert_segment(range.start, listener_.find_oldest_layout(range));
+  damage_.add_range(range);
 }
 
 void SegmentLog::restore_lost_segment(Offset base_offset, SegmentLayout layout) {
   if (std::erase(lost_base_offsets_, base_offset) == 0 || base_offset <= table_.get_start() ||
-      base_offset >= table_.get_end() || table_.get_name(base_offset).layout <= layout)
+      base_offset >= table_.get_end() || table_.get_name(base_offset).layout == layout)
     return;
   table_.insert_segment(base_offset, layout);
   damage_.add_range(table_.find_segment(base_offset));
