@@ -316,6 +316,10 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [469](bug-469-empty-control-majority.md): `confirm-restore` did not resume a control group with two empty disks.
 - [470](bug-470-full-backup-stops-applying.md): a backup with a full disk stopped applying.
 - [471](bug-471-takeover-below-format-4.md): below format 4, a takeover from 1.3.0 or 1.4.0 counted as a reboot.
+- [472](bug-472-lost-checkpoints-exhaust-permits.md): a node that lost four or more checkpoints never repaired them.
+- [473](bug-473-stalled-primary-keeps-leading.md): a node with a stalled disk kept leading its idle partitions.
+- [474](bug-474-common-stall-fails-disks.md): a stall of all disks failed those that resumed last.
+- [475](bug-475-repair-inflates-segments.md): missing segments were repaired uncompressed.
 - [476](bug-476-mirror-request-size.md): a mirror with a backlog stalls on a target with a low `max_request_size`.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
