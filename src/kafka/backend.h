@@ -42,8 +42,6 @@ struct TopicInfo {
   bool has_unknown_partitions = false;
   // The formats of the cluster and of the topic let its partitions check each vsr::Origin.
   bool checks_origins = false;
-  // A lower leader epoch can belong to another topic of this name.
-  LeaderEpoch min_leader_epoch;
 };
 
 struct PartitionInfo {

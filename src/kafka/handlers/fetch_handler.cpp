@@ -40,18 +40,6 @@ constexpr std::int64_t kMaxUnbudgetedSize = 32 * 1024;
 // arrive before that Fetch and be read twice.
 constexpr std::int64_t kMaxTailingSize = 16 * 1024;
 
-// Removes the batches of epochs above client_epoch, and returns kFencedLeaderEpoch if none remains.
-// librdkafka would take them for a truncation at the end of client_epoch, and skip other records.
-KafkaError remove_later_epochs(Buffer& records, std::int32_t client_epoch) {
-  Bytes batches = records;
-  while (const auto batch = storage::take_batch(batches)) {
-    if (batch->get_leader_epoch().value <= client_epoch) continue;
-    records = records.slice(0, records.size() - batches.size() - batch->get_size());
-    return records.empty() ? kFencedLeaderEpoch : kNoError;
-  }
-  return kNoError;
-}
-
 // One Fetch request. A partition without a wait to adopt is first asked for its offsets, which
 // takes no memory. If it has records, they are read within the budgets; otherwise a wait is
 // started. The first partition of the request that has records gets at least one batch, whichever
@@ -98,7 +86,6 @@ class FetchOperation final : public FetchWaits::Listener,
     GroupId group;
     Offset offset;
     std::int32_t client_epoch = -1;
-    LeaderEpoch min_leader_epoch;
     // What partition_max_bytes still allows.
     std::int64_t remaining_size = 0;
     FetchPartitionResponse* result = nullptr;
@@ -149,7 +136,6 @@ class FetchOperation final : public FetchWaits::Listener,
       }
       cursor->offset = Offset(query.fetch_offset);
       cursor->client_epoch = query.current_leader_epoch;
-      cursor->min_leader_epoch = access.topic->min_leader_epoch;
       cursor->remaining_size = std::max(query.max_bytes, 1);
     }
   }
@@ -234,14 +220,12 @@ class FetchOperation final : public FetchWaits::Listener,
     reserved_size_ -= std::exchange(cursor.reserved_size, 0);
     schedule_advance();
 
-    if (error == kNoError && cursor.client_epoch >= 0 &&
-        cursor.client_epoch < body.leader_epoch.value)
-      error = remove_later_epochs(reply.data, cursor.client_epoch);
-    // The offset can be a position in another topic of this name, so the client must validate it.
-    if (cursor.client_epoch >= 0 && cursor.client_epoch < cursor.min_leader_epoch.value &&
-        body.leader_epoch >= cursor.min_leader_epoch &&
-        (error == kOffsetOutOfRange || !reply.data.empty())) {
+    // A client with a stale epoch is about to validate its offset, which can be a position in
+    // another log. If records advance it meanwhile, librdkafka sees a truncation and skips others.
+    if (cursor.client_epoch >= 0 && cursor.client_epoch < body.leader_epoch.value &&
+        (cursor.offset != body.end_offset || !cursor.chunks.empty())) {
       error = kFencedLeaderEpoch;
+      cursor.chunks.clear();
     }
     FetchPartitionResponse& result = *cursor.result;
     if (error == kNoError || error == kOffsetOutOfRange) set_offsets(cursor, body);

@@ -9,7 +9,7 @@ namespace vrlog::kafka {
 //
 // A client_epoch below the primary's is no error: only committed records are ever read, so the
 // answer is right at any older epoch, and a client that is served by forwarding needs no retry.
-// The caller must withhold the batches of later epochs.
+// The caller must withhold the records of a Fetch.
 template <typename Body>
 protocol::KafkaError parse_read_reply(const vsr::Reply& reply, std::int32_t client_epoch,
                                       Body& body) {

@@ -1,0 +1,16 @@
+# Bug 160: a librdkafka consumer skips records after two changes of primary
+
+- **Found by** the `groups` tester, as a gap in the fix of [147](bug-147-fetch-with-stale-epoch.md).
+- **Symptom:** librdkafka 2.14.1 consumers that were behind their prefetch skipped 17 to 55 records, 11 times in 36 faults of single
+  nodes. Graceful restarts sufficed.
+- **Cause:** a Fetch with the stale epoch 9 got the batches of epoch 9, while the client was validating a position of epoch 8.
+  librdkafka compared the end of epoch 8 with its advanced position, saw a truncation, and discarded its prefetch.
+- **Fix:** as in Kafka, a Fetch with an epoch below the primary's gets `FENCED_LEADER_EPOCH` and no records. This replaces the two
+  narrower rules of 147 and 154. A consumer at the end of the log still gets no error until there is a record. Ending the response
+  with the position's epoch is not possible: librdkafka always sends -1 as `last_fetched_epoch`.
+- **Test:** `tests/regressions/test_160_fetch_after_two_primary_changes.py`. The test of 147 expected the records of the stale
+  epoch, and now expects the error. The tester's load, at a load average near 200, had no skip in 71 faults of
+  single nodes, and one in 41 faults that included kills of all nodes. That one was not traced.
+- **Cost:** a consumer that lags refreshes its metadata and backs off at the change of primary, and no longer at the end of its epoch.
+- **Limit:** by reading, the client's race remains as with Kafka, for a Fetch whose epoch is current when the primary answers it.
+  Reporting the end of the log as the end of every epoch would close it, but is a false answer that hides the truncation by a restore.
