@@ -8,8 +8,6 @@ namespace vrlog::storage {
 namespace {
 
 constexpr std::string_view kOverflowPrefix = "overflow-";
-// The first version that no release before 1.5.0 supports.
-constexpr FormatVersion kMarkerVersion{7};
 
 struct MarkerLocation {
   std::string data_path;
@@ -73,7 +71,7 @@ bool is_overflow_marker(std::string_view name) {
 Result<> write_overflow_marker(io::Disk& disk, const std::string& shard_path) {
   const MarkerLocation marker = get_marker_location(shard_path);
   return replace_file(disk, marker.data_path, marker.name,
-                      format::encode_frame(NodeFile{}, kMarkerVersion));
+                      format::encode_frame(NodeFile{}, kOverflowMarkerVersion));
 }
 
 Result<> remove_unused_overflow_marker(io::Disk& disk, const std::string& shard_path) {

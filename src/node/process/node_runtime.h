@@ -20,7 +20,9 @@ namespace vrlog::node {
 class NodeRuntime final : private NodeEnvironment {
  public:
   NodeRuntime(ConfigSource source, NodeConfig config)
-      : source_(std::move(source)), config_(std::move(config)) {}
+      : source_(std::move(source)), config_(std::move(config)) {
+    config_.options.storage.is_overflow_suspended = &is_overflow_suspended_;
+  }
   ~NodeRuntime() override;
 
   // In either order. Until the node has booted, the admin server reports that it is not ready.
@@ -29,6 +31,7 @@ class NodeRuntime final : private NodeEnvironment {
   // These precede boot_node. See storage::DirectoryOptions.
   void record_voting_predecessor() { has_voting_predecessor_ = true; }
   void record_witnessing_predecessor() { has_witnessing_predecessor_ = true; }
+  void set_overflow_suspended(bool is_suspended) { is_overflow_suspended_ = is_suspended; }
 
   void set_loop_class(io::ThreadClass thread_class);
   void post_call(Function<void(Node&)> call);
@@ -71,6 +74,7 @@ class NodeRuntime final : private NodeEnvironment {
 
   ConfigSource source_;
   NodeConfig config_;
+  std::atomic<bool> is_overflow_suspended_ = false;
   io::TmpfsMemory volatile_memory_{get_witness_directory(::geteuid())};
   bool has_voting_predecessor_ = false;
   bool has_witnessing_predecessor_ = false;

@@ -3,6 +3,7 @@
 #include "node/process/preflight.h"
 #include "node/process/restart_permit.h"
 #include "node/process/upgrade_socket.h"
+#include "storage/wal_overflow_file.h"
 
 namespace vrlog::node {
 namespace {
@@ -53,6 +54,8 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   } else if (request.must_catch_up) {
     runtime.record_voting_predecessor();
   }
+  // The predecessor can return to its own binary until it has received kCaughtUp.
+  runtime.set_overflow_suspended(predecessor.get_version() < storage::kOverflowMarkerVersion);
 
   // From here on, this process serves the node even if the predecessor dies.
   TRY(runtime.boot_node());
@@ -81,6 +84,7 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   publish_binary(runtime.get_config());
   release_permit(runtime, request.failed_build);
   static_cast<void>(predecessor.send_message(StepReport{TakeoverStep::kCaughtUp}));
+  runtime.set_overflow_suspended(false);
   return {};
 }
 
