@@ -176,6 +176,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [157](bug-157-mirror-copies-delayed-retention.md): a shorter retention that the source undid still empties the backup.
 - [158](bug-158-kafkajs-in-a-drain.md): a drain loses records of an idempotent KafkaJS producer.
 - [159](bug-159-overflow-files-not-scrubbed.md): the scrubber skipped overflow files. [Other suspected disk bugs](suspected-disk-bugs.md) needed no fix.
+- [160](bug-160-fetch-after-two-primary-changes.md): a librdkafka consumer skipped records after two changes of primary.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -229,6 +230,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [252](bug-252-retry-after-change-of-node.md): a drain duplicates and reorders the records of producers that retry.
 - [253](bug-253-mirror-keeps-deleted-offsets.md): deleted consumer offsets survive a failover.
 - [254](bug-254-dump-archive-below-format-4.md): below format 4, `dump-archive` called an intact checkpoint damaged.
+- [255](bug-255-undelete-under-a-used-name.md): consumers skip records after `topic undelete OTHER --as NAME` (open).
 - [256](bug-256-consumer-without-epochs-in-recreated-topic.md): kafka-python skips the first records of a recreated topic (open).
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
@@ -321,6 +323,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [474](bug-474-common-stall-fails-disks.md): a stall of all disks failed those that resumed last.
 - [475](bug-475-repair-inflates-segments.md): missing segments were repaired uncompressed.
 - [476](bug-476-mirror-request-size.md): a mirror with a backlog stalls on a target with a low `max_request_size`.
+- [477](bug-477-fallback-after-overflow.md): a failed upgrade from 1.4.0 left the node down.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
