@@ -25,5 +25,9 @@
 - **Cost of that fix:** Each duplicate reads one batch, and a partition checks one duplicate at a time. A duplicate whose original is
   unreadable gets a retriable error. Speed was not measured.
 - **What remains:** Other records that equal the stored ones cannot be told from a retry, and expired ones cannot be compared. KafkaJS stores
-  records twice when it retries them under other sequences (3 to 6 for each producer in that script). If an abandoned attempt with another record count
-  arrives after its successor, it moves the expected sequence, and the producer gets sequence errors.
+  records twice when it retries them under other sequences (3 to 6 for each producer in that script).
+- **A regression of the third fix,** found by the `retries` tester: After a network outage, an abandoned attempt with another record count was
+  stored last. It moved the expected sequence, and all three producers got sequence errors for good. If the last two batches of a producer have the
+  same base sequence, its next may now start at any later one. Only a producer that reuses sequences loses that check. In the tester's script all
+  producers then continued, each with 5 duplicates from the abandoned attempt, which 1.4.0 did not store. The test is
+  `test_producer_continues_after_abandoned_attempt`.

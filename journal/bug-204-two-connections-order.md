@@ -22,6 +22,10 @@
   | A drain, and three pauses of 0.5 s of that node | About 16,000 | 8, 0 | 0, 255 |
   | A crash | About 13,000 | 0, 10 | 0, 23 |
 
+- **Second fix:** The `retries` tester found 162 to 185 inverted records of librdkafka with `retries=0` beside a cut-off node. That node held the
+  batches until `request_hold_timeout` and answered `NOT_LEADER_OR_FOLLOWER`, after which librdkafka resends without counting a retry. A client
+  with a software name now gets `REQUEST_TIMED_OUT` there, in any format. The script then had no inversion, and 405 of 6,985 records failed.
+  The test is `test_held_batch_gets_error_that_librdkafka_counts`.
 - **Later change:** The fix of [bug 252](bug-252-retry-after-change-of-node.md) admits a batch at the primary's node by its timestamp. That removes the
   error of a producer that moves there, and reopens this bug there for a producer whose timestamps decrease.
 - **Open below format 7:** The requests and entries of those formats are frozen, and have no field for the client or its node. A primary of

@@ -20,6 +20,18 @@ bool is_later_position(ProducerPosition position, ProducerPosition expected) {
          advance_sequence(position.sequence, -expected.sequence) <= INT32_MAX / 2;
 }
 
+// The last batches of a producer that has reused a base sequence are attempts of different lengths,
+// and it continues behind the one whose response it has read. Any later sequence may be its next.
+bool follows_reused_sequence(const ProducerRows& rows, BatchView batch) {
+  const std::optional<ProducerState> state = rows.find_producer(batch.get_producer_id());
+  if (!state || state->epoch != batch.get_producer_epoch() || state->window.size() < 2)
+    return false;
+  const std::int32_t sequence = state->window.back().base_sequence;
+  return std::next(state->window.rbegin())->base_sequence == sequence &&
+         is_later_position({state->epoch, batch.get_base_sequence()},
+                           {state->epoch, advance_sequence(sequence, 1)});
+}
+
 }  // namespace
 
 void ProducerTable::Pending::record_proposal(BatchView batch) {
@@ -85,7 +97,8 @@ ProducerTable::Verdict ProducerTable::admit_batch(BatchView batch, bool can_appe
   Pending& pending = pending_[producer_id];
   const std::optional<Position> expected = find_expected_position(producer_id, pending);
   const Position position = get_position(batch);
-  const bool is_next = is_next_position(position, expected);
+  const bool is_next = is_next_position(position, expected) ||
+                       (pending.proposed_count == 0 && follows_reused_sequence(rows_, batch));
   if (is_next && can_append) {
     pending.record_proposal(batch);
     return Verdict::kAppend;
@@ -164,7 +177,9 @@ Status ProducerTable::classify_error(BatchView batch, LogTime log_time) {
   const auto found = pending_.find(batch.get_producer_id());
   const bool may_close_gap =
       found != pending_.end() && (found->second.refused || found->second.proposed_count > 0);
-  if (may_close_gap || is_next_position(position, expected)) return Status::kRetry;
+  if (may_close_gap || is_next_position(position, expected) ||
+      follows_reused_sequence(rows_, batch))
+    return Status::kRetry;
   if (!is_later_position(position, *expected)) return Status::kOutOfOrderSequence;
   std::optional<LogTime>& gap_time = pending_[batch.get_producer_id()].gap_time;
   if (!gap_time) gap_time = log_time;

@@ -42,6 +42,16 @@ def test_other_records_with_the_same_sequence_are_stored(
     assert cluster.consume_lines("events") == list("abcdef")
 
 
+@pytest.mark.parametrize("abandoned_values", [b"x", b"x y z"])
+def test_producer_continues_after_abandoned_attempt(
+        start_fault_cluster, connect_client, abandoned_values):
+    """An attempt with another record count is stored after the one that the producer awaited."""
+    client = connect_client(start_fault_cluster(1, 1, 1), 1)
+    producer_id = client.allocate_producer_id()
+    for values, sequence in [(b"a b", 0), (abandoned_values, 0), (b"c", 2), (b"d", 3)]:
+        assert client.append_batch(make_batch(values.split(), producer_id, sequence))[0] == 0
+
+
 @pytest.mark.parametrize("record_count", [4, 10])
 def test_retry_stores_all_records(start_fault_cluster, driver_build_directory, record_count):
     """With 10 records, a retry also changes the number of records for a partition."""

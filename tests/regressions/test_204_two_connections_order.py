@@ -1,5 +1,6 @@
 """A batch that is delayed by less than failure_timeout is not stored behind a later one."""
 
+import struct
 import time
 
 import pytest
@@ -13,6 +14,7 @@ from regressions.appends import append_values, check_not_overtaken
 from regressions.formats import revert_to_format
 
 CLIENT_ID = "producer"
+REQUEST_TIMED_OUT = 7
 
 
 @pytest.mark.parametrize("format_version", [
@@ -60,3 +62,15 @@ def test_later_batch_with_lower_timestamp_does_not_overtake(start_fault_cluster,
     later_offset = append_values(cluster, primary_id % 3 + 1, [b"second"], CLIENT_ID)
     client.send_batch(delayed_batch)
     check_not_overtaken(client, later_offset)
+
+
+def test_held_batch_gets_error_that_librdkafka_counts(start_fault_cluster, connect_client):
+    """After NOT_LEADER_OR_FOLLOWER, librdkafka resends a batch even with retries=0."""
+    cluster = start_fault_cluster(partition_count=1, request_hold_timeout="1s")
+    backup_id = cluster.get_primary("events") % 3 + 1
+    cluster.run_dev("kill", *set(cluster.node_ids) - {backup_id})
+    client = connect_client(cluster, backup_id)
+    api_versions = struct.pack(">hhihb", 18, 3, 0, 0, 0) + b"\x0blibrdkafka\x062.0.2\x00"
+    client.socket.sendall(len(api_versions).to_bytes(4) + api_versions)
+    client.reader.read(int.from_bytes(client.reader.read(4)))
+    assert client.append_batch(make_batch([b"held"]))[0] == REQUEST_TIMED_OUT

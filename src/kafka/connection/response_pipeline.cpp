@@ -279,8 +279,11 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
     if (is_out_of_order && !connection_.get_hints().has_software_name())
       connection_.enable_close_delay();
   }
-  // After kNotLeaderOrFollower, librdkafka would send the batch again even with retries=0.
-  complete_append(append_number, is_out_of_order ? kRequestTimedOut : error, result);
+  // After kNotLeaderOrFollower, librdkafka would send the batch again even with retries=0, behind
+  // those that it has meanwhile sent to another node.
+  const bool was_held = batch.producer_id < 0 && reply.outcome == vsr::Outcome::kNotExecuted &&
+                        connection_.get_hints().has_software_name();
+  complete_append(append_number, is_out_of_order || was_held ? kRequestTimedOut : error, result);
 }
 
 [[gnu::noinline]] void ResponsePipeline::search_for_original(std::uint64_t append_number) {
