@@ -10,7 +10,10 @@
   restored disk found replicas before the control group has checked it.
 - **Test:** `tests/regressions/test_242_boot_with_old_metadata.py`.
 - **Cost:** Three small requests every 0.7 s (10 s at 1,000 nodes) from each node without a session.
-- **What remains, and why no fix is possible:** The old count is reported until a peer of this release with newer metadata has
+- **Second fix:** A review found a gap in the argument below. A node that reaches no peer can serve only its sole replicas, so it need not describe
+  other topics. It now answers `LEADER_NOT_AVAILABLE` for them until a peer or the control group has answered since its boot. A client that
+  knows only such a node then waits for it, although it might have reached the others.
+- **What remains, and why no fix is possible:** A node that can serve a topic reports the old count until a peer of this release with newer metadata has
   answered. Until then the node has the same disk and the same messages as in a run in which the topic never grew, and there it must
   describe the topic, because restarts and appends need no control quorum. The two runs would differ only if a growth waited for
   every node, so that one dead node blocked it for the whole cluster.

@@ -51,7 +51,8 @@ class AgentHost {
   virtual void confirm_topic_settings() {}
   // A control primary is reachable, but its release cannot confirm the metadata of this process.
   virtual void expect_metadata() {}
-  // The partition counts in a peer's metadata, which is newer than the published one.
+  // The partition counts in a peer's metadata, which is newer than the published one. The first
+  // answer of any peer causes a call, also without counts.
   virtual void publish_partition_counts(std::map<TopicId, std::uint32_t> /*counts*/) {}
   // Each element replaces the leader table's entry for its group.
   virtual void publish_leaders(std::vector<LeaderInfo> changes) = 0;

@@ -38,7 +38,8 @@ struct TopicInfo {
   bool is_mirror_target = false;
   // compression.type, unless that keeps the codec of each producer.
   std::optional<partition::Compression> compression;
-  // A peer with newer metadata has reported more than partition_count partitions.
+  // A peer with newer metadata has reported more than partition_count partitions, or no peer has
+  // answered yet.
   bool has_unknown_partitions = false;
   // The formats of the cluster and of the topic let its partitions check each vsr::Origin.
   bool checks_origins = false;

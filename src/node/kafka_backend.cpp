@@ -33,6 +33,16 @@ kafka::BrokerInfo to_broker(const control::NodeInfo& node) {
           .can_lead = node.can_lead()};
 }
 
+// Without such a replica, a node that reaches no peer can serve no partition of topic.
+bool has_sole_replica(const control::ClusterMetadata& metadata, const kafka::TopicInfo& topic,
+                      NodeId node) {
+  for (std::uint32_t index = 0; index < topic.partition_count; ++index) {
+    if (metadata.find_assignment({topic.id, index})->list_member_nodes() == std::vector{node})
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void KafkaBackend::index_topics(std::size_t max_command_size) {
@@ -58,28 +68,35 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
     has_recompressing_topic_ |= info.compression.has_value();
     topics_by_name_[info.name] = &info;
   }
-  record_partition_counts(std::exchange(peer_partition_counts_, {}));
+  mark_unknown_partitions();
   upgrades_.record_permits(*view_.metadata, loop_.get_monotonic_time());
 }
 
-void KafkaBackend::record_partition_counts(const std::map<TopicId, std::uint32_t>& counts) {
-  for (const auto& [id, count] : counts) {
-    const auto topic = topics_.find(id);
-    if (topic == topics_.end() || topic->second.partition_count >= count) continue;
-    topic->second.has_unknown_partitions = true;
-    peer_partition_counts_[id] = count;
-    ++cache_expiry_count_;
+void KafkaBackend::mark_unknown_partitions() {
+  for (auto& [id, topic] : topics_) {
+    const auto count = peer_partition_counts_.find(id);
+    const bool is_unknown =
+        has_peer_reply_
+            ? count != peer_partition_counts_.end() && count->second > topic.partition_count
+            : !has_sole_replica(*view_.metadata, topic, options_.node_id);
+    if (std::exchange(topic.has_unknown_partitions, is_unknown) != is_unknown)
+      ++cache_expiry_count_;
   }
+}
+
+void KafkaBackend::record_peer_reply(const std::map<TopicId, std::uint32_t>& counts) {
+  has_peer_reply_ = true;
+  for (const auto& [id, count] : counts) peer_partition_counts_[id] = count;
+  mark_unknown_partitions();
 }
 
 void KafkaBackend::confirm_metadata(MonotonicTime deadline) {
   confirmation_deadline_ = deadline;
   first_new_topic_ = first_new_topic_.value_or(view_.metadata->next_topic_id);
+  if (has_peer_reply_ && peer_partition_counts_.empty()) return;
   // The peer may have been in a history that a restore has replaced.
-  for (const auto& [id, count] : std::exchange(peer_partition_counts_, {})) {
-    topics_.at(id).has_unknown_partitions = false;
-    ++cache_expiry_count_;
-  }
+  peer_partition_counts_.clear();
+  record_peer_reply({});
 }
 
 void KafkaBackend::expect_metadata() { load_start_time_ = loop_.get_monotonic_time(); }

@@ -31,8 +31,8 @@ class KafkaBackend final : public kafka::Backend {
 
   // The control group has confirmed the metadata, which counts as current until deadline.
   void confirm_metadata(MonotonicTime deadline);
-  // counts are from a peer's newer metadata.
-  void record_partition_counts(const std::map<TopicId, std::uint32_t>& counts);
+  // A peer has answered. counts are from its metadata, if that is newer.
+  void record_peer_reply(const std::map<TopicId, std::uint32_t>& counts);
   // Unconfirmed metadata counts as kLoading for a short time from now.
   void expect_metadata();
   // Precedes each change of the view's leaders.
@@ -47,7 +47,7 @@ class KafkaBackend final : public kafka::Backend {
     is_in_minority_ = source.is_in_minority_;
     down_times_ = source.down_times_;
     control_primary_ = source.control_primary_;
-    record_partition_counts(source.peer_partition_counts_);
+    if (source.has_peer_reply_) record_peer_reply(source.peer_partition_counts_);
   }
 
   // Whether node has just exited or is reported as down. After a crash, either can come first.
@@ -105,6 +105,8 @@ class KafkaBackend final : public kafka::Backend {
   std::string get_decoy_key() const override;
 
  private:
+  // Sets TopicInfo::has_unknown_partitions.
+  void mark_unknown_partitions();
   // Unlike is_unavailable, it is false for a node whose connections a takeover has reset.
   bool is_offline(NodeId node) const;
   // Whether a Metadata response from time can be outdated although the view has not changed.
@@ -141,6 +143,8 @@ class KafkaBackend final : public kafka::Backend {
   // The topics from this ID on were created while this process had current metadata.
   std::optional<TopicId> first_new_topic_;
   std::map<TopicId, std::uint32_t> peer_partition_counts_;
+  // A peer or the control group has answered this process.
+  bool has_peer_reply_ = false;
   UpgradeTracker upgrades_;
   mutable MonotonicTime cache_check_time_ = load_start_time_;
   mutable std::uint64_t cache_expiry_count_ = 0;

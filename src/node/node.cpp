@@ -485,7 +485,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
 
   void publish_partition_counts(std::map<TopicId, std::uint32_t> counts) override {
     all_shards_.post_to_all(
-        [counts](Shard& shard) { shard.get_backend().record_partition_counts(counts); });
+        [counts](Shard& shard) { shard.get_backend().record_peer_reply(counts); });
   }
 
   void publish_leaders(std::vector<control::LeaderInfo> changes) override {

@@ -291,8 +291,9 @@ void Shard::call_local_replica(GroupId group, const CallArguments& arguments,
 std::optional<io::Address> Shard::find_peer_address(NodeId node) {
   if (node == options_.node_id) return options_.peer_advertised_address;
   if (position_.index == 0) return node_.get_agent().find_peer_address(node);
-  const control::NodeInfo* info = view_.metadata->find_node(node);
-  return info != nullptr ? std::optional(info->peer_address) : std::nullopt;
+  if (const control::NodeInfo* info = view_.metadata->find_node(node)) return info->peer_address;
+  const auto learned = learned_addresses_.find(node);
+  return learned != learned_addresses_.end() ? std::optional(learned->second) : std::nullopt;
 }
 
 void Shard::pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Socket> socket) {
@@ -455,8 +456,10 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
   }
   record_peer_activity(source.peer.node_id);
   // Old metadata may name no node that is still in the cluster.
-  if (view_.metadata->find_node(source.peer.node_id) == nullptr)
+  if (view_.metadata->find_node(source.peer.node_id) == nullptr) {
+    learned_addresses_[source.peer.node_id] = source.peer.advertised_address;
     node_.call_agent([peer = source.peer](control::Agent& agent) { agent.handle_connected(peer); });
+  }
   for (const vsr::Heartbeat& heartbeat : message.heartbeats) {
     if (may_lack_deletion(*view_.metadata, source.peer, heartbeat.group.topic)) continue;
     run_on_home_shard(heartbeat.group, [sender = source.peer.node_id, heartbeat](Shard& home) {

@@ -136,6 +136,8 @@ class Shard final : net::PeerHost, RequestHandler {
   bool should_shed_ = false;
   // The peers whose last HeartbeatBundle had another shard count.
   std::set<NodeId> differently_sharded_nodes_;
+  // Of the peers that send heartbeats and that the metadata lacks. Shard 0 asks the agent instead.
+  std::map<NodeId, io::Address> learned_addresses_;
   SilenceDetector silence_detector_{options_.node_id, options_.tick_interval,
                                     options_.replica.failure_timeout};
   PeerGenerationFilter peer_filter_;

@@ -39,11 +39,16 @@ def test_node_with_old_metadata_gives_retriable_errors(start_fault_cluster, conn
     wait_until(lambda: describe_topic() == (0, 2), "both partitions")
 
 
-@pytest.mark.known_bug(243, is_race=True)
-def test_node_without_peers_reports_no_old_partition_count(start_fault_cluster, connect_client):
-    cluster = start_fault_cluster(partition_count=1)
+@pytest.mark.parametrize("has_sole_replica", [
+    False, pytest.param(True, marks=pytest.mark.known_bug(243, is_race=True))])
+def test_node_without_peers_reports_no_old_partition_count(
+        start_fault_cluster, connect_client, has_sole_replica):
+    cluster = start_fault_cluster(partition_count=1, replica_count=1 if has_sole_replica else 3)
+    if has_sole_replica:
+        cluster.run_admin("partition", "move", "events", 0, "--nodes", 3)
+        cluster.call_node(3, "cluster.sync_metadata")
     cluster.run_dev("stop", 3)
-    cluster.run_admin("topic", "alter", "events", "--partitions=2", node_id=1)
+    cluster.call_node(1, "topic.alter", name="events", partitions=2)
     cluster.run_dev("kill", 1, 2)
     cluster.start_node(3)
     response = connect_client(cluster, 3).call_api(MetadataRequest[1](["events"]))

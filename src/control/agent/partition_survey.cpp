@@ -1,7 +1,6 @@
 #include "control/agent/partition_survey.h"
 
 #include "control/admin/arguments.h"
-#include "control/policy/layout.h"
 
 namespace vrlog::control {
 namespace {
@@ -47,11 +46,14 @@ void PartitionSurvey::request_topics(NodeId node, Function<void(Result<PeerTopic
       node, AdminRequest{std::string(kOperation), "{}", cache_.get_published()->version},
       context_.options.control.session_timeout,
       [this, node, on_done = std::move(on_done)](const Result<AdminReply>& reply) mutable {
-        const bool is_refused = !reply && reply.error().code != ErrorCode::kTimeout &&
-                                context_.network.is_connected(node, net::Lane::kRequest);
-        if (!is_refused) return on_done(reply.and_then(parse_peer_topics));
+        if (!is_refusal(node, reply)) return on_done(reply.and_then(parse_peer_topics));
         request_version(node, std::move(on_done));
       });
+}
+
+bool PartitionSurvey::is_refusal(NodeId node, const Result<AdminReply>& reply) const {
+  return !reply && reply.error().code != ErrorCode::kTimeout &&
+         context_.network.is_connected(node, net::Lane::kRequest);
 }
 
 // Every release answers this call.
@@ -68,27 +70,41 @@ void PartitionSurvey::request_version(NodeId node, Function<void(Result<PeerTopi
 void PartitionSurvey::query_peers() {
   if (context_.is_stopped) return;
   const ClusterMetadata& metadata = cache_.get_latest();
-  timer_->start_timer(std::max(kMinInterval, kIntervalPerNode * std::ssize(metadata.nodes)));
-  if (metadata.nodes.empty() || session_.is_recently_confirmed()) return;
-  std::vector<NodeId> peers = list_active_nodes(metadata);
+  timer_->start_timer(
+      std::max(kMinInterval, kIntervalPerNode * (has_reply_ ? std::ssize(metadata.nodes) : 0)));
+  if (session_.is_recently_confirmed()) return record_reply();
+  std::vector<NodeId> peers;
+  for (const auto& [id, node] : metadata.nodes) {
+    if (node->state != NodeState::kDecommissioned) peers.push_back(id);
+  }
   // The nodes of a cluster start at different peers.
   std::ranges::rotate(peers, std::ranges::upper_bound(peers, context_.get_node_id()));
   std::erase(peers, context_.get_node_id());
   for (std::size_t count = 0; count < std::min(peers.size(), kMaxPeerCount); ++count) {
+    const NodeId peer = peers[query_count_++ % peers.size()];
     context_.transport.call_node<AdminReply>(
-        peers[query_count_++ % peers.size()],
+        peer,
         AdminRequest{std::string(kOperation), "{}", std::max(surveyed_version_, metadata.version)},
         context_.options.control.session_timeout,
-        std::bind_front(&PartitionSurvey::handle_reply, this));
+        std::bind_front(&PartitionSurvey::handle_reply, this, peer));
   }
 }
 
-void PartitionSurvey::handle_reply(const Result<AdminReply>& reply) {
+void PartitionSurvey::handle_reply(NodeId node, const Result<AdminReply>& reply) {
+  if (reply) publish_counts(*reply);
+  if (reply || is_refusal(node, reply)) record_reply();
+}
+
+void PartitionSurvey::record_reply() {
+  if (!std::exchange(has_reply_, true)) context_.host.publish_partition_counts({});
+}
+
+void PartitionSurvey::publish_counts(const AdminReply& reply) {
   const ClusterMetadata& metadata = cache_.get_latest();
-  if (!reply || reply->version <= std::max(surveyed_version_, metadata.version)) return;
-  const Result<Json> json = parse_json(reply->result_json);
+  if (reply.version <= std::max(surveyed_version_, metadata.version)) return;
+  const Result<Json> json = parse_json(reply.result_json);
   if (!json || !json->is_object()) return;
-  surveyed_version_ = reply->version;
+  surveyed_version_ = reply.version;
   std::map<TopicId, std::uint32_t> counts;
   for (const auto& [id, topic] : metadata.topics) {
     const Json count = json->value(std::to_string(id.value), Json());

@@ -20,13 +20,19 @@ class PartitionSurvey {
  private:
   void request_version(NodeId node, Function<void(Result<PeerTopics>)> on_done);
   void query_peers();
-  void handle_reply(const Result<AdminReply>& reply);
+  void handle_reply(NodeId node, const Result<AdminReply>& reply);
+  void record_reply();
+  // Whether node has answered with an error, as a release without kOperation does.
+  bool is_refusal(NodeId node, const Result<AdminReply>& reply) const;
+  void publish_counts(const AdminReply& reply);
 
   AgentContext& context_;
   const MetadataCache& cache_;
   const Session& session_;
   MetadataVersion surveyed_version_;
   std::size_t query_count_ = 0;
+  // A peer or the control group has answered since the boot.
+  bool has_reply_ = false;
   std::unique_ptr<io::Timer> timer_ = context_.loop.create_timer([this] { query_peers(); });
 };
 
