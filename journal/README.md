@@ -351,5 +351,6 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [525](bug-525-polled-revert-forgets-target.md): a polled revert forgets its target.
 - [526](bug-526-interrupted-finalize-message.md): a finalize that a failover interrupted blamed a later change.
 - [527](bug-527-salvage-with-small-wal.md): with a small WAL, salvage seals the partition and then always fails.
+- [528](bug-528-orphaned-saved-pages.md): a rollback to 1.4.0 leaks the saved pages of expired segments.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

@@ -1,5 +1,7 @@
 #include "storage/segment/saved_pages.h"
 
+#include <absl/strings/numbers.h>
+
 #include <boost/endian/conversion.hpp>
 
 #include "storage/files.h"
@@ -15,6 +17,8 @@ constexpr io::OpenOptions kWriteOptions{.is_writable = true, .should_create = tr
 std::uint64_t get_page_start(std::uint64_t position) {
   return position - (position % io::kBlockSize);
 }
+
+std::string get_extension(const std::string& path) { return path.substr(path.rfind('.')); }
 
 Result<> write_entry(io::File& file, std::uint64_t entry_position, std::uint64_t page_position,
                      Bytes page) {
@@ -105,6 +109,21 @@ std::vector<SavedPage> read_saved_pages(io::Disk& disk, const SegmentName& name)
     }
   }
   return pages;
+}
+
+void remove_expired_pages(io::Disk& disk, const SegmentName& first_retained) {
+  const Result<std::vector<std::string>> file_names = list_names(disk, first_retained.directory);
+  if (!file_names) return;
+  const std::string tail_extension = get_extension(first_retained.get_tail_path());
+  const std::string patch_extension = get_extension(first_retained.get_patch_path());
+  for (const std::string& file_name : *file_names) {
+    if (!file_name.ends_with(tail_extension) && !file_name.ends_with(patch_extension)) continue;
+    Offset base_offset;
+    if (absl::SimpleAtoi(file_name.substr(0, file_name.find('.')), &base_offset.value) &&
+        base_offset < first_retained.base_offset) {
+      (void)disk.remove_path(fmt::format("{}/{}", first_retained.directory, file_name));
+    }
+  }
 }
 
 Result<> patch_segment(io::Disk& disk, const SegmentName& name, BlockScanner& scanner,

@@ -24,6 +24,10 @@ Result<> save_last_page(io::Disk& disk, const SegmentName& name, io::File& file,
 // Omits the pages that it cannot read.
 std::vector<SavedPage> read_saved_pages(io::Disk& disk, const SegmentName& name);
 
+// Removes the saved pages of all base offsets below that of first_retained, which release 1.4.0
+// leaves behind when it removes a segment. It ignores errors, because the next call repeats it.
+void remove_expired_pages(io::Disk& disk, const SegmentName& first_retained);
+
 struct SegmentPatch {
   std::uint64_t position = 0;
   Bytes bytes;

@@ -3,6 +3,7 @@
 #include "base/concatenate.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "storage/segment/saved_pages.h"
 
 namespace vrlog::storage {
 
@@ -378,8 +379,15 @@ void SegmentLog::remove_files(std::vector<SegmentName> names) {
     if (compressor_.is_renaming()) {
       return reader_.wait_for_jobs([this, names] { remove_files(names); });
     }
+    // The saved pages of a missing segment with retained records can serve its repair.
+    const SegmentName first_retained{table_.get_directory(), table_.get_group(),
+                                     std::min(committed_start_, table_.get_first_base_offset())};
     maintenance_queue_->submit_job(
-        [names = std::move(names)](io::Disk& disk) { return remove_segments(disk, names); },
+        [names = std::move(names), first_retained](io::Disk& disk) {
+          return remove_segments(disk, names).map([&] {
+            remove_expired_pages(disk, first_retained);
+          });
+        },
         [this](const Result<>& result) {
           if (!result) listener_.handle_segment_error(result.error());
         });

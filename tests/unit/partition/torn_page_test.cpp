@@ -104,5 +104,27 @@ TEST_P(TornPage, FinishedSegmentKeepsNoSavedPage) {
   EXPECT_TRUE(primary.list_files(".tail").empty());
 }
 
+TEST_P(TornPage, RetentionRemovesOnlyExpiredSavedPages) {
+  const std::string path = primary.list_files().at(0);
+  // No segment has this layout.
+  const std::string orphaned_path =
+      path.substr(0, path.rfind('/')) + "/00000000000000000000.0.patch";
+  ASSERT_TRUE(primary.cache->get_loop().get_disk().open_file(
+      orphaned_path, {.is_writable = true, .should_create = true}));
+  primary.run_tick(20 * 24h);
+  primary.restart_replica();
+  primary.start_view();
+  for (int index = 0; index < 2; ++index) {
+    primary.append_batches(1);
+    ASSERT_TRUE(primary.write_checkpoint());
+  }
+  const std::string retained_path = primary.list_files(".tail").at(1);
+  primary.run_tick(11 * 24h);
+  ASSERT_TRUE(primary.write_checkpoint());
+  world.run_for(1s);
+  EXPECT_TRUE(primary.list_files(".patch").empty());
+  EXPECT_EQ(primary.list_files(".tail"), std::vector{retained_path});
+}
+
 }  // namespace
 }  // namespace vrlog::partition
