@@ -25,3 +25,14 @@ or of which the restored history's has the later membership epoch, because the a
   the displaced history. A report counts as displaced only for a member that the kept group lacks.
 - **Test:** `test_114_partition_founded_twice.py`.
 - **Cost:** 5 bytes for each partition. A revert clears the field, and groups that were founded below format 7 have none, so they keep the bug.
+
+### The kept group has a displaced member (fixed)
+
+- **Found by** the `standby` tester, with the groups on nodes 3, 5, 6 and on nodes 4, 1, 3. The fix of bug 248 already had this gap.
+- **Symptom:** After the merge and `resolve-forks`, the kept group served with two members, but the status said "no primary". Node 3 stayed a learner.
+- **Cause:** Before the merge, the kept group's primary took the other group's replica on node 3 for the successor of its lost member, and started an epoch with it.
+  The merge displaced that replica, so the control primary dropped every report of the group. A primary replaces members only once the assignment has its epoch.
+- **Fix:** A report of a later epoch counts if a majority of its members are in the kept assignment and not displaced. The group then replaces the stopped member as usual.
+  A primary can still adopt such a replica before the merge.
+- **Test:** `tests/unit/control/displaced_group_test.cpp`.
+- **Cost:** None.

@@ -112,11 +112,23 @@ bool ClusterMetadata::is_displaced(GroupId group, const format::Member& member) 
 }
 
 bool ClusterMetadata::is_displaced(GroupId group, const format::Membership& membership) const {
+  const auto is_member_displaced = [&](const format::Member& member) {
+    return is_displaced(group, member);
+  };
+  if (std::ranges::none_of(membership.members, is_member_displaced)) return false;
+  const Assignment* kept = find_assignment(group);
+  if (kept == nullptr) return true;
+  // Before the merge, the kept group can have replaced a member by the displaced replica on that
+  // node. It can remove that replica only once the assignment has the epoch.
+  const auto kept_count = std::ranges::count_if(membership.members, [&](format::Member member) {
+    return kept->membership.contains(member) && !is_member_displaced(member);
+  });
+  if (membership.epoch > kept->membership.epoch &&
+      std::cmp_greater_equal(kept_count, membership.get_majority_size()))
+    return false;
+  // Both groups can have a founder on one disk.
   return std::ranges::any_of(membership.members, [&](const format::Member& member) {
-    if (!is_displaced(group, member)) return false;
-    // Both groups can have a founder on one disk.
-    const Assignment* kept = find_assignment(group);
-    return kept == nullptr || !kept->membership.contains(member);
+    return is_member_displaced(member) && !kept->membership.contains(member);
   });
 }
 
