@@ -266,6 +266,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [415](bug-415-control-plane-overload.md): the control group loses its quorum on an overloaded machine (open).
 - [416 (open)](bug-416-client-hangs-after-restore.md): clients hang after a restore.
 - [417](bug-417-clients-on-silent-node.md): Clients stay on a silent machine (open).
+- [418](bug-418-memory-growth.md): resident memory grows for an hour (open; no leak found).
 - [419](bug-419-disks-that-stop-a-node.md): disks that stop a node.
 - [420](bug-420-hard-ceilings.md): hard ceilings.
 - [421](bug-421-wal-deadlock.md): a short outage between racks deadlocks every WAL.
@@ -352,5 +353,6 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [526](bug-526-interrupted-finalize-message.md): a finalize that a failover interrupted blamed a later change.
 - [527](bug-527-salvage-with-small-wal.md): with a small WAL, salvage seals the partition and then always fails.
 - [528](bug-528-orphaned-saved-pages.md): a rollback to 1.4.0 leaks the saved pages of expired segments.
+- [529](bug-529-archives-accumulate.md): archives accumulate when failed disks return (open).
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.
