@@ -57,6 +57,12 @@ Json confirm_shard(Shard& shard) {
       log_warning("event=restore_confirmed group={} has_durable_record=false", group);
       add_replica(group, Offset{0}, true);
     }
+    for (const GroupId group : set.list_groups()) {
+      const UnusableSegments* segments = set.find_unusable_segments(group);
+      if (segments == nullptr || !segments->needs_salvage()) continue;
+      add_replica(group, Offset{0}, false);
+      confirmed.back()["needs_salvage"] = true;
+    }
   });
   shard.get_replicas()->for_each_replica([&](HostedReplica& replica) {
     const vsr::Replica& protocol = replica.get_protocol();

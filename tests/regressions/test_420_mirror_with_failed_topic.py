@@ -55,8 +55,8 @@ def test_unavailable_topic_of_target(start_cluster):
     source, target = start_cluster(1), start_cluster(3)
     place_topics(target, [1, 3])
     create_topics(source, target, [1, 1])
-    with Follower(source, target, "--topic=other", "--threads=1", "--timeout=3s") as follower:
-        follower.wait_for_report(lambda report: report["lag"] == 0)
+    with Follower(source, target, "--topic=other", "--threads=1") as follower:
+        follower.wait_for_report(lambda report: report["topic_lags"] == {TOPIC: 0, "other": 0})
         target.run_dev("kill", 3)
         source.produce_lines("other", ["new"])
         follower.wait_for_report(lambda report: report["problem"])

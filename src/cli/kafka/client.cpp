@@ -62,7 +62,7 @@ Result<KafkaClient> KafkaClient::create_client(const Arguments& arguments) {
 }
 
 Result<> KafkaClient::run_with_retries(absl::FunctionRef<Result<>()> attempt) {
-  return wait_until_done(timeout_, [&]() -> Result<std::string> {
+  return wait_until_done(std::min(timeout_, max_retry_duration_), [&]() -> Result<std::string> {
     const Result<> result = attempt();
     if (result) return "";
     if (result.error().code != ErrorCode::kUnavailable) return tl::unexpected(result.error());

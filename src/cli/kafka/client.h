@@ -114,6 +114,8 @@ class KafkaClient {
   // are too old to report it.
   Result<std::uint64_t> fetch_max_request_size(const std::set<std::string>& topics);
   void limit_timeout(Duration timeout) { timeout_ = std::min(timeout_, timeout); }
+  // Unlike limit_timeout, it leaves the time for each response as it is.
+  void limit_retry_duration(Duration duration) { max_retry_duration_ = duration; }
   // From now on, a broker that does not know topic has stale metadata, which is retriable.
   void expect_topic(const std::string& topic) { expected_topics_.insert(topic); }
   Result<io::Address> find_leader(const std::string& topic, std::int32_t partition);
@@ -137,6 +139,7 @@ class KafkaClient {
 
   KafkaCredentials credentials_;
   Duration timeout_{};
+  Duration max_retry_duration_ = Duration::max();
   // The bootstrap addresses, followed by those of all brokers seen.
   std::vector<io::Address> addresses_;
   std::size_t failure_count_ = 0;

@@ -11,6 +11,9 @@ namespace vrlog::cli {
 namespace {
 
 constexpr const char* kBootstrapKey = "bootstrap.servers";
+// The retries for one topic block the others, and only a failed session suspends that topic. The
+// next session continues the retries.
+constexpr Duration kMaxSharedRetryDuration = 3s;
 
 // Runs sessions. Each one finds its positions in the target, as a new process would, so a transient
 // error, a crash and a change of the partitions all take the same path.
@@ -177,6 +180,8 @@ Result<> run_mirror(const Arguments& arguments) {
   TRY(load_rdkafka());
   MirrorOptions options = TRY(parse_mirror_options(arguments));
   TargetCluster target = TRY(TargetCluster::create_client(arguments));
+  if (options.should_follow && arguments.get_texts("--topic").size() > 1)
+    target.limit_retry_duration(kMaxSharedRetryDuration);
   MirrorContext context{
       .options = std::move(options), .target = std::move(target), .admin = AdminClient(arguments)};
   const bool is_json_stream = context.options.should_follow && arguments.is_enabled("--json");

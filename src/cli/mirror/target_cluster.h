@@ -17,7 +17,8 @@ struct PartitionRange {
 Result<> check_append_result(const PartitionId& id,
                              const protocol::ProducePartitionResponse& result);
 
-// The Kafka requests that a mirror sends to the target. Each method retries until --timeout.
+// The Kafka requests that a mirror sends to the target. Each method retries until --timeout, or
+// for the time of limit_retry_duration.
 class TargetCluster {
  public:
   using AppendResults = std::map<PartitionId, protocol::ProducePartitionResponse>;
@@ -30,6 +31,7 @@ class TargetCluster {
     return client_.fetch_max_request_size(topics);
   }
   void limit_timeout(Duration timeout) { client_.limit_timeout(timeout); }
+  void limit_retry_duration(Duration duration) { client_.limit_retry_duration(duration); }
   Result<std::int64_t> fetch_end_offset(const PartitionId& id);
   // Returns kUnavailable if the partition does not hold offset.
   Result<RecordIdentity> fetch_identity(const PartitionId& id, std::int64_t offset,

@@ -198,6 +198,10 @@ void ReplicaSet::reconcile_replica(GroupId group) {
     remove_replica(group);
     return;
   }
+  if (slot.unusable_segments) {
+    slot.unusable_segments->survey_members(assignment != nullptr ? assignment->list_member_nodes()
+                                                                 : std::vector<NodeId>());
+  }
   slot.is_archiving_confirmed &= needs_loss_confirmation(slot);
   // Only a working control group knows whether the group still exists.
   if (slot.is_archiving_confirmed && (group == kControlGroup || is_process_registered()))

@@ -215,7 +215,12 @@ std::string ReplicaSet::describe_problem(const Slot& slot) {
   if (needs_loss_confirmation(slot)) {
     return fmt::format(
         "{}; if it is newer than a restored backup, `vrlog node confirm-restore` on this node "
-        "makes it an archive, which `vrlog partition salvage` cannot read",
+        "makes it an archive",
+        vsr::kUnusableWaitReason);
+  }
+  if (slot.unusable_segments && slot.unusable_segments->needs_salvage()) {
+    return fmt::format(
+        "{}; it has records that no running member has, which `vrlog partition salvage` copies",
         vsr::kUnusableWaitReason);
   }
   if (slot.state == SlotState::kUnusable) return vsr::kUnusableWaitReason;

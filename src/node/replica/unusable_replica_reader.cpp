@@ -1,6 +1,7 @@
 #include "node/replica/unusable_replica_reader.h"
 
 #include "node/replica/salvage_source.h"
+#include "partition/partition.h"
 #include "storage/segment/segment_log.h"
 
 namespace vrlog::node {
@@ -28,6 +29,15 @@ Result<SalvageRecords::Reply> UnusableReplicaReader::read_records(io::Disk& disk
     add_entry_batches(entries_, start, reply);
   }
   return reply;
+}
+
+Result<Offset> UnusableReplicaReader::find_readable_end(io::Disk& disk) {
+  if (!stored_range_) stored_range_ = TRY(find_stored_range(disk));
+  Offset end = stored_range_->start < stored_range_->end ? stored_range_->end : Offset{0};
+  for (const format::Entry& entry : entries_) {
+    if (!partition::get_entry_batches(entry).empty()) end = std::max(end, entry.end_offset);
+  }
+  return end;
 }
 
 // Segments and runs hold only committed records.

@@ -14,6 +14,8 @@ class UnusableReplicaReader {
 
   // Answers SalvageRecords, as salvage_source.h describes. Blocks.
   Result<SalvageRecords::Reply> read_records(io::Disk& disk, Offset start);
+  // Returns the end of the last record that read_records can return, or 0 without one. Blocks.
+  Result<Offset> find_readable_end(io::Disk& disk);
 
  private:
   Result<vsr::OffsetRange> find_stored_range(io::Disk& disk);

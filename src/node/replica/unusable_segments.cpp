@@ -1,5 +1,7 @@
 #include "node/replica/unusable_segments.h"
 
+#include <ranges>
+
 #include "base/log.h"
 
 namespace vrlog::node {
@@ -31,10 +33,38 @@ UnusableSegments::UnusableSegments(ReplicaContext& context, storage::SegmentCach
       on_verdict_(std::move(on_verdict)),
       queue_(context.loop.create_disk_queue(io::DiskPriority::kBackground)) {}
 
-bool UnusableSegments::needs_loss_confirmation() const {
+bool UnusableSegments::is_orphaned() const {
   const Duration timeout = kApplyTimeoutFactor * context_.options.replica.failure_timeout;
   return !log_.has_state() &&
          (!last_served_time_ || context_.loop.get_monotonic_time() - *last_served_time_ > timeout);
+}
+
+bool UnusableSegments::has_unique_records() const {
+  if (!salvage_reader_ || member_ends_.empty()) return false;
+  return !readable_end_ || *readable_end_ > std::ranges::max(std::views::values(member_ends_));
+}
+
+void UnusableSegments::survey_members(const std::vector<NodeId>& members) {
+  std::erase_if(member_ends_,
+                [&](const auto& entry) { return std::ranges::count(members, entry.first) == 0; });
+  for (const NodeId node : members) member_ends_.try_emplace(node);
+  if (!salvage_reader_ || members.empty() || !is_orphaned()) return;
+  if (!readable_end_ && !std::exchange(is_reading_end_, true)) {
+    queue_->submit_job(
+        [reader = salvage_reader_](io::Disk& disk) { return reader->find_readable_end(disk); },
+        lifetime_->guard_callback([this](const Result<Offset>& end) {
+          is_reading_end_ = false;
+          if (end) readable_end_ = *end;
+        }));
+  }
+  for (const NodeId node : members) {
+    if (node == context_.options.node_id || readable_end_ == Offset{0}) continue;
+    auto on_reply = [this, node](const Result<ReadRecords::Reply>& reply) {
+      if (member_ends_.contains(node)) member_ends_[node] = reply ? reply->stored.end : Offset{0};
+    };
+    context_.caller.call_replica(node, group_, ReadRecords{.start = Offset{INT64_MAX}},
+                                 lifetime_->guard_callback(on_reply));
+  }
 }
 
 void UnusableSegments::compare_records(NodeId primary) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "node/replica/replica_context.h"
 #include "node/replica/unusable_replica_reader.h"
@@ -27,9 +28,14 @@ class UnusableSegments final : storage::SegmentListener {
     last_served_time_ = now;
     return now - *first_served_time_;
   }
-  // Whether the directory has no durable record, and no primary serves. A restore over existing
-  // files leaves such a directory for each replica that is newer than the backup.
-  bool needs_loss_confirmation() const;
+  // Whether the directory has no durable record, no primary serves, and salvage would lose nothing
+  // by an archive. A restore over existing files leaves such a directory for each replica that is
+  // newer than the backup. So does damage.
+  bool needs_loss_confirmation() const { return is_orphaned() && !has_unique_records(); }
+  // Whether such a directory has readable records beyond those of every running member.
+  bool needs_salvage() const { return is_orphaned() && readable_end_ && has_unique_records(); }
+  // Updates what those two know. members is empty if the group has no assignment.
+  void survey_members(const std::vector<NodeId>& members);
   // Starts a pass over the unverified offsets, unless one is running.
   void compare_records(NodeId primary);
   void allow_salvage(const storage::RecoveredReplica& replica);
@@ -47,6 +53,8 @@ class UnusableSegments final : storage::SegmentListener {
   void handle_backlog_change() override {}
   Offset get_applied_end() const override { return {}; }
 
+  bool is_orphaned() const;
+  bool has_unique_records() const;
   void open_segments(const Result<storage::OffsetInterval>& range);
   void continue_pass();
   void read_chunk(vsr::OffsetRange primary_range);
@@ -70,6 +78,11 @@ class UnusableSegments final : storage::SegmentListener {
   // Only the jobs of queue_ use it.
   std::shared_ptr<UnusableReplicaReader> salvage_reader_;
   SurvivingLog log_;
+  // Absent until survey_members has read it.
+  std::optional<Offset> readable_end_;
+  bool is_reading_end_ = false;
+  // The end offset in each member's last reply, or 0 if it has no running replica.
+  std::map<NodeId, Offset> member_ends_;
   NodeId primary_;
   // The offsets that remain in this pass, and those that the primary failed to read in it.
   std::deque<vsr::OffsetRange> pending_ranges_;
