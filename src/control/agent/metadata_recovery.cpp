@@ -27,12 +27,16 @@ bool adopt_snapshot(MetadataCache& cache, const MetadataDelta& snapshot) {
          cache.apply_deltas({snapshot});
 }
 
-// Asks the sources in turn for metadata of at least version. on_done receives whether the node has
-// adopted and published it.
-void fetch_metadata(AgentContext& context, MetadataCache& cache, std::deque<NodeId> sources,
-                    MetadataVersion version, Function<void(bool)> on_done) {
+// A node, and the lowest version of its metadata that is of use.
+using MetadataSource = std::pair<NodeId, MetadataVersion>;
+
+// Asks the sources in turn. on_done receives whether the node has adopted and published the
+// metadata of one.
+void fetch_metadata(AgentContext& context, MetadataCache& cache, std::deque<MetadataSource> sources,
+                    Function<void(bool)> on_done) {
   if (sources.empty() || context.is_stopped) return on_done(false);
-  const NodeId source = sources.front();
+  const NodeId source = sources.front().first;
+  const MetadataVersion version = sources.front().second;
   sources.pop_front();
   context.transport.call_node<DiscoverReply>(
       source, AdminRequest{std::string(kSnapshotOperation), "{}", version},
@@ -41,7 +45,7 @@ void fetch_metadata(AgentContext& context, MetadataCache& cache, std::deque<Node
        on_done = std::move(on_done)](const Result<DiscoverReply>& reply) mutable {
         if (!reply || !reply->founding_snapshot || context.is_stopped ||
             !adopt_snapshot(cache, *reply->founding_snapshot))
-          return fetch_metadata(context, cache, std::move(sources), version, std::move(on_done));
+          return fetch_metadata(context, cache, std::move(sources), std::move(on_done));
         log_warning("event=metadata_adopted node={} metadata_version={}", source,
                     reply->founding_snapshot->version);
         cache.wait_for_version(version,
@@ -70,16 +74,22 @@ void check_control_nodes(AgentContext& context, MetadataCache& cache, const Cont
   const bool has_new_peer = std::ranges::any_of(nodes, [&](NodeId node) {
     return node != local_node && std::ranges::count(members, node) == 0;
   });
-  std::deque<NodeId> sources;
+  std::deque<MetadataSource> sources;
   // Any other empty node joins through the control primary.
-  if (known != nullptr || contacts.control_nodes.contains(local_node))
-    sources.assign(nodes.begin(), nodes.end());
+  if (known != nullptr || contacts.control_nodes.contains(local_node)) {
+    for (const NodeId node : nodes) sources.emplace_back(node, contacts.version);
+  }
+  // An empty node knows only the control nodes, which can all lack contacts.version. With their
+  // older metadata it is like a restored node.
+  if (known == nullptr && !sources.empty()) {
+    for (const NodeId node : nodes) sources.emplace_back(node, MetadataVersion{1});
+  }
   for (const auto& [id, node] : metadata.nodes) {
     if (sources.size() < kMaxSourceCount && !contacts.control_nodes.contains(id))
-      sources.push_back(id);
+      sources.emplace_back(id, contacts.version);
   }
-  std::erase(sources, local_node);
-  fetch_metadata(context, cache, std::move(sources), contacts.version,
+  std::erase_if(sources, [&](const MetadataSource& source) { return source.first == local_node; });
+  fetch_metadata(context, cache, std::move(sources),
                  [nodes, has_new_peer, on_done = std::move(on_done)](bool is_adopted) mutable {
                    if (!is_adopted && !has_new_peer) return on_done(Result<>());
                    on_done(make_error(
