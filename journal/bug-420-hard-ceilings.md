@@ -22,6 +22,8 @@
 - **Fix:** a following mirror continues without a topic that has diverged or cannot be copied. It reports that as its `problem`, and exits with 1 once no other topic is left.
 - **Second fix:** an unavailable partition kept all topics from starting. After a session has failed, `TopicProber` lists the offsets of each topic on both sides, and the next
   session omits those that fail. A thread repeats that probe, and a new session includes a topic that has returned.
+- **Third fix:** a session failed only after its retries in the target had used up `--timeout`, often twice in a row, so the other topics waited for one to two minutes.
+  With `--follow` and several topics, those retries now last 3 s. A longer outage of a target partition therefore costs a new session.
 - **Cost:** up to 5 s for each unavailable topic before the others start. The lag of all topics is null meanwhile. A source partition that fails during a session
   still pauses the copying of all commits and settings until the next one.
 - **Test:** `test_420_mirror_with_failed_topic.py`.

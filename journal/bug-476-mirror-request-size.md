@@ -7,3 +7,4 @@
 - **Rejected:** to shrink the request after a closed connection, which a crash causes too.
 - **Test:** `test_476_mirror_request_size.py`.
 - **Cost:** one DescribeConfigs for each leader and session. A change to a leader with a lower limit costs one `--timeout`.
+- **Second fix:** the `standby` tester found that a record whose batch fits, but whose request does not, was still repeated. The check now counts the request's fields.

@@ -6,3 +6,4 @@
 - **Fix:** a refused batch is halved, with the same first sequence, and the later ones keep the smaller size.
 - **Test:** `test_527_salvage_with_small_wal.py`.
 - **Cost:** any other final refusal is reported only after the halving has reached one record.
+- **Second fix:** the `standby` tester found the same with a `max_request_size` below 256 KiB. Salvage now reads that limit before the seal.

@@ -149,6 +149,8 @@ Result<> run_salvage(const Arguments& arguments) {
   Producer producer(client, arguments.get_text("--to"));
   TRY(producer.acquire_producer_id());
   const std::size_t max_message_size = TRY(client.get_max_batch_size(arguments.get_text("--to")));
+  const std::size_t max_request_size =
+      TRY(client.fetch_max_request_size({arguments.get_text("--to")}));
   // Sealing is permanent, so it follows every check that can fail.
   Json unsealed_nodes;
   if (!only_node_id) {
@@ -157,8 +159,9 @@ Result<> run_salvage(const Arguments& arguments) {
   }
 
   const auto to_partition = static_cast<std::int32_t>(arguments.get_integer("--to-partition"));
-  TRY(copy_records(reader,
-                   {producer, to_partition, std::min(kMaxBatchSize, max_message_size / 2)}));
+  const std::size_t max_batch_size =
+      std::min({kMaxBatchSize, max_message_size / 2, max_request_size / 2});
+  TRY(copy_records(reader, {producer, to_partition, max_batch_size}));
   if (max_message_size == kTemporarySizeLimit) {
     // The copy is complete, even if the user may not alter the topic.
     if (const Result<> restored = restore_size_limit(client, arguments.get_text("--to"), source);

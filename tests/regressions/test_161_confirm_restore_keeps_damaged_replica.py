@@ -15,7 +15,7 @@ def test_sole_replica_without_durable_record_can_be_salvaged(start_fault_cluster
     wait_until(lambda: len(list_segments(cluster, 4)) >= 2, "a complete segment")
     with kill_nodes(cluster, [4]):
         damage_directory(cluster.get_data_directory(4), "all_record_copies_zeroed", None)
-    wait_for_status_text(cluster, "vrlog partition salvage")
+    wait_for_status_text(cluster, "records that no running member has")
     for _ in range(2):
         output = cluster.run_admin("node", "confirm-restore", node_id=4).stdout
         assert "Confirmed 0 waiting replicas" in output

@@ -34,7 +34,8 @@ def test_diverged_topic(start_cluster):
 
 def check_resumption(follower, failed_cluster, target):
     """Node 3 of failed_cluster is down, and has the topic "other"."""
-    wait_until(lambda: target.consume_lines(TOPIC)[-1] == "last", "the copy")
+    # The timeout is below the default of --timeout.
+    wait_until(lambda: target.consume_lines(TOPIC)[-1] == "last", "the copy", 45)
     follower.wait_for_report(lambda report: 'topic "other"' in (report["problem"] or ""))
     failed_cluster.run_dev("up")
     follower.wait_for_report(lambda report: report["lag"] == 0)

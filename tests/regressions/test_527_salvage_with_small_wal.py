@@ -12,3 +12,13 @@ def test_small_records_are_salvaged(start_cluster, wal_size):
     source.run_admin("partition", "salvage", "events", 0, "--to=saved", "--force",
                      "--bootstrap", target.bootstrap)
     assert target.consume_lines("saved") == values
+
+
+def test_batches_fit_max_request_size(start_cluster):
+    source, target = start_cluster(1), start_cluster(1, max_request_size="128KiB")
+    source.create_topic("events", 1, 1)
+    values = [f"{index:01000}" for index in range(600)]
+    source.produce_lines("events", values)
+    source.run_admin("partition", "salvage", "events", 0, "--to=saved", "--force",
+                     "--bootstrap", target.bootstrap, "--timeout=20s")
+    assert target.consume_lines("saved") == values

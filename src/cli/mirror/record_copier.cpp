@@ -11,6 +11,8 @@ namespace {
 // For all partitions.
 constexpr std::size_t kMaxRoundSize = std::size_t{12} << 20U;
 constexpr std::size_t kPipelinedAppendSize = std::size_t{512} << 10U;
+// The upper bound for a Produce request with one partition, without the topic name and the batches.
+constexpr std::size_t kRequestOverhead = 41;
 
 }  // namespace
 
@@ -164,7 +166,7 @@ Result<> RecordCopier::append_next_records(SourceChunks& chunks) {
     }
     PackedRecords packed = pack_records(chunk, first - chunk.records.begin(),
                                         Offset{position.target_end}, max_append_size_, options_);
-    if (packed.batches.size() > max_request_size_) {
+    if (kRequestOverhead + id.topic.size() + packed.batches.size() > max_request_size_) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{}: the record at offset={} exceeds the target's max_request_size={}",
                         id.describe_partition(), first->offset.value, max_request_size_);
