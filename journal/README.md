@@ -177,6 +177,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [158](bug-158-kafkajs-in-a-drain.md): a drain loses records of an idempotent KafkaJS producer.
 - [159](bug-159-overflow-files-not-scrubbed.md): the scrubber skipped overflow files. [Other suspected disk bugs](suspected-disk-bugs.md) needed no fix.
 - [160](bug-160-fetch-after-two-primary-changes.md): a librdkafka consumer skipped records after two changes of primary.
+- [161](bug-161-confirm-restore-archives-damaged-replica.md): `confirm-restore` archived a damaged replica that only salvage could read.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -354,5 +355,6 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [527](bug-527-salvage-with-small-wal.md): with a small WAL, salvage seals the partition and then always fails.
 - [528](bug-528-orphaned-saved-pages.md): a rollback to 1.4.0 leaks the saved pages of expired segments.
 - [529](bug-529-archives-accumulate.md): archives accumulate when failed disks return (open).
+- [530 (open)](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

@@ -26,7 +26,7 @@ a loss that nobody has seen.
 | The `failover` tester | `tar -x` or `cp -a` over the data directory left the directories of newer replicas. Without a durable record they waited for a primary, and the command ignored them. One without an assignment kept its node unready. | The command makes each an archive once the node has registered, unless a primary serves. The replica then starts as one that the backup lacks. |
 | A test of restores | A sealed partition never served reads again. | The learner of a sealed group can be confirmed like any other. It keeps the seal. |
 
-A durable record that damage has destroyed looks the same as a leftover, and salvage cannot read an archive. The status says so before the command, nothing is deleted,
+A durable record that damage has destroyed looks the same as a leftover, and salvage cannot read an archive. [Bug 161](bug-161-confirm-restore-archives-damaged-replica.md) therefore limits the archiving. Nothing is deleted,
 and the group resumes only after a second confirmation. `vrlog dev` does not confirm a node with such a directory.
 
 ## Test
