@@ -49,6 +49,7 @@ def test_node_without_peers_reports_no_old_partition_count(
         cluster.call_node(3, "cluster.sync_metadata")
     cluster.run_dev("stop", 3)
     cluster.call_node(1, "topic.alter", name="events", partitions=2)
+    wait_until(lambda: len(cluster.list_partitions("events")) == 2, "the second partition")
     cluster.run_dev("kill", 1, 2)
     cluster.start_node(3)
     response = connect_client(cluster, 3).call_api(MetadataRequest[1](["events"]))
