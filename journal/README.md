@@ -355,6 +355,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [527](bug-527-salvage-with-small-wal.md): with a small WAL, salvage seals the partition and then always fails.
 - [528](bug-528-orphaned-saved-pages.md): a rollback to 1.4.0 leaks the saved pages of expired segments.
 - [529](bug-529-archives-accumulate.md): archives accumulate when failed disks return (open).
+- [531](bug-531-permit-after-forgotten-mismatch.md): a change of primary let a roll continue past a digest mismatch.
 - [530 (open)](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

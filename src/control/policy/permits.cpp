@@ -91,6 +91,32 @@ std::string find_retention_blocker(const ClusterView& view, const std::string& b
   return {};
 }
 
+// A group that lacks a member compares no digests, and so holds up no permit.
+bool is_comparing_digests(const ClusterView& view, GroupId group) {
+  const GroupObservation* report = view.find_serving_report(group);
+  return report != nullptr && report->digest_state == DigestState::kPending &&
+         report->in_sync_nodes.size() == report->membership.members.size();
+}
+
+// A new primary knows of no mismatch that its predecessor has found.
+std::string find_digest_blocker(const ClusterView& view, NodeId node, const std::string& build_id) {
+  if (!view.get_mismatched_groups().empty()) {
+    return fmt::format("the state digests of {} differ, so only a rollback is permitted",
+                       view.format_group(*view.get_mismatched_groups().begin()));
+  }
+  const auto runs_build = [&](NodeId member) {
+    const NodeInfo* info = view.get_metadata().find_node(member);
+    return info != nullptr && info->build_id == build_id;
+  };
+  if (runs_build(node)) return {};
+  for (const GroupId group : view.list_groups(node)) {
+    if (is_comparing_digests(view, group) &&
+        std::ranges::any_of(view.find_serving_report(group)->in_sync_nodes, runs_build))
+      return fmt::format("{} has not compared state digests", view.format_group(group));
+  }
+  return {};
+}
+
 std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
                                 const std::string& build_id, const std::string& build_version,
                                 bool is_exempt_from_pause) {
@@ -107,10 +133,9 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
   if (!is_exempt_from_pause && !metadata.roll.pause_reason.empty()) {
     return fmt::format("the roll is paused: {}", metadata.roll.pause_reason);
   }
-  if (!build_id.empty() && build_id != node.previous_build_id &&
-      !view.get_mismatched_groups().empty()) {
-    return fmt::format("the state digests of {} differ, so only a rollback is permitted",
-                       view.format_group(*view.get_mismatched_groups().begin()));
+  if (!build_id.empty() && build_id != node.previous_build_id) {
+    if (std::string blocker = find_digest_blocker(view, node.id, build_id); !blocker.empty())
+      return blocker;
   }
   if (std::string blocker = find_restart_blocker(view, node.id); !blocker.empty()) return blocker;
   if (build_id.empty()) return {};
@@ -125,13 +150,9 @@ bool has_current_reports(const ClusterView& view, NodeId node) {
          view.options.heartbeat_interval;
 }
 
-// A group that lacks a member compares no digests, and so holds up no permit.
 bool has_pending_digests(const ClusterView& view, NodeId node) {
-  return std::ranges::any_of(view.list_groups(node), [&](GroupId group) {
-    const GroupObservation* report = view.find_serving_report(group);
-    return report != nullptr && report->digest_state == DigestState::kPending &&
-           report->in_sync_nodes.size() == report->membership.members.size();
-  });
+  return std::ranges::any_of(view.list_groups(node),
+                             [&](GroupId group) { return is_comparing_digests(view, group); });
 }
 
 bool has_permit_ended(const ClusterView& view, const NodeInfo& node) {

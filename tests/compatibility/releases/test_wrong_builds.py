@@ -70,6 +70,12 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
     def list_mismatches():
         return cluster.get_upgrade_status()["digest_mismatches"]
 
+    def are_primaries_preferred():
+        partitions = cluster.list_partitions("events") + cluster.list_partitions("lines")
+        status = cluster.query_admin("cluster", "status", expected_status=None)
+        return (status["control_primary"] == 1
+                and all(item["leader"] == item["replicas"][0] for item in partitions))
+
     binary = get_binary("1.1.0", "divergent")
     cluster = start_release(RELEASE_1_0)
     cluster.create_topic("lines")
@@ -78,6 +84,8 @@ def test_rollback_restores_state_that_a_build_derived_differently(start_release,
     # Restart permits would stop the build at its first node.
     cluster.run_dev("kill", *wrong_nodes)
     cluster.run_dev("start", "--binary", binary, *wrong_nodes)
+    # These releases forget a mismatch at each change of a primary (bug 531).
+    wait_until(are_primaries_preferred, "the preferred primaries")
     cluster.produce_lines("lines", ["line"])
     wait_until(lambda: "lines" in str(list_mismatches()), "a digest mismatch")
     assert "state digests" in cluster.expect_refused_change("finalize")

@@ -146,6 +146,18 @@ TEST(Permits, OfADeadCanaryEndWithResume) {
   EXPECT_EQ(request_permit(cluster, 5)["state"], "granted");
 }
 
+TEST(Permits, WaitForTheDigestsOfANewPrimaryBesideTheTargetBuild) {
+  ModelCluster cluster(3, 3);
+  cluster.create_topic("events", 1, 3);
+  for (const int node : {1, 2}) cluster.start_node(node, "new", 2);
+  cluster.report_groups();
+  cluster.change_report(kFirstGroup,
+                        [](GroupReport& report) { report.digest_state = DigestState::kPending; });
+  EXPECT_THAT(request_permit(cluster, 3), ContainsText("events/0 has not compared state digests"));
+  cluster.report_groups();
+  EXPECT_EQ(request_permit(cluster, 3)["state"], "granted");
+}
+
 TEST(Permits, AllowOnlyARollbackAfterADigestMismatch) {
   ModelCluster cluster(3, 3);
   cluster.create_topic("events", 1, 3);
