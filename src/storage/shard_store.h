@@ -109,6 +109,10 @@ class ShardStore {
   bool has_write_older_than(MonotonicTime time) const {
     return context_.wal.has_write_older_than(time) || context_.records.has_write_older_than(time);
   }
+  // Rewrites the shard's record, so that has_write_older_than also detects a stall of an idle disk.
+  void start_test_write() {
+    if (!context_.is_closing) context_.write_shard_record(nullptr);
+  }
   std::size_t get_max_entry_size() const { return max_entry_size_; }
   // The end of the durable writes, for heartbeats.
   WalPosition get_wal_position() const {

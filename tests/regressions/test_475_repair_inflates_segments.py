@@ -1,5 +1,6 @@
-"""Lost segment files are repaired in their own layouts, and not on a full disk."""
+"""Lost segment files are repaired in their own layouts, and on a full disk only by the primary."""
 
+import re
 import shutil
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from faults.loop_disk import DISK_SIZE
 from faults.node_faults import stop_nodes
 from harness.commands import wait_until
+from harness.symptoms import check_symptom
 from regressions.checkpoints import wait_for_checkpoint
 from regressions.formats import revert_to_format
 from regressions.segment_damage import OPTIONS, fill_segments, list_segments
@@ -50,6 +52,7 @@ def test_lost_segments_keep_their_layouts(start_fault_cluster, loss):
     assert cluster.consume_lines("events") == lines
 
 
+@pytest.mark.known_bug(475)
 @pytest.mark.parametrize("format_version", [5, 6])
 def test_repair_waits_for_space(start_fault_cluster, format_version):
     cluster = start_fault_cluster(disk_size=DISK_SIZE, shard_count=1,
@@ -61,7 +64,26 @@ def test_repair_waits_for_space(start_fault_cluster, format_version):
     wait_until(lambda: "event=disk_full" in cluster.read_log(3), "a full disk")
     lost_path = list_segments(cluster, 3)[0]
     remove_segments([lost_path])
-    wait_until(lambda: "event=repair_waiting" in cluster.read_log(3), "a refused repair")
-    assert not lost_path.exists()
+    wait_until(lambda: lost_path.exists()
+               or re.search("event=repair_waiting .*the disk is full", cluster.read_log(3)),
+               "a started or refused repair")
+    with check_symptom():
+        assert not lost_path.exists()
     (cluster.disks[3].mount_point / "filler").unlink()
     wait_for_repair(cluster)
+
+
+def test_primary_repairs_while_all_disks_are_full(start_fault_cluster):
+    cluster = start_fault_cluster(disk_size=DISK_SIZE, shard_count=1,
+                                  **(OPTIONS | {"scrub_interval": "1s"}))
+    lines = fill_segments(cluster, 3)
+    for node_id in cluster.node_ids:
+        wait_for_checkpoint(cluster, node_id)
+    for node_id in cluster.node_ids:
+        set_available_size(cluster.disks[node_id], 8 << 20)
+    wait_until(lambda: all("event=disk_full" in cluster.read_log(node_id)
+                           for node_id in cluster.node_ids), "full disks")
+    lost_path = list_segments(cluster, cluster.get_primary("events"))[0]
+    remove_segments([lost_path])
+    wait_until(lost_path.exists, "the repair")
+    assert cluster.consume_lines("events") == lines

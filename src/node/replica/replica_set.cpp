@@ -26,8 +26,7 @@ ReplicaSet::ReplicaSet(const Dependencies& dependencies, const Resources& resour
       segment_cache_(
           resources.loop, dependencies.options.segments,
           [this](std::size_t size) { store_.report_segment_write(size); },
-          [this](const Error& error) { store_.report_no_space(error); },
-          [this] { return store_.is_disk_full(); }),
+          [this](const Error& error) { store_.report_no_space(error); }),
       context_{.options = dependencies.options,
                .loop = resources.loop,
                .network = dependencies.network,

@@ -210,13 +210,19 @@ void ShardReplicas::detect_stalls(MonotonicTime now) {
     return part->stalled_tick_count * options.tick_interval;
   };
   bool has_working_volume = false;
+  bool is_test_write_due = false;
   for (const auto& part : parts_) {
     const bool is_stalled =
         part->replicas.get_context().store.has_write_older_than(now - get_stall_duration(part));
     part->stalled_tick_count = is_stalled ? part->stalled_tick_count + 1 : 0;
     has_working_volume |= get_stall_duration(part) < kMinStallDuration;
+    is_test_write_due |=
+        is_stalled && get_stall_duration(part) % kMinStallDuration < options.tick_interval;
   }
   for (const auto& part : parts_) {
+    // A volume without a pending write would count as working throughout a stall of all.
+    if (is_test_write_due && part->stalled_tick_count == 0)
+      part->replicas.get_context().store.start_test_write();
     // The volumes do not resume in the same tick after a stall of all, so its ticks do not count.
     part->failing_tick_count =
         part->stalled_tick_count == 0 ? 0 : part->failing_tick_count + (has_working_volume ? 1 : 0);

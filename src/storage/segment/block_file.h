@@ -43,7 +43,6 @@ class BlockScanner {
   // A missing file is empty.
   static Result<BlockScanner> open_file(io::Disk& disk, const SegmentName& name);
 
-  std::uint64_t get_file_size() const { return file_size_; }
   std::optional<LocatedBlock> read_block(std::uint64_t position);
   // Returns the first block from cursor.position that has offsets in [cursor.offset, limit).
   std::optional<LocatedBlock> find_block(const Cursor& cursor, Offset limit);

@@ -51,7 +51,6 @@ Result<> write_spliced_copy(io::Disk& disk, const SegmentName& name, BlockScanne
 
 Result<> write_splice(io::Disk& disk, const BlockRepairJob& job, BlockScanner& source,
                       const Splice& splice) {
-  TRY(check_repair_position(job.name, source, splice.start, job.is_disk_full));
   if (splice.is_in_place()) {
     // A missing directory must not look like a failed sync.
     TRY(disk.open_file(job.name.get_data_path(), kWriteOptions));
@@ -108,13 +107,6 @@ void complete_index(SegmentIndex& index, const SegmentIndex& old_index, BlockSca
 }
 
 }  // namespace
-
-Result<> check_repair_position(const SegmentName& name, const BlockScanner& scanner,
-                               std::uint64_t position, bool is_disk_full) {
-  if (!is_disk_full || position < scanner.get_file_size()) return {};
-  return make_error(ErrorCode::kNoSpace, "cannot extend {} at position={}: the disk is full",
-                    name.get_data_path(), position);
-}
 
 Result<RepairResult> BlockRepairJob::operator()(io::Disk& disk) const {
   const Offset start = BatchView(batches).get_base_offset();

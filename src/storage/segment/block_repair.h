@@ -1,6 +1,5 @@
 #pragma once
 
-#include "storage/segment/block_file.h"
 #include "storage/segment/segment_index.h"
 
 namespace vrlog::storage {
@@ -26,10 +25,6 @@ inline Result<RepairResult> make_failed_repair(const Error& error) {
   return RepairResult{.write_result = tl::make_unexpected(error)};
 }
 
-// A repair on a full disk overwrites damage, but appends nothing to a missing or truncated file.
-Result<> check_repair_position(const SegmentName& name, const BlockScanner& scanner,
-                               std::uint64_t position, bool is_disk_full);
-
 // Replaces the damaged blocks of a file of layout 3 that batches cover, and keeps all intact ones.
 // It first corrects each block in their way that needs no peer. Nothing else may write the file.
 // New blocks need not have the size of the old ones: if they do not fit, a copy of the file with
@@ -44,7 +39,6 @@ struct BlockRepairJob {
   std::size_t index_interval = 0;
   // If false, the job returns kUnavailable instead of renaming a copy.
   bool can_replace_file = true;
-  bool is_disk_full = false;
 
   Result<RepairResult> operator()(io::Disk& disk) const;
 };

@@ -35,12 +35,11 @@ void MemoryAccount::evict_items(std::size_t max_size, MonotonicTime min_time) {
 
 SegmentCache::SegmentCache(io::EventLoop& loop, SegmentOptions options,
                            Function<void(std::size_t)> on_write,
-                           Function<void(const Error&)> on_no_space, Function<bool()> is_disk_full)
+                           Function<void(const Error&)> on_no_space)
     : loop_(loop),
       options_(options),
       on_write_(std::move(on_write)),
       on_no_space_(std::move(on_no_space)),
-      is_disk_full_(std::move(is_disk_full)),
       timer_(loop.create_timer([this] { handle_timer(); })) {}
 
 void SegmentCache::report_write(std::size_t size) {

@@ -115,8 +115,7 @@ class SegmentCache {
   // on_write receives the size of the batches of each completed write or repair.
   explicit SegmentCache(io::EventLoop& loop, SegmentOptions options = {},
                         Function<void(std::size_t)> on_write = nullptr,
-                        Function<void(const Error&)> on_no_space = nullptr,
-                        Function<bool()> is_disk_full = nullptr);
+                        Function<void(const Error&)> on_no_space = nullptr);
 
   io::EventLoop& get_loop() const { return loop_; }
   const SegmentOptions& get_options() const { return options_; }
@@ -133,7 +132,6 @@ class SegmentCache {
 
   // The remaining functions are for the segment logs.
   ReadScheduler& get_read_scheduler() { return read_scheduler_; }
-  bool is_disk_full() { return is_disk_full_ && is_disk_full_(); }
   void report_write(std::size_t size);
   void report_no_space(const Error& error) {
     if (on_no_space_) on_no_space_(error);
@@ -178,7 +176,6 @@ class SegmentCache {
   SegmentOptions options_;
   Function<void(std::size_t)> on_write_;
   Function<void(const Error&)> on_no_space_;
-  Function<bool()> is_disk_full_;
   SegmentStatistics statistics_;
   ReadScheduler read_scheduler_{loop_};
   MemoryAccount unwritten_;

@@ -24,7 +24,6 @@ struct SegmentLog::RepairJob {
   Buffer batches;
   // After the write, the job verifies the file up to this offset.
   Offset verify_end;
-  bool is_disk_full = false;
 
   Result<RepairResult> operator()(io::Disk& disk) const {
     const Offset first_offset = BatchView(batches).get_base_offset();
@@ -38,7 +37,6 @@ struct SegmentLog::RepairJob {
     BufferBuilder bytes;
     encode_batches(bytes, name, cursor, {&batches, 1});
     BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
-    TRY(check_repair_position(name, scanner, cursor.position, is_disk_full));
     if (const Result<> written = patch_segment(disk, name, scanner, {cursor.position, bytes});
         !written)
       return make_failed_repair(written.error());
@@ -204,9 +202,8 @@ void SegmentLog::start_repair(SegmentReader::Location location, Buffer batches,
           listener_.handle_segment_error(synced.error());
       });
   if (name.layout != kBlockLayout) {
-    return maintenance_queue_->submit_job(
-        RepairJob{name, location.cursor, batches, verify_end, cache_.is_disk_full()},
-        std::move(on_repaired));
+    return maintenance_queue_->submit_job(RepairJob{name, location.cursor, batches, verify_end},
+                                          std::move(on_repaired));
   }
   compressor_.cancel_rewrite();
   // The writer may remove a segment of unapplied records at any time, and reuse its name.
@@ -216,8 +213,7 @@ void SegmentLog::start_repair(SegmentReader::Location location, Buffer batches,
                      .verify_end = verify_end,
                      .limit = limit,
                      .index_interval = cache_.get_options().index_interval,
-                     .can_replace_file = name.base_offset < listener_.get_applied_end(),
-                     .is_disk_full = cache_.is_disk_full()},
+                     .can_replace_file = name.base_offset < listener_.get_applied_end()},
       std::move(on_repaired));
 }
 
