@@ -327,6 +327,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [476](bug-476-mirror-request-size.md): a mirror with a backlog stalls on a target with a low `max_request_size`.
 - [477](bug-477-fallback-after-overflow.md): a failed upgrade from 1.4.0 left the node down.
 - [478](bug-478-lost-metadata-file.md): a node without its metadata file votes only on its first shard.
+- [479](bug-479-restart-without-space-blocks-metadata.md): after a restart with no free byte, a node applies no metadata.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
