@@ -24,3 +24,9 @@ A reading of the commit history found seven changes that made tests weaker (bugs
 
 The operator compares counts, because a node's statistics name no groups. A group that has lost its peer and does not wait can
 still excuse another that waits without a reason.
+
+## The test of what a boot reads
+
+`test_boot_reads_no_retained_data_and_survives_interruptions` counted every byte that the process read. After many test runs on one machine it failed,
+with 1.4.0 too (10 of 12 runs): a boot reads the witnesses that other nodes have left, which came to 16 MiB. The test now traces the reads and omits
+those files. Its limit is unchanged.

@@ -112,15 +112,21 @@ def test_boot_reads_no_retained_data_and_survives_interruptions(start_fault_clus
         with subprocess.Popen(command) as process:
             time.sleep(milliseconds / 1000)
             process.kill()
-    with subprocess.Popen(command) as process:
+    trace_prefix = cluster.directory / "trace"
+    tracer = ["strace", "--daemonize", "--follow-forks", "--output-separately", "--decode-fds=path",
+              "--string-limit=0", "--trace=read,readv,pread64,preadv,preadv2", "-o", trace_prefix]
+    with subprocess.Popen(tracer + command) as process:
         try:
             wait_until(lambda: cluster.get_pid(1) == process.pid, "the boot")
-            with open(f"/proc/{process.pid}/io") as counters:
-                read_size = int(re.search(r"rchar: (\d+)", counters.read())[1])
+            reads = [(path, int(size)) for trace in cluster.directory.glob("trace.*")
+                     for path, size in re.findall(r"<(.*?)>.* = (\d+)", trace.read_text())]
             assert send_request(cluster.get_admin_address(1), "GET", "/health/live")[0] == 200
         finally:
             process.kill()
+    # A boot also reads the witnesses that other nodes have left on this machine.
+    read_size = sum(size for path, size in reads if not path.endswith(".region"))
     assert 0 < read_size < 24 << 20, "twice wal_size, and a quarter of the retained data"
+    assert any(path.endswith("/wal") for path, _ in reads)
     cluster.start_nodes([1, 2])
     assert cluster.consume_lines("events") == lines
 
