@@ -146,6 +146,7 @@ void PeerGenerationStore::write_file() {
       kFileName, format::encode_value(generations_, PeerGenerations::kFirstVersion),
       [this, written = std::make_shared<const PeerGenerations>(generations_)] {
         is_writing_ = false;
+        durable_generations_ = written;
         publish_(written);
         write_file();
       });
