@@ -329,6 +329,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [478](bug-478-lost-metadata-file.md): a node without its metadata file votes only on its first shard.
 - [479](bug-479-restart-without-space-blocks-metadata.md): after a restart with no free byte, a node applies no metadata.
 - [480](bug-480-stalled-seeds.md): five simulator seeds do not recover.
+- [483](bug-483-retry-of-generation-report.md): a node that rebuilds `peer-generations.frame` can stop hearing its peers.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
