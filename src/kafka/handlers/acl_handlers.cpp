@@ -1,3 +1,4 @@
+#include "base/user_names.h"
 #include "kafka/handlers/change_log.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
@@ -14,46 +15,93 @@ constexpr std::size_t kMaxMatchCount = 10'000;
 // From this version, an ACL may precede the credential of its user.
 constexpr FormatVersion kFirstUserCreationVersion{5};
 
-// The changes of one request, and the parts of its response that depend on each.
-class GrantChanges {
+// The changes of one request, and the parts of its response that depend on each. Those that reduce
+// rights come first, so no user ever has a right that it lacks both before and after the request.
+class GrantChanges : public std::enable_shared_from_this<GrantChanges> {
  public:
   explicit GrantChanges(UserChange::Kind kind) : kind_(kind) {}
 
   void add_change(const std::string& user_name, const Grant& grant, Outcome& result) {
-    results_[{user_name, grant}].push_back(&result);
+    (is_reduction(grant.is_denied) ? reductions_ : extensions_)[{user_name, grant}].push_back(
+        &result);
+  }
+
+  void record_failure(const std::string& principal, bool is_denial, KafkaError error) {
+    if (is_reduction(is_denial)) reduction_errors_.emplace(principal, error);
   }
 
   // response holds the results of add_change.
   template <typename Request>
   void apply_and_respond(const CallPointer& call,
                          std::shared_ptr<typename Request::Response> response) {
+    apply_changes(call, Request::kApi.name, reductions_, [this, call, response] {
+      refuse_unsafe_extensions();
+      apply_changes(call, Request::kApi.name, extensions_,
+                    [call, response] { call->send_response<Request>(*response); });
+    });
+  }
+
+ private:
+  using ResultMap = std::map<std::pair<std::string, Grant>, std::vector<Outcome*>>;
+
+  static void set_results(const std::vector<Outcome*>& results, const Outcome& outcome) {
+    for (Outcome* result : results) {
+      if (result->error == kNoError) *result = outcome;
+    }
+  }
+
+  bool is_reduction(bool is_denial) const {
+    return is_denial == (kind_ == UserChange::Kind::kGrant);
+  }
+
+  void apply_changes(const CallPointer& call, std::string_view operation, const ResultMap& results,
+                     Task on_done) {
     std::vector<UserChange> changes;
-    changes.reserve(results_.size());
+    changes.reserve(results.size());
     const bool creates_user =
         kind_ == UserChange::Kind::kGrant &&
         call->context.backend.get_format_version() >= kFirstUserCreationVersion;
-    for (const auto& [key, results] : results_) {
+    for (const auto& [key, parts] : results) {
       changes.push_back({.kind = kind_,
                          .user_name = key.first,
                          .grant = key.second,
                          .creates_user = creates_user});
     }
     apply_user_changes(
-        call, Request::kApi.name, std::move(changes),
-        [call, response, all_results = std::move(results_)](const std::vector<Outcome>& outcomes) {
-          for (auto outcome = outcomes.begin(); const auto& [key, results] : all_results) {
-            for (Outcome* result : results) {
-              if (result->error == kNoError) *result = *outcome;
-            }
+        call, operation, std::move(changes),
+        [self = shared_from_this(), &results,
+         on_done = std::move(on_done)](const std::vector<Outcome>& outcomes) mutable {
+          for (auto outcome = outcomes.begin(); const auto& [key, parts] : results) {
+            set_results(parts, *outcome);
+            if (outcome->error != kNoError)
+              self->record_failure(make_principal(key.first), key.second.is_denied, outcome->error);
             ++outcome;
           }
-          call->send_response<Request>(*response);
+          on_done();
         });
   }
 
- private:
+  // A reduction that failed may have been the exception to an extension for the same user.
+  void refuse_unsafe_extensions() {
+    if (reduction_errors_.empty()) return;
+    std::erase_if(extensions_, [this](const auto& entry) {
+      const std::string principal = make_principal(entry.first.first);
+      auto failure = principal == kWildcardUser ? reduction_errors_.begin()
+                                                : reduction_errors_.find(principal);
+      if (failure == reduction_errors_.end()) failure = reduction_errors_.find(kWildcardUser);
+      if (failure == reduction_errors_.end()) return false;
+      set_results(entry.second, {failure->second,
+                                 "not changed, because a change of this request that reduces "
+                                 "the rights of the same user has failed"});
+      return true;
+    });
+  }
+
   UserChange::Kind kind_;
-  std::map<std::pair<std::string, Grant>, std::vector<Outcome*>> results_;
+  ResultMap reductions_;
+  ResultMap extensions_;
+  // By principal.
+  std::map<std::string, KafkaError> reduction_errors_;
 };
 
 struct AclTable {
@@ -135,6 +183,7 @@ void plan_deletion(const AclTable& table, const std::set<Acl>& deleted_acls, Del
     result.error = kInvalidRequest;
     result.error_message = fmt::format("vrlog revokes {} only together with {}",
                                        describe_acls({result.acl}), describe_acls(remaining_acls));
+    changes.record_failure(result.acl.principal, entry->second.is_denied, result.error);
     return;
   }
   for (auto entry = first; entry != last; ++entry)
@@ -189,16 +238,17 @@ void handle_request(const CallPointer& call, const CreateAclsRequest& request) {
   response->results.assign(request.acls.size(), refusal);
   if (refusal.error != kNoError) return call->send_response<CreateAclsRequest>(*response);
   const std::set<Acl> allowed_acls = collect_allowed_acls(call->context.backend, request.acls);
-  GrantChanges changes(UserChange::Kind::kGrant);
+  const auto changes = std::make_shared<GrantChanges>(UserChange::Kind::kGrant);
   for (auto result = response->results.begin(); const Acl& acl : request.acls) {
     if (const auto grants = select_grants(acl, allowed_acls)) {
-      plan_grants(call->context.backend, get_user_name(acl.principal), *grants, *result, changes);
+      plan_grants(call->context.backend, get_user_name(acl.principal), *grants, *result, *changes);
     } else {
       *result = {kInvalidRequest, grants.error().message};
+      changes->record_failure(acl.principal, acl.permission == kAclDeny, result->error);
     }
     ++result;
   }
-  changes.apply_and_respond<CreateAclsRequest>(call, response);
+  changes->apply_and_respond<CreateAclsRequest>(call, response);
 }
 
 void handle_request(const CallPointer& call, const DeleteAclsRequest& request) {
@@ -215,11 +265,11 @@ void handle_request(const CallPointer& call, const DeleteAclsRequest& request) {
   for (const AclFilterResult& result : response->results) {
     for (const DeletedAcl& deleted : result.acls) deleted_acls.insert(deleted.acl);
   }
-  GrantChanges changes(UserChange::Kind::kRevoke);
+  const auto changes = std::make_shared<GrantChanges>(UserChange::Kind::kRevoke);
   for (AclFilterResult& result : response->results) {
-    for (DeletedAcl& deleted : result.acls) plan_deletion(table, deleted_acls, deleted, changes);
+    for (DeletedAcl& deleted : result.acls) plan_deletion(table, deleted_acls, deleted, *changes);
   }
-  changes.apply_and_respond<DeleteAclsRequest>(call, response);
+  changes->apply_and_respond<DeleteAclsRequest>(call, response);
 }
 
 }  // namespace vrlog::kafka
