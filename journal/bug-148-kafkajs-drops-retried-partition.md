@@ -31,3 +31,10 @@
   same base sequence, its next may now start at any later one. Only a producer that reuses sequences loses that check. In the tester's script all
   producers then continued, each with 5 duplicates from the abandoned attempt, which 1.4.0 did not store. The test is
   `test_producer_continues_after_abandoned_attempt`.
+- **Fourth fix,** after a review of the third: The search for a batch older than its producer's last five (`DuplicateSearch`) compared only the
+  sequences. With raw requests, other records got the offset of the stored ones, and were not stored. It was not shown with KafkaJS itself. The
+  search now makes the same comparison as the primary (`compare_batches`), and continues behind a batch that differs. Without an equal one, the
+  answer is error 45. A connection keeps a reference to each idempotent batch until its result; speed was not measured. The test is
+  `test_search_beyond_the_last_five_batches_compares_records`.
+- **Expired originals** stay open, and these designs were rejected by reasoning. An error or a second copy would also hit the true retries of every
+  other client. The batch's CRC in the producer's window would identify those, but enlarges every row of the replicated state and of its compact form.

@@ -45,6 +45,33 @@ bool is_header_only(Bytes batch) { return batch.size() < BatchView(batch).get_si
 
 }  // namespace
 
+void compare_batches(io::EventLoop& loop, std::unique_ptr<io::DiskQueue>& queue,
+                     const Buffer& stored, const Buffer& batch,
+                     Function<void(Comparison)> on_done) {
+  if (is_header_only(batch)) {
+    // A topic's codec changes the size, and a retry of KafkaJS changes the timestamp.
+    const BatchView original(stored);
+    const BatchView header(batch);
+    const bool is_similar = header.get_size() == original.get_size() ||
+                            header.get_base_timestamp() == original.get_base_timestamp();
+    return on_done(is_similar ? Comparison::kEqual : Comparison::kDifferent);
+  }
+  if (to_string_view(Bytes(stored).subspan(storage::kBatchHeaderSize)) ==
+      to_string_view(Bytes(batch).subspan(storage::kBatchHeaderSize)))
+    return on_done(Comparison::kEqual);
+  if (!queue) queue = loop.create_disk_queue(io::DiskPriority::kLargeDecompression);
+  queue->submit_job(
+      [stored, batch](io::Disk& /*disk*/) {
+        const std::int32_t record_count =
+            std::min(BatchView(stored).get_record_count(), BatchView(batch).get_record_count());
+        const Result<Checksum> expected = compute_records_checksum(stored, record_count);
+        const Result<Checksum> actual = compute_records_checksum(batch, record_count);
+        if (!expected || !actual) return Comparison::kUnreadable;
+        return *expected == *actual ? Comparison::kEqual : Comparison::kDifferent;
+      },
+      std::move(on_done));
+}
+
 void DuplicateChecker::check_batch(Buffer batch, const ProducerBatch& original,
                                    Responder responder) {
   checks_.push_back({std::move(batch), original, std::move(responder)});
@@ -77,28 +104,8 @@ void DuplicateChecker::compare_records(const Result<Buffer>& stored) {
     const bool has_expired = check.original.base_offset < context_.state.log.start_offset;
     return finish_check(has_expired ? Comparison::kEqual : Comparison::kUnreadable);
   }
-  if (is_header_only(check.batch)) {
-    // A topic's codec changes the size, and a retry of KafkaJS changes the timestamp.
-    const BatchView original(*stored);
-    const BatchView header(check.batch);
-    const bool is_similar = header.get_size() == original.get_size() ||
-                            header.get_base_timestamp() == original.get_base_timestamp();
-    return finish_check(is_similar ? Comparison::kEqual : Comparison::kDifferent);
-  }
-  if (to_string_view(Bytes(*stored).subspan(storage::kBatchHeaderSize)) ==
-      to_string_view(Bytes(check.batch).subspan(storage::kBatchHeaderSize)))
-    return finish_check(Comparison::kEqual);
-  decompression_queue_ = context_.loop.create_disk_queue(io::DiskPriority::kLargeDecompression);
-  decompression_queue_->submit_job(
-      [stored = *stored, batch = check.batch](io::Disk& /*disk*/) {
-        const std::int32_t record_count =
-            std::min(BatchView(stored).get_record_count(), BatchView(batch).get_record_count());
-        const Result<Checksum> expected = compute_records_checksum(stored, record_count);
-        const Result<Checksum> actual = compute_records_checksum(batch, record_count);
-        if (!expected || !actual) return Comparison::kUnreadable;
-        return *expected == *actual ? Comparison::kEqual : Comparison::kDifferent;
-      },
-      [this](Comparison comparison) { finish_check(comparison); });
+  compare_batches(context_.loop, decompression_queue_, *stored, check.batch,
+                  [this](Comparison comparison) { finish_check(comparison); });
 }
 
 void DuplicateChecker::finish_check(Comparison comparison) {

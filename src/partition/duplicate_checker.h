@@ -9,6 +9,15 @@
 
 namespace vrlog::partition {
 
+enum class Comparison : std::uint8_t { kEqual, kDifferent, kUnreadable };
+
+// Compares the keys, values and headers of the common sequences of two batches with one base
+// sequence. If batch is only a header, it must have the size or the base timestamp of stored.
+//
+// on_done runs at once, or after a job on queue, which is created if it is null.
+void compare_batches(io::EventLoop& loop, std::unique_ptr<io::DiskQueue>& queue,
+                     const Buffer& stored, const Buffer& batch, Function<void(Comparison)> on_done);
+
 // Acknowledges a batch as a duplicate only if it has the records of the stored batch with its
 // sequences. After any error KafkaJS uses the sequences of the request again, for other records.
 class DuplicateChecker {
@@ -28,8 +37,6 @@ class DuplicateChecker {
   void stop_leading();
 
  private:
-  enum class Comparison : std::uint8_t { kEqual, kDifferent, kUnreadable };
-
   struct Check {
     Buffer batch;
     ProducerBatch original;

@@ -7,6 +7,7 @@ from harness.symptoms import check_symptom
 from kafka_clients import Driver, build_driver
 from regressions.appends import delete_records
 
+OUT_OF_ORDER_SEQUENCE_NUMBER = 45
 PRODUCER_PROGRAM = """
 const { Kafka } = require("kafkajs");
 (async (bootstrap, prefix, length) => {
@@ -40,6 +41,23 @@ def test_other_records_with_the_same_sequence_are_stored(
         batch = make_batch(values.split(), producer_id, sequence)
         assert client.append_batch(batch) == (0, expected_offset)
     assert cluster.consume_lines("events") == list("abcdef")
+
+
+@pytest.mark.parametrize("compression", ["producer", "zstd"])
+def test_search_beyond_the_last_five_batches_compares_records(
+        start_fault_cluster, connect_client, compression):
+    cluster = start_fault_cluster(1, 1, 1, config={"compression.type": compression})
+    client = connect_client(cluster, 1)
+    producer_id = client.allocate_producer_id()
+    values = [bytes([index]) * 1000 for index in range(8)]
+    # The first two batches have the same sequence.
+    sequences = [0, *range(7)]
+    for offset, (value, sequence) in enumerate(zip(values, sequences)):
+        assert client.append_batch(make_batch([value], producer_id, sequence)) == (0, offset)
+    error, _ = client.append_batch(make_batch([b"other"], producer_id, 0))
+    assert error == OUT_OF_ORDER_SEQUENCE_NUMBER
+    for offset in [0, 1]:
+        assert client.append_batch(make_batch([values[offset]], producer_id, 0)) == (0, offset)
 
 
 @pytest.mark.parametrize("abandoned_values", [b"x", b"x y z"])

@@ -1,10 +1,12 @@
 #include "kafka/connection/duplicate_search.h"
 
+#include "partition/duplicate_checker.h"
 #include "partition/record_batch.h"
 
 namespace vrlog::kafka {
 namespace {
 
+using partition::Comparison;
 using partition::Status;
 
 constexpr std::uint32_t kReadSize = 256 * 1024;
@@ -15,16 +17,19 @@ constexpr std::int64_t kFirstRangeLength = 1024;
 // The log can be read only forwards, so it searches ever longer ranges from the end backwards.
 class DuplicateSearch : public std::enable_shared_from_this<DuplicateSearch> {
  public:
-  DuplicateSearch(vsr::RequestRouter& router, const io::Clock& clock, const BatchIdentity& batch,
+  DuplicateSearch(ServerContext& context, const BatchIdentity& batch, Buffer records,
                   Function<void(partition::AppendReply)> on_done)
-      : router_(router), clock_(clock), batch_(batch), on_done_(std::move(on_done)) {}
+      : context_(context),
+        batch_(batch),
+        records_(std::move(records)),
+        on_done_(std::move(on_done)) {}
 
   void read_log(std::uint32_t max_size) {
     const partition::FetchRequest request{.offset = Offset(position_), .max_size = max_size};
-    router_.submit_request(batch_.group, partition::make_request(request),
-                           [self = shared_from_this(), max_size](const vsr::Reply& reply) {
-                             self->handle_reply(reply, max_size == 0);
-                           });
+    context_.router.submit_request(batch_.group, partition::make_request(request),
+                                   [self = shared_from_this(), max_size](const vsr::Reply& reply) {
+                                     self->handle_reply(reply, max_size == 0);
+                                   });
   }
 
  private:
@@ -44,18 +49,37 @@ class DuplicateSearch : public std::enable_shared_from_this<DuplicateSearch> {
       if (stored->get_producer_epoch() == batch_.producer_epoch &&
           stored->get_base_sequence() == batch_.base_sequence &&
           stored->get_record_count() == batch_.record_count) {
-        return on_done_({.base_offset = stored->get_base_offset(),
-                         .append_time = partition::get_append_time(*stored),
-                         .start_offset = log->start_offset});
+        return compare_candidate(Buffer::copy_from(stored->get_bytes()), log->start_offset);
       }
     }
+    continue_search(log->start_offset);
+  }
+
+  // KafkaJS can have stored several batches with the same sequences and other records.
+  void compare_candidate(const Buffer& stored, Offset start_offset) {
+    const partition::BatchView view(stored);
+    const partition::AppendReply original{.base_offset = view.get_base_offset(),
+                                          .append_time = partition::get_append_time(view),
+                                          .start_offset = start_offset};
+    partition::compare_batches(context_.loop, context_.duplicate_search_queue, stored, records_,
+                               [self = shared_from_this(), original](Comparison comparison) {
+                                 if (comparison == Comparison::kEqual)
+                                   return self->on_done_(original);
+                                 if (comparison == Comparison::kUnreadable)
+                                   return self->on_done_({.status = Status::kRetry});
+                                 self->continue_search(original.start_offset);
+                               });
+  }
+
+  void continue_search(Offset start_offset) {
     if (position_ >= range_end_ && !has_predecessor_) {
       range_end_ = range_start_;
-      position_ = range_start_ = std::max(range_end_ - range_length_, log->start_offset.value);
+      position_ = range_start_ = std::max(range_end_ - range_length_, start_offset.value);
       range_length_ += range_length_ / 2;
     }
     if (position_ >= range_end_) return on_done_({.status = Status::kOutOfOrderSequence});
-    if (clock_.get_monotonic_time() >= deadline_) return on_done_({.status = Status::kRetry});
+    if (context_.loop.get_monotonic_time() >= deadline_)
+      return on_done_({.status = Status::kRetry});
     read_log(kReadSize);
   }
 
@@ -66,10 +90,10 @@ class DuplicateSearch : public std::enable_shared_from_this<DuplicateSearch> {
     return !is_at_or_after(batch_.base_sequence, stored.get_base_sequence());
   }
 
-  vsr::RequestRouter& router_;
-  const io::Clock& clock_;
-  const MonotonicTime deadline_ = clock_.get_monotonic_time() + kSearchTimeout;
+  ServerContext& context_;
+  const MonotonicTime deadline_ = context_.loop.get_monotonic_time() + kSearchTimeout;
   const BatchIdentity batch_;
+  const Buffer records_;
   Function<void(partition::AppendReply)> on_done_;
   // Offsets. The search is at position_ in [range_start_, range_end_).
   std::int64_t range_start_ = 0;
@@ -82,10 +106,10 @@ class DuplicateSearch : public std::enable_shared_from_this<DuplicateSearch> {
 
 }  // namespace
 
-void find_original_batch(vsr::RequestRouter& router, const io::Clock& clock,
-                         const BatchIdentity& batch,
+void find_original_batch(ServerContext& context, const BatchIdentity& batch, Buffer records,
                          Function<void(partition::AppendReply)> on_done) {
-  std::make_shared<DuplicateSearch>(router, clock, batch, std::move(on_done))->read_log(0);
+  std::make_shared<DuplicateSearch>(context, batch, std::move(records), std::move(on_done))
+      ->read_log(0);
 }
 
 }  // namespace vrlog::kafka

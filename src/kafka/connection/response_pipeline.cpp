@@ -222,6 +222,7 @@ void ResponsePipeline::submit_batch(ApiVersion version, const TopicInfo& topic,
                                     const BatchIdentity& batch, Buffer records, bool is_lookup) {
   const std::uint64_t append_number =
       add_append({.batch = batch,
+                  .records = batch.producer_id >= 0 ? records : Buffer(),
                   .batch_size = static_cast<std::uint32_t>(records.size()),
                   .version = version,
                   .is_lookup = is_lookup,
@@ -296,8 +297,8 @@ void ResponsePipeline::handle_append_reply(std::uint64_t append_number, const vs
     const KafkaError error(static_cast<std::int16_t>(result.status));
     complete_append(append_number, is_retriable(error) ? kRequestTimedOut : error, result);
   };
-  find_original_batch(context_.router, context_.loop,
-                      appends_[append_number - first_append_number_].batch, on_done);
+  const PendingAppend& append = appends_[append_number - first_append_number_];
+  find_original_batch(context_, append.batch, append.records, on_done);
 }
 
 void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError error,
@@ -327,6 +328,7 @@ void ResponsePipeline::complete_append(std::uint64_t append_number, KafkaError e
   statistics.pending_append_size -= append.batch_size;
   pending_batch_size_ -= append.batch_size;
   append.is_complete = true;
+  append.records = {};
   append.ticket.reset();
   if (append_number != first_append_number_) return;
 

@@ -48,6 +48,8 @@ class ResponsePipeline {
  private:
   struct PendingAppend {
     BatchIdentity batch;
+    // The encoded batch, while it is idempotent and incomplete.
+    Buffer records;
     MonotonicTime dispatch_time;
     // Positions count all bytes that responses_ has ever held.
     std::uint64_t response_position = 0;

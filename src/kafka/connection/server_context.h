@@ -138,6 +138,8 @@ class ServerContext {
   std::set<std::string> pending_topic_creations;
   // The calls of find_original_batch that are in progress.
   std::uint32_t duplicate_search_count = 0;
+  // Decompresses the batches that those calls compare. Null until the first one.
+  std::unique_ptr<io::DiskQueue> duplicate_search_queue;
   // Every Produce request reuses these, so that it allocates no strings or vectors.
   protocol::ProduceRequest produce_request;
   protocol::ProduceResponse produce_response;
