@@ -26,7 +26,8 @@
   batches until `request_hold_timeout` and answered `NOT_LEADER_OR_FOLLOWER`, after which librdkafka resends without counting a retry. A client
   with a software name now gets `REQUEST_TIMED_OUT` there, in any format. The script then had no inversion, and 405 of 6,985 records failed.
   The test is `test_held_batch_gets_error_that_librdkafka_counts`.
-- **Later change:** The fix of [bug 252](bug-252-retry-after-change-of-node.md) admits a batch at the primary's node by its timestamp. That removes the
-  error of a producer that moves there, and reopens this bug there for a producer whose timestamps decrease.
+- **Reopened and closed again:** A fix of [bug 252](bug-252-retry-after-change-of-node.md) admitted a batch at the primary's node by its timestamp,
+  so a producer whose timestamps decrease was reordered again. A review found it. That rule is removed, and bug 252 has the measurements. The tests are
+  `test_later_batch_with_lower_timestamp_does_not_overtake` and `test_roll_forgets_no_later_batch`, which both fail with the rule.
 - **Open below format 7:** The requests and entries of those formats are frozen, and have no field for the client or its node. A primary of
   1.4.0 stores whatever a node of 1.4.0 forwards. The thresholds of bugs 201 and 202 remain there.

@@ -8,8 +8,8 @@
 - **Fix:** The primary keeps up to 65,536 rows, and the replicated state up to 1,024. A new row inherits the merged one, so later evictions
   do not affect a client that has a row. The errors remain above those limits: a table that forgets a client can only refuse it or risk its
   order, and every snapshot holds all replicated rows.
-- **Second fix:** Since the fix of [bug 252](bug-252-retry-after-change-of-node.md), a batch at the primary's node is refused only if the merged row has a
-  timestamp as high as its own.
+- **Undone:** Admitting a batch at the primary's node by its timestamp avoided the errors there, but
+  [reordered records](bug-252-retry-after-change-of-node.md#timestamps).
 - **Test:** `tests/regressions/test_463_many_client_ids.py`.
-- **Cost:** A row takes 64 bytes: up to 64 KiB in each replica, and 4 MiB in a primary, plus spare capacity. Rows do not expire. Speed was
+- **Cost:** A row takes 48 bytes: up to 48 KiB in each replica, and 3 MiB in a primary, plus spare capacity. Rows do not expire. Speed was
   not measured.

@@ -80,10 +80,10 @@ void AppendHandler::handle_append(const vsr::Request& request, Responder respond
   if (context_.host.is_sealed()) return refuse_batch(batch, responder);
   switch (admit_batch(batch)) {
     case Verdict::kAppend:
-      if (request.origin && !admit_origin(*request.origin, batch))
+      if (request.origin && !admit_origin(*request.origin))
         return responder.send_reply(AppendReply{.status = Status::kOutOfOrderSequence});
       accept_batch(batch, std::move(responder));
-      if (request.origin) record_origin(*request.origin, batch);
+      if (request.origin) record_origin(*request.origin);
       return;
     case Verdict::kDuplicate:
       return resolve_append({request.body, std::move(responder)});
@@ -106,7 +106,7 @@ void AppendHandler::handle_oversized_batch(Bytes batch, Responder responder) {
       {Buffer::copy_from(batch.first(storage::kBatchHeaderSize)), std::move(responder), true});
 }
 
-bool AppendHandler::admit_origin(const vsr::Origin& origin, BatchView batch) {
+bool AppendHandler::admit_origin(const vsr::Origin& origin) {
   auto& [refused, previously_refused] = refused_connections_;
   if (refused.contains(origin.connection_nonce) ||
       previously_refused.contains(origin.connection_nonce))
@@ -118,7 +118,7 @@ bool AppendHandler::admit_origin(const vsr::Origin& origin, BatchView batch) {
     const std::int64_t now_ms = context_.loop.get_monotonic_time().time_since_epoch() / 1ms;
     connect_time = connect_time - (now_ms + 1 - *origin.connect_time_ms);
   }
-  if (!origins_.may_be_overtaken(origin, connect_time, batch.get_max_timestamp())) return true;
+  if (!origins_.may_be_overtaken(origin, connect_time)) return true;
   refused.insert(origin.connection_nonce);
   if (refused.size() == kMaxRefusedConnectionCount) previously_refused = std::exchange(refused, {});
   // Producers that share a client ID could otherwise keep this one out for as long as they are
@@ -128,13 +128,10 @@ bool AppendHandler::admit_origin(const vsr::Origin& origin, BatchView batch) {
   return false;
 }
 
-void AppendHandler::record_origin(const vsr::Origin& origin, BatchView batch) {
-  const BatchOrigin recorded{origin.client_hash, origin.node, batch.get_max_timestamp()};
-  if (entry_origins_.empty() || entry_origins_.back().client_hash != recorded.client_hash ||
-      entry_origins_.back().node != recorded.node)
+void AppendHandler::record_origin(const vsr::Origin& origin) {
+  const BatchOrigin recorded{origin.client_hash, origin.node};
+  if (entry_origins_.empty() || entry_origins_.back() != recorded)
     entry_origins_.push_back(recorded);
-  std::int64_t& max_timestamp = entry_origins_.back().max_timestamp;
-  max_timestamp = std::max(max_timestamp, recorded.max_timestamp);
   origins_.record_batch(recorded, next_offset_, entry_log_time_);
 }
 

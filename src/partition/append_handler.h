@@ -50,9 +50,9 @@ class AppendHandler {
   Status find_mirror_refusal(const vsr::Request& request) const;
   void skip_offsets(std::uint32_t offset_count, Responder responder);
   // Returns false if a later batch of the same producer may have been stored.
-  bool admit_origin(const vsr::Origin& origin, BatchView batch);
+  bool admit_origin(const vsr::Origin& origin);
   // Follows accept_batch.
-  void record_origin(const vsr::Origin& origin, BatchView batch);
+  void record_origin(const vsr::Origin& origin);
   ProducerTable::Verdict admit_batch(BatchView batch);
   // Returns the offset below which the records precede the last undelete of a topic with a shared
   // name, or else 0.

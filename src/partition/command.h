@@ -20,13 +20,12 @@ using LogTime = StrongInteger<struct LogTimeTag, std::int64_t>;
 struct BatchOrigin {
   std::uint64_t client_hash = 0;
   NodeId node;
-  // The highest timestamp that the producer gave to a record.
-  std::int64_t max_timestamp = INT64_MIN;
+
+  bool operator==(const BatchOrigin&) const = default;
 
   static void visit_fields(auto& self, auto& field) {
     field("client_hash", self.client_hash);
     field("node", self.node);
-    field("max_timestamp", self.max_timestamp);
   }
 };
 

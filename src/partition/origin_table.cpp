@@ -2,17 +2,11 @@
 
 namespace vrlog::partition {
 
-OriginTable::Position OriginTable::Position::merge_position(const Position& other) const {
-  Position merged = std::max(*this, other);
-  merged.max_timestamp = std::max(max_timestamp, other.max_timestamp);
-  return merged;
-}
-
 void OriginTable::Row::merge_row(const Row& other) {
-  const NodeId node = other.last < last ? last_node : other.last_node;
-  last_elsewhere = get_last_outside(node).merge_position(other.get_last_outside(node));
-  last = last.merge_position(other.last);
-  last_node = node;
+  const NodeId node = other.last < last ? origin.node : other.origin.node;
+  last_elsewhere = std::max(get_last_outside(node), other.get_last_outside(node));
+  last = std::max(last, other.last);
+  origin.node = node;
 }
 
 OriginTable OriginTable::copy_for_primary() const {
@@ -22,8 +16,9 @@ OriginTable OriginTable::copy_for_primary() const {
 }
 
 std::size_t OriginTable::find_row_index(std::uint64_t client_hash) const {
-  return static_cast<std::size_t>(
-      std::ranges::lower_bound(rows_, client_hash, {}, &Row::client_hash) - rows_.begin());
+  const auto get_hash = [](const Row& row) { return row.origin.client_hash; };
+  return static_cast<std::size_t>(std::ranges::lower_bound(rows_, client_hash, {}, get_hash) -
+                                  rows_.begin());
 }
 
 void OriginTable::evict_rows() {
@@ -39,9 +34,7 @@ void OriginTable::evict_rows() {
 }
 
 void OriginTable::record_batch(const BatchOrigin& origin, Offset end_offset, LogTime log_time) {
-  Row added{.client_hash = origin.client_hash,
-            .last_node = origin.node,
-            .last = {end_offset, log_time, origin.max_timestamp}};
+  Row added{.origin = origin, .last = {end_offset, log_time}};
   const std::size_t index = find_row_index(origin.client_hash);
   if (has_row_at(index, origin.client_hash)) return rows_[index].merge_row(added);
   // An earlier row of this client may have been evicted.
@@ -50,12 +43,10 @@ void OriginTable::record_batch(const BatchOrigin& origin, Offset end_offset, Log
   if (rows_.size() > max_row_count_) evict_rows();
 }
 
-bool OriginTable::may_be_overtaken(const vsr::Origin& origin, LogTime connect_time,
-                                   std::int64_t max_timestamp) const {
+bool OriginTable::may_be_overtaken(const vsr::Origin& origin, LogTime connect_time) const {
   const std::size_t index = find_row_index(origin.client_hash);
   const Row& row = has_row_at(index, origin.client_hash) ? rows_[index] : shared_row_;
   const Position other = row.get_last_outside(origin.node);
-  if (!origin.is_forwarded && max_timestamp > other.max_timestamp) return false;
   if (origin.previous_offset) return other.end_offset > *origin.previous_offset;
   return other.end_offset > Offset{0} && other.log_time >= connect_time;
 }

@@ -12,9 +12,8 @@ namespace vrlog::partition {
 // overtake one of its batches. That batch was stored after the overtaken one's connection was
 // opened, and after all earlier batches of that connection.
 //
-// That also describes the first batch of a producer that has moved to the primary's node. A Kafka
-// leader stores any batch that it receives. The primary stores one that was not forwarded if it has
-// a later timestamp than every record that can have overtaken it.
+// That also describes the first batch of a producer that has moved, which is therefore refused too.
+// Record timestamps cannot tell the two apart, because an application can set them to any value.
 class OriginTable {
  public:
   // The clients that appended least recently share one row, which can only cause more refusals.
@@ -27,8 +26,7 @@ class OriginTable {
   // A batch of origin was stored below end_offset, at log_time.
   void record_batch(const BatchOrigin& origin, Offset end_offset, LogTime log_time);
   // connect_time is a log time at which the connection of origin was not open yet.
-  bool may_be_overtaken(const vsr::Origin& origin, LogTime connect_time,
-                        std::int64_t max_timestamp) const;
+  bool may_be_overtaken(const vsr::Origin& origin, LogTime connect_time) const;
 
   static void visit_fields(auto& self, auto& field) {
     field("rows", self.rows_);
@@ -40,34 +38,28 @@ class OriginTable {
     // 0 if there is no batch.
     Offset end_offset;
     LogTime log_time;
-    // It also covers the earlier batches.
-    std::int64_t max_timestamp = INT64_MIN;
 
     auto operator<=>(const Position&) const = default;
-    Position merge_position(const Position& other) const;
 
     static void visit_fields(auto& self, auto& field) {
       field("end_offset", self.end_offset);
       field("log_time", self.log_time);
-      field("max_timestamp", self.max_timestamp);
     }
   };
 
   struct Row {
-    std::uint64_t client_hash = 0;
-    NodeId last_node;
-    // Those of the last batch, which came through last_node, and of the last of any other node.
+    BatchOrigin origin;
+    // Those of the last batch, which came through origin.node, and of the last of any other node.
     Position last;
     Position last_elsewhere;
 
     Position get_last_outside(NodeId node) const {
-      return node == last_node ? last_elsewhere : last;
+      return node == origin.node ? last_elsewhere : last;
     }
     void merge_row(const Row& other);
 
     static void visit_fields(auto& self, auto& field) {
-      field("client_hash", self.client_hash);
-      field("last_node", self.last_node);
+      field("origin", self.origin);
       field("last", self.last);
       field("last_elsewhere", self.last_elsewhere);
     }
@@ -76,7 +68,7 @@ class OriginTable {
   // Returns the index at which the row of client_hash is, or would be inserted.
   std::size_t find_row_index(std::uint64_t client_hash) const;
   bool has_row_at(std::size_t index, std::uint64_t client_hash) const {
-    return index < rows_.size() && rows_[index].client_hash == client_hash;
+    return index < rows_.size() && rows_[index].origin.client_hash == client_hash;
   }
   // Merges the oldest eighth of rows_ into shared_row_, so that the scan is amortized.
   void evict_rows();

@@ -39,28 +39,30 @@ def test_briefly_delayed_batch_is_not_overtaken(start_fault_cluster, connect_cli
 
 
 def test_roll_forgets_no_later_batch(start_fault_cluster, connect_client):
-    """The batch is older than the one through the other node, and is delayed for the roll."""
+    """A node cannot tell a batch that is sent after the roll from one that is delayed that long."""
     cluster = start_fault_cluster(partition_count=1)
     primary_id = cluster.get_primary("events")
     clients = [connect_client(cluster, primary_id, client_id=CLIENT_ID) for _ in range(2)]
     clients[0].append_batch(make_batch([b"initial"]))
-    delayed_batch = make_batch([b"first"])
     later_offset = append_values(cluster, primary_id % 3 + 1, [b"second"], CLIENT_ID)
     for node_id in cluster.node_ids:
         upgrade_node(cluster, node_id, VRLOG)
     for client in clients:
-        client.send_batch(delayed_batch)
+        client.send_batch(make_batch([b"first"]))
         check_not_overtaken(client, later_offset)
 
 
-@pytest.mark.known_bug(204, is_race=True)
-def test_later_batch_with_lower_timestamp_does_not_overtake(start_fault_cluster, connect_client):
+@pytest.mark.parametrize("clock_offset_ms", [0, 3_600_000])
+def test_later_batch_with_lower_timestamp_does_not_overtake(
+        start_fault_cluster, connect_client, clock_offset_ms):
+    """With clock_offset_ms=0, the delayed batch's timestamp looks like the time of its sending."""
     cluster = start_fault_cluster(partition_count=1)
     primary_id = cluster.get_primary("events")
     client = connect_client(cluster, primary_id, client_id=CLIENT_ID)
-    delayed_batch = encode_records([(None, b"first")], -1, -1, int(time.time() + 3600) * 1000)
     later_offset = append_values(cluster, primary_id % 3 + 1, [b"second"], CLIENT_ID)
-    client.send_batch(delayed_batch)
+    time.sleep(0.01)
+    timestamp = time.time_ns() // 1_000_000 + clock_offset_ms
+    client.send_batch(encode_records([(None, b"first")], -1, -1, timestamp))
     check_not_overtaken(client, later_offset)
 
 

@@ -61,8 +61,8 @@ def test_healthy_cluster_refuses_no_batch(start_fault_cluster, driver_build_dire
     assert len(cluster.consume_lines("events")) == expected_count
 
 
-@pytest.mark.parametrize("is_forwarded", [
-    False, pytest.param(True, marks=pytest.mark.known_bug(463, is_race=True))])
+@pytest.mark.known_bug(463, is_race=True)
+@pytest.mark.parametrize("is_forwarded", [False, True])
 def test_roll_refuses_no_batch(start_fault_cluster, connect_client, is_forwarded):
     cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
     primary_id = wait_for_preferred_primary(cluster)

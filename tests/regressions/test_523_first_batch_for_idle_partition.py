@@ -15,8 +15,8 @@ from regressions.primaries import wait_for_preferred_primary
 CLIENT_ID = "producer"
 
 
-@pytest.mark.parametrize("is_forwarded", [
-    False, pytest.param(True, marks=pytest.mark.known_bug(523, is_race=True))])
+@pytest.mark.known_bug(523, is_race=True)
+@pytest.mark.parametrize("is_forwarded", [False, True])
 def test_first_batch_after_roll_is_stored(start_fault_cluster, connect_client, is_forwarded):
     cluster = start_fault_cluster(partition_count=1, failure_timeout="1500ms")
     primary_id = wait_for_preferred_primary(cluster)

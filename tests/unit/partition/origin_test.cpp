@@ -87,7 +87,7 @@ TEST_F(Origins, NewRowInheritsTheEvictedOne) {
   record_batch(0, 1);
   vsr::Origin overtaken = open_connection(0, 1);
   overtaken.previous_offset = Offset{0};
-  EXPECT_TRUE(table.may_be_overtaken(overtaken, {}, 0));
+  EXPECT_TRUE(table.may_be_overtaken(overtaken, {}));
 }
 
 TEST_F(Origins, ForwardedProducerDoesNotStarveDirectOne) {
@@ -100,24 +100,19 @@ TEST_F(Origins, ForwardedProducerDoesNotStarveDirectOne) {
   EXPECT_TRUE(try_append(primary, direct));
 }
 
-TEST_F(Origins, LaterTimestampAdmitsOnlyBatchThatIsNotForwarded) {
-  vsr::Origin direct = open_connection(1, 1, false);
-  vsr::Origin delayed = open_connection(1, 1, false);
+TEST_F(Origins, LaterTimestampAdmitsNoBatch) {
+  vsr::Origin unused = open_connection(1, 1, false);
+  vsr::Origin used = open_connection(1, 1, false);
   vsr::Origin forwarded = open_connection(1, 2);
-  ASSERT_TRUE(try_append(primary, delayed, 1000));
+  ASSERT_TRUE(try_append(primary, used, 1000));
   vsr::Origin moved = open_connection(1, 3);
   ASSERT_TRUE(try_append(primary, moved, 2000));
-  ASSERT_TRUE(try_append(primary, moved, 1500));
   backup.copy_entries_from(primary);
   backup.start_view();
   backup.set_format(vsr::Origin::kFirstVersion.value);
   for (TestReplica* replica : {&primary, &backup}) {
-    EXPECT_FALSE(try_append(*replica, delayed, 2000));
-    // The successor of a refused batch.
-    EXPECT_FALSE(try_append(*replica, delayed, 3000));
-    EXPECT_FALSE(try_append(*replica, forwarded, 3000));
-    vsr::Origin connection = direct;
-    EXPECT_TRUE(try_append(*replica, connection, 2001));
+    for (vsr::Origin connection : {forwarded, used, unused})
+      EXPECT_FALSE(try_append(*replica, connection, 3000));
   }
 }
 
