@@ -12,5 +12,12 @@
   epoch, and now expects the error. The tester's load, at a load average near 200, had no skip in 71 faults of
   single nodes, and one in 41 faults that included kills of all nodes. That one was not traced.
 - **Cost:** a consumer that lags refreshes its metadata and backs off at the change of primary, and no longer at the end of its epoch.
-- **Limit:** by reading, the client's race remains as with Kafka, for a Fetch whose epoch is current when the primary answers it.
+- **Open:** the client's race remains for a Fetch whose epoch is current when the primary answers it. `test_160_fetch_response_during_validation.py`,
+  an expected failure, showed it with librdkafka 2.16.0 in 40 of 40 runs. It delays packets so that the client sends OffsetForLeaderEpoch, and then
+  reads the Fetch response, a Metadata response and the epoch's end, in that order. The Metadata response replaces the position that is being
+  validated (`rktp_offset_validation_pos`), so the true end of the older epoch looks like a truncation. Without that response, two runs skipped nothing.
+  By reading, a Kafka broker gives the same answers, and `auto.offset.reset=error` turns the skip into an error. Whether the tester's last skip
+  had this cause is unknown.
   Reporting the end of the log as the end of every epoch would close it, but is a false answer that hides the truncation by a restore.
+  A retriable error for an OffsetForLeaderEpoch that follows records of a later epoch on its connection was not tried. That state would have to
+  survive a takeover, and does not cover a validation at another node.

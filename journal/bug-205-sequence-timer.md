@@ -16,3 +16,13 @@
   creation would need the counter of every node, also of one that is cut off. A primary also forgets producers without a trace in a
   restore, after a revert below format 4, and beyond 1,024 expired blocks. Never accepting would stall those for good. The idea was
   therefore not built. The bug loses and reorders no acknowledged record, because the first batch gets an error.
+- **Second attempt:** Never accepting where nothing suggests a forgotten producer: from format 4, with no expired ID that covers it, no other
+  topic of that name, and no raised leader epoch, which marks a deleted topic or a restore. It was built and not committed.
+
+  | Case, one run each | With the timer | With the attempt |
+  |---|---|---|
+  | The first batch is 33 s late in a new cluster | Error 45 | Stored at offset 0 |
+  | An idempotent librdkafka producer is idle while its topic is purged and recreated at format 3, and the cluster is upgraded and finalized | Its next record is stored after 30 s | It fails after its whole `message.timeout.ms` of 50 s |
+
+  A partition does not record whether its history includes an older format, so it cannot know that it has forgotten nobody. The attempt would
+  turn an error after a rare delay into a permanent stall without any fault, and would not help any topic created after a cluster's first purge.
