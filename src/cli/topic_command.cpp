@@ -155,7 +155,8 @@ Command make_topic_command() {
       {"new_name",
        {.name = "--as", .description = "Restore it under this name.", .placeholder = "NAME"}},
       {"force",
-       {"--force", "With --as: do not wait for nodes that are stopped.", ValueType::kFlag}}};
+       {"--force", "The name has no running client. With --as: do not wait for stopped nodes.",
+        ValueType::kFlag}}};
   return make_admin_group(
       "topic", "Manage topics.",
       {{"topic.create", "Create a topic, by default with 1 partition of 3 replicas.", definition,

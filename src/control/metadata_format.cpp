@@ -13,6 +13,9 @@ void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
   if (version < kFirstFoundingBranchVersion) {
     for (auto& [group, assignment] : snapshot.assignments) assignment.founding_branch.reset();
   }
+  if (version < kFirstMinRecordEpochVersion) {
+    for (TopicDefinition& topic : snapshot.topics) topic.min_record_epoch = {};
+  }
   if (!kMinLeaderEpochVersions.contains(version)) {
     snapshot.min_leader_epoch.reset();
     for (TopicDefinition& topic : snapshot.topics) topic.min_leader_epoch = {};

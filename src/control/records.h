@@ -128,6 +128,7 @@ struct Assignment {
 };
 
 inline constexpr format::VersionRange kMinLeaderEpochVersions{.min = FormatVersion{4}};
+inline constexpr FormatVersion kFirstMinRecordEpochVersion{7};
 
 struct TopicDefinition {
   TopicId id;
@@ -138,6 +139,9 @@ struct TopicDefinition {
   FormatVersion format_version = format::kFormat1;
   // A primary whose partition has a lower leader epoch raises it.
   LeaderEpoch min_leader_epoch;
+  // Clients see it in place of each lower leader epoch of a record, which another topic of this
+  // name may have used too. At most min_leader_epoch.
+  LeaderEpoch min_record_epoch;
 
   bool is_internal() const { return id < kFirstUserTopic; }
 
@@ -148,6 +152,7 @@ struct TopicDefinition {
     field("settings", self.settings);
     field("format_version", self.format_version);
     field("min_leader_epoch", self.min_leader_epoch, kMinLeaderEpochVersions);
+    field("min_record_epoch", self.min_record_epoch, {.min = kFirstMinRecordEpochVersion});
   }
 };
 

@@ -15,6 +15,8 @@ constexpr const char* kFencedNodesKey = "@deleted.fenced.nodes";
 constexpr const char* kStoppedKey = "@deleted.stopped";
 constexpr const char* kDisplacedReplicasKey = "@displaced.replicas";
 constexpr const char* kSharedNameKey = "@shared.name";
+constexpr const char* kSharedEpochsKey = "@shared.epochs";
+constexpr const char* kRenamedKey = "@renamed";
 
 std::string make_previous_key(std::string_view name) { return fmt::format("@previous.{}", name); }
 
@@ -87,6 +89,19 @@ void add_displaced_replicas(const std::set<Incarnation>& incarnations, TopicSett
 bool load_shared_name(const TopicSettings& settings) { return settings.contains(kSharedNameKey); }
 
 void mark_shared_name(TopicSettings& settings) { settings[kSharedNameKey] = "true"; }
+
+bool load_shared_epochs(const TopicSettings& settings) {
+  return settings.contains(kSharedEpochsKey);
+}
+
+void store_shared_epochs(bool has_shared_epochs, TopicSettings& settings) {
+  settings.erase(kSharedEpochsKey);
+  if (has_shared_epochs) settings[kSharedEpochsKey] = "true";
+}
+
+bool load_renamed(const TopicSettings& settings) { return settings.contains(kRenamedKey); }
+
+void mark_renamed(TopicSettings& settings) { settings[kRenamedKey] = "true"; }
 
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name) {
   const std::int64_t limit = get_integer_setting(settings, name);

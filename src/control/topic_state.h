@@ -45,6 +45,12 @@ void add_displaced_replicas(const std::set<Incarnation>& incarnations, TopicSett
 // Whether another topic has had this topic's name while it was deleted.
 bool load_shared_name(const TopicSettings& settings);
 void mark_shared_name(TopicSettings& settings);
+// Whether such a topic may have used the same leader epochs, since this one was last deleted.
+bool load_shared_epochs(const TopicSettings& settings);
+void store_shared_epochs(bool has_shared_epochs, TopicSettings& settings);
+// Whether the topic has had another name.
+bool load_renamed(const TopicSettings& settings);
+void mark_renamed(TopicSettings& settings);
 
 // Returns the limit that partitions apply now for "retention.ms" or "retention.bytes".
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name);

@@ -43,6 +43,8 @@ struct TopicInfo {
   bool has_unknown_partitions = false;
   // The formats of the cluster and of the topic let its partitions check each vsr::Origin.
   bool checks_origins = false;
+  // Clients see it in place of each lower leader epoch of a record.
+  LeaderEpoch min_record_epoch;
 };
 
 struct PartitionInfo {

@@ -64,7 +64,8 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
         .is_mirror_target = is_mirror_target,
         .compression = is_mirror_target ? std::nullopt : find_topic_compression(topic->settings),
         .checks_origins =
-            std::min(topic->format_version, get_format_version()) >= vsr::Origin::kFirstVersion};
+            std::min(topic->format_version, get_format_version()) >= vsr::Origin::kFirstVersion,
+        .min_record_epoch = topic->min_record_epoch};
     has_recompressing_topic_ |= info.compression.has_value();
     topics_by_name_[info.name] = &info;
   }

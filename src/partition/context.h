@@ -24,6 +24,9 @@ struct Context {
   LeadershipEvidence leadership;
 
   bool is_disk_full() const { return host.is_disk_full() || segments.is_out_of_space(); }
+  LeaderEpoch get_visible_epoch(LeaderEpoch epoch) const {
+    return std::max(epoch, config.min_record_epoch);
+  }
   LogTime get_log_time() const {
     return LogTime{(clock.get_monotonic_time() - log_time_origin) / 1ms};
   }

@@ -10,6 +10,20 @@ constexpr Duration kMaxWait = 5min;
 // During a slower commit, a successor may have taken over and deleted the records.
 constexpr Duration kMaxUnconfirmedCommitDuration = 100ms;
 
+// Returns batches with min_epoch in place of each lower leader epoch, which their CRC omits.
+Buffer raise_batch_epochs(Buffer batches, LeaderEpoch min_epoch) {
+  if (batches.empty() || BatchView(batches).get_leader_epoch() >= min_epoch) return batches;
+  BufferBuilder output(batches.size());
+  output.append(batches);
+  Bytes remaining = batches;
+  while (const auto batch = storage::take_batch(remaining)) {
+    std::uint8_t* header = output.end() - remaining.size() - batch->get_size();
+    batch_field::PartitionLeaderEpoch::store(header,
+                                             std::max(batch->get_leader_epoch(), min_epoch).value);
+  }
+  return output.finish();
+}
+
 }  // namespace
 
 FetchHandler::FetchHandler(Context& context)
@@ -116,7 +130,8 @@ void FetchHandler::handle_read(FetchId id, Offset read_limit, Result<Buffer> bat
       suspend_fetch(fetch->second, request.min_size - batches->size())) {
     return;
   }
-  finish_fetch(fetch, Status::kOk, *std::move(batches));
+  finish_fetch(fetch, Status::kOk,
+               raise_batch_epochs(*std::move(batches), context_.config.min_record_epoch));
 }
 
 bool FetchHandler::suspend_fetch(PendingFetch& fetch, std::size_t missing_size) {
@@ -162,7 +177,7 @@ void FetchHandler::finish_fetch(Iterator fetch, Status status, Buffer batches) {
 FetchReply FetchHandler::make_reply(Status status) const {
   const LogState& log = context_.state.log;
   return {.status = status,
-          .leader_epoch = log.get_leader_epoch(),
+          .leader_epoch = context_.get_visible_epoch(log.get_leader_epoch()),
           .start_offset = log.get_low_watermark(),
           .end_offset = log.end_offset};
 }

@@ -19,9 +19,10 @@ ListOffsetReply find_record_by_time(const Result<Buffer>& batch, Offset start,
   return reply;
 }
 
-// Returns whether epoch was used by another topic of this name while this one was deleted.
-// previous_epoch is the log's highest epoch at or below it.
+// Returns whether epoch was used by another topic of this name. previous_epoch is the log's highest
+// visible epoch at or below it.
 bool is_foreign_epoch(const Context& context, LeaderEpoch epoch, LeaderEpoch previous_epoch) {
+  if (epoch < context.config.min_record_epoch) return true;
   // The log omits its own epochs that have no records. Those of the next topic start 100 higher.
   constexpr std::int32_t kMaxEmptyEpochCount = 50;
   // An epoch below the host's minimum continued this log before a restore.
@@ -33,7 +34,11 @@ bool is_foreign_epoch(const Context& context, LeaderEpoch epoch, LeaderEpoch pre
 
 template <typename Body>
 void OffsetHandler::finish_query(std::uint64_t id, Body reply) {
-  reply.leader_epoch = context_.state.log.get_leader_epoch();
+  reply.leader_epoch = context_.get_visible_epoch(context_.state.log.get_leader_epoch());
+  if constexpr (std::is_same_v<Body, ListOffsetReply>) {
+    if (reply.offset >= Offset{0})
+      reply.offset_epoch = context_.get_visible_epoch(reply.offset_epoch);
+  }
   if (auto node = queries_.extract(id)) node.mapped().responder.send_reply(reply);
 }
 
@@ -140,16 +145,18 @@ void OffsetHandler::finish_time_query(ListOffsetReply reply) {
 void OffsetHandler::run_query(std::uint64_t id, EpochEndRequest request) {
   const LogState& log = context_.state.log;
   EpochEndReply reply;
-  if (request.epoch >= LeaderEpoch{0} && request.epoch <= log.get_leader_epoch()) {
+  if (request.epoch >= LeaderEpoch{0} &&
+      request.epoch <= context_.get_visible_epoch(log.get_leader_epoch())) {
     const auto next = std::ranges::upper_bound(log.epochs, request.epoch, {}, &EpochStart::epoch);
-    reply.epoch = next == log.epochs.begin() ? request.epoch : std::prev(next)->epoch;
+    reply.epoch = context_.get_visible_epoch(next == log.epochs.begin() ? request.epoch
+                                                                        : std::prev(next)->epoch);
     reply.end_offset = next == log.epochs.end()
                            ? log.end_offset
                            : std::max(next->start_offset, log.get_low_watermark());
     if (is_foreign_epoch(context_, request.epoch, reply.epoch)) {
       // The client's log has no record in common with this one.
       reply.end_offset = log.get_low_watermark();
-      reply.epoch = log.find_epoch_of_offset(reply.end_offset);
+      reply.epoch = context_.get_visible_epoch(log.find_epoch_of_offset(reply.end_offset));
     }
   }
   finish_query(id, reply);

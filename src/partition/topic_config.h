@@ -30,6 +30,8 @@ struct TopicConfig {
   bool has_shared_name = false;
   // Exceeds the leader epochs that clients remember from a deleted topic of this name.
   LeaderEpoch min_leader_epoch;
+  // Replies have it in place of every lower epoch. Such an epoch in a request is another topic's.
+  LeaderEpoch min_record_epoch;
 
   bool operator==(const TopicConfig&) const = default;
 };

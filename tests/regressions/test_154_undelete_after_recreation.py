@@ -5,7 +5,6 @@ from kafka.protocol.types import Array, Int16, Int32, Int64, String
 
 from faults.node_client import define_request, make_batch
 from harness.commands import wait_until
-from harness.symptoms import check_symptom
 from regressions.appends import append_values
 from regressions.formats import revert_to_format
 from regressions.test_147_fetch_with_stale_epoch import FENCED_LEADER_EPOCH, fetch_partition
@@ -64,8 +63,9 @@ def test_consumer_of_recreated_topic_starts_over(start_fault_cluster, connect_cl
         assert fetch_partition(client, offset, recreated_epoch) == (FENCED_LEADER_EPOCH, b"")
 
 
-@pytest.mark.known_bug(154, is_race=True)
-def test_consumer_starts_over_below_format_4(start_fault_cluster, connect_client):
+@pytest.mark.parametrize("is_purged", [False, True])
+def test_undelete_below_format_4_is_refused_until_finalize(
+        start_fault_cluster, connect_client, is_purged):
     cluster = start_fault_cluster(1, 1, 1)
     revert_to_format(cluster, 3)
     client = connect_client(cluster, 1)
@@ -73,11 +73,20 @@ def test_consumer_starts_over_below_format_4(start_fault_cluster, connect_client
     deleted_name = recreate_topic(cluster)
     append_values(cluster, 1, [b"recreated"] * 5)
     recreated_epoch = fetch_first_epoch(client)
+    recreated_id = cluster.query_admin("topic", "delete", "events")["topic_id"]
+    if is_purged:
+        cluster.run_admin("topic", "delete", f"@deleted:events:{recreated_id}", "--purge")
+
+    refusal = cluster.run_admin("topic", "undelete", deleted_name, expected_status=1)
+    assert "vrlog upgrade finalize" in refusal.stderr
+    cluster.run_admin("upgrade", "finalize")
+    cluster.run_admin("topic", "undelete", deleted_name)
+    assert fetch_epoch_end(client, recreated_epoch) == 0
+
+    # No other topic has the name during this deletion, so consumers keep their positions.
+    restored_epoch = fetch_first_epoch(client)
     restore_topic(cluster, deleted_name)
-    append_values(cluster, 1, [b"restored"])
-    end_offset = fetch_epoch_end(client, recreated_epoch)
-    with check_symptom():
-        assert end_offset == 0
+    assert fetch_epoch_end(client, restored_epoch) == 10
 
 
 def test_producer_continues_its_sequence(start_fault_cluster, connect_client):

@@ -107,7 +107,8 @@ Result<Json> undelete_topic(ClusterView& view, const Arguments& arguments) {
   const Topic& topic = *topics.front();
   const std::string new_name =
       TRY(arguments.get_value("new_name", std::string(get_original_name(topic.name))));
-  TRY(check_new_name(view, topic, new_name, TRY(arguments.get_value("force", false))));
+  const bool is_forced = TRY(arguments.get_value("force", false));
+  TRY(check_new_name(view, topic, new_name, is_forced));
   // A deleted topic does not block a revert.
   if (const FormatVersion version =
           std::min(topic.format_version, view.get_metadata().get_format_version());
@@ -117,6 +118,7 @@ Result<Json> undelete_topic(ClusterView& view, const Arguments& arguments) {
                       "format version {} lacks; run `vrlog upgrade finalize`",
                       name, version);
   }
+  if (!is_forced) TRY(check_consumers_can_follow(view, topic, new_name));
   restore_topic(view, topic, new_name);
   return make_topic_json(view, *view.get_metadata().find_topic(topic.id), topic.partitions.size());
 }

@@ -25,6 +25,46 @@ LeaderEpoch get_unused_leader_epoch(const ClusterView& view, const Topic& topic)
   return std::min(epoch + kLeaderEpochMargin, kMaxMinLeaderEpoch);
 }
 
+// Returns the minimum for all names once topic has left its name. Empty below its format version.
+std::optional<LeaderEpoch> find_next_min_leader_epoch(const ClusterView& view, const Topic& topic) {
+  if (!view.can_use_format(kMinLeaderEpochVersions.min)) return std::nullopt;
+  return std::max(view.get_metadata().min_leader_epoch, get_unused_leader_epoch(view, topic));
+}
+
+bool can_topic_use_format(const ClusterView& view, const Topic& topic, FormatVersion version) {
+  return view.can_use_format(version) && topic.format_version >= version;
+}
+
+// Whether clients see leader epochs of topic that an earlier topic of its name may have used.
+bool may_reuse_epochs(const Topic& topic) {
+  return (load_renamed(topic.settings) ? topic.min_record_epoch : topic.min_leader_epoch) ==
+         LeaderEpoch{};
+}
+
+// The metadata records neither the name of a removed topic nor the earlier name of a renamed one.
+bool has_forgotten_names(const ClusterMetadata& metadata) {
+  const auto known_count = std::ranges::count_if(metadata.topics, [](const auto& entry) {
+    return !entry.second->is_internal() && !load_renamed(entry.second->settings);
+  });
+  return std::cmp_less(known_count, metadata.next_topic_id.value - kFirstUserTopic.value);
+}
+
+// Whether a consumer of name may have a position in another topic that the leader epochs of the
+// deleted topic would not contradict.
+bool has_ambiguous_epochs(const ClusterView& view, const Topic& topic, const std::string& name) {
+  const std::vector others = list_deleted_topics(view.get_metadata(), name);
+  if (name != get_original_name(topic.name))
+    return !others.empty() || has_forgotten_names(view.get_metadata());
+  const bool can_raise_epoch = can_topic_use_format(view, topic, kMinLeaderEpochVersions.min);
+  // A control primary of release 1.4 marks no predecessor.
+  const auto is_ambiguous_successor = [&](const auto& other) {
+    return other->config.deletion->version > topic.config.deletion->version &&
+           may_reuse_epochs(*other);
+  };
+  return load_shared_epochs(topic.settings) || (topic.config.has_shared_name && !can_raise_epoch) ||
+         std::ranges::any_of(others, is_ambiguous_successor);
+}
+
 // ClusterMetadata::apply_delta frees a name only when it removes a topic, in every release. The
 // delta therefore gives the old name to a placeholder with an unused ID, and removes that.
 void rename_topic(ClusterView& view, TopicDefinition topic, std::string name) {
@@ -42,10 +82,11 @@ void change_deletion(ClusterView& view, TopicDefinition topic, const TopicDeleti
 // had the name of those topics.
 void mark_deleted_predecessors(ClusterView& view, const Topic& live_topic) {
   for (const auto& topic : list_deleted_topics(view.get_metadata(), live_topic.name)) {
-    if (topic->config.has_shared_name || topic->config.deletion->is_purged()) continue;
+    if (topic->config.deletion->is_purged()) continue;
     TopicDefinition marked = *topic;
     mark_shared_name(marked.settings);
-    view.change_metadata({.topics = {std::move(marked)}});
+    if (may_reuse_epochs(live_topic)) store_shared_epochs(true, marked.settings);
+    if (marked.settings != topic->settings) view.change_metadata({.topics = {std::move(marked)}});
   }
 }
 
@@ -183,10 +224,33 @@ void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay)
                fmt::format("{}{}", make_deleted_name_prefix(topic.name), topic.id));
 }
 
+Result<> check_consumers_can_follow(const ClusterView& view, const Topic& topic,
+                                    const std::string& name) {
+  if (can_topic_use_format(view, topic, kFirstMinRecordEpochVersion) ||
+      !has_ambiguous_epochs(view, topic, name))
+    return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "another topic may have had the name {:?}, and below format version {} its "
+                    "running consumers would skip records of {}; run `vrlog upgrade finalize`, or "
+                    "stop all clients of that name and use force",
+                    name, kFirstMinRecordEpochVersion, topic.name);
+}
+
 void restore_topic(ClusterView& view, const Topic& topic, const std::string& name) {
   view.topic_timers.deletions.erase(topic.id);
   TopicDefinition restored = topic;
+  const bool is_renamed = name != get_original_name(topic.name);
+  if (is_renamed) {
+    mark_renamed(restored.settings);
+    // The next topic of the old name starts above the epochs of this one.
+    if (const std::optional<LeaderEpoch> epoch = find_next_min_leader_epoch(view, topic))
+      view.change_metadata({.min_leader_epoch = epoch});
+  }
   restored.min_leader_epoch = get_min_leader_epoch(view, name);
+  if (can_topic_use_format(view, topic, kFirstMinRecordEpochVersion) &&
+      (is_renamed || has_ambiguous_epochs(view, topic, name)))
+    restored.min_record_epoch = restored.min_leader_epoch;
+  store_shared_epochs(false, restored.settings);
   store_deletion(std::nullopt, restored.settings);
   rename_topic(view, std::move(restored), name);
 }
@@ -197,11 +261,7 @@ void remove_topic(ClusterView& view, TopicId topic) {
   log_info("event=topic_removed topic={:?}", removed->name);
   view.topic_timers.deletions.erase(topic);
   MetadataDelta delta{.deleted_topics = {topic}};
-  if (view.can_use_format(kMinLeaderEpochVersions.min)) {
-    const ClusterMetadata& metadata = view.get_metadata();
-    delta.min_leader_epoch = std::max(metadata.min_leader_epoch,
-                                      get_unused_leader_epoch(view, *metadata.find_topic(topic)));
-  }
+  delta.min_leader_epoch = find_next_min_leader_epoch(view, *removed);
   view.change_metadata(std::move(delta));
 }
 

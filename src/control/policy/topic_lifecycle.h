@@ -22,6 +22,10 @@ bool has_full_disk(const ClusterView& view, const Topic& topic);
 
 // Hides topic from clients, if it is not deleted yet, and purges it after purge_delay.
 void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay);
+// Returns kFailedPrecondition if running consumers of name could keep a position in another log,
+// because the format version of topic cannot give it distinct leader epochs.
+Result<> check_consumers_can_follow(const ClusterView& view, const Topic& topic,
+                                    const std::string& name);
 void restore_topic(ClusterView& view, const Topic& topic, const std::string& name);
 // Removes topic from the metadata, which frees its name even if its groups have not stopped.
 void remove_topic(ClusterView& view, TopicId topic);

@@ -53,6 +53,7 @@ TopicDefinition merge_definitions(const Topic& known, const Topic& copied) {
   TopicDefinition topic = copied;
   topic.format_version = std::max(known.format_version, copied.format_version);
   topic.min_leader_epoch = std::max(known.min_leader_epoch, copied.min_leader_epoch);
+  topic.min_record_epoch = std::max(known.min_record_epoch, copied.min_record_epoch);
   if (topic.id == kControlTopic) {
     topic.replica_count = known.replica_count;
     topic.settings = known.settings;

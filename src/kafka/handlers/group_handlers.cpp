@@ -166,6 +166,19 @@ TopicList<std::int32_t> list_visible_partitions(const Call& call, const OffsetMa
   return topics;
 }
 
+// No record has this leader epoch, so a consumer that validates it reads the log from its start.
+constexpr std::int32_t kForeignEpoch = 0;
+
+// A client that commits an epoch below min_record_epoch has read another topic of this name.
+std::int32_t get_stored_epoch(const TopicInfo& topic, std::int32_t epoch) {
+  return epoch < topic.min_record_epoch.value ? std::min(epoch, kForeignEpoch) : epoch;
+}
+
+// Any other stored epoch below min_record_epoch was committed before the undelete that set it.
+std::int32_t get_visible_epoch(const TopicInfo& topic, std::int32_t epoch) {
+  return epoch > kForeignEpoch ? std::max(epoch, topic.min_record_epoch.value) : epoch;
+}
+
 OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t>& topics,
                                   const OffsetsResponse& committed) {
   OffsetFetchResponse response{.error = committed.error};
@@ -190,6 +203,7 @@ OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t
           found != committed.offsets.end() && response.error == kNoError) {
         if (!answered_partitions.insert(found->first).second) continue;
         offset = found->second;
+        offset.leader_epoch = get_visible_epoch(*access.topic, offset.leader_epoch);
       }
       response.topics.back().partitions.push_back({index, offset.offset, offset.leader_epoch,
                                                    std::move(offset.metadata),
@@ -257,8 +271,8 @@ void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request,
       }
       response.topics.back().partitions.push_back({commit.index, error});
       if (error != kNoError) continue;
-      query.offsets[access.get_group(commit.index)] = {commit.offset, commit.leader_epoch,
-                                                       commit.metadata};
+      query.offsets[access.get_group(commit.index)] = {
+          commit.offset, get_stored_epoch(*access.topic, commit.leader_epoch), commit.metadata};
     }
   }
   auto on_response = [=, response = std::move(response)](VersionResponse result) mutable {

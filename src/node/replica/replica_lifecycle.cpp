@@ -357,7 +357,8 @@ void ReplicaSet::configure_partition(const Slot& slot) const {
        .is_mirror_target = config.is_mirror_target,
        .may_have_predecessor = topic_names_.has_predecessor(*metadata_->find_topic(group.topic)),
        .has_shared_name = topic_names_.has_shared_name(*metadata_->find_topic(group.topic)),
-       .min_leader_epoch = metadata_->find_topic(group.topic)->min_leader_epoch});
+       .min_leader_epoch = metadata_->find_topic(group.topic)->min_leader_epoch,
+       .min_record_epoch = metadata_->find_topic(group.topic)->min_record_epoch});
   slot.replica->set_fenced_nodes(config.deletion ? config.deletion->fenced_nodes
                                                  : std::set<NodeId>());
   slot.replica->set_deleted(config.deletion.has_value());

@@ -30,6 +30,22 @@ def test_consumer_reads_recreated_topic_from_its_start(cluster, start_driver, pr
     assert cluster.list_partitions("trucks")[0]["leader_epoch"] >= leader_epoch
 
 
+def test_consumer_reads_topic_restored_under_its_name_from_the_start(
+        cluster, start_driver, produce_values):
+    for name in ("trucks", "other"):
+        cluster.create_topic(name)
+    restored_records = produce_values(cluster, CLIENT, "other", make_values(range(3, 9)))
+    consumer = start_driver(cluster, CLIENT, "consume_records", "trucks", "group")
+    records = produce_values(cluster, CLIENT, "trucks", make_values(range(3)))
+    consumer.wait_for_events("consumed", len(records))
+
+    for name in ("other", "trucks"):
+        cluster.run_admin("topic", "delete", name)
+    cluster.run_admin("topic", "undelete", "other", "--as", "trucks")
+    wait_until(lambda: consumer.get_records() == records + restored_records,
+               "the records of each topic")
+
+
 def test_restarted_static_leader_gets_added_partition(shared_cluster, topic, start_driver):
     def start_member():
         member = start_driver(

@@ -23,7 +23,9 @@ def test_deleted_topic_survives_a_rollback(start_release):
     assert cluster.consume_lines("kept") == []
 
     cluster.roll_nodes(VRLOG)
-    cluster.run_admin("topic", "undelete", "kept", "--as=restored")
+    # The purged topic could have had that name.
+    cluster.run_admin("topic", "undelete", "kept", "--as=restored", expected_status=1)
+    cluster.run_admin("topic", "undelete", "kept", "--as=restored", "--force")
     assert cluster.consume_lines("restored") == ["old"]
     cluster.finish_and_verify()
 
