@@ -231,7 +231,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [252](bug-252-retry-after-change-of-node.md): a drain duplicates and reorders the records of producers that retry.
 - [253](bug-253-mirror-keeps-deleted-offsets.md): deleted consumer offsets survive a failover.
 - [254](bug-254-dump-archive-below-format-4.md): below format 4, `dump-archive` called an intact checkpoint damaged.
-- [255](bug-255-undelete-under-a-used-name.md): consumers skip records after `topic undelete OTHER --as NAME` (open).
+- [255](bug-255-undelete-under-a-used-name.md): consumers skip records after `topic undelete OTHER --as NAME`.
 - [256](bug-256-consumer-without-epochs-in-recreated-topic.md): kafka-python skips the first records of a recreated topic (open).
 - [259](bug-259-retry-in-sealed-partition.md): a sealed partition refuses the retry of a stored batch.
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.

@@ -12,9 +12,15 @@
 - **Test:** `tests/regressions/test_154_undelete_after_recreation.py` and `UndeletedTopic.*`.
 - **Cost:** Such a consumer reads the whole restored topic again, as does one whose position is behind more than 50 empty epochs at
   an undelete. The producer stalls for 30 s; the 250 ms of a new topic would widen bug 205.
-- **Limits:** A client that sends no leader epochs, or any client below format 4, does not show which topic its offset belongs
-  to. Nothing can fix the first. The second needs the minimum epoch in a hidden setting, and one `kViewStart` entry for each skipped epoch, as in
-  bug 230; that has not been tried. It is an expected failure in the test.
+- **Limits:** A client that sends no leader epochs does not show which topic its offset belongs to. That is [bug 256](bug-256-consumer-without-epochs-in-recreated-topic.md).
+
+## Below format 4
+
+- **Cause:** Both topics start at epoch 1, and keep those epochs after a finalize.
+- **Fix:** The deletion of a topic without distinct epochs marks the restorable topics of its name. Their undelete is refused below format 7
+  without `--force`, and from format 7 uses the mechanism of [bug 255](bug-255-undelete-under-a-used-name.md).
+- **Test:** `test_undelete_below_format_4_is_refused_until_finalize`.
+- **Cost:** The operator finalizes, or stops the clients of that name.
 
 ## The other topic was purged before the primary booted
 
