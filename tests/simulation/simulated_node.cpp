@@ -71,7 +71,7 @@ Result<storage::DataDirectory> SimulatedNode::inspect_directory() {
   };
   storage::VolumeSet volumes =
       TRY(storage::inspect_volumes(process_->get_loop().get_disk(),
-                                   {.support = node::make_format_support(options_.format_versions),
+                                   {.support = node::make_format_support(booted_versions_),
                                     .should_lock = false,
                                     .volatile_memory = &get_volatile_memory()},
                                    options_.list_data_directories()));

@@ -71,7 +71,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   void mark_decommissioning() { is_decommissioning_ = true; }
 
  private:
-  // Returns the first volume, with the shards of all.
+  // Returns the first volume, with the shards of all. It reads with the build of the last boot.
   Result<storage::DataDirectory> inspect_directory();
   void check_witnesses(const storage::DataDirectory& directory) const;
   void record_lost_checkpoints(const storage::DataDirectory& directory);
