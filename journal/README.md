@@ -178,6 +178,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [159](bug-159-overflow-files-not-scrubbed.md): the scrubber skipped overflow files. [Other suspected disk bugs](suspected-disk-bugs.md) needed no fix.
 - [160](bug-160-fetch-after-two-primary-changes.md): a librdkafka consumer skipped records after two changes of primary.
 - [161](bug-161-confirm-restore-archives-damaged-replica.md): `confirm-restore` archived a damaged replica that only salvage could read.
+- [163](bug-163-read-error-skips-saved-page.md): a read error let an append destroy committed records.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -330,7 +331,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [477](bug-477-fallback-after-overflow.md): a failed upgrade from 1.4.0 left the node down.
 - [478](bug-478-lost-metadata-file.md): a node without its metadata file votes only on its first shard.
 - [479](bug-479-restart-without-space-blocks-metadata.md): after a restart with no free byte, a node applies no metadata.
-- [480](bug-480-stalled-seeds.md): five simulator seeds do not recover.
+- [480](bug-480-stalled-seeds.md): the causes of simulator seeds that did not recover.
+- [482](bug-482-lost-metadata-file-with-more-shards.md): without its metadata file, a node with more shards than a peer did not reach it.
 - [483](bug-483-retry-of-generation-report.md): a node that rebuilds `peer-generations.frame` can stop hearing its peers.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
@@ -361,6 +363,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [528](bug-528-orphaned-saved-pages.md): a rollback to 1.4.0 leaks the saved pages of expired segments.
 - [529](bug-529-archives-accumulate.md): archives accumulate when failed disks return (open).
 - [531](bug-531-permit-after-forgotten-mismatch.md): a change of primary let a roll continue past a digest mismatch.
+- [533](bug-533-boot-positions-keep-first-format.md): a joining node kept `boot-positions.frame` at format 1.
 - [530 (open)](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

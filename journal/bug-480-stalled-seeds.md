@@ -1,15 +1,21 @@
-# Bug 480: five simulator seeds do not recover
+# Bug 480: simulator seeds that did not recover
 
-- **Found by** the simulator, in seeds 1,000,000 to 1,199,999 at `78700264`. A seed replays only on that code.
-- **Symptoms:**
+**Found by** the simulator, in seeds 1,000,000 to 1,199,999 and 2,000,000 to 2,079,999 at `356e3235`. A seed replays only on that code.
 
-| Seed | After the faults have ended |
+| Seed | Cause |
 |---|---|
-| 1055371 | A Fetch of a retained offset returns `KAFKA_STORAGE_ERROR` |
-| 1070099 | An append gets `NOT_LEADER_OR_FOLLOWER` |
-| 1077247 | The cluster does not become healthy |
-| 1081112 | A group member cannot commit |
-| 1151796 | A build that lacks format 1 refuses a `boot-positions.frame` of that format, after the finalize |
+| 1055371 | [Bug 163](bug-163-read-error-skips-saved-page.md), which lost records |
+| 1081112, 2044541, 2051903 | [Bug 482](bug-482-lost-metadata-file-with-more-shards.md) |
+| 1151796 | [Bug 533](bug-533-boot-positions-keep-first-format.md) |
+| 1070099, 2013150 | The simulated operator read a disk with an old build that was installed but had not booted. It saw no replica, and did not attest. |
+| 1077247, 2010572 | It counted only a lost member of the current epoch. The members waited for one that an uncommitted reconfiguration added, and that had lost its checkpoint. |
 
-- **Cause:** Not analyzed.
-- **Fix and test:** None yet.
+## The simulator's faults
+
+In the last four seeds a node has rebooted while another member has lost its replica, which [waits for `attest-disk`](../docs/old-disks.md#what-needs-an-operator).
+For a member of the next epoch that wait is [bug 410](bug-410-wait-for-former-learner.md), which remains.
+
+- **Fix:** An inspection uses the build of the last boot. A group counts toward an attestation also if a stored reconfiguration to the
+  next epoch names both the waiting replica and the lost one.
+- **Test:** With only those changes of the simulator, the four seeds pass at `356e3235`. Seed 1081112 still fails, as it should.
+- Seed 2013150 also showed that a simulated successor never accepted clients if its predecessor was killed during the takeover. It now does.

@@ -100,6 +100,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                               std::span(loops).first(shard_count)));
     store_ = volumes_.get_store();
     store_->start_scrubbing(options_.scrub_interval);
+    BootPositions::adopt_file(directory, *store_);
 
     options_.kafka.max_connection_count *= options_.can_add_frontends ? shard_count : loops.size();
     control::NodeReport report;
@@ -453,7 +454,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
       boot_positions_.release_positions(*store_);
     control::NodeReport report = load_.add_load(levels_->get_report());
     if (boot_positions_.is_pinned()) report.wal_positions = boot_positions_.get_positions();
-    // A change of format does not rewrite that file.
+    // Nothing waits for the rewrite of that file after an interrupted change of the level.
     if (boot_positions_.has_file()) report.converted_version = {};
     return report;
   }

@@ -296,6 +296,18 @@ std::optional<io::Address> Shard::find_peer_address(NodeId node) {
   return learned != learned_addresses_.end() ? std::optional(learned->second) : std::nullopt;
 }
 
+// A peer with fewer shards connects to only some of this node's.
+void Shard::learn_peer_address(NodeId node, const io::Address& address) {
+  const auto learned = learned_addresses_.find(node);
+  if (learned != learned_addresses_.end() && learned->second == address) return;
+  learned_addresses_[node] = address;
+  for (std::uint32_t index = 0; index < position_.count; ++index) {
+    if (index == position_.index) continue;
+    node_.get_shard(index).post_task(
+        [node, address](Shard& shard) { shard.learned_addresses_[node] = address; });
+  }
+}
+
 void Shard::pass_peer_socket(std::uint32_t shard_index, std::unique_ptr<io::Socket> socket) {
   node_.get_shard(shard_index).post_task([socket = std::move(socket)](Shard& shard) mutable {
     shard.network_->adopt_socket(std::move(socket));
@@ -457,7 +469,7 @@ void Shard::handle_message(const net::FrameSource& source, const HeartbeatBundle
   record_peer_activity(source.peer.node_id);
   // Old metadata may name no node that is still in the cluster.
   if (view_.metadata->find_node(source.peer.node_id) == nullptr) {
-    learned_addresses_[source.peer.node_id] = source.peer.advertised_address;
+    learn_peer_address(source.peer.node_id, source.peer.advertised_address);
     node_.call_agent([peer = source.peer](control::Agent& agent) { agent.handle_connected(peer); });
   }
   for (const vsr::Heartbeat& heartbeat : message.heartbeats) {

@@ -125,6 +125,7 @@ class Shard final : net::PeerHost, RequestHandler {
   void check_peers(Task on_done);
   void record_reset(const net::Disconnection& disconnection);
   void handle_tick();
+  void learn_peer_address(NodeId node, const io::Address& address);
 
   const NodeOptions& options_;
   const net::PeerIdentity& identity_;

@@ -85,6 +85,7 @@ void NodeStore::write_unversioned_file(const std::string& name, Buffer content, 
 void NodeStore::remove_file(const std::string& name, Task on_durable) {
   const std::string file_name = name + std::string(kNodeFileSuffix);
   frames_.erase(file_name);
+  unversioned_contents_.erase(name);
   files_.submit_work(
       [path = options_.path, file_name](io::Disk& disk) -> Result<> {
         TRY(remove_tree(disk, fmt::format("{}/{}", path, file_name)));

@@ -6,12 +6,12 @@ from harness.commands import wait_until
 PARTITION_COUNT = 6
 
 
-def test_all_partitions_serve(start_fault_cluster):
+def check_appends_without_metadata_file(cluster):
+    """Node 2 loses the file, and node 1, the only control member, is down."""
     def try_append(partition):
         with NodeClient(cluster, 3, timeout=30) as client:
             return client.append_batch(make_batch([b"value"]), partition=partition)[0] == 0
 
-    cluster = start_fault_cluster(partition_count=PARTITION_COUNT)
     cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=1", "--force")
     cluster.wait_until_recovered()
     cluster.call_node(3, "cluster.sync_metadata")
@@ -20,3 +20,7 @@ def test_all_partitions_serve(start_fault_cluster):
     cluster.start_node(2)
     for partition in range(PARTITION_COUNT):
         wait_until(lambda: try_append(partition), f"an append to {partition=}")
+
+
+def test_all_partitions_serve(start_fault_cluster):
+    check_appends_without_metadata_file(start_fault_cluster(partition_count=PARTITION_COUNT))

@@ -54,6 +54,8 @@ void SimulatedNode::post_call(Function<void(node::Node&)> call) {
 }
 
 void SimulatedNode::supervise_process() {
+  // A predecessor can reach kStopTimeout before it has passed on its connections.
+  if (is_running() && predecessor_ != nullptr && !predecessor_->is_alive()) accept_clients();
   if (is_running() || is_retired_ || scheduler_.get_elapsed_time() < restart_time_) return;
   machine_.kill_processes();
   boot_process();
@@ -290,6 +292,7 @@ void SimulatedNode::replace_process() {
   release_storage(true, [this, predecessor, pass_connection](node::Node& node) {
     scheduler_.schedule_event(1ms, [this, predecessor, pass_connection, &node] {
       if (!predecessor->is_alive()) return;
+      predecessor_ = predecessor;
       boot_process();
       predecessor->get_loop().post_task([this, predecessor, pass_connection, &node] {
         node.export_connections(pass_connection, [this, predecessor] {

@@ -90,6 +90,8 @@ class SimulatedNode final : private node::NodeEnvironment {
   DiskObserver disk_observer_;
   TransientFaults transient_faults_;
   environment::Process* process_ = nullptr;
+  // The process that the last takeover has replaced.
+  environment::Process* predecessor_ = nullptr;
   SimulatedLoopPool* loop_pool_ = nullptr;
   node::Node* node_ = nullptr;
   std::uint32_t boot_number_ = 0;

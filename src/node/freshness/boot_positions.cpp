@@ -83,6 +83,12 @@ void BootPositions::finish_boot(std::span<const storage::DataDirectory> director
   if (!is_pinned_) positions_ = sum_positions(directories);
 }
 
+void BootPositions::adopt_file(const storage::DataDirectory& directory,
+                               storage::MirroredNodeStore& store) {
+  if (const auto file = directory.files.find(kFileName); file != directory.files.end())
+    store.adopt_unversioned_file(kFileName, file->second);
+}
+
 void BootPositions::release_positions(storage::MirroredNodeStore& store) {
   if (!has_file_ || std::exchange(is_released_, true)) return;
   store.remove_file(kFileName, [this] { is_pinned_ = has_file_ = false; });

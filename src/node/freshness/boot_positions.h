@@ -15,6 +15,9 @@ class BootPositions {
   void record_positions(io::Disk& disk, std::span<storage::DataDirectory> directories);
   // Follows the start of the directories.
   void finish_boot(std::span<const storage::DataDirectory> directories);
+  // Makes the file's frame follow the format level, if directory has one.
+  static void adopt_file(const storage::DataDirectory& directory,
+                         storage::MirroredNodeStore& store);
 
   // By shard index, of the shard count before any change.
   const Positions& get_positions() const { return positions_; }

@@ -84,15 +84,22 @@ std::optional<Buffer> SavedPage::apply_to(Bytes content, std::uint64_t start) co
   return result.finish();
 }
 
-Result<> save_last_page(io::Disk& disk, const SegmentName& name, io::File& file,
-                        std::uint64_t end_position) {
-  const std::uint64_t position = get_page_start(end_position);
-  std::vector<std::uint8_t> page(end_position - position);
-  // A page that is already lost needs a peer.
-  if (page.empty() || file.read_at(position, page).value_or(0) < page.size()) return {};
+void LastPage::append_bytes(Bytes bytes) {
+  const std::size_t size = (bytes_.size() + bytes.size()) % io::kBlockSize;
+  position_ += bytes_.size() + bytes.size() - size;
+  if (size <= bytes.size()) {
+    bytes_.clear();
+    bytes = bytes.last(size);
+  }
+  bytes_.reserve(size);
+  bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+}
+
+Result<> LastPage::save_copy(io::Disk& disk, const SegmentName& name) const {
+  if (bytes_.empty()) return {};
   const std::unique_ptr<io::File> copy = TRY(disk.open_file(name.get_tail_path(), kWriteOptions));
   if (TRY(copy->get_size()) == 0) TRY(make_error_final(disk.sync_directory(name.directory)));
-  TRY(write_entry(*copy, 0, position, page));
+  TRY(write_entry(*copy, 0, position_, bytes_));
   return make_error_final(copy->sync_data());
 }
 

@@ -17,9 +17,19 @@ struct SavedPage {
   std::optional<Buffer> apply_to(Bytes content, std::uint64_t start) const;
 };
 
-// Precedes an append to file, whose synced bytes end at end_position.
-Result<> save_last_page(io::Disk& disk, const SegmentName& name, io::File& file,
-                        std::uint64_t end_position);
+// The partial page at the end of a file that is being written. It stays in memory, because a read
+// of it can fail while the append that endangers it succeeds.
+class LastPage {
+ public:
+  // Follows each successful append, from the start of the file.
+  void append_bytes(Bytes bytes);
+  // Precedes an append to a file whose bytes are all synced.
+  Result<> save_copy(io::Disk& disk, const SegmentName& name) const;
+
+ private:
+  std::uint64_t position_ = 0;
+  std::vector<std::uint8_t> bytes_;
+};
 
 // Omits the pages that it cannot read.
 std::vector<SavedPage> read_saved_pages(io::Disk& disk, const SegmentName& name);

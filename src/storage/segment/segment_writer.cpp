@@ -4,7 +4,6 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "storage/files.h"
-#include "storage/segment/saved_pages.h"
 
 namespace vrlog::storage {
 namespace {
@@ -42,7 +41,7 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
     file = TRY(open_segment_file(disk, segment->name, segment->end.position == 0));
   }
   if (batches.size > 0) {
-    if (follows_sync) TRY(save_last_page(disk, segment->name, *file, segment->end.position));
+    if (follows_sync) TRY(segment->last_page.save_copy(disk, segment->name));
     TRY(write_pieces(*file));
   }
   if (!should_sync) {
@@ -65,16 +64,25 @@ Result<> SegmentWriter::Job::operator()(io::Disk& disk) {
 Result<> SegmentWriter::Job::write_pieces(io::File& file) {
   const SegmentName& name = segment->name;
   if (name.layout != kBlockLayout) {
-    segment->end = TRY(storage::write_batches(file, name, segment->end, batches.pieces));
+    BufferBuilder bytes;
+    const Cursor end = encode_batches(bytes, name, segment->end, batches.pieces);
+    TRY(append_bytes(file, bytes));
+    segment->end = end;
     return {};
   }
   const Buffer blocks = has_blocks ? concatenate_buffers(batches.pieces)
                                    : compress_batches(batches.pieces, name.group,
                                                       {.is_deferred = defers_compression});
   compression_permit.reset();
-  TRY(file.write_at(segment->end.position, blocks));
+  TRY(append_bytes(file, blocks));
   segment->written_blocks = locate_blocks(blocks, segment->end.position);
   segment->end = segment->written_blocks.back().get_end();
+  return {};
+}
+
+Result<> SegmentWriter::Job::append_bytes(io::File& file, Bytes bytes) const {
+  TRY(file.write_at(segment->end.position, bytes));
+  segment->last_page.append_bytes(bytes);
   return {};
 }
 

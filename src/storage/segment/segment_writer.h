@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "storage/segment/saved_pages.h"
 #include "storage/segment/segment_table.h"
 #include "storage/segment/tail_buffer.h"
 
@@ -65,6 +66,7 @@ class SegmentWriter {
     std::size_t stored_point_count = 1;
     // What the last job added to a file of layout 3.
     std::vector<LocatedBlock> written_blocks;
+    LastPage last_page;
     std::unique_ptr<io::File> file;
     std::uint64_t written_back_size = 0;
     bool is_name_durable = false;
@@ -96,6 +98,7 @@ class SegmentWriter {
 
     Result<> operator()(io::Disk& disk);
     Result<> write_pieces(io::File& file);
+    Result<> append_bytes(io::File& file, Bytes bytes) const;
     void update_index_file(io::Disk& disk, SegmentIndex& new_index) const;
     Result<> write_back(io::File& file) const;
   };

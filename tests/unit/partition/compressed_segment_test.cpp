@@ -210,6 +210,11 @@ TEST_F(CompressedSegment, ReplacesActiveFileIfTheNewBlocksAreLarger) {
   const std::vector<std::size_t> positions = list_block_positions(primary);
   damage_beyond_parity(3);
   primary.file_system.mark_unreadable(path, positions[9]);
+  // The page that the next append saves would restore both blocks.
+  primary.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    return operation.path.ends_with(".tail") ? environment::DiskFault::kLostWrite
+                                             : environment::DiskFault::kNone;
+  });
   primary.append_batches(3);
   repair_primary(1);
   EXPECT_GT(list_block_positions(primary).size(), positions.size() + 1);

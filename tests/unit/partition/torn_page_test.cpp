@@ -41,6 +41,36 @@ TEST_P(TornPage, AppendDestroysNoCheckpointedBatch) {
   EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches());
 }
 
+TEST_P(TornPage, AppendDuringReadOutageDestroysNoCheckpointedBatch) {
+  primary.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    return operation.kind == environment::DiskOperationKind::kRead ? DiskFault::kError
+                                                                   : DiskFault::kNone;
+  });
+  primary.append_batches(1);
+  world.run_for(1min);
+  primary.machine.set_disk_hook(nullptr);
+  reboot_and_repair_without_peers();
+  EXPECT_GT(primary.cache->get_statistics().damaged_range_count, 0U);
+  EXPECT_FALSE(primary.get_store().find_damaged_range());
+  EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches());
+}
+
+TEST_P(TornPage, SavedPageFollowsAppendsAcrossPages) {
+  environment::Random random(1);
+  for (const std::size_t size : {3000, 9000, 10, 2500}) {
+    std::string value(size, ' ');
+    for (char& character : value) character = static_cast<char>(random.generate_below(256));
+    const Record record{.value = value};
+    primary.append_batch(build_batch({&record, 1}, {}));
+    ASSERT_TRUE(primary.write_checkpoint());
+  }
+  primary.append_batches(1);
+  world.run_for(1min);
+  reboot_and_repair_without_peers();
+  EXPECT_GT(primary.cache->get_statistics().damaged_range_count, 0U);
+  EXPECT_EQ(primary.read_stored_batches(), primary.get_committed_batches());
+}
+
 TEST_P(TornPage, RepairDestroysNoOtherBatch) {
   const std::string path = primary.list_files().at(0);
   const vsr::RecordChunk chunk = primary.read_chunk(Offset{2}).value();
