@@ -67,6 +67,21 @@ struct LogDamage {
 };
 
 inline constexpr VersionRange kReplicatedOpVersions{.min = FormatVersion{2}};
+inline constexpr VersionRange kForkEvidenceVersions{.min = FormatVersion{7}};
+
+// The last kViewStart entry up to checkpoint_op. Storage can put a later checkpoint into a durable
+// record without changing its other fields.
+struct CheckpointViewStart {
+  Op checkpoint_op;
+  EntryId entry;
+
+  bool operator==(const CheckpointViewStart&) const = default;
+
+  static void visit_fields(auto& self, auto& field) {
+    field("checkpoint_op", self.checkpoint_op);
+    field("entry", self.entry);
+  }
+};
 
 // The agreement state in a replica's durable record.
 struct DurableState {
@@ -88,6 +103,10 @@ struct DurableState {
   bool is_sealed = false;
   // Every member had acknowledged the log up to this op. It only informs operators.
   Op replicated_op;
+  // See vsr::Heartbeat::asserted_view_op.
+  Op asserted_view_op;
+  // The host sets it, so that the history can be compared after a loss of the checkpoint.
+  CheckpointViewStart view_start;
 
   bool operator==(const DurableState&) const = default;
 
@@ -105,6 +124,8 @@ struct DurableState {
     field("damage", self.damage);
     field("is_sealed", self.is_sealed);
     field("replicated_op", self.replicated_op, kReplicatedOpVersions);
+    field("asserted_view_op", self.asserted_view_op, kForkEvidenceVersions);
+    field("view_start", self.view_start, kForkEvidenceVersions);
   }
 };
 

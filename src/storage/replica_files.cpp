@@ -129,4 +129,16 @@ Result<> archive_checkpoint(io::Disk& disk, const std::string& replica_path,
   return disk.sync_directory(get_parent_path(replica_path));
 }
 
+Result<> archive_entries(io::Disk& disk, const std::string& replica_path,
+                         std::span<const format::Entry> entries) {
+  const std::string path = fmt::format("{}.replaced-{}-{:016x}", replica_path, entries.front().op,
+                                       entries.back().checksum);
+  BufferBuilder frames;
+  for (const format::Entry& entry : entries) frames.append(entry.frame);
+  TRY(ensure_replica_directories(disk, path));
+  TRY(replace_file(disk, path, "entries", frames));
+  log_warning("event=entries_archived path={:?}", path);
+  return disk.sync_directory(get_parent_path(replica_path));
+}
+
 }  // namespace vrlog::storage

@@ -46,5 +46,9 @@ Result<> archive_replica(io::Disk& disk, const std::string& replica_path, format
 // Writes an unverified archive with only checkpoint, and leaves the replica's directory unchanged.
 Result<> archive_checkpoint(io::Disk& disk, const std::string& replica_path,
                             const CheckpointFile& checkpoint, FormatVersion version);
+// Writes the archive `<group>.replaced-<first op>-<last checksum>` with only entries, which are
+// consecutive. The name determines the content, so a second call changes nothing.
+Result<> archive_entries(io::Disk& disk, const std::string& replica_path,
+                         std::span<const format::Entry> entries);
 
 }  // namespace vrlog::storage

@@ -21,6 +21,9 @@ class Effects {
   // Replica::install_checkpoint. The request repeats, with the donors in rotation, for as long as
   // it is needed; the host ignores it while a transfer is running.
   virtual void request_state_transfer(NodeId donor) = 0;
+  // The log drops entries that may have been acknowledged before a fork. The host makes a copy of
+  // them durable before any later write_state.
+  virtual void archive_entries(const std::vector<format::Entry>& /*entries*/) {}
   // See NodeMonitor. When the result for any node changes, the host ticks every replica.
   virtual bool has_node_failed(NodeId /*node*/) { return false; }
   // True while the host applies nothing and its WAL is short of space. Entries that the replica

@@ -119,6 +119,18 @@ struct Heartbeat {
   std::optional<StateDigest> digest;
   // FormatPolicy::target of the sender.
   FormatVersion target_format;
+  // The sender's vote rests on an operator's statement about its disk, and not on a proof.
+  bool is_vote_asserted = false;
+  // The highest op at which a view has started with such a vote. That view may have dropped
+  // acknowledged entries, which a replica with a lower commit point can still hold.
+  Op asserted_view_op;
+
+  // Precedes the encoding at version.
+  void clear_newer_fields(FormatVersion version) {
+    if (format::kForkEvidenceVersions.contains(version)) return;
+    is_vote_asserted = false;
+    asserted_view_op = {};
+  }
 
   template <typename Message>
   const Message* find_message() const {
@@ -145,6 +157,8 @@ struct Heartbeat {
     field("view_message", self.view_message);
     field("digest", self.digest);
     field("target_format", self.target_format);
+    field("is_vote_asserted", self.is_vote_asserted, format::kForkEvidenceVersions);
+    field("asserted_view_op", self.asserted_view_op, format::kForkEvidenceVersions);
   }
 };
 

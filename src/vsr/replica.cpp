@@ -41,6 +41,7 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       recorded_commit_(boot.durable.commit),
       recovery_(boot.durable.damage, is_fresh_at_boot(boot, options), boot.fork, view_),
       is_sealed_(boot.durable.is_sealed),
+      asserted_view_op_(boot.durable.asserted_view_op),
       writes_(std::move(boot.durable)),
       peers_(identity_.node, boot_id_),
       fetcher_(peers_, options.failure_timeout) {
@@ -216,6 +217,8 @@ format::DurableState Replica::make_durable_state() const {
       .damage = {.is_head_unknown = recovery_.is_head_unknown(), .is_restored = is_restored()},
       .is_sealed = is_sealed_,
       .replicated_op = get_replicated_op()};
+  if (format::kForkEvidenceVersions.contains(format_version_))
+    state.asserted_view_op = asserted_view_op_;
   if (recorded_head_) {
     state.log_head = recorded_head_->head;
     state.commit = std::max(recorded_commit_, checkpoint_.entry.op);

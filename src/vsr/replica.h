@@ -193,6 +193,9 @@ class Replica {
   const std::optional<Fork>& get_fork() const { return recovery_.get_fork(); }
   // The host has found that the committed state of fork.peer does not descend from this replica's.
   void report_fork(Fork fork, MonotonicTime now);
+  // Returns the entries above op, which is at least the commit point, if a command among them may
+  // have been acknowledged and then dropped by a view. See Heartbeat::asserted_view_op.
+  std::vector<format::Entry> list_possibly_forked_entries(Op op) const;
   // Lets a stopped replica take part again. It stops once more if the fork persists.
   void clear_fork(MonotonicTime now);
   // Sets a permanent flag that needs no quorum, is stored in the durable record and spreads to
@@ -279,8 +282,10 @@ class Replica {
   void write_state_if_needed();
   format::DurableState make_durable_state() const;
   void send_message(NodeId node, const auto& message) {
-    effects_.send_frame(
-        node, format::encode_frame(message, std::min(format_version_, format_policy_.floor)));
+    effects_.send_frame(node, format::encode_frame(message, get_message_version()));
+  }
+  FormatVersion get_message_version() const {
+    return std::min(format_version_, format_policy_.floor);
   }
   Duration get_replica_timeout() const { return kReplicaTimeoutFactor * options_.failure_timeout; }
   bool is_member() const { return membership_.contains(identity_); }
@@ -406,6 +411,9 @@ class Replica {
   void exclude_forked_peer(NodeId node, Op op);
   void verify_shorter_log(NodeId source, Op head);
   void stop_at_fork(Fork fork);
+  bool is_vote_asserted() const;
+  void record_asserted_votes(Op view_start_op);
+  void raise_asserted_view_op(Op op);
 
   // replica_catch_up.cpp
   void fetch_entries();
@@ -481,6 +489,9 @@ class Replica {
   // See verify_shorter_log.
   Op commit_at_new_nonces_;
   bool is_sealed_;
+  Op asserted_view_op_;
+  // From confirm_freshness until the replica has installed the log of a view.
+  bool is_attested_ = false;
 
   WriteTracker writes_;
   PeerTable peers_;

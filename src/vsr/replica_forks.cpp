@@ -70,6 +70,34 @@ void Replica::clear_fork(MonotonicTime now) {
   advance_protocol();
 }
 
+bool Replica::is_vote_asserted() const {
+  return is_attested_ || is_loss_confirmed() ||
+         (!is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kMajority);
+}
+
+void Replica::record_asserted_votes(Op view_start_op) {
+  const auto has_asserted_vote = [this](const Peer& peer) {
+    return peer.find_vote(view_) != nullptr && peer.heartbeat.is_vote_asserted;
+  };
+  if (is_vote_asserted() || peers_.count_peers(has_asserted_vote) > 0)
+    raise_asserted_view_op(view_start_op);
+}
+
+void Replica::raise_asserted_view_op(Op op) {
+  if (op <= asserted_view_op_) return;
+  asserted_view_op_ = op;
+  writes_.mark_state_changed();
+}
+
+std::vector<format::Entry> Replica::list_possibly_forked_entries(Op op) const {
+  if (commit_ >= asserted_view_op_) return {};
+  std::vector<format::Entry> entries;
+  while (const format::Entry* entry = log_.find_entry(++op)) entries.push_back(*entry);
+  if (std::ranges::count(entries, format::EntryKind::kCommand, &format::Entry::kind) == 0)
+    return {};
+  return entries;
+}
+
 bool Replica::may_install_checkpoint(format::EntryId id) const {
   return !get_fork() && !contradicts_commit(id);
 }

@@ -84,6 +84,7 @@ VoteScope Replica::get_vote_scope() const {
 void Replica::confirm_freshness(MonotonicTime now) {
   if (!recovery_.is_unproven()) return;
   advance_clock(now);
+  is_attested_ = true;
   recovery_.mark_fresh();
   advance_protocol();
 }

@@ -30,6 +30,7 @@ void Replica::receive_message(NodeId sender, const Heartbeat& heartbeat) {
 
 void Replica::follow_peer(Peer& peer) {
   const Heartbeat& heartbeat = peer.heartbeat;
+  raise_asserted_view_op(heartbeat.asserted_view_op);
   if (peer.echoes_nonce() && !std::exchange(peer.has_reported_view, true)) {
     recovery_.raise_view_floor(heartbeat.view);
   }
@@ -118,7 +119,10 @@ Heartbeat Replica::make_heartbeat(const Peer& peer) {
                       .candidacy = announced_.candidacy,
                       .commit = log_.get_id(commit_),
                       .digest = digest_,
-                      .target_format = format_policy_.target};
+                      .target_format = format_policy_.target,
+                      .is_vote_asserted = is_vote_asserted(),
+                      .asserted_view_op = asserted_view_op_};
+  heartbeat.clear_newer_fields(get_message_version());
   if (get_fork()) {
     // No peer, of any release, then follows this replica or fetches from it.
     heartbeat.hears_receiver = false;

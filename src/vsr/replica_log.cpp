@@ -72,6 +72,8 @@ void Replica::truncate_after(Op op) {
   // After a fork, they can have been committed without this replica's knowledge.
   log_info("event=log_truncated group={} first_op={} last_op={} start_offset={} end_offset={}",
            group_, op + 1, head, log_.get_end_offset(op), log_.get_end_offset(head));
+  if (const auto entries = list_possibly_forked_entries(op); is_started_ && !entries.empty())
+    effects_.archive_entries(entries);
   statistics_.truncated_entry_count += head - op;
   log_.truncate_after(op);
 }

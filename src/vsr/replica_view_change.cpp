@@ -167,7 +167,9 @@ void Replica::advance_view_change() {
   std::size_t chain_size = 0;
   for (const format::Entry& entry : *chain) chain_size += entry.frame.size();
   if (chain_size > 0 && !effects_.has_entry_space(chain_size)) return;
-  if (!current_.awaited_next_members.empty() || !splice_chain(*std::move(chain))) return;
+  if (!current_.awaited_next_members.empty()) return;
+  if (is_view_primary()) record_asserted_votes(head.op + 1);
+  if (!splice_chain(*std::move(chain))) return;
   const Op last_op = log_.contains(head) ? std::max(head.op, commit_) : commit_;
   // Later entries of this view may have been acknowledged before.
   const format::Entry* next = log_.find_entry(last_op + 1);
@@ -179,6 +181,7 @@ void Replica::advance_view_change() {
 void Replica::enter_normal_status() {
   const Op head = log_.get_head().op;
   recovery_.handle_log_installed(has_pending_reconfiguration());
+  is_attested_ = false;
   // A confirmed loss can include committed entries.
   recorded_commit_ = std::min(recorded_commit_, head);
   recorded_head_.reset();

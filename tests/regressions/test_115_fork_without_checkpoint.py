@@ -3,13 +3,10 @@
 import base64
 import json
 
-import pytest
-
 from faults.damage import damage_directory
 from faults.node_faults import stop_nodes
 from faults.test_forks import LOST, PREVIOUS_RELEASE, SHARED, fork_history
 from harness.commands import VRLOG, run_command, wait_until
-from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
 
 
@@ -72,14 +69,12 @@ def test_control_fork_is_detected_after_clean_stop(start_fault_cluster):
     assert fork_archives or has_archived_forked_command(cluster, shared_version)
 
 
-@pytest.mark.known_bug(115, is_race=True)
 def test_control_fork_is_detected_after_restart_of_the_primary(start_fault_cluster):
     cluster = start_fault_cluster(partition_count=1, cold_start_quorum="majority",
                                   boot_wait="200ms")
     boot_fork_without_checkpoint(cluster, "stop", restarts_majority=True)
     check_archives(cluster)
-    with check_symptom():
-        assert list(cluster.get_data_directory(2).glob("*/0-0.fork-*"))
+    assert list(cluster.get_data_directory(2).glob("*/0-0.fork-*"))
 
 
 def test_state_is_archived_before_a_transfer_without_lineage(start_fault_cluster):

@@ -32,8 +32,45 @@ ForkMonitor::ForkMonitor(ReplicaContext& context, HostedReplica& replica)
       comparer_(context, replica),
       state_(replica.get_protocol().get_fork() ? State::kStopped : State::kRunning) {}
 
-// A state that has no records and cannot be compared is copied before a peer's replaces it.
+void ForkMonitor::archive_entries(const std::vector<format::Entry>& entries, Task on_durable) {
+  hit_probe<"node.replaced_entries_archived">();
+  context_.store.submit_replica_work(
+      replica_.get_group(),
+      [entries](io::Disk& disk, const std::string& path) {
+        return storage::archive_entries(disk, path, entries);
+      },
+      lifetime_.guard_callback(std::move(on_durable)));
+}
+
+// Uncommitted entries that may have been acknowledged are copied, unless peer has committed them.
 void ForkMonitor::compare_before_discard(NodeId peer, HistoryComparer::Callback on_done) {
+  const vsr::Replica& protocol = replica_.get_protocol();
+  const auto entries = protocol.list_possibly_forked_entries(protocol.get_commit_id().op);
+  if (entries.empty() || replica_.is_installing())
+    return compare_committed_log(peer, std::move(on_done));
+  Lineage lineage = replica_.get_lineage();
+  for (const format::Entry& entry : entries) lineage.add_entry(entry);
+  auto on_reply = [=, this, on_done = std::move(on_done)](
+                      const Result<ExchangeLineages::Reply>& reply) mutable {
+    if (!reply && reply.error().code != ErrorCode::kUnsupportedVersion)
+      return on_done(tl::make_unexpected(reply.error()));
+    Task compare = [this, peer, on_done = std::move(on_done)]() mutable {
+      compare_committed_log(peer, std::move(on_done));
+    };
+    if (reply && lineage.head.op <= reply->lineage.head.op &&
+        compare_lineages(lineage, reply->lineage) == Ancestry::kShared) {
+      return compare();
+    }
+    archive_entries(entries, std::move(compare));
+  };
+  // With lineage as an argument, peer would take a difference for a fork.
+  context_.caller.call_replica(peer, replica_.get_group(),
+                               ExchangeLineages{.caller = context_.options.node_id},
+                               lifetime_.guard_callback(std::move(on_reply)));
+}
+
+// A state that has no records and cannot be compared is copied before a peer's replaces it.
+void ForkMonitor::compare_committed_log(NodeId peer, HistoryComparer::Callback on_done) {
   comparer_.compare_logs(peer, [this,
                                 on_done = std::move(on_done)](Result<Ancestry> ancestry) mutable {
     if (ancestry != Ancestry::kUnknown || replica_.get_machine().get_record_store() != nullptr)

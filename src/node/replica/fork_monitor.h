@@ -27,6 +27,8 @@ class ForkMonitor {
   void report_different_records(NodeId peer, Offset end);
   // Stops the replica for good, because another group with its ID, on peer, has replaced its own.
   void report_displacement(NodeId peer);
+  // Copies consecutive entries to an archive.
+  void archive_entries(const std::vector<format::Entry>& entries, Task on_durable);
   HistoryComparer& get_comparer() { return comparer_; }
 
   // If may_poll, a replica that has no working view asks whether a fork is the cause.
@@ -55,6 +57,7 @@ class ForkMonitor {
   using Comparison = std::function<void(NodeId, HistoryComparer::Callback)>;
 
   void compare_before_discard(NodeId peer, HistoryComparer::Callback on_done);
+  void compare_committed_log(NodeId peer, HistoryComparer::Callback on_done);
   bool is_in_working_view() const;
   Comparison make_log_comparison();
   // Does nothing while an earlier call is incomplete.

@@ -14,6 +14,7 @@ HeartbeatExchange::HeartbeatExchange(std::uint32_t shard_index, const ShardRepli
 void HeartbeatExchange::send_heartbeats(ReplicaSet::HeartbeatsByNode heartbeats_by_node,
                                         std::uint32_t shard_count) {
   for (auto& [node, heartbeats] : heartbeats_by_node) {
+    for (vsr::Heartbeat& heartbeat : heartbeats) heartbeat.clear_newer_fields(peers_.format_level);
     peers_.send_message(node, net::Lane::kReplication,
                         HeartbeatBundle{.shard_index = shard_index_,
                                         .shard_count = shard_count,

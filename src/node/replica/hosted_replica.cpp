@@ -138,9 +138,35 @@ void HostedReplica::handle_wal_progress(storage::WalSequence durable_sequence) {
   schedule_advance();
 }
 
+void HostedReplica::archive_entries(const std::vector<format::Entry>& entries) {
+  if (is_closed()) return;
+  ++pending_archive_count_;
+  fork_monitor_->archive_entries(entries, [this] { --pending_archive_count_; });
+}
+
+format::CheckpointViewStart HostedReplica::find_checkpoint_view_start(
+    const format::DurableState& state) const {
+  const Op op = state.checkpoint.entry.op;
+  const Lineage::ViewStart start = lineage_.find_view_start(op);
+  // During an installation, lineage_ is that of the donor.
+  if (!format::kForkEvidenceVersions.contains(state.format_version) || !start.is_unique ||
+      lineage_.head != replica_.get_applied_id()) {
+    return {};
+  }
+  return {.checkpoint_op = op, .entry = start.id};
+}
+
 void HostedReplica::write_state(const format::DurableState& state) {
   if (is_closed()) return;
-  context_.store.write_state(state, lifetime_.guard_callback([this] {
+  // The record can release the archived entries in the WAL. The replica's file work runs in order.
+  if (pending_archive_count_ > 0) {
+    return context_.store.submit_replica_work(
+        group_, [](io::Disk& /*disk*/, const std::string& /*path*/) { return Result<>(); },
+        lifetime_.guard_callback([this, state] { write_state(state); }));
+  }
+  format::DurableState record = state;
+  record.view_start = find_checkpoint_view_start(state);
+  context_.store.write_state(record, lifetime_.guard_callback([this] {
     if (is_closed()) return;
     send_event(std::mem_fn(&vsr::Replica::handle_state_durable));
     checkpointer_.handle_state_durable();

@@ -128,6 +128,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   void write_entry(const format::Entry& entry) override;
   void write_state(const format::DurableState& state) override;
   void request_state_transfer(NodeId donor) override;
+  void archive_entries(const std::vector<format::Entry>& entries) override;
   bool should_defer_entries() override;
   bool has_entry_space(std::size_t size) override {
     return machine_->get_record_store() == nullptr ? !context_.store.is_denied_ring_space(group_)
@@ -158,6 +159,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
 
   bool is_closed() const { return lifecycle_ == Lifecycle::kClosed; }
   MonotonicTime get_time() const { return context_.loop.get_monotonic_time(); }
+  format::CheckpointViewStart find_checkpoint_view_start(const format::DurableState& state) const;
   void adopt_snapshot_header(const ReplicaSnapshot& snapshot);
   Result<ReplicaSnapshot> check_snapshot(ReplicaSnapshot snapshot, NodeId donor);
   bool may_descend_from_state(const ReplicaSnapshot& snapshot) const;
@@ -212,6 +214,7 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   std::vector<Task> seal_waiters_;
   std::set<NodeId> fenced_nodes_;
   std::uint32_t period_count_ = 0;
+  std::uint32_t pending_archive_count_ = 0;
   bool is_active_ = false;
   bool is_isolated_ = false;
   bool is_suspended_ = false;

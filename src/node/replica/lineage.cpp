@@ -1,16 +1,12 @@
 #include "node/replica/lineage.h"
 
 namespace vrlog::node {
-namespace {
 
-// Returns the last kViewStart entry up to op, or ViewStart{} if the lineage does not reach it.
-Lineage::ViewStart find_view_start(const Lineage& lineage, Op op) {
-  const auto next = std::ranges::upper_bound(
-      lineage.view_starts, op, {}, [](const Lineage::ViewStart& start) { return start.id.op; });
-  return next == lineage.view_starts.begin() ? Lineage::ViewStart{} : *std::prev(next);
+Lineage::ViewStart Lineage::find_view_start(Op op) const {
+  const auto next = std::ranges::upper_bound(view_starts, op, {},
+                                             [](const ViewStart& start) { return start.id.op; });
+  return next == view_starts.begin() ? ViewStart{} : *std::prev(next);
 }
-
-}  // namespace
 
 void Lineage::add_entry(const format::Entry& entry) {
   head = entry.get_id();
@@ -32,8 +28,8 @@ Ancestry compare_lineages(const Lineage& left, const Lineage& right) {
   const Op common_op = std::min(left.head.op, right.head.op);
   if (common_op == Op{} || left.head == right.head) return Ancestry::kShared;
   if (left.head.op == right.head.op) return Ancestry::kForked;
-  const Lineage::ViewStart left_start = find_view_start(left, common_op);
-  const Lineage::ViewStart right_start = find_view_start(right, common_op);
+  const Lineage::ViewStart left_start = left.find_view_start(common_op);
+  const Lineage::ViewStart right_start = right.find_view_start(common_op);
   if (left_start.id == right_start.id) {
     return left_start.is_unique ? Ancestry::kShared : Ancestry::kUnknown;
   }

@@ -31,6 +31,8 @@ struct Lineage {
 
   // entry must follow head.
   void add_entry(const format::Entry& entry);
+  // Returns the last kViewStart entry up to op, or ViewStart{} if the lineage does not reach it.
+  ViewStart find_view_start(Op op) const;
   // entry must be part of the log.
   void truncate_after(format::EntryId entry);
 

@@ -27,6 +27,11 @@ SurvivingLog::SurvivingLog(const storage::RecoveredReplica& replica)
 
 Lineage SurvivingLog::make_lineage(format::EntryId head) const {
   Lineage lineage{.base = state_.checkpoint.entry.op, .head = state_.checkpoint.entry};
+  if (const auto& [checkpoint_op, view_start] = state_.view_start;
+      checkpoint_op == lineage.head.op && view_start.op > Op{}) {
+    lineage.base = view_start.op - 1;
+    lineage.view_starts = {{.id = view_start, .is_unique = true}};
+  }
   for (const format::Entry& entry : entries_) {
     if (entry.op > head.op) break;
     if (entry.op != lineage.head.op + 1) lineage = {.base = entry.op - 1};
