@@ -333,6 +333,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [479](bug-479-restart-without-space-blocks-metadata.md): after a restart with no free byte, a node applies no metadata.
 - [480](bug-480-stalled-seeds.md): the causes of simulator seeds that did not recover.
 - [482](bug-482-lost-metadata-file-with-more-shards.md): without its metadata file, a node with more shards than a peer did not reach it.
+- [484](bug-484-reincarnation-reads-checkpoint.md): an unreadable checkpoint file stopped a node that was recovering from a restore.
 - [483](bug-483-retry-of-generation-report.md): a node that rebuilds `peer-generations.frame` can stop hearing its peers.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
@@ -364,6 +365,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [529](bug-529-archives-accumulate.md): archives accumulate when failed disks return (open).
 - [531](bug-531-permit-after-forgotten-mismatch.md): a change of primary let a roll continue past a digest mismatch.
 - [533](bug-533-boot-positions-keep-first-format.md): a joining node kept `boot-positions.frame` at format 1.
+- [534](bug-534-checksum-reads-beyond-range.md): the checksum of a short range read up to 1 MiB.
 - [530 (open)](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.

@@ -7,6 +7,8 @@
 | 1055371 | [Bug 163](bug-163-read-error-skips-saved-page.md), which lost records |
 | 1081112, 2044541, 2051903 | [Bug 482](bug-482-lost-metadata-file-with-more-shards.md) |
 | 1151796 | [Bug 533](bug-533-boot-positions-keep-first-format.md) |
+| 2014762 | [Bug 484](bug-484-reincarnation-reads-checkpoint.md) |
+| 2059287 | [Bug 534](bug-534-checksum-reads-beyond-range.md) |
 | 1070099, 2013150 | The simulated operator read a disk with an old build that was installed but had not booted. It saw no replica, and did not attest. |
 | 1077247, 2010572 | It counted only a lost member of the current epoch. The members waited for one that an uncommitted reconfiguration added, and that had lost its checkpoint. |
 

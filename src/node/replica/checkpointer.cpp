@@ -12,11 +12,27 @@ constexpr std::size_t kLargeSnapshotFactor = 16;
 constexpr std::size_t kMinChainedSnapshotDivisor = 8;
 constexpr Duration kPermitRetryInterval = 10ms;
 
+Buffer encode_annex(HostedReplica& replica, const ReplicaSnapshot& snapshot,
+                    FormatVersion version) {
+  CheckpointAnnex annex{.lineage = snapshot.lineage};
+  if (const vsr::RecordStore* records = replica.get_machine().get_record_store()) {
+    annex.record_files = records->list_files();
+  }
+  return format::encode_value(annex, version);
+}
+
 }  // namespace
 
 storage::RecoveredCheckpoint encode_checkpoint(const ReplicaSnapshot& snapshot) {
   const FormatVersion version = snapshot.protocol_state.format_version;
   return {{.content = format::encode_value(snapshot, version), .version = version}};
+}
+
+storage::RecoveredCheckpoint capture_checkpoint(HostedReplica& replica) {
+  const ReplicaSnapshot snapshot = replica.save_snapshot();
+  storage::RecoveredCheckpoint checkpoint = encode_checkpoint(snapshot);
+  checkpoint.annex = encode_annex(replica, snapshot, checkpoint.version);
+  return checkpoint;
 }
 
 Checkpointer::Checkpointer(ReplicaContext& context, HostedReplica& replica)
@@ -198,11 +214,7 @@ void Checkpointer::sync_draft(Draft draft) {
   unsaved_command_size_ = 0;
   is_durability_pending_ = true;
   draft.file_version = choose_file_version(draft.snapshot.protocol_state.format_version);
-  CheckpointAnnex annex{.lineage = draft.snapshot.lineage};
-  if (const vsr::RecordStore* records = replica_.get_machine().get_record_store()) {
-    annex.record_files = records->list_files();
-  }
-  draft.options.annex = format::encode_value(annex, draft.file_version);
+  draft.options.annex = encode_annex(replica_, draft.snapshot, draft.file_version);
   // The directory of a stopped replica can become an archive, or be deleted with its fork marker.
   draft.options.is_standalone |= replica_.get_protocol().get_fork().has_value();
   draft.options.carried = carry_records(draft);

@@ -101,5 +101,7 @@ class Checkpointer {
 };
 
 storage::RecoveredCheckpoint encode_checkpoint(const ReplicaSnapshot& snapshot);
+// Returns the applied state with its annex, so that opening it reads no checkpoint file.
+storage::RecoveredCheckpoint capture_checkpoint(HostedReplica& replica);
 
 }  // namespace vrlog::node

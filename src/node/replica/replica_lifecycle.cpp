@@ -433,7 +433,7 @@ void ReplicaSet::reincarnate_replica(HostedReplica& replica) {
   const format::DurableState& previous = protocol.get_durable_state();
   hit_probe<"node.replica_reincarnated">();
   std::optional<storage::RecoveredCheckpoint> checkpoint;
-  if (previous.checkpoint.entry.op > Op{}) checkpoint = encode_checkpoint(replica.save_snapshot());
+  if (previous.checkpoint.entry.op > Op{}) checkpoint = capture_checkpoint(replica);
   const format::DurableState state =
       vsr::make_reincarnated_state(previous, Incarnation{context_.loop.generate_random()});
   close_replica(state.group, [=, this] { create_replica(state, checkpoint); });

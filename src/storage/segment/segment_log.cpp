@@ -263,6 +263,7 @@ void SegmentLog::continue_read(Offset offset, PendingRead read) {
   }
   const std::size_t max_size = read.remaining_size;
   const ReadSource source = read.source;
+  const Offset end = std::max(read.end, offset + 1);
   auto on_read = [this, read = std::move(read)](Result<SegmentReader::FileBatches> result) mutable {
     if (!result) {
       if (!read.pieces.empty()) return read.finish_read();
@@ -274,7 +275,7 @@ void SegmentLog::continue_read(Offset offset, PendingRead read) {
       return read.finish_read();
     continue_read(result->end_offset, std::move(read));
   };
-  reader_.read_file(offset, max_size, source, std::move(on_read));
+  reader_.read_file(offset, max_size, source, std::move(on_read), end);
 }
 
 void SegmentLog::find_batch_by_time(Offset start, std::int64_t timestamp, ReadCallback on_done) {

@@ -62,15 +62,15 @@ SegmentReader::SegmentReader(SegmentCache& cache, SegmentTable& table, const Seg
       queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kRead)) {}
 
 void SegmentReader::read_file(Offset offset, std::size_t max_size, ReadSource source,
-                              ReadCallback on_done) {
+                              ReadCallback on_done, Offset end) {
   if (source != ReadSource::kAny)
-    return locate_and_read(offset, max_size, source, std::move(on_done));
+    return locate_and_read(offset, max_size, source, std::move(on_done), end);
   if (read_ahead_.has_range_at(offset)) {
     hit_probe<"segment.read_ahead_used">();
-    auto [batches, end] = read_ahead_.take_batches(offset, max_size);
-    const bool can_continue = batches.size() < max_size / 2 || end == get_file_limit(offset);
-    start_read_ahead(end, max_size);
-    return on_done(FileBatches{std::move(batches), end, can_continue});
+    auto [batches, next] = read_ahead_.take_batches(offset, max_size);
+    const bool can_continue = batches.size() < max_size / 2 || next == get_file_limit(offset);
+    start_read_ahead(next, max_size);
+    return on_done(FileBatches{std::move(batches), next, can_continue});
   }
   if (running_read_ahead_ && running_read_ahead_->offset == offset &&
       !running_read_ahead_->on_done) {
@@ -108,11 +108,11 @@ void SegmentReader::start_read_ahead(Offset offset, std::size_t max_size) {
 }
 
 void SegmentReader::locate_and_read(Offset offset, std::size_t max_size, ReadSource source,
-                                    ReadCallback on_done) {
-  locate_offset(offset, [this, offset, max_size, source,
+                                    ReadCallback on_done, Offset end) {
+  locate_offset(offset, [this, offset, max_size, source, end,
                          on_done = std::move(on_done)](Result<Location> location) mutable {
     if (!location) return on_done(tl::make_unexpected(location.error()));
-    start_read(*location, offset, max_size, source, std::move(on_done));
+    start_read(*location, offset, max_size, source, std::move(on_done), end);
   });
 }
 
@@ -192,13 +192,13 @@ void SegmentReader::get_index(Offset offset, Function<void(Result<const SegmentI
 }
 
 void SegmentReader::start_read(Location location, Offset offset, std::size_t max_size,
-                               ReadSource source, ReadCallback on_done) {
+                               ReadSource source, ReadCallback on_done, Offset end) {
   const Offset limit = get_file_limit(offset);
   auto finish = fail_after_truncation<VerifiedBatches>(
       [=, this, generation = generation_,
        on_done = std::move(on_done)](Result<VerifiedBatches> result) mutable {
         if (generation != generation_ && check_retained(offset))
-          return locate_and_read(offset, max_size, source, std::move(on_done));
+          return locate_and_read(offset, max_size, source, std::move(on_done), end);
         if (result && source != ReadSource::kAny) result->remainder = {};
         on_done(finish_read(location, offset, limit, std::move(result)));
       });
@@ -216,7 +216,7 @@ void SegmentReader::start_read(Location location, Offset offset, std::size_t max
   ReadJob job{.name = table_.get_name(location.segment_base),
               .start = location.cursor,
               .offset = offset,
-              .limit = limit,
+              .limit = std::min(limit, end),
               .max_size = max_size,
               .index_interval = cache_.get_options().index_interval,
               .keeps_blocks = source == ReadSource::kStoredBlocks};

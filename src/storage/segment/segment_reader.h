@@ -41,8 +41,10 @@ class SegmentReader {
 
   // Reads the written batch that contains offset, and its successors in the same file up to
   // max_size bytes in all. Returns kCorruption if that batch is damaged, kNotFound if it has
-  // expired, and kUnavailable if the log was truncated meanwhile.
-  void read_file(Offset offset, std::size_t max_size, ReadSource source, ReadCallback on_done);
+  // expired, and kUnavailable if the log was truncated meanwhile. Unless source is kAny, it omits
+  // the batches that start at or above end, which must be above offset.
+  void read_file(Offset offset, std::size_t max_size, ReadSource source, ReadCallback on_done,
+                 Offset end = Offset{INT64_MAX});
   // Finds a batch boundary at or shortly before offset, or returns kNotFound if it has expired.
   void locate_offset(Offset offset, Function<void(Result<Location>)> on_done);
   // Reports an offset, at least start, below which no record from start reaches timestamp.
@@ -83,12 +85,12 @@ class SegmentReader {
   // Reports the index of the segment that contains offset. It ends at or below offset only if the
   // segment is damaged or unwritten there. It is valid during the callback.
   void get_index(Offset offset, Function<void(Result<const SegmentIndex*>)> on_done);
-  void locate_and_read(Offset offset, std::size_t max_size, ReadSource source,
-                       ReadCallback on_done);
+  void locate_and_read(Offset offset, std::size_t max_size, ReadSource source, ReadCallback on_done,
+                       Offset end = Offset{INT64_MAX});
   // Overlaps the next read of a sequential reader with its processing of the previous one.
   void start_read_ahead(Offset offset, std::size_t max_size);
   void start_read(Location location, Offset offset, std::size_t max_size, ReadSource source,
-                  ReadCallback on_done);
+                  ReadCallback on_done, Offset end);
   ReadMethod choose_read_method(const Location& location) const;
   // Returns the size of a device read that probably covers max_size bytes of restored blocks.
   std::size_t estimate_stored_size(std::size_t max_size) const;

@@ -153,6 +153,27 @@ TEST_F(LifecycleScenario, RestoredReplicaResumesWhenAViewChangeInterruptsItsRein
   EXPECT_EQ(cluster.find_replica(4).at("membership_epoch"), 1);
 }
 
+TEST_F(LifecycleScenario, ReincarnationDoesNotNeedAReadableCheckpoint) {
+  create_topic();
+  append_record();
+  const int previous_epoch = cluster.find_replica(4).at("membership_epoch");
+  TestNode& node = cluster.get_node(4);
+  node.kill_process();
+  get_files(4).restore_image(get_files(4).capture_image(), RestoreLevel::kFile);
+  node.start_process();
+  node.machine.set_disk_hook([](const environment::DiskOperation& operation) {
+    const bool is_checkpoint_read = operation.kind == environment::DiskOperationKind::kRead &&
+                                    operation.path.find("/checkpoint-") != std::string_view::npos;
+    return is_checkpoint_read ? environment::DiskFault::kError : environment::DiskFault::kNone;
+  });
+  world.run_for(10s);
+  ASSERT_FALSE(node.exit_error) << node.exit_error->message;
+  node.machine.set_disk_hook(nullptr);
+  cluster.wait_until_healthy();
+  EXPECT_EQ(cluster.find_replica(4).at("membership_epoch"), previous_epoch + 1);
+  EXPECT_EQ(cluster.find_replica(4).at("end_offset"), 1);
+}
+
 TEST_F(LifecycleScenario, RollbackThatRacesWithFinalizeLeavesTheOldBuildRunning) {
   create_topic();
   TestNode& node = cluster.get_node(4);

@@ -250,6 +250,21 @@ TEST_F(CompressedSegment, PowerLossDuringReplacementKeepsIntactBlocks) {
   }
 }
 
+TEST_F(CompressedSegment, VerificationEndsWithItsRange) {
+  // The first range ends inside a block, and the second one continues there.
+  for (const vsr::OffsetRange range :
+       {vsr::OffsetRange{Offset{3}, Offset{25}}, vsr::OffsetRange{Offset{25}, Offset{40}}}) {
+    std::optional<vsr::RecordChunk> chunk;
+    primary.get_store().verify_chunk(
+        range, 1 << 20, [&](const Result<vsr::RecordChunk>& result) { chunk = result.value(); });
+    world.run_for(1s);
+    ASSERT_TRUE(chunk);
+    EXPECT_EQ(chunk->range.start, range.start);
+    EXPECT_EQ(chunk->range.end, range.end);
+  }
+  expect_intact(primary);
+}
+
 TEST_F(CompressedSegment, IgnoresIndexOfOtherBlocks) {
   const std::string index_path = primary.list_files(".index").at(0);
   primary.file_system.overwrite_bytes(index_path, 0, backup.file_system.read_file(index_path));
