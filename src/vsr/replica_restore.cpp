@@ -94,9 +94,19 @@ void Replica::replace_lost_member() {
               membership_.epoch, log_.get_end_offset(log_.get_head().op));
 }
 
+// Returns the lowest view, from the current one on, that may start only because of confirm_loss.
+View Replica::find_view_after_loss() const {
+  const View min_view = std::max(view_.view, min_view_after_loss_);
+  for (std::uint32_t distance = 0; distance < membership_.members.size(); ++distance) {
+    if (!excluded_primaries_.contains(membership_.get_primary(min_view + distance).node))
+      return min_view + distance;
+  }
+  return min_view;
+}
+
 // With an intact majority the next view loses nothing, and can have any number.
 bool Replica::awaits_min_view() const {
-  if (!is_loss_confirmed() || !recovery_.is_recovering() || view_.view >= min_view_after_loss_)
+  if (!is_loss_confirmed() || !recovery_.is_recovering() || view_.view == find_view_after_loss())
     return false;
   const auto is_intact = [](const Peer& peer) {
     return peer.is_connected_member() && peer.heartbeat.vote_scope != VoteScope::kAllMembers;
@@ -158,7 +168,7 @@ void Replica::advance_restore() {
   if (!awaits_former_members && is_local_member_lost() && have_commits_converged())
     replace_lost_member();
   if (awaits_min_view() && is_member() && !is_behind_hint() && has_all_reports())
-    request_view(min_view_after_loss_);
+    request_view(find_view_after_loss());
 }
 
 }  // namespace vrlog::vsr

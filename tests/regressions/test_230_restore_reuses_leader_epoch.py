@@ -7,16 +7,18 @@ import pytest
 from faults.backups import Backup
 from faults.node_faults import stop_nodes
 from faults.test_restored_groups import back_up_nodes
-from harness.commands import wait_until
+from harness.commands import VRLOG, wait_until
 from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
 from regressions.restores import confirm_restores, confirm_until_recovered, restore_nodes
+from release_binaries import get_binary
 
 MEMBER_IDS = [4, 5, 6]
+LOST_EPOCH_MARGIN = 10_000
 
 
-def start_cluster(start_fault_cluster, format_version):
-    cluster = start_fault_cluster(6, 1, rack_count=3, primary_return_delay="1h")
+def start_cluster(start_fault_cluster, format_version, **options):
+    cluster = start_fault_cluster(6, 1, rack_count=3, primary_return_delay="1h", **options)
     revert_to_format(cluster, format_version)
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "4,5,6")
     return cluster
@@ -74,6 +76,27 @@ def test_lagging_member_that_was_not_restored_skips_lost_epochs(
     cluster.wait_until_recovered()
     cluster.produce_lines("events", ["new"])
     assert fetch_last_batch_epoch(connect_client(cluster, 1)) > lost_epoch
+
+
+@pytest.mark.parametrize(("format_version", "restored_ids"), [
+    (6, [5, 4]), (3, [5, 4, 6]),
+    pytest.param(6, [4, 6, 5], marks=pytest.mark.known_bug(230, is_race=True))], ids=str)
+def test_first_primary_runs_a_release_that_skips_lost_epochs(
+        start_fault_cluster, connect_client, format_version, restored_ids):
+    """Only node 5 runs this build. restored_ids has the order of the confirmations."""
+    cluster = start_cluster(start_fault_cluster, 6, binary=get_binary("1.4.0"))
+    for version in range(5, format_version - 1, -1):
+        revert_to_format(cluster, version)
+    cluster.run_dev("roll", "--binary", VRLOG, 5)
+    backups = back_up_nodes(cluster, restored_ids, "replace")
+    cluster.produce_lines("events", ["lost"])
+    restore_nodes(cluster, restored_ids, backups)
+    confirm_restores(cluster, restored_ids)
+    cluster.wait_until_recovered()
+    cluster.produce_lines("events", ["new"])
+    epoch = fetch_last_batch_epoch(connect_client(cluster, 1))
+    with check_symptom():
+        assert epoch >= LOST_EPOCH_MARGIN
 
 
 def test_old_format_is_raised_before_millions_of_epochs_are_skipped(

@@ -10,6 +10,8 @@ constexpr std::uint32_t kLostEpochMargin = 10'000;
 // Leaves room for later view changes.
 constexpr std::uint32_t kMaxMinEpoch = 2'000'000'000;
 constexpr std::chrono::sys_days kClockOrigin = std::chrono::year(2026) / 1 / 1;
+// The highest format of the first release that derives a leader epoch from the view.
+constexpr FormatVersion kFirstSkippingVersion{7};
 
 }  // namespace
 
@@ -24,6 +26,17 @@ View choose_view_after_loss(LeaderEpoch known_epoch, FormatVersion version, Wall
 LeaderEpoch derive_min_leader_epoch(View view) {
   if (view.value < kLostEpochMargin) return {};
   return LeaderEpoch{static_cast<std::int32_t>(std::min(view.value, kMaxMinEpoch))};
+}
+
+std::set<NodeId> list_members_without_epoch_skip(const control::ClusterMetadata& metadata,
+                                                 const format::Membership& membership) {
+  std::set<NodeId> nodes;
+  for (const format::Member& member : membership.members) {
+    const control::NodeInfo* node = metadata.find_node(member.node);
+    if (node != nullptr && node->format_versions.max < kFirstSkippingVersion)
+      nodes.insert(member.node);
+  }
+  return nodes;
 }
 
 bool has_skipped_epochs(LeaderEpoch epoch, LeaderEpoch later_epoch) {

@@ -1,3 +1,4 @@
+#include "node/replica/lost_epochs.h"
 #include "node/replica/replica_set.h"
 
 // The part of ReplicaSet that gives the active replicas their ticks and sends their heartbeats.
@@ -101,8 +102,12 @@ void ReplicaSet::reconcile_slot(GroupId group, Slot& slot, MonotonicTime now) {
   cache_budget_.record_size(group, slot.replica->get_protocol().get_cache_size());
   if (!slot.replica->is_voting()) nonvoting_groups_.insert(group);
   if (slot.replica->get_protocol().is_loss_confirmed() && is_process_registered()) {
-    slot.replica->send_event(
-        [](vsr::Replica& protocol, MonotonicTime /*now*/) { protocol.set_hint_outdated(false); });
+    slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime /*now*/) {
+      protocol.set_hint_outdated(false);
+      if (!slot.replica->get_machine().find_client_epoch()) return;
+      protocol.exclude_primaries_after_loss(
+          list_members_without_epoch_skip(*metadata_, protocol.get_membership()));
+    });
   }
   update_reconciler(slot);
   if (slot.reconciler) {
