@@ -19,10 +19,20 @@ stores it before it votes, so any later primary of the membership epoch has it, 
 commits one `kViewStart` entry for each skipped epoch before it serves, which every release applies alike.
 
 From format 4 the number is also at least the seconds since the start of 2026. Two restores of a whole cluster from one backup would otherwise
-choose the same epoch. Below format 4 they still do, since that would take millions of entries. A first primary that runs 1.4.0 skips nothing.
+choose the same epoch. Below format 4 they still do, since that would take millions of entries.
 
 The `backups` tester then restored a backup of format 3 after an earlier restore, and the primary set out to write 32 million entries.
 It now moves to the topic's format first. A cluster that is reverted to format 3 between two such restores still writes them all.
+
+## Beside 1.4.0
+
+A first primary that ran 1.4.0 skipped nothing. A view that needs the confirmation needs the vote of every member, so a confirmed replica
+now votes only in a view whose primary runs this release, by the metadata, and requests the next such view. A refusal of the confirmation would have
+blocked a recovery during a roll.
+
+The attempt fails if a node with 1.4.0 is confirmed first. Its vote and another make a majority, after which a restored replica votes
+without any confirmation, as it must when only a minority was restored. That is an expected failure. A member with 1.4.0 can also take over
+before the raise is committed.
 
 ## Test
 

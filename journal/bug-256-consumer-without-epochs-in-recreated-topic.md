@@ -4,7 +4,17 @@
 - **Symptom:** A consumer that had read 3 records of the old topic got only the last 3 of the new topic's 6, with no error.
 - **Cause:** kafka-python 2.0.2 fetches by name and offset. It sends neither a topic ID nor a leader epoch, by which
   [other clients](leader-epochs-of-recreated-topics.md) follow a recreation.
-- **Why it is not fixed:** That Fetch has the same bytes as one from a consumer that has read the new topic up to that offset, or has
-  seeked there. A connection could remember the old topic, but the new partition usually has another leader. Starting the new topic above the
-  old one's end would need that end from a deleted topic, and clients expect a new topic to start at 0.
 - **Test:** `tests/regressions/test_256_consumer_without_epochs_in_recreated_topic.py`, an expected failure.
+
+## Why no fix is possible
+
+This holds while a new topic starts at offset 0, as in Kafka. It also covers a topic that `topic undelete` restores, whose offsets cannot change.
+
+1. **No node can recognize the consumer.** Let it pause at offset 3 of the old topic, and send its next Fetch on a new connection. In a second run it
+   is replaced by a process with the same client ID and address that seeks to offset 3 of the new topic. The cluster receives the same bytes in both runs, and must
+   return offset 3 in the second. A record of each connection's topic IDs would cover only a consumer that keeps its connection.
+2. **No response could correct it.** In the source of kafka-python 2.0.2, `PartitionRecords` drops the records below the requested offset. Only
+   `OFFSET_OUT_OF_RANGE` moves the position, by `auto_offset_reset`. Its default is `latest`, which would skip all 6 records instead of 3.
+
+A new topic could avoid both by starting above the old one's end. That was rejected on paper: a mirror target must have its source's offsets,
+the end is unknown after `--purge --force`, and a consumer that lagged would get a gap or the reset of point 2.
