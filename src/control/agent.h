@@ -54,6 +54,8 @@ class AgentHost {
   // The partition counts in a peer's metadata, which is newer than the published one. The first
   // answer of any peer causes a call, also without counts.
   virtual void publish_partition_counts(std::map<TopicId, std::uint32_t> /*counts*/) {}
+  // Metadata that cannot be published yet, because a write of the file does not complete.
+  virtual void publish_unstored_metadata(std::shared_ptr<const ClusterMetadata> /*metadata*/) {}
   // Each element replaces the leader table's entry for its group.
   virtual void publish_leaders(std::vector<LeaderInfo> changes) = 0;
   // Replaces the set of nodes that control_primary considers down. It is empty while no control

@@ -152,6 +152,8 @@ class Backend {
   // Empty while the node has no metadata at all.
   virtual ClusterId get_cluster_id() const = 0;
   virtual MetadataState get_metadata_state() const { return MetadataState::kCurrent; }
+  // Whether the node has received metadata that its disk keeps it from applying.
+  virtual bool has_unstored_metadata() const { return false; }
   // Whether this node reaches neither the control group nor a majority of its peers.
   virtual bool is_isolated() const { return false; }
   // Reports true once the metadata has every change that any node had acknowledged before this

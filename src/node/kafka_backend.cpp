@@ -46,6 +46,7 @@ bool has_sole_replica(const control::ClusterMetadata& metadata, const kafka::Top
 }  // namespace
 
 void KafkaBackend::index_topics(std::size_t max_command_size) {
+  if (!has_unstored_metadata()) unstored_metadata_.reset();
   topics_by_name_.clear();
   topics_.clear();
   has_recompressing_topic_ = false;
@@ -76,10 +77,12 @@ void KafkaBackend::index_topics(std::size_t max_command_size) {
 void KafkaBackend::mark_unknown_partitions() {
   for (auto& [id, topic] : topics_) {
     const auto count = peer_partition_counts_.find(id);
+    const control::Topic* latest = get_latest_metadata().find_topic(id);
     const bool is_unknown =
-        has_peer_reply_
-            ? count != peer_partition_counts_.end() && count->second > topic.partition_count
-            : !has_sole_replica(*view_.metadata, topic, options_.node_id);
+        (latest != nullptr && latest->partitions.size() > topic.partition_count) ||
+        (has_peer_reply_
+             ? count != peer_partition_counts_.end() && count->second > topic.partition_count
+             : !has_sole_replica(*view_.metadata, topic, options_.node_id));
     if (std::exchange(topic.has_unknown_partitions, is_unknown) != is_unknown)
       ++cache_expiry_count_;
   }
@@ -88,6 +91,12 @@ void KafkaBackend::mark_unknown_partitions() {
 void KafkaBackend::record_peer_reply(const std::map<TopicId, std::uint32_t>& counts) {
   has_peer_reply_ = true;
   for (const auto& [id, count] : counts) peer_partition_counts_[id] = count;
+  mark_unknown_partitions();
+}
+
+void KafkaBackend::set_unstored_metadata(std::shared_ptr<const control::ClusterMetadata> metadata) {
+  unstored_metadata_ = std::move(metadata);
+  ++cache_expiry_count_;
   mark_unknown_partitions();
 }
 
@@ -440,23 +449,24 @@ void KafkaBackend::change_quota(const kafka::QuotaChange& change,
 }
 
 std::optional<kafka::Account> KafkaBackend::find_account(std::string_view user_name) const {
-  const control::User* user = view_.metadata->find_user(user_name);
+  const control::User* user = get_latest_metadata().find_user(user_name);
   if (user == nullptr) return std::nullopt;
   return to_kafka_account(*user);
 }
 
 bool KafkaBackend::can_have_anonymous_grants() const {
-  return !view_.metadata->users.empty() && (view_.metadata->find_user(kWildcardUser) != nullptr ||
-                                            view_.metadata->find_user(kAnonymousUser) != nullptr);
+  const control::ClusterMetadata& metadata = get_latest_metadata();
+  return !metadata.users.empty() && (metadata.find_user(kWildcardUser) != nullptr ||
+                                     metadata.find_user(kAnonymousUser) != nullptr);
 }
 
 std::vector<std::string> KafkaBackend::list_user_names() const {
   std::vector<std::string> names;
-  names.reserve(view_.metadata->users.size());
-  for (const auto& [name, user] : view_.metadata->users) names.push_back(name);
+  names.reserve(get_latest_metadata().users.size());
+  for (const auto& [name, user] : get_latest_metadata().users) names.push_back(name);
   return names;
 }
 
-std::string KafkaBackend::get_decoy_key() const { return control::get_decoy_key(*view_.metadata); }
+std::string KafkaBackend::get_decoy_key() const { return control::get_decoy_key(get_latest_metadata()); }
 
 }  // namespace vrlog::node

@@ -33,6 +33,8 @@ class KafkaBackend final : public kafka::Backend {
   void confirm_metadata(MonotonicTime deadline);
   // A peer has answered. counts are from its metadata, if that is newer.
   void record_peer_reply(const std::map<TopicId, std::uint32_t>& counts);
+  // Supplies the users, quotas and partition counts until the view has its version.
+  void set_unstored_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
   // Unconfirmed metadata counts as kLoading for a short time from now.
   void expect_metadata();
   // Precedes each change of the view's leaders.
@@ -47,6 +49,7 @@ class KafkaBackend final : public kafka::Backend {
     is_in_minority_ = source.is_in_minority_;
     down_times_ = source.down_times_;
     control_primary_ = source.control_primary_;
+    unstored_metadata_ = source.unstored_metadata_;
     if (source.has_peer_reply_) record_peer_reply(source.peer_partition_counts_);
   }
 
@@ -54,6 +57,9 @@ class KafkaBackend final : public kafka::Backend {
   bool is_unavailable(NodeId node) const;
 
   kafka::MetadataState get_metadata_state() const override;
+  bool has_unstored_metadata() const override {
+    return unstored_metadata_ && unstored_metadata_->version > view_.metadata->version;
+  }
   void sync_metadata(Function<void(bool)> on_done) override;
   void confirm_next_topic_id(GroupId group, Function<void(TopicId)> on_done) override;
   ClusterId get_cluster_id() const override { return view_.metadata->cluster_id; }
@@ -93,7 +99,7 @@ class KafkaBackend final : public kafka::Backend {
   void change_topic(const kafka::TopicChange& change, Function<bool()> is_client_connected,
                     Function<void(Result<kafka::ChangedTopic>)> on_done) override;
   const std::shared_ptr<const QuotaTable>& get_quotas() const override {
-    return view_.metadata->quotas;
+    return get_latest_metadata().quotas;
   }
   void change_quota(const kafka::QuotaChange& change, Function<bool()> is_client_connected,
                     Function<void(Result<>)> on_done) override;
@@ -105,6 +111,9 @@ class KafkaBackend final : public kafka::Backend {
   std::string get_decoy_key() const override;
 
  private:
+  const control::ClusterMetadata& get_latest_metadata() const {
+    return has_unstored_metadata() ? *unstored_metadata_ : *view_.metadata;
+  }
   // Sets TopicInfo::has_unknown_partitions.
   void mark_unknown_partitions();
   // Unlike is_unavailable, it is false for a node whose connections a takeover has reset.
@@ -143,6 +152,7 @@ class KafkaBackend final : public kafka::Backend {
   // The topics from this ID on were created while this process had current metadata.
   std::optional<TopicId> first_new_topic_;
   std::map<TopicId, std::uint32_t> peer_partition_counts_;
+  std::shared_ptr<const control::ClusterMetadata> unstored_metadata_;
   // A peer or the control group has answered this process.
   bool has_peer_reply_ = false;
   UpgradeTracker upgrades_;

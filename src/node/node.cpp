@@ -489,6 +489,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
         [counts](Shard& shard) { shard.get_backend().record_peer_reply(counts); });
   }
 
+  void publish_unstored_metadata(
+      std::shared_ptr<const control::ClusterMetadata> metadata) override {
+    all_shards_.post_to_all(
+        [metadata](Shard& shard) { shard.get_backend().set_unstored_metadata(metadata); });
+  }
+
   void publish_leaders(std::vector<control::LeaderInfo> changes) override {
     all_shards_.post_to_all([shared = std::make_shared<const decltype(changes)>(std::move(
                                  changes))](Shard& shard) { shard.apply_leaders(*shared); });

@@ -71,6 +71,16 @@ void MetadataCache::wait_for_version(MetadataVersion version, Task task) {
 void MetadataCache::confirm_latest() {
   confirmation_end_time_ = context_.get_time() + context_.options.control.heartbeat_interval;
   report_confirmation();
+  report_unstored_changes();
+}
+
+// A stalled or full disk must not keep a revocation from the clients of this node.
+void MetadataCache::report_unstored_changes() {
+  if (!is_writing_ || latest_.version <= std::max(published_->version, unstored_version_) ||
+      context_.get_time() - write_start_time_ < context_.options.control.heartbeat_interval)
+    return;
+  unstored_version_ = latest_.version;
+  context_.host.publish_unstored_metadata(std::make_shared<const ClusterMetadata>(latest_));
 }
 
 void MetadataCache::report_confirmation() {
@@ -133,9 +143,9 @@ void MetadataCache::write_file() {
   write_timer_->cancel_timer();
   is_write_urgent_ = false;
   const auto metadata = std::make_shared<const ClusterMetadata>(latest_);
-  const MonotonicTime start_time = context_.get_time();
-  writer_->write_metadata(metadata, [this, metadata, start_time](std::size_t size) {
-    next_write_time_ = start_time + (kWritePausePerByte * static_cast<std::int64_t>(size));
+  write_start_time_ = context_.get_time();
+  writer_->write_metadata(metadata, [this, metadata](std::size_t size) {
+    next_write_time_ = write_start_time_ + (kWritePausePerByte * static_cast<std::int64_t>(size));
     store_cluster_id(metadata);
   });
 }

@@ -36,6 +36,7 @@ class MetadataCache {
   void finish_write(std::shared_ptr<const ClusterMetadata> metadata);
   void publish_metadata(std::shared_ptr<const ClusterMetadata> metadata);
   void report_confirmation();
+  void report_unstored_changes();
   void update_message_version();
 
   AgentContext& context_;
@@ -45,6 +46,9 @@ class MetadataCache {
   MetadataVersion awaited_version_;
   // The version of the last delta that changed a topic or a user.
   MetadataVersion topics_version_;
+  // The version of the last call of publish_unstored_metadata.
+  MetadataVersion unstored_version_;
+  MonotonicTime write_start_time_;
   // A confirmation that waits for a write expires at this time.
   MonotonicTime confirmation_end_time_ = MonotonicTime::min();
   // latest_ has a change that must be durable before it is published.

@@ -104,8 +104,10 @@ ConfigList list_broker_configs(const Call& call, const std::string& name) {
 ConfigList list_configs(const Call& call, const ResourceQuery& query) {
   // Only a node without contact with the control group describes its last settings.
   const bool can_exist = query.resource_type != kTopicResource || is_valid_topic_name(query.name);
+  const Backend& backend = call.context.backend;
   if (can_exist && call.has_stale_metadata &&
-      call.context.backend.get_metadata_state() != MetadataState::kUnconfirmed)
+      (backend.get_metadata_state() != MetadataState::kUnconfirmed ||
+       backend.has_unstored_metadata()))
     return tl::unexpected(check_metadata_is_current(call));
   if (query.resource_type == kTopicResource) return list_topic_configs(call, query.name);
   if (query.resource_type == kBrokerResource) return list_broker_configs(call, query.name);

@@ -146,7 +146,11 @@ std::vector<Acl> list_equivalent_acls(const std::string& user_name, const Grant&
       acl.resource_name = grant.pattern;
       acl.pattern_type = grant.is_exact ? kAclLiteral : kAclPrefixed;
     }
-    for (const std::int8_t operation : list_operations(kind, grant.right))
+    // Groups have no WRITE, so all that such a grant allows is the DESCRIBE that it implies.
+    const bool is_group_write =
+        grant.kind == ResourceKind::kGroup && grant.right == Right::kWrite && !grant.is_denied;
+    for (const std::int8_t operation :
+         list_operations(kind, is_group_write ? Right::kDescribe : grant.right))
       acls.push_back(replace_operation(acl, operation));
   }
   return acls;

@@ -1,0 +1,50 @@
+"""A node whose disk is stalled follows revocations, and describes no topic as it was."""
+
+from kafka.protocol.admin import DescribeConfigsRequest
+from kafka.protocol.metadata import MetadataRequest
+
+from faults.loop_disk import DISK_SIZE
+from faults.node_client import make_batch
+from faults.node_faults import stall_disks
+from faults.security import USER_NAME
+from harness.commands import wait_until
+
+LEADER_NOT_AVAILABLE, REQUEST_TIMED_OUT, TOPIC_AUTHORIZATION_FAILED = 5, 7, 29
+TOPIC = 2
+
+
+def start_cluster(start_fault_cluster, **settings):
+    """Node 3 leads nothing."""
+    cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, **settings)
+    cluster.run_admin("node", "drain", 3)
+    cluster.call_node(3, "cluster.sync_metadata")
+    return cluster
+
+
+def test_denial_applies(start_fault_cluster, connect_client):
+    cluster = start_cluster(start_fault_cluster, is_secure=True)
+
+    def get_append_error():
+        return connect_client(cluster, 3).append_batch(make_batch([b"value"]))[0]
+
+    wait_until(lambda: get_append_error() == 0, "an append")
+    with stall_disks(cluster, [3]):
+        cluster.run_admin("user", "grant", "--deny", USER_NAME, "write", "--prefix=events",
+                          node_id=1)
+        wait_until(lambda: get_append_error() == TOPIC_AUTHORIZATION_FAILED, "the denial", 15)
+
+
+def test_changed_topic_gets_retriable_errors(start_fault_cluster, connect_client):
+    cluster = start_cluster(start_fault_cluster)
+
+    def describe_topic():
+        client = connect_client(cluster, 3)
+        [(error, _, _, partitions)] = client.call_api(MetadataRequest[1](["events"])).topics
+        request = DescribeConfigsRequest[0]([(TOPIC, "events", None)])
+        return error, len(partitions), client.call_api(request).resources[0][0]
+
+    with stall_disks(cluster, [3]):
+        cluster.run_admin("topic", "alter", "events", "--partitions=3", node_id=1)
+        wait_until(lambda: describe_topic() == (LEADER_NOT_AVAILABLE, 0, REQUEST_TIMED_OUT),
+                   "the errors", 15)
+    wait_until(lambda: describe_topic() == (0, 3, 0), "the new partitions")
