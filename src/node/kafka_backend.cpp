@@ -467,6 +467,8 @@ std::vector<std::string> KafkaBackend::list_user_names() const {
   return names;
 }
 
-std::string KafkaBackend::get_decoy_key() const { return control::get_decoy_key(get_latest_metadata()); }
+std::string KafkaBackend::get_decoy_key() const {
+  return control::get_decoy_key(get_latest_metadata());
+}
 
 }  // namespace vrlog::node
