@@ -255,6 +255,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [318](bug-318-new-authority-reused-keys.md): a new CA could reuse the keys of the old one.
 - [319](bug-319-decoys-of-both-mechanisms.md): the challenges of both SCRAM mechanisms together revealed unknown names.
 - [320](bug-320-order-of-acl-changes.md): an ACL request briefly grants what it denies.
+- [321](bug-321-stalled-disk-keeps-old-metadata.md): a node with a stalled disk ignores revocations and describes old topics.
+- [322](bug-322-hidden-grant-on-groups.md): a grant of `write` on groups is hidden from the ACL requests.
 - [401](bug-401-revert-aborts-forwarding-node.md): a revert to format 3 aborts a node that forwards appends.
 - [402](bug-402-unreadable-sector-exit-loop.md): one unreadable sector put a node into an exit loop.
 - [403](bug-403-failed-takeover-node-down.md): a `node upgrade` that fails because of node.toml leaves the node down.
