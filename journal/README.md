@@ -268,6 +268,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [409](bug-409-unsynced-member-after-failover.md): A new coordinator never removes a member that has not sent SyncGroup.
 - [410](bug-410-wait-for-former-learner.md): three intact members wait for a wiped node.
 - [411](bug-411-torn-sector-stops-refill.md): a torn sector beside a refill stopped the group.
+- [412](bug-412-three-seeds-without-progress.md): three simulator seeds made no progress.
 - [414](bug-414-busy-control-primary-drained.md): many topic changes cause thousands of view changes.
 - [415](bug-415-control-plane-overload.md): the control group loses its quorum on an overloaded machine (open).
 - [416 (open)](bug-416-client-hangs-after-restore.md): clients hang after a restore.
