@@ -15,8 +15,7 @@ from regressions.appends import append_values, check_offset_not_reused
 
 
 @pytest.mark.parametrize("is_attested, format_version", [
-    (False, None), (True, None),
-    pytest.param(True, 3, marks=pytest.mark.known_bug(110, is_race=True))])
+    (False, None), (True, None), (False, 3), (True, 3)])
 def test_original_does_not_reuse_offset_of_clone(start_fault_cluster, is_attested, format_version):
     cluster = start_fault_cluster(partition_count=1, disk_size=DISK_SIZE, digest_interval=None)
     if format_version:

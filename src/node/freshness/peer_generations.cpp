@@ -31,9 +31,17 @@ Result<PeerGenerations> decode_report(const std::string& report) {
                                                PeerGenerations::kFirstVersion);
 }
 
+// Below format 4, the disk of a release before 1.3.0 looks like one that has lost the file. Only a
+// takeover from such a release proves that it was never written.
+bool should_have_file(const storage::DataDirectory& directory) {
+  return directory.node.format_level >= PeerGenerations::kFirstVersion ||
+         (directory.options.support.versions.max >= PeerGenerations::kFirstVersion &&
+          !directory.options.has_voting_predecessor);
+}
+
 // A commit takes a message of a peer, which follows the write of the file.
 bool has_heard_peer(const storage::DataDirectory& directory) {
-  return directory.node.format_level >= PeerGenerations::kFirstVersion &&
+  return should_have_file(directory) &&
          std::ranges::any_of(directory.shards, [](const storage::RecoveredShard& shard) {
            return std::ranges::any_of(shard.replicas, [](const storage::RecoveredReplica& replica) {
              return replica.state && replica.state->membership.members.size() > 1 &&
@@ -90,6 +98,11 @@ PeerGenerationStore::PeerGenerationStore(const storage::DataDirectory& directory
     is_retry_scheduled_ = false;
     publish_(durable_generations_);
   });
+  // Peers without a generation cause no write, and the next boot would find the file missing.
+  is_changed_ = directory.node.format_level < PeerGenerations::kFirstVersion &&
+                !directory.files.contains(kFileName) &&
+                (is_file_lost || directory.options.has_voting_predecessor);
+  write_file();
 }
 
 std::string PeerGenerationStore::encode_report() const {
