@@ -181,7 +181,9 @@ void Replica::receive_message(NodeId sender, const PrepareOk& prepare_ok) {
 }
 
 void Replica::record_acknowledgement(Peer& peer, format::EntryId head) {
-  // An op below the base is committed, so its acknowledgement only measures progress.
+  // An op below the base is committed, so its acknowledgement only measures progress. It cannot be
+  // compared, so it must not be the first of a learner, which may belong to another history.
+  if (head.op < log_.get_base_op() && !peer.is_member() && !peer.stream.acknowledged) return;
   if (head.op >= log_.get_base_op() && !log_.contains(head)) {
     if (statistics_.checksum_mismatch_count++ == 0) {
       log_warning("event=acknowledgement_mismatch group={} view={} node={} op={}", group_, view_,

@@ -114,6 +114,28 @@ TEST_F(StaleMessages, AcknowledgementFromAnEarlierViewCommitsNothing) {
   EXPECT_EQ(replica->get_status().commit, id.op);
 }
 
+// Node 4 is in another group with the same ID and view, and has a shorter log.
+TEST_F(StaleMessages, AcknowledgementBelowTheCachedLogMakesNoLearnerCaughtUp) {
+  const format::EntryId head{.op = Op{5}, .checksum = Checksum{5}};
+  boot.durable.checkpoint.entry = boot.durable.log_head = head;
+  start_replica();
+  report_views(0);
+  deliver_message(kNode4, Heartbeat{.sequence = 1});
+  deliver_message(kNode4, make_heartbeat(kNode4, 0));
+  deliver_message(kNode3, make_heartbeat(kNode3, 1, DoViewChange{.head = head}));
+  const auto acknowledge_entry = [&](format::EntryId id) {
+    Heartbeat heartbeat = make_heartbeat(kNode4, 1, StartViewOk{id});
+    heartbeat.can_acknowledge = true;
+    deliver_message(kNode4, heartbeat);
+  };
+  acknowledge_entry({.op = Op{3}});
+  ASSERT_EQ(replica->get_role(), Role::kPrimary);
+  ASSERT_EQ(replica->get_progress().back().identity.node, kNode4);
+  EXPECT_FALSE(replica->get_progress().back().is_caught_up);
+  acknowledge_entry(replica->find_entry(replica->get_status().head)->get_id());
+  EXPECT_TRUE(replica->get_progress().back().is_caught_up);
+}
+
 TEST_F(StaleMessages, BootedReplicaLeadsNoViewThatBeganBeforeItsBoot) {
   start_replica();
   for (const NodeId id : {kNode1, kNode3})
