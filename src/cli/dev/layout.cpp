@@ -1,5 +1,7 @@
 #include "cli/dev/layout.h"
 
+#include <csignal>
+
 #include "cli/certificates.h"
 #include "cli/output.h"
 #include "node/config/config.h"
@@ -118,6 +120,20 @@ Result<> create_node(const Path& cluster_directory, const Layout& layout, const 
   return {};
 }
 
+// A one-node cluster admits a second node only after a boot with more seeds.
+Result<> extend_seeds(const Layout& layout, const LocalNode& node, Duration timeout) {
+  const auto config = node::load_config({.path = node.config_path});
+  if (!config || config->options.seeds.size() > 1) return {};
+  std::string text = TRY(read_file(node.config_path));
+  const std::string line =
+      "\nseeds = " + format_setting("seeds", make_node_settings(layout, node.id).at("seeds"));
+  const std::size_t start = text.find("\nseeds = [\"");
+  if (start == std::string::npos) return {};
+  text.replace(start, text.find('\n', start + 1) - start, line);
+  TRY(stop_nodes({node}, SIGTERM, timeout));
+  return replace_file(node.config_path, text);
+}
+
 }  // namespace
 
 std::vector<Option> make_layout_options() {
@@ -152,6 +168,10 @@ Result<std::vector<LocalNode>> create_missing_nodes(const Path& cluster_director
   for (NodeId id(is_new ? 1 : stored.node_count + 1); id.value <= layout.node_count; ++id) {
     const LocalNode node(cluster_directory, id);
     if (!exists(node.config_path)) TRY(create_node(cluster_directory, layout, node));
+  }
+  if (stored.node_count == 1 && layout.node_count > 1) {
+    TRY(extend_seeds(layout, LocalNode(cluster_directory, NodeId(1)),
+                     arguments.get_duration("--timeout")));
   }
   TRY(replace_file(layout_path, Json(layout).dump(2) + "\n"));
   return find_local_nodes(cluster_directory);

@@ -185,7 +185,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
 
   void start_primary(const ControlState& state, vsr::StateMachineHost& host) override {
     dependencies_.emplace(Primary::Dependencies{context_.get_node_id(), context_.options.control,
-                                                state, host, context_.loop, transport_});
+                                                state, host, context_.loop, transport_,
+                                                context_.options.seeds.size()});
     create_primary();
   }
 

@@ -43,6 +43,7 @@ Primary::Primary(const Dependencies& dependencies, const ClusterMetadata& local_
       host_(dependencies.host),
       loop_(dependencies.loop),
       transport_(dependencies.transport),
+      seed_count_(dependencies.seed_count),
       view_(state_.get_metadata(), dependencies.options),
       quorum_time_(loop_.get_monotonic_time()),
       observation_start_time_(quorum_time_),

@@ -22,6 +22,7 @@ class Primary {
     vsr::StateMachineHost& host;
     io::EventLoop& loop;
     Transport& transport;
+    std::size_t seed_count = 0;
   };
 
   // An empty state is initialized from local_metadata, which must then be version 1. leaders is the
@@ -70,6 +71,7 @@ class Primary {
   // Defined in sessions.cpp.
   std::optional<SessionEnd> check_history(const Register& request);
   std::optional<SessionEnd> find_identity_conflict(const NodeRegistration& node);
+  std::optional<SessionEnd> check_growth(NodeId node) const;
   std::size_t start_session(NodeId node, MetadataVersion version,
                             const std::vector<std::uint64_t>& leader_digests);
   void merge_reports(NodeId node, const ReportSet& reports);
@@ -104,6 +106,7 @@ class Primary {
   vsr::StateMachineHost& host_;
   io::EventLoop& loop_;
   Transport& transport_;
+  const std::size_t seed_count_;
   ClusterView view_;
   ChangeFence change_fence_{view_.get_metadata().version};
   HistoryGuard history_guard_;

@@ -12,6 +12,7 @@ void Primary::handle_register(Sender sender, const Register& request) {
   const NodeId node = sender.node;
   std::optional<SessionEnd> refusal = check_history(request);
   if (!refusal) refusal = find_identity_conflict(request.node);
+  if (!refusal) refusal = check_growth(node);
   if (!refusal) {
     const auto witness = witnesses_.find(node);
     refusal =
@@ -67,6 +68,21 @@ std::optional<SessionEnd> Primary::check_history(const Register& request) {
   is_branch_pending_ = true;
   end_all_sessions();
   return SessionEnd{.reason = history_guard_.describe_problem()};
+}
+
+// Only the seeds tell a backup of a one-node cluster that the cluster may have grown since.
+std::optional<SessionEnd> Primary::check_growth(NodeId node) const {
+  const ClusterMetadata& metadata = view_.get_metadata();
+  const auto is_user_topic = [](const auto& entry) { return entry.first >= kFirstUserTopic; };
+  if (seed_count_ > 1 || metadata.nodes.size() > 1 || metadata.nodes.contains(node) ||
+      std::ranges::none_of(metadata.topics, is_user_topic)) {
+    return std::nullopt;
+  }
+  return SessionEnd{
+      .reason = fmt::format("node {0} is the cluster's only node and has seed_count={1}, so a "
+                            "backup of it would serve alone; list both nodes in the seeds of node "
+                            "{0}, and restart it",
+                            view_.control_primary, seed_count_)};
 }
 
 // A process with another disk or address replaces the registered one only once that one is down. It

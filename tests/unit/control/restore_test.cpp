@@ -23,9 +23,14 @@ class SoleMember : public testing::Test {
     node.start_process();
   }
 
+  // Later boots of node 1 have one seed again, as after a restore of its configuration.
   void grow_cluster() {
     for (const int node : {2, 3}) add_node(node);
+    TestNode& first_node = cluster.get_node(1);
+    first_node.options.seeds.push_back(cluster.get_node(2).options.peer_advertised_address);
+    first_node.start_process();
     cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 3}});
+    first_node.options.seeds.resize(1);
   }
 
   void grow_control_group() {
@@ -69,6 +74,16 @@ class SoleMember : public testing::Test {
  private:
   std::optional<environment::DiskImage> image_;
 };
+
+TEST_F(SoleMember, ThatIsItsOwnOnlySeedAdmitsNoSecondNode) {
+  add_node(2);
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.wait_until_healthy()["nodes"].size(), 1);
+  TestNode& node = cluster.get_node(1);
+  node.options.seeds.push_back(cluster.get_node(2).options.peer_advertised_address);
+  node.start_process();
+  cluster.poll_admin(1, "cluster.status", {}, {{"live_node_count", 2}});
+}
 
 TEST_F(SoleMember, OfTheControlGroupWaitsHoweverLongLaterMembersAreSilent) {
   copy_disk(1);
