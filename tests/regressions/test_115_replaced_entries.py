@@ -10,6 +10,8 @@ from faults.node_faults import stop_nodes
 from faults.test_forks import LOST, NEW, SHARED, append_batches
 from harness.commands import wait_until
 from harness.reboot import clear_machine_memory
+from harness.symptoms import check_symptom
+from regressions.formats import revert_to_format
 from regressions.test_115_fork_without_checkpoint import dump_archives
 
 
@@ -20,9 +22,14 @@ def emulate_power_loss(cluster, node_id):
         path.unlink()
 
 
-@pytest.mark.parametrize("needs_state_transfer", [False, True])
-def test_records_are_archived_after_wrong_attestation(start_fault_cluster, needs_state_transfer):
+@pytest.mark.parametrize("needs_state_transfer, format_version", [
+    (False, None), (True, None),
+    pytest.param(False, 6, marks=pytest.mark.known_bug(115, is_race=True))])
+def test_records_are_archived_after_wrong_attestation(start_fault_cluster, needs_state_transfer,
+                                                      format_version):
     cluster = start_fault_cluster(4, 1, checkpoint_interval="1h", digest_interval=None)
+    if format_version:
+        revert_to_format(cluster, format_version)
     # A control group on node 4 alone neither forks nor waits.
     cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=4", "--force")
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "1,2,3")
@@ -52,7 +59,11 @@ def test_records_are_archived_after_wrong_attestation(start_fault_cluster, needs
         cluster.call_node(2, "node.resolve_forks")
         return re.search(r"event=(entries|replica)_archived \S+/[1-9]\d*-0\.", cluster.read_log(2))
 
-    wait_until(has_archive, "the archive", 20)
+    def has_truncated_log():
+        return re.search(r"event=log_truncated group=[1-9]", cluster.read_log(2))
+
+    wait_until(lambda: has_archive() or (format_version and has_truncated_log()), "the archive", 20)
     values = [base64.b64decode(item["value"]).decode()
               for item in dump_archives(cluster, "[1-9]*-0.*") if item["type"] == "record"]
-    assert values[-len(LOST):] == LOST
+    with check_symptom():
+        assert values[-len(LOST):] == LOST
