@@ -10,7 +10,8 @@ A missing or damaged file counted as empty, and the node's replicas stayed fresh
 ## Fix
 
 A commit in a group with peers implies that the file was written. A boot that finds such a commit and no file discards its proofs.
-That needs format 4, where every peer has a generation. Below it, a disk that 1.2.4 has written looks the same.
+Below format 4 a disk that 1.2.4 has written looks the same, and was at first trusted; an attestation then reused the offset in 20 of 20 runs.
+Such a disk now counts as having lost the file too. Only a takeover from that release is exempt, and it writes an empty file.
 
 That first fix was incomplete. An attestation made the node fresh again, and so did members that knew the clone but never said so.
 
@@ -20,12 +21,15 @@ An attestation is refused until each group has that many merged members. The fil
 which older releases preserve, so a restart forgets neither.
 
 A peer that runs a release before 1.5.0 cannot report its file. It is heard without that, and does not count toward an attestation.
+One of five members can then still become fresh without learning of the clone. That stays open, and has no test. Not hearing such peers would keep the
+node out of its groups until they are upgraded; it was not tried.
 
 ## Test
 
-`test_110_original_of_clone_without_generations.py`. Its attested case at format 3 is an expected failure, and reused the offset in 20 of 20 runs.
+`test_110_original_of_clone_without_generations.py`.
 
 ## Cost
 
 Such a boot counts as a reboot, and the first contact with each peer takes one more request and one more write. Beside a member of three
-that never returns, the node cannot be attested, and needs one boot with `cold_start_quorum = "majority"`.
+that never returns, the node cannot be attested, and needs one boot with `cold_start_quorum = "majority"`. The same holds after a release before 1.3.0 is stopped and
+this one started, and once for a node that has only ever heard such releases.

@@ -10,8 +10,12 @@ The node cannot detect this. Its disk and configuration are those of a one-node 
 arrives. A real one-node cluster has the same inputs after each reboot, and must serve. A rule that refuses the first refuses the
 second. Seeds that name the newer nodes change the inputs, and the node then waits for them.
 
-The argument needs the configuration to be as old as the disk. Refusing to grow until the first node's seeds name another node would protect a restore of
-only the data directory. It would not protect a restored machine, and an empty node could no longer join by itself. It was not built.
+The argument needs the configuration to be as old as the disk, so a restore of only the data directory can be protected.
+
+- **Fix:** The control primary of a one-node cluster defers the registration of a second node while it has fewer than two seeds. A cluster without
+  topics is exempt, so that nodes with one common seed can still form one. `vrlog dev up --nodes` extends the seeds and restarts the node.
+- **Test:** `SoleMember.ThatIsItsOwnOnlySeedAdmitsNoSecondNode`, and the test above. Its case that restores the configuration too is an expected failure.
+- **Cost:** One restart before such a cluster grows. A cluster that an earlier release has grown is protected only once its seeds are changed.
 
 ## One partition, added by both histories (fixed)
 
@@ -33,6 +37,16 @@ or of which the restored history's has the later membership epoch, because the a
 - **Cause:** Before the merge, the kept group's primary took the other group's replica on node 3 for the successor of its lost member, and started an epoch with it.
   The merge displaced that replica, so the control primary dropped every report of the group. A primary replaces members only once the assignment has its epoch.
 - **Fix:** A report of a later epoch counts if a majority of its members are in the kept assignment and not displaced. The group then replaces the stopped member as usual.
-  A primary can still adopt such a replica before the merge.
 - **Test:** `tests/unit/control/displaced_group_test.cpp`.
 - **Cost:** None.
+
+### A primary adopted a replica of the other group (fixed)
+
+- **Cause:** Both groups had the same view number, so the primary took that replica's `StartViewOk` for an acknowledgement. It compares the entry only if it
+  is in memory. After a restart, a shorter log ends below the checkpoint, and the replica counted as caught up. On real processes, a group with 1 record
+  excluded the replica with `event=peer_diverged`, and one with 13 started an epoch with it.
+- **No records were mixed.** An acknowledgement below the checkpoint commits nothing, and an entry is appended only to its parent. The replica refused the
+  state transfer with "has another committed history". The group only had a member that could never acknowledge.
+- **Fix:** The first acknowledgement of a learner counts only if its entry is in the primary's memory.
+- **Test:** `StaleMessages.AcknowledgementBelowTheCachedLogMakesNoLearnerCaughtUp`.
+- **Cost:** None that a test shows. A learner that is behind the primary's memory needs a state transfer anyway.
