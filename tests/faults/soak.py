@@ -94,7 +94,8 @@ class FaultInjector:
                 if node_ids := self.generator.sample(candidates, node_count):
                     unaffected_ids = sorted(set(unaffected_ids) - set(node_ids))
                     self.log_fault(inject_fault.__name__, node_ids)
-                    if inject_fault is node_faults.cut_power:
+                    # Both lose unsynced change times, and with them the proof (bug 413).
+                    if inject_fault in (node_faults.cut_power, node_faults.fail_disks):
                         self.rebooted_ids.update(node_ids)
                     faults.enter_context(inject_fault(self.cluster, node_ids))
                     time.sleep(self.generator.choice([0, 0.1, 0.6, 1, 2, 6]))
