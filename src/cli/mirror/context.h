@@ -19,6 +19,8 @@ struct MirrorContext {
   MirrorStatus status{options.should_follow ? std::optional(options.sync_interval) : std::nullopt};
   // By topic, as of the last listing. A target before release 1.5.0 reports none.
   std::map<std::string, std::optional<std::uint64_t>> promotion_counts;
+  // The topics whose source has no lower retention limit than the target, as of the last listing.
+  std::set<std::string> topics_within_source_retention;
 };
 
 }  // namespace vrlog::cli

@@ -53,6 +53,8 @@ class Mirror {
     if (!context_.options.should_follow || !is_final || names.size() < 2 || name == names.end())
       return false;
     context_.status.print_notice(error.message + "; the other topics are still copied");
+    // The lag without this topic must not be reported.
+    context_.status.set_problem(error.message);
     topics_.remove_topic(*name);
     topic_result_ = tl::unexpected(error);
     return true;
@@ -118,11 +120,12 @@ class Mirror {
     promotion_counts_ = context_.promotion_counts;
     ProgressTracker tracker(context_);
     const CopyPositions positions = TRY(tracker.find_copy_positions(topics));
-    if (TRY(topics_.sync_topics(tracker.list_topics_with_gap())) != topics) return {};
+    if (TRY(topics_.sync_topics(tracker.list_protected_topics())) != topics) return {};
     CopierPool copiers;
     TRY(copiers.start_copiers(context_, unconnected_target_, positions));
-    context_.status.set_problem(describe_omitted_topics());
+    // A following mirror reports no lag until it has also copied the commits.
     if (context_.options.should_follow) return follow_source(copiers, tracker, topics);
+    context_.status.set_problem("");
     for (bool is_complete = false; !is_complete;)
       is_complete = TRY(copiers.wait_for_completion(1h));
     is_finished_ = TRY(sync_metadata(tracker, topics));
@@ -130,11 +133,14 @@ class Mirror {
   }
 
   // Returns once the set of partitions has changed, or with an error.
-  Result<> follow_source(CopierPool& copiers, ProgressTracker& tracker, const TopicSizes& topics) {
+  Result<> follow_source(CopierPool& copiers, ProgressTracker& tracker, TopicSizes topics) {
     has_followed_ = true;
-    const TopicWatcher watcher(create_prober(), topics_.get_suspended_names());
-    while (true) {
-      if (const std::set<std::string> names = watcher.get_available_topics(); !names.empty()) {
+    const std::size_t topic_count = topics_.get_names().size();
+    std::optional<TopicWatcher> watcher(std::in_place, create_prober(),
+                                        topics_.get_suspended_names());
+    // A suspended topic can have copiers, which end with its promotion.
+    while (topics_.get_names().size() == topic_count) {
+      if (const std::set<std::string> names = watcher->get_available_topics(); !names.empty()) {
         for (const std::string& name : names) topics_.get_suspended_names().erase(name);
         return {};
       }
@@ -143,9 +149,30 @@ class Mirror {
       context_.status.set_problem(is_unchanged
                                       ? describe_omitted_topics()
                                       : TRY(describe_transient_error(is_unchanged.error())));
-      if (!is_unchanged) TRY(renew_source_client(topics.begin()->first));
+      if (!is_unchanged) {
+        TRY(renew_source_client(topics.begin()->first));
+        if (suspend_session_topics(topics))
+          watcher.emplace(create_prober(), topics_.get_suspended_names());
+      }
       TRY(copiers.wait_for_completion(context_.options.sync_interval));
     }
+    return {};
+  }
+
+  // Suspends the topics of a session that have an unavailable partition and removes them from
+  // topics, unless all have one. Their copiers continue. Returns whether it has removed any.
+  bool suspend_session_topics(TopicSizes& topics) {
+    if (topics.size() < 2) return false;
+    std::set<std::string> names;
+    for (const auto& [name, partition_count] : topics) names.insert(name);
+    const std::set<std::string> unavailable_names =
+        create_prober().find_unavailable_topics(names, {});
+    if (unavailable_names == names) return false;
+    for (const std::string& name : unavailable_names) {
+      topics_.get_suspended_names().insert(name);
+      topics.erase(name);
+    }
+    return !unavailable_names.empty();
   }
 
   // Reads the settings and commits, verifies the source, and only then applies them. Returns
@@ -155,7 +182,7 @@ class Mirror {
       return false;
     const Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
     TRY(tracker.update_progress(topics));
-    if (TRY(topics_.sync_topics(tracker.list_topics_with_gap())) != topics) return false;
+    if (TRY(topics_.sync_topics(tracker.list_protected_topics())) != topics) return false;
     TRY(commits.and_then([&](const SourceCommits& fetched) {
       return groups_.sync_groups(topics, fetched, tracker.get_progress());
     }));

@@ -82,6 +82,7 @@ Result<CopyPositions> ProgressTracker::find_copy_positions(const TopicSizes& top
 }
 
 Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
+  std::erase_if(progress_, [&](const auto& entry) { return !topics.contains(entry.first.topic); });
   TRY(fetch_ranges(topics));
   ProgressMap advanced = TRY(advance_progress(progress_));
   for (const auto& [id, progress] : advanced) {
@@ -99,10 +100,15 @@ Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
   return store_progress();
 }
 
-std::set<std::string> ProgressTracker::list_topics_with_gap() const {
-  std::set<std::string> topics;
+std::map<std::string, std::string> ProgressTracker::list_protected_topics() const {
+  std::map<std::string, std::string> topics;
   for (const auto& [id, progress] : progress_) {
-    if (target_ranges_.at(id).start < progress.last_gap_offset) topics.insert(id.topic);
+    if (target_ranges_.at(id).start < progress.last_gap_offset) {
+      topics[id.topic] = "while the target has records from before the source's deletion";
+    } else if (!progress.follows_retention) {
+      topics.emplace(id.topic,
+                     "to a topic that had a higher one before this copy, as in a failback");
+    }
   }
   return topics;
 }
@@ -125,11 +131,20 @@ Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
   ProgressMap resumed;
   if (uses_source_progress) resumed = TRY(fetch_source_progress());
   const std::string cluster_id = context_.source->get_cluster_id();
+  topics_following_retention_.clear();
+  for (const auto& [topic, partition_count] : topics) topics_following_retention_.insert(topic);
+  for (const auto& [id, range] : target_ranges_) {
+    if (range.end > 0) topics_following_retention_.erase(id.topic);
+  }
   for (const auto& [id, progress] : stored) {
-    if (target_ranges_.contains(id) &&
-        progress.source_cluster_id.value_or(cluster_id) == cluster_id &&
-        TRY(is_current(id, progress)))
-      resumed.emplace(id, progress);
+    if (!target_ranges_.contains(id) ||
+        progress.source_cluster_id.value_or(cluster_id) != cluster_id ||
+        !TRY(is_current(id, progress)))
+      continue;
+    resumed.emplace(id, progress);
+    if (progress.follows_retention &&
+        progress.promotion_count == context_.promotion_counts.at(id.topic))
+      topics_following_retention_.insert(id.topic);
   }
   for (const auto& [id, range] : target_ranges_) {
     if (!resumed.contains(id)) resumed.emplace(id, TRY(create_progress(id)));
@@ -320,6 +335,11 @@ Result<> ProgressTracker::check_source_start(const PartitionId& id,
 }
 
 Result<> ProgressTracker::store_progress() {
+  topics_following_retention_.merge(std::set(context_.topics_within_source_retention));
+  for (auto& [id, progress] : progress_) {
+    progress.follows_retention =
+        topics_following_retention_.contains(id.topic) ? std::optional(true) : std::nullopt;
+  }
   // Repeating the unchanged commits keeps the group from expiring.
   return context_.target.store_mirror_commits(kPositionGroup, encode_progress(progress_));
 }

@@ -29,11 +29,11 @@ class ProgressTracker {
 
   // For the start of a session. Also moves each new partition of the target to the source's start.
   Result<CopyPositions> find_copy_positions(const TopicSizes& topics);
-  // Repeats the proof, after find_copy_positions with the same topics. Copiers may be running.
+  // Repeats the proof, for all or some topics of the last call. Copiers may be running.
   Result<> update_progress(const TopicSizes& topics);
   const ProgressMap& get_progress() const { return progress_; }
-  // Returns the topics of which the target retains a record from before a last_gap_offset.
-  std::set<std::string> list_topics_with_gap() const;
+  // Returns the topics that may get no shorter retention, each with the condition that applies.
+  std::map<std::string, std::string> list_protected_topics() const;
 
  private:
   Result<> fetch_ranges(const TopicSizes& topics);
@@ -69,6 +69,8 @@ class ProgressTracker {
   OffsetMap source_ends_;
   // The partitions whose source the last advance_progress has identified by a record.
   std::set<PartitionId> identified_ids_;
+  // The topics whose CopyProgress has follows_retention.
+  std::set<std::string> topics_following_retention_;
   // Until then, a topic ID is fetched only if it is needed.
   MonotonicTime topic_id_refresh_time_;
 };

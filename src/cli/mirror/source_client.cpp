@@ -239,7 +239,8 @@ Result<std::map<std::string, SourceSetting>> SourceClient::fetch_settings(
           .value = enforced_value != nullptr ? enforced_value : value,
           .is_explicit = origin == RD_KAFKA_CONFIG_SOURCE_DYNAMIC_TOPIC_CONFIG ||
                          origin == RD_KAFKA_CONFIG_SOURCE_UNKNOWN_CONFIG,
-          .has_delayed_change = enforced_value != nullptr};
+          .delayed_value =
+              enforced_value != nullptr ? std::optional<std::string>(value) : std::nullopt};
     }
   }
   return settings;

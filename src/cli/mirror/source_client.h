@@ -16,8 +16,8 @@ struct SourceSetting {
   std::string value;
   // Set on the topic, as opposed to a default of the broker.
   bool is_explicit = false;
-  // value is the previous retention limit, because the source can still undo a shorter one.
-  bool has_delayed_change = false;
+  // A shorter retention limit that the source can still undo. value is then the previous limit.
+  std::optional<std::string> delayed_value;
 };
 
 // One librdkafka handle for the source cluster, used by one thread at a time. Its errors are

@@ -8,12 +8,24 @@ namespace {
 
 constexpr const char* kMinInSyncKey = "min.insync.replicas";
 
+// Returns whether settings has a value for the retention limit key that is below that of topic.
+bool has_lower_limit(const Properties& settings, const char* key, const Json& topic) {
+  // -1 means no limit.
+  const auto get_limit = [&](const control::TopicSettings& values) {
+    return static_cast<std::uint64_t>(control::get_integer_setting(values, key));
+  };
+  return settings.contains(key) &&
+         get_limit({{key, settings.at(key)}}) < get_limit(topic.at("config"));
+}
+
 }  // namespace
 
 Result<TopicSizes> TopicSynchronizer::prepare_topics() {
   std::map<std::string, Json> targets = TRY(list_targets());
   // No topic is created unless the source can serve all of them.
   source_sizes_.clear();
+  source_retention_.clear();
+  context_.topics_within_source_retention.clear();
   std::erase_if(suspended_names_, [&](const std::string& name) {
     return !names_.contains(name) || (known_targets_.contains(name) && !targets.contains(name));
   });
@@ -35,6 +47,12 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
     promotion_count.reset();
     if (target.contains("promotion_count"))
       target.at("promotion_count").get_to(promotion_count.emplace());
+    if (source_retention_.contains(name) &&
+        std::ranges::none_of(control::kRetentionKeys,
+                             [&, &limits = source_retention_.at(name)](const char* key) {
+                               return has_lower_limit(limits, key, target);
+                             }))
+      context_.topics_within_source_retention.insert(name);
     target_sizes[name] = target.at("partition_count");
     if (target_sizes.at(name) <= partition_count) continue;
     return make_error(
@@ -46,7 +64,8 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
   return target_sizes;
 }
 
-Result<TopicSizes> TopicSynchronizer::sync_topics(const std::set<std::string>& topics_with_gap) {
+Result<TopicSizes> TopicSynchronizer::sync_topics(
+    const std::map<std::string, std::string>& protected_topics) {
   // A request to the source can take long, and a promoted topic must not change.
   const std::map<std::string, Json> targets = TRY(list_targets());
   std::erase_if(source_sizes_, [&](const auto& entry) {
@@ -54,28 +73,22 @@ Result<TopicSizes> TopicSynchronizer::sync_topics(const std::set<std::string>& t
     return target == targets.end() || target->second.value("mirror_state", "") != "target";
   });
   for (const auto& [name, partition_count] : source_sizes_) {
-    if (topics_with_gap.contains(name)) remove_shorter_retention(targets.at(name));
+    if (protected_topics.contains(name))
+      remove_shorter_retention(targets.at(name), protected_topics.at(name));
     TRY(alter_target(targets.at(name), partition_count, source_settings_.at(name)));
   }
   return source_sizes_;
 }
 
-void TopicSynchronizer::remove_shorter_retention(const Json& topic) {
+void TopicSynchronizer::remove_shorter_retention(const Json& topic, const std::string& reason) {
   const std::string name = topic.at("name");
   Properties& settings = source_settings_.at(name);
   for (const char* key : control::kRetentionKeys) {
-    // -1 means no limit.
-    const auto get_limit = [&](const control::TopicSettings& values) {
-      return static_cast<std::uint64_t>(control::get_integer_setting(values, key));
-    };
-    if (context_.options.setting_overrides.contains(key) || !settings.contains(key) ||
-        get_limit({{key, settings.at(key)}}) >= get_limit(topic.at("config")))
+    if (context_.options.setting_overrides.contains(key) || !has_lower_limit(settings, key, topic))
       continue;
     settings.erase(key);
-    context_.status.print_notice(
-        fmt::format("topic {:?}: the lower {} is not copied while the target has records from "
-                    "before the source's deletion; --config sets it",
-                    name, key));
+    context_.status.print_notice(fmt::format(
+        "topic {:?}: the lower {} is not copied {}; --config sets it", name, key, reason));
   }
 }
 
@@ -123,9 +136,16 @@ Result<Properties> TopicSynchronizer::fetch_settings(const std::string& name) {
   }
   // Kafka ignores the retention limits of such a topic.
   if (policy == "compact") settings.insert({{"retention.ms", "-1"}, {"retention.bytes", "-1"}});
+  for (const char* key : control::kRetentionKeys) {
+    const auto setting = source_settings->find(key);
+    if (setting == source_settings->end()) continue;
+    const auto limit = control::normalize_setting(
+        key, setting->second.delayed_value.value_or(setting->second.value));
+    if (limit) source_retention_[name][key] = policy == "compact" ? "-1" : *limit;
+  }
   for (const auto& [key, setting] : *source_settings) {
     if (control::is_inert_setting(key) && !setting.is_explicit) continue;
-    if (setting.has_delayed_change && !settings.contains(key)) {
+    if (setting.delayed_value && !settings.contains(key)) {
       context_.status.print_notice(fmt::format(
           "topic {:?}: the shorter {} is not copied until its delay in the source has ended", name,
           key));

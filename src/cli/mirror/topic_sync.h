@@ -13,9 +13,9 @@ class TopicSynchronizer {
   // of the topics that are still to be copied, which excludes the promoted ones.
   Result<TopicSizes> prepare_topics();
   // Applies what prepare_topics has read, so the source must be verified between the two calls.
-  // Returns the resulting sizes of the topics that are still targets. topics_with_gap get no
-  // shorter retention.
-  Result<TopicSizes> sync_topics(const std::set<std::string>& topics_with_gap);
+  // Returns the resulting sizes of the topics that are still targets. protected_topics get no
+  // shorter retention, for the reason that each maps to.
+  Result<TopicSizes> sync_topics(const std::map<std::string, std::string>& protected_topics);
   // Returns whether a topic that was still to be copied is now promoted.
   Result<bool> remove_promoted_topics();
   // Returns the topics that are still to be copied.
@@ -34,7 +34,7 @@ class TopicSynchronizer {
   Result<std::map<std::string, Json>> list_targets();
   Result<Properties> fetch_settings(const std::string& name);
   // Removes the source's retention limits that are below those of the target's topic.
-  void remove_shorter_retention(const Json& topic);
+  void remove_shorter_retention(const Json& topic, const std::string& reason);
   Result<> check_cluster_ids();
   Result<Json> create_target(const std::string& name, std::int32_t partition_count,
                              Properties settings);
@@ -47,6 +47,8 @@ class TopicSynchronizer {
   // What prepare_topics has read, by topic.
   TopicSizes source_sizes_;
   std::map<std::string, Properties> source_settings_;
+  // The limits that are set in the source, regardless of their delay and of --config.
+  std::map<std::string, Properties> source_retention_;
   // The topics that this process has seen as mirror targets.
   TopicSizes known_targets_;
   std::set<std::string> suspended_names_;
