@@ -73,9 +73,14 @@ std::string find_canary_blocker(const ClusterMetadata& metadata, NodeId node,
 
 // After a rollback, the node's previous build is the newer one.
 bool is_rollback(const ClusterView& view, const NodeInfo& node, const std::string& build_id,
-                 const std::string& build_version) {
-  return build_id == node.previous_build_id && !view.rolled_back_builds.contains(build_id) &&
-         strverscmp(build_version.c_str(), node.build_version.c_str()) <= 0;
+                 std::string build_version) {
+  if (build_id != node.previous_build_id || view.rolled_back_builds.contains(build_id))
+    return false;
+  // The requests of early releases have no build_version.
+  for (const auto& [id, info] : view.get_metadata().nodes) {
+    if (build_version.empty() && info->build_id == build_id) build_version = info->build_version;
+  }
+  return strverscmp(build_version.c_str(), node.build_version.c_str()) <= 0;
 }
 
 // A release before 1.3.0 applies a shorter retention without its delay.
@@ -133,7 +138,7 @@ std::string find_permit_blocker(const ClusterView& view, const NodeInfo& node,
   if (!is_exempt_from_pause && !metadata.roll.pause_reason.empty()) {
     return fmt::format("the roll is paused: {}", metadata.roll.pause_reason);
   }
-  if (!build_id.empty() && build_id != node.previous_build_id) {
+  if (!build_id.empty() && !is_rollback(view, node, build_id, build_version)) {
     if (std::string blocker = find_digest_blocker(view, node.id, build_id); !blocker.empty())
       return blocker;
   }
