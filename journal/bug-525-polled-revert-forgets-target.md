@@ -6,5 +6,6 @@
 - **Fix:** The control primary keeps the default until it is reached, or a finalize or another revert replaces it.
 - **Test:** `tests/regressions/test_525_polled_revert_forgets_target.py`.
 - **Cost:** None known.
-- **What remains:** A new control primary does not know the target, and the formats below 7, through which the revert passes, cannot hold it.
-  The command is not affected, nor is a client that passes `format_version` as docs/admin-api.md says.
+- **Second fix:** A new control primary does not know the target, and the formats below 7, through which the revert passes, cannot hold it.
+  It now refuses a poll without `format_version`, and the client repeats the call with that of its first response.
+  A call without `is_poll` is a new revert, as in bug 214.

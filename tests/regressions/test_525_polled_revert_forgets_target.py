@@ -2,6 +2,7 @@
 
 import pytest
 
+from faults.node_faults import kill_nodes
 from harness.commands import wait_until
 from regressions.formats import revert_to_format
 
@@ -21,4 +22,22 @@ def test_polled_revert_reaches_first_target(start_fault_cluster, selection):
         return response.get("is_complete")
 
     wait_until(poll_revert, "the revert")
+    assert cluster.get_format_floor() == 4
+
+
+def test_new_control_primary_refuses_poll_without_target(start_fault_cluster):
+    def call_revert(**arguments):
+        return cluster.call_node(1, "upgrade.revert", **arguments)
+
+    cluster = start_fault_cluster(1, 1, 1)
+    revert_to_format(cluster, 4)
+    cluster.run_admin("upgrade", "finalize")
+    # A call goes back one format, so the revert stays unfinished.
+    wait_until(lambda: call_revert().get("format_version") == 4 and cluster.query_admin(
+        "upgrade", "status")["format_level"] < 7, "the first step")
+    with kill_nodes(cluster, [1]):
+        pass
+    cluster.wait_until_recovered()
+    wait_until(lambda: "does not know its target" in str(call_revert(is_poll=True)), "the refusal")
+    wait_until(lambda: call_revert(format_version=4).get("is_complete"), "the revert")
     assert cluster.get_format_floor() == 4

@@ -217,6 +217,12 @@ Result<Json> revert_upgrade(ClusterView& view, const Arguments& arguments) {
   const std::set<TopicId> topics = TRY(get_selected_topics(view, arguments));
   const auto named_version = TRY(arguments.find_value<FormatVersion>("format_version"));
   const bool is_poll = TRY(arguments.get_value("is_poll", false));
+  // The metadata of a revert in progress does not show its target.
+  if (!named_version && topics.empty() && !view.default_revert_version) {
+    TRY(check_may_start(arguments,
+                        "revert, or a new control primary does not know its target; repeat it with "
+                        "the format_version of its first response"));
+  }
   const FormatVersion version = named_version.value_or(
       topics.empty() ? select_revert_version(view, is_poll) : get_revert_version(metadata, topics));
   if (version < format::kFormat1) {
