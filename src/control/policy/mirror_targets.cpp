@@ -47,7 +47,15 @@ Result<std::string> change_mirror_state(ClusterView& view, TopicDefinition topic
     store_mirror_change(view.get_metadata().version.value + 1, topic.settings);
     view.change_metadata({.topics = {topic}});
   }
-  return find_unconfirmed_node(view, topic);
+  std::string blocker = find_unconfirmed_node(view, topic);
+  // The last mirror of a planned failover follows, and copies only a limit whose delay has ended.
+  if (blocker.empty() && state == MirrorState::kTarget && has_delayed_retention(topic.settings)) {
+    return std::string(
+        "producers are refused, but a mirror does not copy the topic's shorter retention before "
+        "its "
+        "record_deletion_delay has ended");
+  }
+  return blocker;
 }
 
 void finish_mirror_changes(ClusterView& view) {

@@ -9,7 +9,8 @@ namespace vrlog::control {
 Result<> check_mirror_format(const ClusterView& view, const TopicDefinition& topic);
 
 // Brings topic into state. Returns what the change waits for, or an empty string once every running
-// node enforces it. A demotion also waits for the replicas on nodes that are down.
+// node enforces it. A demotion also waits for the replicas on nodes that are down, and for the
+// delay of a shorter retention.
 Result<std::string> change_mirror_state(ClusterView& view, TopicDefinition topic,
                                         MirrorState state);
 
