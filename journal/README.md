@@ -178,6 +178,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [159](bug-159-overflow-files-not-scrubbed.md): the scrubber skipped overflow files. [Other suspected disk bugs](suspected-disk-bugs.md) needed no fix.
 - [160](bug-160-fetch-after-two-primary-changes.md): a librdkafka consumer skipped records after two changes of primary.
 - [161](bug-161-confirm-restore-archives-damaged-replica.md): `confirm-restore` archived a damaged replica that only salvage could read.
+- [162](bug-162-failback-copies-standby-retention.md): a failback gave the original cluster the shorter retention of its standby.
 - [163](bug-163-read-error-skips-saved-page.md): a read error let an append destroy committed records.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
@@ -234,6 +235,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [254](bug-254-dump-archive-below-format-4.md): below format 4, `dump-archive` called an intact checkpoint damaged.
 - [255](bug-255-undelete-under-a-used-name.md): consumers skip records after `topic undelete OTHER --as NAME`.
 - [256](bug-256-consumer-without-epochs-in-recreated-topic.md): kafka-python skips the first records of a recreated topic (open).
+- [257](bug-257-mirror-lag-before-commits.md): a following mirror reported `lag: 0` before it had copied any commit.
+- [258](bug-258-list-groups-beside-older-release.md): ListGroups omitted or repeated groups beside nodes of 1.4.0.
 - [259](bug-259-retry-in-sealed-partition.md): a sealed partition refuses the retry of a stored batch.
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
@@ -333,8 +336,10 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [476](bug-476-mirror-request-size.md): a mirror with a backlog stalls on a target with a low `max_request_size`.
 - [477](bug-477-fallback-after-overflow.md): a failed upgrade from 1.4.0 left the node down.
 - [478](bug-478-lost-metadata-file.md): a node without its metadata file votes only on its first shard.
-- [479](bug-479-restart-without-space-blocks-metadata.md): after a restart with no free byte, a node applies no metadata.
+- [479](bug-479-restart-without-space-blocks-metadata.md): with no free byte, a node applies no metadata.
 - [480](bug-480-stalled-seeds.md): the causes of simulator seeds that did not recover.
+- [481](bug-481-failed-partition-pauses-commits.md): one unavailable source partition stopped the commits of all topics of a mirror.
+- [485](bug-485-upgrade-ends-drain.md): `node upgrade` ends a drain (open).
 - [482](bug-482-lost-metadata-file-with-more-shards.md): without its metadata file, a node with more shards than a peer did not reach it.
 - [484](bug-484-reincarnation-reads-checkpoint.md): an unreadable checkpoint file stopped a node that was recovering from a restore.
 - [483](bug-483-retry-of-generation-report.md): a node that rebuilds `peer-generations.frame` can stop hearing its peers.
@@ -369,6 +374,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [531](bug-531-permit-after-forgotten-mismatch.md): a change of primary let a roll continue past a digest mismatch.
 - [533](bug-533-boot-positions-keep-first-format.md): a joining node kept `boot-positions.frame` at format 1.
 - [534](bug-534-checksum-reads-beyond-range.md): the checksum of a short range read up to 1 MiB.
-- [530 (open)](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
+- [530](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
+- [532](bug-532-divergent-build-is-reinstalled.md): a node that was rolled back could return to a divergent build (partly open).
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
 - [restored-tests](restored-tests.md): Tests that had been weakened.
