@@ -273,6 +273,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [410](bug-410-wait-for-former-learner.md): three intact members wait for a wiped node.
 - [411](bug-411-torn-sector-stops-refill.md): a torn sector beside a refill stopped the group.
 - [412](bug-412-three-seeds-without-progress.md): three simulator seeds made no progress.
+- [413](bug-413-reboot-beside-absent-member.md): a reboot beside an absent member stops the group (open).
 - [414](bug-414-busy-control-primary-drained.md): many topic changes cause thousands of view changes.
 - [415](bug-415-control-plane-overload.md): the control group loses its quorum on an overloaded machine (open).
 - [416 (open)](bug-416-client-hangs-after-restore.md): clients hang after a restore.
@@ -350,6 +351,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [504](bug-504-salvage-large-record.md): salvage stopped at a record above a lowered max.message.bytes.
 - [505](bug-505-repeated-topic-setting.md): CreateTopics accepts a setting that is named twice.
 - [506](bug-506-records-block-revert.md): Retained records block a revert (open).
+- [507](bug-507-visible-rolls.md): a roll on overloaded machines is visible to clients (open).
 - [508](bug-508-produce-long-line.md): `vrlog produce` refuses lines over 1 MB.
 - [509](bug-509-librdkafka-test-failures.md): three of librdkafka's tests fail (open).
 - [510](bug-510-documented-speeds.md): documents state speeds that the code does not reach.
