@@ -8,6 +8,7 @@ namespace {
 
 struct ShardReadiness {
   std::string waiting_for;
+  std::string restart_blocker;
   std::vector<GroupId> groups_without_spare;
 };
 
@@ -37,6 +38,10 @@ ShardReadiness check_shard(Shard& shard, bool should_check_peers) {
       readiness.waiting_for = describe_problem(shard, group, "peers are refilling it");
     } else if (should_check_peers && !has_spare_member(view, group, node)) {
       readiness.groups_without_spare.push_back(group);
+    } else if (should_check_peers && shard.get_replicas()->search_sets([=](const ReplicaSet& set) {
+                 return set.needs_repair(group);
+               })) {
+      readiness.restart_blocker = describe_problem(shard, group, ReplicaSet::kRepairProblem);
     }
   });
   return readiness;
@@ -62,6 +67,7 @@ void ReadinessChecker::check_readiness(control::Agent& agent, Function<void(Read
     Readiness readiness{.waiting_for = problems_.describe_append_problem()};
     for (const ShardReadiness& result : results) {
       if (readiness.waiting_for.empty()) readiness.waiting_for = result.waiting_for;
+      if (!result.restart_blocker.empty()) readiness.restart_blocker = result.restart_blocker;
       // Without a control session, the leader table changes only on request.
       for (const GroupId group : result.groups_without_spare) agent.refresh_leader(group);
       if (result.groups_without_spare.empty()) continue;

@@ -36,17 +36,36 @@ void RecordRepair::review_damage() {
     records_.require_retained_records();
   }
   if (!records_.find_damaged_range()) return stop_repair();
+  report_damage();
   if (is_running()) return;
   lifetime_.emplace();
   member_index_ = failure_count_ = 0;
   round_number_ = 1;
   damaged_donors_.clear();
+  exhausted_donors_.clear();
   search_start_ = {};
   verified_donor_ = {};
   request_chunk();
 }
 
+bool RecordRepair::has_repairable_damage() const {
+  for (auto damage = records_.find_damaged_range(); damage;
+       damage = records_.find_damaged_range(damage->end)) {
+    const auto range = unrepairable_ranges_.lower_bound(damage->end);
+    if (range == unrepairable_ranges_.end() || range->second > damage->start) return true;
+  }
+  return false;
+}
+
+void RecordRepair::report_damage() {
+  const bool needs_repair = has_repairable_damage();
+  if (std::exchange(reported_needs_repair_, needs_repair) != needs_repair)
+    context_.owner.set_needs_repair(protocol_.get_durable_state().group, needs_repair);
+}
+
 void RecordRepair::stop_repair() {
+  unrepairable_ranges_.clear();
+  report_damage();
   if (!is_running()) return;
   lifetime_.reset();
   retry_timer_->cancel_timer();
@@ -81,12 +100,21 @@ void RecordRepair::read_chunk() {
       .max_size = static_cast<std::uint32_t>(context_.options.transfer_chunk_size)};
   auto on_reply = [this, donor, start = damage->start](Result<ReadRecords::Reply> reply) {
     if (!reply) {
-      if (is_damage_error(reply.error())) damaged_donors_.insert(donor);
+      if (is_damage_error(reply.error())) {
+        damaged_donors_.insert(donor);
+        exhausted_donors_.insert(donor);
+      }
       finish_chunk(tl::make_unexpected(reply.error()));
     } else if (reply->chunk.range.start > start || reply->chunk.range.end <= start) {
+      exhausted_donors_.insert(donor);
       finish_chunk(make_error(ErrorCode::kNotFound, "node {} lacks offset={}", donor, start));
     } else {
       hit_probe<"node.records_repaired">();
+      exhausted_donors_.clear();
+      if (const auto range = unrepairable_ranges_.upper_bound(start);
+          range != unrepairable_ranges_.end() && range->second <= start) {
+        unrepairable_ranges_.erase(range);
+      }
       log_debug("event=repair_chunk_received group={} donor={} start_offset={} end_offset={}",
                 protocol_.get_durable_state().group, donor, reply->chunk.range.start,
                 reply->chunk.range.end);
@@ -166,7 +194,13 @@ void RecordRepair::collect_damaged_copies(vsr::OffsetRange damage,
 }
 
 void RecordRepair::finish_range(vsr::OffsetRange damage, const Result<>& result) {
+  const auto is_exhausted = [this](const format::Member& member) {
+    return member.node == context_.options.node_id || exhausted_donors_.contains(member.node);
+  };
+  if (!result && std::ranges::all_of(protocol_.get_membership().members, is_exhausted))
+    unrepairable_ranges_[damage.end] = damage.start;
   damaged_donors_.clear();
+  exhausted_donors_.clear();
   if (!result) search_start_ = damage.end;
   const bool is_round_over = !result && !records_.find_damaged_range(search_start_);
   if (is_round_over) ++round_number_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/lifetime.h"
@@ -21,6 +22,8 @@ class RecordRepair {
   bool is_running() const { return lifetime_.has_value(); }
 
  private:
+  bool has_repairable_damage() const;
+  void report_damage();
   void stop_repair();
   void request_chunk();
   // Returns the first damaged range from search_start_ on, or else the first of all.
@@ -42,6 +45,12 @@ class RecordRepair {
   NodeId verified_donor_;
   // The verified members that have reported damage for the current range.
   std::set<NodeId> damaged_donors_;
+  // Those that have reported damage for it, or do not store it.
+  std::set<NodeId> exhausted_donors_;
+  // The start of each range that all other members have failed to supply, by its end. It is still
+  // retried, but nothing waits for it.
+  std::map<Offset, Offset> unrepairable_ranges_;
+  std::optional<bool> reported_needs_repair_;
   // This round has failed to repair the damaged ranges below this offset.
   Offset search_start_;
   std::size_t member_index_ = 0;

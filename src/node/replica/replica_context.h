@@ -31,6 +31,9 @@ class ReplicaOwner {
   virtual void reconcile_primary(GroupId group) = 0;
   // Whether node has connected so recently that some replicas have not contacted it yet.
   virtual bool is_peer_rejoining(NodeId node) const = 0;
+  // Whether the group's replica has damaged records that another member may still supply. It sends
+  // no event to the replica inside the call.
+  virtual void set_needs_repair(GroupId group, bool needs_repair) = 0;
   virtual bool has_node_failed(NodeId node) = 0;
   virtual void handle_fatal_error(const Error& error) = 0;
 };

@@ -116,9 +116,12 @@ void ReplicaSet::start_replica(Slot& slot) {
   ticks_.set_needs_every_tick(slot.replica->get_group(), true);
   running_groups_.insert(slot.replica->get_group());
   configure_partition(slot);
+  const vsr::RecordStore* records = slot.replica->get_machine().get_record_store();
+  slot.avoids_leading = records != nullptr && records->find_damaged_range();
+  set_needs_repair(slot.replica->get_group(), slot.avoids_leading);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.start_protocol(now);
-    protocol.set_willing_to_lead(is_willing_to_lead_, now);
+    protocol.set_willing_to_lead(is_willing_to_lead(slot), now);
     protocol.set_disk_full(slot.partition != nullptr && store_.is_disk_full(), now);
   });
 }

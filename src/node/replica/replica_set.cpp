@@ -161,8 +161,26 @@ void ReplicaSet::update_willingness() {
 }
 
 void ReplicaSet::sweep_willingness() {
-  willingness_sweep_.start_sweep(
-      [this](GroupId group) { send_willingness(*find_replica(group), is_willing_to_lead_); });
+  willingness_sweep_.start_sweep([this](GroupId group) {
+    send_willingness(*find_replica(group), is_willing_to_lead(slots_.at(group)));
+  });
+}
+
+void ReplicaSet::update_repair_willingness(Slot& slot) {
+  const bool avoids_leading =
+      slot.needs_repair && (slot.avoids_leading || !slot.replica->get_protocol().get_leading_view());
+  if (std::exchange(slot.avoids_leading, avoids_leading) != avoids_leading)
+    send_willingness(*slot.replica, is_willing_to_lead(slot));
+}
+
+void ReplicaSet::set_needs_repair(GroupId group, bool needs_repair) {
+  const auto found = running_.find(group);
+  if (found == running_.end()) return;
+  found->second.slot->needs_repair = needs_repair;
+  if (!needs_repair) return;
+  nonvoting_groups_.insert(group);
+  // After a boot, the report must not follow the one in which the primary lists it as in sync.
+  problem_timer_->start_timer(Duration::zero());
 }
 
 bool ReplicaSet::prepare_leading(HostedReplica& replica) {
@@ -269,7 +287,11 @@ void ReplicaSet::report_problems() {
   std::map<GroupId, std::string> changes;
   for (const GroupId group : groups) {
     const auto slot = slots_.find(group);
-    std::string problem = slot != slots_.end() ? describe_problem(slot->second) : "";
+    if (slot == slots_.end()) continue;
+    if (slot->second.state == SlotState::kRunning) update_repair_willingness(slot->second);
+    std::string problem = describe_problem(slot->second);
+    // Unlike the problems of find_problem, this one does not keep the replica from voting.
+    if (problem.empty() && slot->second.needs_repair) problem = kRepairProblem;
     if (!problem.empty()) changes.emplace_hint(changes.end(), group, std::move(problem));
   }
   if (changes == reported_problems_) return;

@@ -163,6 +163,11 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   // Returns a relevant group whose replica is not voting in a started view, or is missing, and why.
   std::optional<std::pair<GroupId, std::string>> find_problem(
       absl::FunctionRef<bool(GroupId)> is_relevant) const;
+  static constexpr std::string_view kRepairProblem = "its damaged records are not repaired yet";
+  bool needs_repair(GroupId group) const {
+    const auto found = running_.find(group);
+    return found != running_.end() && found->second.slot->needs_repair;
+  }
   // Returns a partition that this node leads and whose producer table is full.
   std::optional<GroupId> find_full_producer_table() const;
   void add_statistics(ShardStatistics& statistics) const;
@@ -192,6 +197,11 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     std::optional<PrimaryReconciler> reconciler;
     std::optional<format::EpochView> reconciler_view;
     bool is_reported = false;
+    // See ReplicaOwner::set_needs_repair.
+    bool needs_repair = false;
+    // The replica has needed repair since a time at which it did not lead. A primary that finds
+    // damage keeps its view, because the other members may have damage that they have not found.
+    bool avoids_leading = false;
     // The reason for kUnusable is an interrupted move.
     bool is_moved = false;
     // Set while the metadata does not name this node for the group.
@@ -237,11 +247,16 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
     reconciliation_timers_.add_timer(group, time);
   }
   bool is_peer_rejoining(NodeId node) const override;
+  void set_needs_repair(GroupId group, bool needs_repair) override;
   bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
 
   GroupSweep& get_peer_sweep(NodeId node);
   void update_willingness();
   void sweep_willingness();
+  bool is_willing_to_lead(const Slot& slot) const {
+    return is_willing_to_lead_ && !slot.avoids_leading;
+  }
+  void update_repair_willingness(Slot& slot);
   void update_reconciler(Slot& slot);
   void report_group(Slot& slot);
   static std::string describe_problem(const Slot& slot);
@@ -324,6 +339,9 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   EntryCacheBudget cache_budget_{context_.options.entry_cache_size};
   std::deque<std::pair<storage::WalSequence, GroupId>> wal_sequences_;
   std::map<GroupId, std::string> reported_problems_;
+  std::unique_ptr<io::Timer> problem_timer_ = context_.loop.create_timer([this] {
+    if (!is_closing_) report_problems();
+  });
   // The counters of replicas that no longer exist.
   ReplicaTotals closed_totals_;
   std::vector<std::shared_ptr<const void>> closed_objects_;
@@ -331,7 +349,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   std::size_t closing_replica_count_ = 0;
   Task on_replicas_closed_;
   std::uint32_t tick_count_ = 0;
-  // The groups that a reconciliation has found not voting since the last report of problems.
+  // The groups that were found not voting, or in need of repair, since the last report of problems.
   absl::btree_set<GroupId> nonvoting_groups_;
   // The last result of find_problem. It is checked first, so that polling is cheap.
   mutable GroupId problem_group_;
