@@ -61,6 +61,8 @@ class AgentHost {
   // Replaces the set of nodes that control_primary considers down. It is empty while no control
   // primary is reachable.
   virtual void publish_down_nodes(std::set<NodeId> down_nodes, NodeId control_primary) = 0;
+  // Until its metadata includes revert, the node must send no message above revert.format_floor.
+  virtual void publish_missed_revert(MissedRevert revert) = 0;
 
   // The cluster refuses this node (kRefused or kUnsupportedVersion). The node must stop.
   virtual void handle_join_refusal(const Error& error) = 0;

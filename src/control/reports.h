@@ -63,6 +63,12 @@ struct NodeReport {
   }
 };
 
+// From the NodeReport of a peer whose metadata is newer and has a lower floor. It is not encoded.
+struct MissedRevert {
+  MetadataVersion metadata_version;
+  FormatVersion format_floor;
+};
+
 // Starts the replica problem of a replica that has stopped because of a fork.
 inline constexpr std::string_view kForkProblemPrefix = "it has stopped at a fork";
 

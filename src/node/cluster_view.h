@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "control/metadata.h"
+#include "control/reports.h"
 
 namespace vrlog::node {
 
@@ -22,8 +23,14 @@ struct ClusterView {
   std::map<NodeId, MonotonicTime> reset_times;
   // When each node last refused a replication connection.
   std::map<NodeId, MonotonicTime> refusal_times;
+  // Present while metadata lacks a revert that a peer has reported.
+  std::optional<control::MissedRevert> missed_revert;
   // Increases with each change.
   std::uint64_t generation = 0;
+
+  FormatVersion limit_message_version(FormatVersion version) const {
+    return missed_revert ? std::min(version, missed_revert->format_floor) : version;
+  }
 
   const control::LeaderInfo* find_leader(GroupId group) const {
     const auto found = leaders.find(group);

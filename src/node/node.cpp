@@ -507,6 +507,10 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     });
   }
 
+  void publish_missed_revert(control::MissedRevert revert) override {
+    all_shards_.post_to_all([revert](Shard& shard) { shard.apply_missed_revert(revert); });
+  }
+
   void handle_join_refusal(const Error& error) override {
     // The release that the cluster accepts might refuse the directory that this one formatted.
     if (error.code == ErrorCode::kUnsupportedVersion && store_ &&

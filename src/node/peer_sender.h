@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "format/envelope.h"
 #include "net/peer_network.h"
 
@@ -9,9 +11,22 @@ namespace vrlog::node {
 struct PeerSender {
   net::PeerNetwork& network;
   FormatVersion format_level;
+  // The highest version of each peer whose last handshake was below the present format_level.
+  std::map<NodeId, FormatVersion> older_peers;
 
-  void send_message(NodeId node, net::Lane lane, const auto& message) const {
-    network.send_frame(node, lane, format::encode_frame(message, format_level));
+  // Such a peer closes a connection at the first frame above its version. The kRequest lane must
+  // stay open, because a node that has missed a revert learns of it there.
+  FormatVersion get_request_version(NodeId node) const {
+    const auto found = older_peers.find(node);
+    return found == older_peers.end() ? format_level : found->second;
+  }
+
+  template <typename Message>
+  void send_message(NodeId node, net::Lane lane, const Message& message) const {
+    const FormatVersion version =
+        lane == net::Lane::kRequest ? get_request_version(node) : format_level;
+    if (format::type_exists_in<Message>(version))
+      network.send_frame(node, lane, format::encode_frame(message, version));
   }
 
   void send_reply(net::ConnectionId connection, const auto& message) const {

@@ -115,6 +115,12 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
     });
   }
   view_.metadata = std::move(metadata);
+  const bool has_learned_revert =
+      view_.missed_revert && view_.metadata->version >= view_.missed_revert->metadata_version;
+  if (has_learned_revert) {
+    view_.missed_revert.reset();
+    set_format_level(format_level_);
+  }
   peer_filter_.clear_cache();
   ++view_.generation;
   // Any node may have to store an entry that is prepared here.
@@ -129,13 +135,14 @@ void Shard::apply_metadata(std::shared_ptr<const control::ClusterMetadata> metad
   const std::size_t regular_size = std::min(max_command_size, format::kMaxRegularCommandSize);
   storage_->replicas.for_each_set([=](ReplicaSet& set) { set.set_max_command_size(regular_size); });
   storage_->replicas.apply_metadata(view_.metadata);
+  if (has_learned_revert) update_format_policies();
 }
 
 void Shard::copy_published_state(Shard& source) {
   max_command_size_ = source.max_command_size_;
-  set_format_level(source.peers_.format_level);
   peer_filter_.copy_generations(source.peer_filter_);
   view_ = source.view_;
+  set_format_level(source.format_level_);
   apply_metadata(view_.metadata);
   backend_.copy_state(source.backend_);
   router_.copy_interruptions(source.router_);
@@ -162,10 +169,25 @@ void Shard::apply_peer_generations(std::shared_ptr<const PeerGenerations> genera
 }
 
 void Shard::set_format_level(FormatVersion level) {
-  peers_.format_level = level;
+  format_level_ = level;
+  peers_.format_level = view_.limit_message_version(level);
+  peers_.older_peers.clear();
   if (!storage_) return;
   storage_->replicas.for_each_set(
       [=](ReplicaSet& set) { set.get_context().store.set_format_level(level); });
+}
+
+void Shard::apply_missed_revert(control::MissedRevert revert) {
+  if (view_.metadata->version >= revert.metadata_version) return;
+  view_.missed_revert = revert;
+  set_format_level(format_level_);
+  if (storage_ && !is_released_) update_format_policies();
+}
+
+void Shard::update_format_policies() {
+  storage_->replicas.for_each_set([](ReplicaSet& set) {
+    set.for_each_replica([&](HostedReplica& replica) { set.update_format_policy(replica); });
+  });
 }
 
 std::vector<ShardStatistics> Shard::list_statistics() const {
@@ -325,6 +347,12 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
                    "start this node with one directory",
                    storage::kFirstVolumeVersion, peer.node_id, peer.format_support.versions)
             .value());
+  }
+  if (const FormatVersion version = peer.format_support.versions.max;
+      version < peers_.format_level) {
+    peers_.older_peers[peer.node_id] = version;
+  } else {
+    peers_.older_peers.erase(peer.node_id);
   }
   if (position_.index == 0) node_.get_agent().handle_connected(peer);
   if (lane == net::Lane::kBulk) caller_.handle_connection(peer);

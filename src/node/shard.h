@@ -47,6 +47,8 @@ class Shard final : net::PeerHost, RequestHandler {
   void move_clients(std::set<NodeId> avoided_nodes, bool should_shed);
   void apply_peer_generations(std::shared_ptr<const PeerGenerations> generations);
   void set_format_level(FormatVersion level);
+  // Sends messages at revert.format_floor until the metadata reaches revert.metadata_version.
+  void apply_missed_revert(control::MissedRevert revert);
 
   // Returns null on a frontend, and once the storage is released.
   ShardReplicas* get_replicas() { return storage_ ? &storage_->replicas : nullptr; }
@@ -102,6 +104,7 @@ class Shard final : net::PeerHost, RequestHandler {
     router_.handle_replies(replies);
   }
 
+  void update_format_policies();
   void record_peer_activity(NodeId node);
   void handle_protocol_frame(NodeId sender, GroupId group, const format::Frame& frame);
   void handle_message(const net::FrameSource& source, ForwardedRequests message);
@@ -145,6 +148,7 @@ class Shard final : net::PeerHost, RequestHandler {
   HealthMonitor* health_monitor_ = nullptr;
   std::size_t max_command_size_ = 0;
   std::unique_ptr<net::PeerNetwork> network_;
+  FormatVersion format_level_;
   PeerSender peers_;
   std::unique_ptr<io::DiskQueue> encoding_queue_ =
       loop_.create_disk_queue(io::DiskPriority::kDecompression);

@@ -46,6 +46,31 @@ void Discovery::learn_peer(const net::PeerIdentity& peer) {
     return;
   }
   learn_address(peer.node_id, peer.advertised_address, metadata.version);
+  if (peer.cluster_id != ClusterId{} && metadata.nodes.contains(peer.node_id) &&
+      peer.format_support.versions.max < metadata.formats.floor)
+    check_missed_revert(peer.node_id);
+}
+
+void Discovery::check_missed_revert(NodeId node) {
+  if (!pending_revert_checks_.insert(node).second) return;
+  context_.transport.call_node<ReportSet>(
+      node, ReportRequest{}, context_.options.control.session_timeout,
+      [this, node](const Result<ReportSet>& reports) {
+        pending_revert_checks_.erase(node);
+        if (!reports) return;
+        // Unlike Contacts::version, converted_version is that of the peer's own metadata.
+        const MissedRevert revert{reports->node.converted_version, reports->node.format_floor};
+        const ClusterMetadata& metadata = cache_.get_latest();
+        if (revert.metadata_version <=
+                std::max(metadata.version, missed_revert_.metadata_version) ||
+            revert.format_floor >= metadata.formats.floor ||
+            !context_.options.node.format_versions.contains(revert.format_floor))
+          return;
+        log_warning("event=revert_missed node={} metadata_version={} format_floor={}", node,
+                    revert.metadata_version, revert.format_floor);
+        missed_revert_ = revert;
+        context_.host.publish_missed_revert(revert);
+      });
 }
 
 void Discovery::learn_contacts(const Contacts& contacts) {

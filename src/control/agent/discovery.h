@@ -60,6 +60,9 @@ class Discovery {
   // for each query would then overload the seeds.
   void search_seed(const io::Address& address);
   void learn_reply(const DiscoverReply& reply);
+  // node cannot read this node's format. Either its release is too old, or this node has missed a
+  // revert, and the control group may need this node's vote before it can tell it.
+  void check_missed_revert(NodeId node);
 
   AgentContext& context_;
   MetadataCache& cache_;
@@ -73,6 +76,8 @@ class Discovery {
   MonotonicTime next_search_time_;
   std::map<io::Address, SeedSearch> seed_searches_;
   bool accepts_founding_snapshot_ = false;
+  std::set<NodeId> pending_revert_checks_;
+  MissedRevert missed_revert_;
   // The nodes that wait for `cluster init`.
   std::map<NodeId, Candidate> candidates_;
   Lifetime lifetime_;

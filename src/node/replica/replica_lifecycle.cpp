@@ -300,16 +300,24 @@ void ReplicaSet::observe_departed_group(NodeId sender, const vsr::Heartbeat& hea
     slot.awaited_commit.reset();
 }
 
+void ReplicaSet::update_format_policy(HostedReplica& replica) const {
+  const control::Topic* topic = metadata_->find_topic(replica.get_group().topic);
+  if (topic == nullptr) return;
+  const FormatVersion floor = dependencies_.view.limit_message_version(metadata_->formats.floor);
+  replica.send_event([&](vsr::Replica& protocol, MonotonicTime /*now*/) {
+    protocol.set_format_policy({.target = topic->format_version, .floor = floor});
+  });
+}
+
 void ReplicaSet::apply_assignment(Slot& slot, const control::Assignment& assignment) {
   if (metadata_->is_displaced(slot.replica->get_group(),
                               slot.replica->get_protocol().get_durable_state().identity))
     slot.replica->get_fork_monitor().report_displacement(
         assignment.membership.members.front().node);
   configure_partition(slot);
+  update_format_policy(*slot.replica);
   slot.replica->send_event([&](vsr::Replica& protocol, MonotonicTime now) {
     protocol.add_membership_hint(assignment.membership, now);
-    const control::Topic& topic = *metadata_->find_topic(slot.replica->get_group().topic);
-    protocol.set_format_policy({.target = topic.format_version, .floor = metadata_->formats.floor});
     if (assignment.is_sealed) protocol.seal_group(now);
   });
   confirm_current_epoch(slot);

@@ -168,7 +168,8 @@ void ReplicaSet::sweep_willingness() {
 
 void ReplicaSet::update_repair_willingness(Slot& slot) {
   const bool avoids_leading =
-      slot.needs_repair && (slot.avoids_leading || !slot.replica->get_protocol().get_leading_view());
+      slot.needs_repair &&
+      (slot.avoids_leading || !slot.replica->get_protocol().get_leading_view());
   if (std::exchange(slot.avoids_leading, avoids_leading) != avoids_leading)
     send_willingness(*slot.replica, is_willing_to_lead(slot));
 }

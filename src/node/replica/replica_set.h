@@ -157,6 +157,7 @@ class ReplicaSet final : storage::ShardListener, ReplicaOwner {
   }
   void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
   void set_draining(bool is_draining);
+  void update_format_policy(HostedReplica& replica) const;
   std::vector<NodeId> list_heartbeat_peers() const { return monitor_.list_nodes(); }
   void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
 

@@ -64,9 +64,10 @@ bool ForwardingQueues::flush_queue(NodeId node, std::deque<RoutedRequest>& queue
          peers_.network.get_queued_size(node, net::Lane::kRequest) < kMaxQueuedSize) {
     ForwardedRequests forwarded{take_frame(queue)};
     // A revert can have lowered the level since the requests were queued.
+    const FormatVersion version = peers_.get_request_version(node);
     for (RoutedRequest& routed : forwarded.requests) {
-      if (peers_.format_level < kFirstDeadlineVersion) routed.deadline_ms = 0;
-      if (peers_.format_level < vsr::Origin::kFirstVersion) routed.request.origin.reset();
+      if (version < kFirstDeadlineVersion) routed.deadline_ms = 0;
+      if (version < vsr::Origin::kFirstVersion) routed.request.origin.reset();
     }
     peers_.send_message(node, net::Lane::kRequest, forwarded);
   }

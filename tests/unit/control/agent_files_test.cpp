@@ -36,6 +36,7 @@ class FakeHost final : public AgentHost, public net::PeerHost {
   void publish_metadata(std::shared_ptr<const ClusterMetadata> /*metadata*/) override {}
   void publish_leaders(std::vector<LeaderInfo> /*changes*/) override {}
   void publish_down_nodes(std::set<NodeId> /*down_nodes*/, NodeId /*control_primary*/) override {}
+  void publish_missed_revert(MissedRevert /*revert*/) override {}
   void handle_join_refusal(const Error& error) override { FAIL() << error.message; }
   void report_load(const std::vector<NodeId>& /*nodes*/,
                    Function<void(std::string)> /*on_done*/) override {}
