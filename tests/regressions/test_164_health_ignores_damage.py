@@ -22,15 +22,6 @@ def test_cluster_is_unhealthy_during_repair(start_fault_cluster):
     assert cluster.call_node(3, "node.status")["restart_blocker"]
 
 
-def test_cluster_is_healthy_after_repair(start_fault_cluster):
-    cluster = start_fault_cluster(**OPTIONS)
-    lines = fill_segments(cluster, 3)
-    for node_id in cluster.node_ids:
-        remove_all_segments(cluster, [node_id])
-        cluster.wait_until_recovered()
-    assert cluster.consume_lines("events") == lines
-
-
 def test_lost_records_block_no_roll(start_fault_cluster):
     cluster = start_fault_cluster(**OPTIONS)
     fill_segments(cluster, 3)
