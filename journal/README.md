@@ -180,6 +180,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [161](bug-161-confirm-restore-archives-damaged-replica.md): `confirm-restore` archived a damaged replica that only salvage could read.
 - [162](bug-162-failback-copies-standby-retention.md): a failback gave the original cluster the shorter retention of its standby.
 - [163](bug-163-read-error-skips-saved-page.md): a read error let an append destroy committed records.
+- [164](bug-164-health-ignores-damage.md): the cluster was healthy while a member lacked nearly all its records.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -345,6 +346,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [482](bug-482-lost-metadata-file-with-more-shards.md): without its metadata file, a node with more shards than a peer did not reach it.
 - [484](bug-484-reincarnation-reads-checkpoint.md): an unreadable checkpoint file stopped a node that was recovering from a restore.
 - [483](bug-483-retry-of-generation-report.md): a node that rebuilds `peer-generations.frame` can stop hearing its peers.
+- [486](bug-486-missed-revert.md): a node that missed a revert could not talk to peers that were rolled back.
+- [487](bug-487-damaged-member-leads.md): a member without its segments led again, and reads failed beside intact backups.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
