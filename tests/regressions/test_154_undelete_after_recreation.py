@@ -54,10 +54,12 @@ def test_consumer_of_recreated_topic_starts_over(start_fault_cluster, connect_cl
     append_values(cluster, 1, [b"recreated"] * 20)
     recreated_epoch = fetch_first_epoch(client)
     restore_topic(cluster, deleted_name)
-    wait_until(lambda: fetch_epoch_end(client, recreated_epoch) >= 0, "a higher leader epoch")
+    assert fetch_epoch_end(client, recreated_epoch) == 0
     restored_offset = append_values(cluster, 1, [b"restored"])
 
-    assert fetch_epoch_end(client, original_epoch) == restored_offset
+    restored_epoch = fetch_first_epoch(client)
+    assert restored_epoch > recreated_epoch > original_epoch
+    assert fetch_epoch_end(client, restored_epoch) == restored_offset + 1
     assert fetch_epoch_end(client, recreated_epoch) == 0
     for offset in (5, 20):
         assert fetch_partition(client, offset, recreated_epoch) == (FENCED_LEADER_EPOCH, b"")

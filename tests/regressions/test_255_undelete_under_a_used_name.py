@@ -7,6 +7,7 @@ from kafka.protocol.types import Array, Int8, Int16, Int32, Int64, String
 
 from faults.node_client import define_request
 from harness.commands import wait_until
+from harness.symptoms import check_symptom
 from regressions.appends import append_values
 from regressions.formats import revert_to_format
 from regressions.test_147_fetch_with_stale_epoch import FENCED_LEADER_EPOCH, fetch_partition
@@ -122,8 +123,10 @@ def test_only_a_commit_to_the_restored_topic_keeps_its_offset(cluster, connect_c
     commit_position(client, "other", 30, shared_epoch)
     replace_topic(cluster)
     assert fetch_validated_offset(client) == 30
-    commit_position(client, "events", REPLACED_COUNT, shared_epoch)
-    assert fetch_validated_offset(client) == 0
+    late_commit = CommitRequest("billing", -1, "",
+                                [("events", [(0, REPLACED_COUNT, shared_epoch, "")])])
+    assert client.call_api(late_commit).topics[0][1][0][-1] == FENCED_LEADER_EPOCH
+    assert fetch_validated_offset(client) == 30
     commit_position(client, "events", 40, fetch_first_epoch(client))
     assert fetch_validated_offset(client) == 40
 
@@ -154,3 +157,36 @@ def test_revert_keeps_the_position_in_the_restored_topic(cluster, connect_client
     restored_epoch = fetch_first_epoch(client)
     revert_to_format(cluster, 6)
     assert fetch_epoch_end(client, restored_epoch) == RESTORED_COUNT
+
+
+@pytest.mark.known_bug(261, is_race=True)
+def test_revert_lowers_no_epoch_of_a_record(cluster, connect_client):
+    replace_topic(cluster)
+    client = connect_client(cluster, 1)
+    restored_epoch = fetch_first_epoch(client)
+    revert_to_format(cluster, 6)
+    reverted_epoch = fetch_first_epoch(client)
+    with check_symptom():
+        assert reverted_epoch >= restored_epoch
+
+
+@pytest.mark.parametrize("is_reverted", [False, True])
+def test_second_replacement_is_detected_without_the_epoch_of_the_first(
+        cluster, connect_client, is_reverted):
+    """The first replacement precedes a revert, or is forced below format 7."""
+    def swap_topics(*options):
+        [topic] = cluster.query_admin("topic", "list", "--deleted")["topics"]
+        cluster.run_admin("topic", "delete", "events")
+        cluster.run_admin("topic", "undelete", topic["deleted_name"], *options)
+
+    if not is_reverted:
+        revert_to_format(cluster, 6)
+    delete_topics(cluster)
+    cluster.run_admin("topic", "undelete", "other", "--as", "events", "--force")
+    swap_topics("--force")
+    revert_to_format(cluster, 6)
+    cluster.run_admin("upgrade", "finalize")
+    client = connect_client(cluster, 1)
+    replaced_epoch = fetch_first_epoch(client)
+    swap_topics()
+    assert fetch_epoch_end(client, replaced_epoch) == 0

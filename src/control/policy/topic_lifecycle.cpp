@@ -35,12 +35,6 @@ bool can_topic_use_format(const ClusterView& view, const Topic& topic, FormatVer
   return view.can_use_format(version) && topic.format_version >= version;
 }
 
-// Whether clients see leader epochs of topic that an earlier topic of its name may have used.
-bool may_reuse_epochs(const Topic& topic) {
-  return (load_renamed(topic.settings) ? topic.min_record_epoch : topic.min_leader_epoch) ==
-         LeaderEpoch{};
-}
-
 // The metadata records neither the name of a removed topic nor the earlier name of a renamed one.
 bool has_forgotten_names(const ClusterMetadata& metadata) {
   const auto known_count = std::ranges::count_if(metadata.topics, [](const auto& entry) {
@@ -49,20 +43,15 @@ bool has_forgotten_names(const ClusterMetadata& metadata) {
   return std::cmp_less(known_count, metadata.next_topic_id.value - kFirstUserTopic.value);
 }
 
-// Whether a consumer of name may have a position in another topic that the leader epochs of the
-// deleted topic would not contradict.
+// Whether a consumer of name may have a position in a topic other than the deleted one.
 bool has_ambiguous_epochs(const ClusterView& view, const Topic& topic, const std::string& name) {
   const std::vector others = list_deleted_topics(view.get_metadata(), name);
   if (name != get_original_name(topic.name))
     return !others.empty() || has_forgotten_names(view.get_metadata());
-  const bool can_raise_epoch = can_topic_use_format(view, topic, kMinLeaderEpochVersions.min);
   // A control primary of release 1.4 marks no predecessor.
-  const auto is_ambiguous_successor = [&](const auto& other) {
-    return other->config.deletion->version > topic.config.deletion->version &&
-           may_reuse_epochs(*other);
-  };
-  return load_shared_epochs(topic.settings) || (topic.config.has_shared_name && !can_raise_epoch) ||
-         std::ranges::any_of(others, is_ambiguous_successor);
+  return load_shared_epochs(topic.settings) || std::ranges::any_of(others, [&](const auto& other) {
+           return other->config.deletion->version > topic.config.deletion->version;
+         });
 }
 
 // ClusterMetadata::apply_delta frees a name only when it removes a topic, in every release. The
@@ -85,7 +74,7 @@ void mark_deleted_predecessors(ClusterView& view, const Topic& live_topic) {
     if (topic->config.deletion->is_purged()) continue;
     TopicDefinition marked = *topic;
     mark_shared_name(marked.settings);
-    if (may_reuse_epochs(live_topic)) store_shared_epochs(true, marked.settings);
+    store_shared_epochs(true, marked.settings);
     if (marked.settings != topic->settings) view.change_metadata({.topics = {std::move(marked)}});
   }
 }

@@ -166,17 +166,15 @@ TopicList<std::int32_t> list_visible_partitions(const Call& call, const OffsetMa
   return topics;
 }
 
-// No record has this leader epoch, so a consumer that validates it reads the log from its start.
-constexpr std::int32_t kForeignEpoch = 0;
-
 // A client that commits an epoch below min_record_epoch has read another topic of this name.
-std::int32_t get_stored_epoch(const TopicInfo& topic, std::int32_t epoch) {
-  return epoch < topic.min_record_epoch.value ? std::min(epoch, kForeignEpoch) : epoch;
+// No record has epoch 0.
+bool is_foreign_epoch(const TopicInfo& topic, std::int32_t epoch) {
+  return epoch > 0 && epoch < topic.min_record_epoch.value;
 }
 
-// Any other stored epoch below min_record_epoch was committed before the undelete that set it.
+// A stored epoch below min_record_epoch was committed before the undelete that set it.
 std::int32_t get_visible_epoch(const TopicInfo& topic, std::int32_t epoch) {
-  return epoch > kForeignEpoch ? std::max(epoch, topic.min_record_epoch.value) : epoch;
+  return epoch > 0 ? std::max(epoch, topic.min_record_epoch.value) : epoch;
 }
 
 OffsetFetchResponse build_offsets(const Call& call, const TopicList<std::int32_t>& topics,
@@ -269,10 +267,12 @@ void commit_offsets(const CallPointer& call, const OffsetCommitRequest& request,
       if (error == kNoError && commit.metadata.size() > kMaxOffsetMetadataSize) {
         error = kOffsetMetadataTooLarge;
       }
+      if (error == kNoError && is_foreign_epoch(*access.topic, commit.leader_epoch))
+        error = kFencedLeaderEpoch;
       response.topics.back().partitions.push_back({commit.index, error});
       if (error != kNoError) continue;
-      query.offsets[access.get_group(commit.index)] = {
-          commit.offset, get_stored_epoch(*access.topic, commit.leader_epoch), commit.metadata};
+      query.offsets[access.get_group(commit.index)] = {commit.offset, commit.leader_epoch,
+                                                       commit.metadata};
     }
   }
   auto on_response = [=, response = std::move(response)](VersionResponse result) mutable {
