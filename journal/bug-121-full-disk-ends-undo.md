@@ -37,3 +37,6 @@ With a majority of full disks, the space holds either the deleted records or new
 disk, and a Kafka client cannot purge or force, so the delay must end there. It ends somewhat earlier, at twice the free space, so that no append fails
 (`test_nearly_full_disk_ends_the_delays_before_appends_fail`). That margin is a choice: waiting for a full disk would keep the records for one more
 320 MiB of appends, and then fail producers. The primary of an older release deletes at once, which no later release can change.
+
+A build that never ends a delay early was tried. It kept the deleted topic on two full disks, but `test_full_disks_allow_boot_reads_and_retention`
+got no append through within 60 s of a shorter retention. It was discarded, because it trades the undo of a requested deletion for an outage of live topics.

@@ -17,8 +17,9 @@
 ## Below format 4
 
 - **Cause:** Both topics start at epoch 1, and keep those epochs after a finalize.
-- **Fix:** The deletion of a topic without distinct epochs marks the restorable topics of its name. Their undelete is refused below format 7
-  without `--force`, and from format 7 uses the mechanism of [bug 255](bug-255-undelete-under-a-used-name.md).
+- **Fix:** The deletion of a topic marks the restorable topics of its name. Their undelete is refused below format 7
+  without `--force`, and from format 7 uses the mechanism of [bug 255](bug-255-undelete-under-a-used-name.md). That applies to every replaced topic.
+  The first fix remains for a forced undelete and a control primary of 1.4.0.
 - **Test:** `test_undelete_below_format_4_is_refused_until_finalize`.
 - **Cost:** The operator finalizes, or stops the clients of that name.
 

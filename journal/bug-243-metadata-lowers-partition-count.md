@@ -13,7 +13,8 @@
 - **Second fix:** A review found a gap in the argument below. A node that reaches no peer can serve only its sole replicas, so it need not describe
   other topics. It now answers `LEADER_NOT_AVAILABLE` for them until a peer or the control group has answered since its boot. A client that
   knows only such a node then waits for it, although it might have reached the others.
-- **What remains, and why no fix is possible:** A node that can serve a topic reports the old count until a peer of this release with newer metadata has
+- **What remains:** A node that can serve a topic reports the old count until a peer of this release with newer metadata has
   answered. Until then the node has the same disk and the same messages as in a run in which the topic never grew, and there it must
-  describe the topic, because restarts and appends need no control quorum. The two runs would differ only if a growth waited for
-  every node, so that one dead node blocked it for the whole cluster.
+  describe the topic, because restarts and appends need no control quorum. No change to that node alone can fix this.
+- **Not tried:** A growth could wait until a majority of each existing partition has stored it, before any client sees it. A node would then describe a topic
+  only after it has heard from a majority of one of its partitions. That needs a growth in two phases, which a partition without a majority blocks.

@@ -7,16 +7,27 @@
   had epoch 1.
 - **Fix:** From format 7 such an undelete stores its leader epoch as `min_record_epoch`. Clients see it in place of every lower one: in
   the batches of a Fetch, ListOffsets, OffsetForLeaderEpoch and OffsetFetch. The topic then looks like one that was created at that time, so
-  a lower epoch in a request is another topic's and ends at the start of the log. A commit with such an epoch is stored with epoch 0, which no
-  record has. Stored batches do not change. Below format 7 the undelete is refused without `--force`.
+  a lower epoch in a request is another topic's and ends at the start of the log. A commit with such an epoch gets
+  `FENCED_LEADER_EPOCH`. Stored batches do not change. Below format 7 the undelete is refused without `--force`.
 - **The same mistake elsewhere:** A rename freed the old name without raising the minimum for its next topic. It now does so, as a purge does.
 - **Test:** `tests/regressions/test_255_undelete_under_a_used_name.py`, and with librdkafka
   `test_consumer_reads_topic_restored_under_its_name_from_the_start`.
 - **Cost:** A Fetch copies the batches that precede the undelete. Below format 7, every `--as` needs `--force` once any topic has been purged or renamed.
   Offsets that were committed before the undelete lose their own epoch, and so no longer show an earlier truncation.
-- **Limits:** A control primary of 1.4.0 neither refuses nor sets the epoch. A revert forgets it, so a consumer that has not yet validated its position is unprotected again.
+- **Limits:** A control primary of 1.4.0 neither refuses nor sets the epoch. A revert forgets it, so a consumer that has not yet validated its position is unprotected again; see also [bug 261](bug-261-revert-lowers-record-epochs.md).
 
-These designs were rejected on paper:
+## Second fix
+
+The first fix set the epoch only where the two topics might share one, and stored a foreign commit with epoch 0 for the next consumer to validate.
+The `undelete` tester broke both:
+
+- A second replacement after a revert or a forced undelete was taken for one with distinct epochs.
+- librdkafka does not validate a committed offset, so it skipped records after a late commit.
+- Without the epoch, OffsetForLeaderEpoch answered -1 for up to 85 ms, and the falling epochs of the records stopped librdkafka's automatic commits.
+
+Every undelete that replaces a topic now sets it, and the commit is refused. A consumer of the original that was paused throughout therefore starts over too.
+
+## Designs rejected on paper
 
 | Design | Why not |
 |---|---|
