@@ -239,6 +239,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [257](bug-257-mirror-lag-before-commits.md): a following mirror reported `lag: 0` before it had copied any commit.
 - [258](bug-258-list-groups-beside-older-release.md): ListGroups omitted or repeated groups beside nodes of 1.4.0.
 - [260](bug-260-absent-member-stops-digests.md): a group of five with one member down compares no digests (open).
+- [261](bug-261-revert-lowers-record-epochs.md): a revert stops the automatic commits of librdkafka in a restored topic (open).
 - [259](bug-259-retry-in-sealed-partition.md): a sealed partition refuses the retry of a stored batch.
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
