@@ -161,6 +161,8 @@ class Agent {
   // A client or the router needs the leader of group. While no control primary is reachable, the
   // Agent asks the group's replicas, at a limited rate. Otherwise it does nothing.
   virtual void refresh_leader(GroupId group) = 0;
+  // The known leader epoch of group is outdated. The Agent asks the replicas in any case.
+  virtual void look_up_leader(GroupId group) = 0;
 
   // Reports an ID that the cluster has never issued. It needs no control quorum once the node has
   // registered with its present disk. on_done may run inside the call.

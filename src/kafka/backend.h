@@ -204,6 +204,8 @@ class Backend {
   virtual bool was_peer_silent(NodeId /*node*/) const { return false; }
   // group is a partition of a visible topic or of kConsumerGroupTopic.
   virtual PartitionInfo describe_partition(GroupId group) = 0;
+  // A Fetch was fenced by epoch of group. Its client waits until describe_partition reports that.
+  virtual void expect_leader_epoch(GroupId /*group*/, LeaderEpoch /*epoch*/) {}
   // Returns whether to pass requests for group to the router, which may forward them. Otherwise the
   // client is redirected to describe_partition(group).leader. Called for each append.
   // can_follow_hint is set for a producer that moves without a Metadata request.

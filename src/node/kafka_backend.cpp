@@ -293,6 +293,13 @@ kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   return info;
 }
 
+void KafkaBackend::expect_leader_epoch(GroupId group, LeaderEpoch epoch) {
+  const control::LeaderInfo* leader = view_.find_leader(group);
+  if (leader != nullptr && leader->leader_epoch >= epoch) return;
+  // The control group never publishes the epoch of a primary that cannot reach it.
+  node_.call_agent([group](control::Agent& agent) { agent.look_up_leader(group); });
+}
+
 std::vector<NodeId> KafkaBackend::list_in_sync_nodes(GroupId group,
                                                      const control::Assignment& assignment) const {
   const control::LeaderInfo* leader = view_.find_leader(group);

@@ -82,6 +82,7 @@ class KafkaBackend final : public kafka::Backend {
   void check_peers(Task on_done) override { peer_check_(std::move(on_done)); }
   bool was_peer_down_since(MonotonicTime time) const override;
   kafka::PartitionInfo describe_partition(GroupId group) override;
+  void expect_leader_epoch(GroupId group, LeaderEpoch epoch) override;
   bool should_serve(GroupId group, bool can_follow_hint) override;
   void announce_bootstrap_client(const kafka::BootstrapClient& client) override {
     node_.announce_bootstrap_client(client);

@@ -103,6 +103,8 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
       leaders_.look_up_leader(group);
   }
 
+  void look_up_leader(GroupId group) override { leaders_.look_up_leader(group); }
+
   void allocate_producer_id(Function<void(Result<std::int64_t>)> on_done) override {
     producer_ids_.allocate_id(std::move(on_done));
   }

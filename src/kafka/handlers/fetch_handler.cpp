@@ -226,6 +226,7 @@ class FetchOperation final : public FetchWaits::Listener,
         (cursor.offset != body.end_offset || !cursor.chunks.empty())) {
       error = kFencedLeaderEpoch;
       cursor.chunks.clear();
+      context_.backend.expect_leader_epoch(cursor.group, body.leader_epoch);
     }
     FetchPartitionResponse& result = *cursor.result;
     if (error == kNoError || error == kOffsetOutOfRange) set_offsets(cursor, body);
