@@ -241,6 +241,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [260](bug-260-absent-member-stops-digests.md): a group of five with one member down compares no digests (open).
 - [261](bug-261-revert-lowers-record-epochs.md): a revert stops the automatic commits of librdkafka in a restored topic (open).
 - [259](bug-259-retry-in-sealed-partition.md): a sealed partition refuses the retry of a stored batch.
+- [262](bug-262-resend-after-omitted-broker.md): librdkafka resends and reorders batches with `retries=0`.
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
 - [303](bug-303-denied-change-not-logged.md): denied changes are not logged.
@@ -349,6 +350,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [483](bug-483-retry-of-generation-report.md): a node that rebuilds `peer-generations.frame` can stop hearing its peers.
 - [486](bug-486-missed-revert.md): a node that missed a revert could not talk to peers that were rolled back.
 - [487](bug-487-damaged-member-leads.md): a member without its segments led again, and reads failed beside intact backups.
+- [488](bug-488-fenced-consumer-without-report.md): consumers stall while a new primary cannot reach the control primary.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
