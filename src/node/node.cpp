@@ -267,8 +267,7 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
                                levels_.reset();
                                peer_generations_.reset();
                                store_ = nullptr;
-                               volumes_.release_store();
-                               on_released();
+                               volumes_.release_store(std::move(on_released));
                              });
     };
     waiter_.wait_until(check_checkpointed, kFinalCheckpointTimeout, std::move(release));

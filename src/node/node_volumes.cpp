@@ -54,6 +54,14 @@ std::vector<ShardVolume> NodeVolumes::list_shard_volumes(storage::VolumeSet& vol
   return result;
 }
 
+void NodeVolumes::release_store(Task on_released) {
+  if (!store_) return on_released();
+  store_->close_store([this, on_released = std::move(on_released)]() mutable {
+    store_.reset();
+    on_released();
+  });
+}
+
 std::vector<VolumeStatus> NodeVolumes::list_statuses() const {
   std::vector<VolumeStatus> statuses;
   for (const Volume& volume : volumes_) {

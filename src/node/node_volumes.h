@@ -22,7 +22,8 @@ class NodeVolumes {
 
   // Null after release_store.
   storage::MirroredNodeStore* get_store() { return store_.get(); }
-  void release_store() { store_.reset(); }
+  // A successor process may write the node record and the node files once on_released has run.
+  void release_store(Task on_released);
 
   // In the order of the configuration. Thread-safe.
   std::vector<VolumeStatus> list_statuses() const;

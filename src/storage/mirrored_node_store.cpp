@@ -105,10 +105,28 @@ void MirroredNodeStore::start_scrubbing(Duration interval) {
   }
 }
 
+void MirroredNodeStore::close_store(Task on_closed) {
+  on_closed_ = std::move(on_closed);
+  for (Mirror& mirror : mirrors_) {
+    if (!mirror.store) continue;
+    mirror.store->close_store([this, &mirror] {
+      mirror.is_closed = true;
+      finish_closing();
+    });
+  }
+}
+
+void MirroredNodeStore::finish_closing() {
+  const auto is_open = [](const Mirror& mirror) { return mirror.store && !mirror.is_closed; };
+  if (on_closed_ && std::ranges::none_of(mirrors_, is_open))
+    loop_.post_task(std::exchange(on_closed_, nullptr));
+}
+
 void MirroredNodeStore::remove_volume(const std::string& path) {
   Mirror& mirror = *std::ranges::find(mirrors_, path, &Mirror::path);
   mirror.store.reset();
   set_stale(mirror, true);
+  finish_closing();
 }
 
 bool MirroredNodeStore::is_stale(const Mirror& mirror) const {

@@ -35,6 +35,8 @@ class MirroredNodeStore {
   void remove_file(const std::string& name, Task on_durable);
   void adopt_unversioned_file(const std::string& name, const VersionedContent& file);
   void start_scrubbing(Duration interval);
+  // No write may follow. on_closed may destroy this object.
+  void close_store(Task on_closed);
 
   // Closes the files of a failed volume. Another volume must remain.
   void remove_volume(const std::string& path);
@@ -50,6 +52,7 @@ class MirroredNodeStore {
     std::set<std::uint64_t> pending_write_ids;
     // It gets their newest content when its pending writes have completed.
     std::set<std::string> skipped_files;
+    bool is_closed = false;
   };
 
   // Without content, the result removes the file.
@@ -65,6 +68,7 @@ class MirroredNodeStore {
   void set_stale(const Mirror& mirror, bool is_now_stale);
   void mark_lagging_mirrors();
   void complete_writes();
+  void finish_closing();
 
   io::EventLoop& loop_;
   ErrorHandler on_error_;
@@ -73,6 +77,7 @@ class MirroredNodeStore {
   // The last write of each file, by name.
   std::map<std::string, Write> file_writes_;
   std::map<std::uint64_t, Task> completions_;
+  Task on_closed_;
   std::uint64_t last_write_id_ = 0;
   // The last write that changed which mirrors are stale.
   std::uint64_t stale_write_id_ = 0;

@@ -108,6 +108,15 @@ void NodeStore::start_scrubbing(Duration interval) {
   scrub_timer_->start_timer(interval);
 }
 
+void NodeStore::close_store(Task on_closed) {
+  scrub_timer_.reset();
+  records_.stop_writing();
+  files_.cancel_work();
+  records_.wait_for_job([this, on_closed = std::move(on_closed)]() mutable {
+    files_.wait_for_job(std::move(on_closed));
+  });
+}
+
 void NodeStore::scrub_files() {
   files_.submit_work(
       [directory = options_.path, frames = frames_](io::Disk& disk) -> Result<> {

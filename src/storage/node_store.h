@@ -47,6 +47,8 @@ class NodeStore {
 
   // Verifies the node record and the files once in each interval, and rewrites what is damaged.
   void start_scrubbing(Duration interval);
+  // Drops the waiting writes and all completions, and reports once no write is in flight.
+  void close_store(Task on_closed);
 
  private:
   void scrub_files();

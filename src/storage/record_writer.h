@@ -2,6 +2,7 @@
 
 #include "base/lifetime.h"
 #include "io/event_loop.h"
+#include "storage/file_queue.h"
 #include "storage/record_table.h"
 #include "storage/space_waiter.h"
 #include "storage/statistics.h"
@@ -24,6 +25,8 @@ class RecordWriter {
   void scrub_slots(std::uint32_t slot_count);
   // Starts no further batch and runs no further completion.
   void stop_writing() { is_stopped_ = true; }
+  // Runs task once the job in flight has ended.
+  void wait_for_job(Task task) { run_after_jobs(*queue_, std::move(task)); }
 
   RecordTable& get_table() { return *table_; }
   // The sequence of the last batch that is durable.

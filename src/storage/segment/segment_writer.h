@@ -4,16 +4,12 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "storage/file_queue.h"
 #include "storage/segment/saved_pages.h"
 #include "storage/segment/segment_table.h"
 #include "storage/segment/tail_buffer.h"
 
 namespace vrlog::storage {
-
-// Runs task on the event loop once the jobs that are in queue now have ended.
-inline void run_after_jobs(io::DiskQueue& queue, Task task) {
-  queue.enqueue_job([task = std::move(task)](io::Disk&) mutable { return std::move(task); });
-}
 
 // Copies a log's tail to its files in the background, one job at a time.
 //
