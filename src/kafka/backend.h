@@ -42,8 +42,10 @@ struct TopicInfo {
   // compression.type, unless that keeps the codec of each producer.
   std::optional<partition::Compression> compression;
   // A peer with newer metadata has reported more than partition_count partitions, or no peer has
-  // answered yet.
+  // answered yet, or the topic has lost its name in metadata that the node cannot store.
   bool has_unknown_partitions = false;
+  // The partitions that such metadata adds. Only describe_partition knows them.
+  std::uint32_t unstored_partition_count = 0;
   // The formats of the cluster and of the topic let its partitions check each vsr::Origin.
   bool checks_origins = false;
   // Clients see it in place of each lower leader epoch of a record.

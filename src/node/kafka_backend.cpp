@@ -81,10 +81,15 @@ void KafkaBackend::mark_unknown_partitions() {
   for (auto& [id, topic] : topics_) {
     const auto count = peer_partition_counts_.find(id);
     const control::Topic* latest = get_latest_metadata().find_topic(id);
+    const bool has_name =
+        latest != nullptr && !latest->config.deletion && latest->name == topic.name;
+    const auto latest_count = static_cast<std::uint32_t>(has_name ? latest->partitions.size() : 0);
+    topic.unstored_partition_count =
+        std::max(latest_count, topic.partition_count) - topic.partition_count;
     const bool is_unknown =
-        (latest != nullptr && latest->partitions.size() > topic.partition_count) ||
+        !has_name ||
         (has_peer_reply_
-             ? count != peer_partition_counts_.end() && count->second > topic.partition_count
+             ? count != peer_partition_counts_.end() && count->second > latest_count
              : !has_sole_replica(*view_.metadata, topic, options_.node_id));
     if (std::exchange(topic.has_unknown_partitions, is_unknown) != is_unknown)
       ++cache_expiry_count_;
@@ -253,6 +258,7 @@ void KafkaBackend::list_data_directories(
 
 kafka::PartitionInfo KafkaBackend::describe_partition(GroupId group) {
   const control::Assignment* assignment = view_.metadata->find_assignment(group);
+  if (assignment == nullptr) assignment = get_latest_metadata().find_assignment(group);
   if (assignment == nullptr) return {.leader = options_.node_id};
   if (described_groups_.empty()) {
     loop_.defer_task([this] {

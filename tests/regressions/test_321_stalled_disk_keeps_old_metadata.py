@@ -21,6 +21,10 @@ def start_cluster(start_fault_cluster, **settings):
     return cluster
 
 
+def get_topic_error(client, name):
+    return client.call_api(MetadataRequest[1]([name])).topics[0][0]
+
+
 def test_denial_applies(start_fault_cluster, connect_client):
     cluster = start_cluster(start_fault_cluster, is_secure=True)
 
@@ -34,7 +38,7 @@ def test_denial_applies(start_fault_cluster, connect_client):
         wait_until(lambda: get_append_error() == TOPIC_AUTHORIZATION_FAILED, "the denial", 15)
 
 
-def test_changed_topic_gets_retriable_errors(start_fault_cluster, connect_client):
+def test_changed_topic_is_not_described_as_it_was(start_fault_cluster, connect_client):
     cluster = start_cluster(start_fault_cluster)
 
     def describe_topic():
@@ -43,8 +47,20 @@ def test_changed_topic_gets_retriable_errors(start_fault_cluster, connect_client
         request = DescribeConfigsRequest[0]([(TOPIC, "events", None)])
         return error, len(partitions), client.call_api(request).resources[0][0]
 
+    def list_leaders():
+        [topic] = connect_client(cluster, 3).call_api(MetadataRequest[1](["events"])).topics
+        return [partition[2] for partition in topic[3]]
+
     with stall_disks(cluster, [3]):
         cluster.run_admin("topic", "alter", "events", "--partitions=3", node_id=1)
-        wait_until(lambda: describe_topic() == (LEADER_NOT_AVAILABLE, 0, REQUEST_TIMED_OUT),
-                   "the errors", 15)
-    wait_until(lambda: describe_topic() == (0, 3, 0), "the new partitions")
+        wait_until(lambda: describe_topic() == (0, 3, REQUEST_TIMED_OUT), "the growth", 15)
+        wait_until(lambda: set(list_leaders()) <= {1, 2}, "the new leaders", 15)
+    wait_until(lambda: describe_topic() == (0, 3, 0), "the settings")
+
+
+def test_deleted_topic_is_not_described(start_fault_cluster, connect_client):
+    cluster = start_cluster(start_fault_cluster)
+    with stall_disks(cluster, [3]):
+        cluster.run_admin("topic", "delete", "events", node_id=1)
+        wait_until(lambda: get_topic_error(connect_client(cluster, 3), "events")
+                   == LEADER_NOT_AVAILABLE, "the error", 15)
