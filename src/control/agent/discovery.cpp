@@ -46,8 +46,7 @@ void Discovery::learn_peer(const net::PeerIdentity& peer) {
     return;
   }
   learn_address(peer.node_id, peer.advertised_address, metadata.version);
-  if (peer.cluster_id != ClusterId{} && metadata.nodes.contains(peer.node_id) &&
-      peer.format_support.versions.max < metadata.formats.floor)
+  if (peer.cluster_id != ClusterId{} && peer.format_support.versions.max < metadata.formats.floor)
     check_missed_revert(peer.node_id);
 }
 

@@ -74,7 +74,11 @@ std::optional<SessionEnd> Primary::check_history(const Register& request) {
 std::optional<SessionEnd> Primary::check_growth(NodeId node) const {
   const ClusterMetadata& metadata = view_.get_metadata();
   const auto is_user_topic = [](const auto& entry) { return entry.first >= kFirstUserTopic; };
-  if (seed_count_ > 1 || metadata.nodes.size() > 1 || metadata.nodes.contains(node) ||
+  const auto is_present = [](const auto& entry) {
+    return entry.second->state != NodeState::kDecommissioned;
+  };
+  if (seed_count_ > 1 || metadata.nodes.contains(node) ||
+      std::ranges::count_if(metadata.nodes, is_present) > 1 ||
       std::ranges::none_of(metadata.topics, is_user_topic)) {
     return std::nullopt;
   }

@@ -40,7 +40,7 @@ bool EpochSurvey::poll_nodes(ReplicaCaller& caller, const control::ClusterMetada
 
 bool EpochSurvey::poll_seeds(net::PeerNetwork& network, const control::ClusterMetadata& metadata,
                              const std::vector<io::Address>& seeds) {
-  if (seeds.size() <= metadata.nodes.size()) return true;
+  if (seeds.size() <= list_possible_members(metadata, kControlGroup).size()) return true;
   for (const auto& [id, node] : metadata.nodes) seed_nodes_.emplace(node->peer_address, id);
   bool is_complete = true;
   for (const io::Address& seed : seeds) {

@@ -101,7 +101,7 @@ PeerGenerationStore::PeerGenerationStore(const storage::DataDirectory& directory
   // Peers without a generation cause no write, and the next boot would find the file missing.
   is_changed_ = directory.node.format_level < PeerGenerations::kFirstVersion &&
                 !directory.files.contains(kFileName) &&
-                (is_file_lost || directory.options.has_voting_predecessor);
+                directory.options.support.versions.max >= PeerGenerations::kFirstVersion;
   write_file();
 }
 
