@@ -351,8 +351,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [486](bug-486-missed-revert.md): a node that missed a revert could not talk to peers that were rolled back.
 - [487](bug-487-damaged-member-leads.md): a member without its segments led again, and reads failed beside intact backups.
 - [488](bug-488-fenced-consumer-without-report.md): consumers stall while a new primary cannot reach the control primary.
-- [490](bug-490-node-record-written-after-release.md): a predecessor overwrote the node record of its successor.
 - [489](bug-489-new-topic-beside-stalled-disk.md): a stalled disk hides new topics, and blocks the reuse of a name (open).
+- [490](bug-490-node-record-written-after-release.md): a predecessor overwrote the node record of its successor.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.

@@ -33,3 +33,8 @@ node out of its groups until they are upgraded; it was not tried.
 Such a boot counts as a reboot, and the first contact with each peer takes one more request and one more write. Beside a member of three
 that never returns, the node cannot be attested, and needs one boot with `cold_start_quorum = "majority"`. The same holds after a release before 1.3.0 is stopped and
 this one started, and once for a node that has only ever heard such releases.
+
+## A first boot beside old releases
+
+The `growth` tester started an empty node beside 1.2.4 peers. They cause no write of the file, so its next restart counted as a loss. Every boot below format 4 now writes a missing
+file. The test is `test_node_that_started_empty_beside_an_old_release_restarts`.

@@ -50,3 +50,9 @@ or of which the restored history's has the later membership epoch, because the a
 - **Fix:** The first acknowledgement of a learner counts only if its entry is in the primary's memory.
 - **Test:** `StaleMessages.AcknowledgementBelowTheCachedLogMakesNoLearnerCaughtUp`.
 - **Cost:** None that a test shows. A learner that is behind the primary's memory needs a state transfer anyway.
+
+## Decommissioned nodes (fixed)
+
+The `growth` tester reused an offset in a one-node cluster that had once replaced its machine. Both the wait for unknown seeds and the check before growth counted
+decommissioned nodes. They no longer do. The check still accepts any two seeds, even if one is a decommissioned node's.
+The test is `test_decommissioned_node_does_not_count_as_a_known_seed`.

@@ -10,14 +10,13 @@
 | 2014762 | [Bug 484](bug-484-reincarnation-reads-checkpoint.md) |
 | 2059287 | [Bug 534](bug-534-checksum-reads-beyond-range.md) |
 | 1070099, 2013150 | The simulated operator read a disk with an old build that was installed but had not booted. It saw no replica, and did not attest. |
-| 1077247, 2010572 | It counted only a lost member of the current epoch. The members waited for one that an uncommitted reconfiguration added, and that had lost its checkpoint. |
+| 1077247, 2010572 | Open [bug 410](bug-410-wait-for-former-learner.md). The members waited for one that an uncommitted reconfiguration added, and that had lost its checkpoint. |
 
 ## The simulator's faults
 
-In the last four seeds a node has rebooted while another member has lost its replica, which [waits for `attest-disk`](../docs/old-disks.md#what-needs-an-operator).
-For a member of the next epoch that wait is [bug 410](bug-410-wait-for-former-learner.md), which remains.
+In seeds 1070099 and 2013150 a node has rebooted while another member has lost its replica, which [waits for `attest-disk`](../docs/old-disks.md#what-needs-an-operator).
 
-- **Fix:** An inspection uses the build of the last boot. A group counts toward an attestation also if a stored reconfiguration to the
-  next epoch names both the waiting replica and the lost one.
-- **Test:** With only those changes of the simulator, the four seeds pass at `356e3235`. Seed 1081112 still fails, as it should.
+- **Fix:** An inspection uses the build of the last boot.
+- **Test:** With only the changes of the simulator, both seeds pass at `356e3235`. Seed 1081112 still fails, as it should.
 - Seed 2013150 also showed that a simulated successor never accepted clients if its predecessor was killed during the takeover. It now does.
+- **Undone:** An operator that also attests in the wait of bug 410 passed the other two seeds. The `pages` tester found that check weaker, so such seeds still fail.

@@ -11,3 +11,4 @@
   view changes. Copying the peer's metadata needs an operation that 1.4.0 lacks.
 - **Test:** `tests/regressions/test_486_missed_revert_beside_rolled_back_peers.py`.
 - **Cost:** One call for each connection of such a peer.
+- **Second fix:** The `growth` tester showed that a peer which had joined meanwhile was not asked. It now is. Only that tester's script covers this case.

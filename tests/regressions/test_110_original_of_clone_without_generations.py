@@ -10,8 +10,9 @@ from faults.loop_disk import DISK_SIZE
 from faults.network import add_reverse_links, drop_packets
 from faults.node_faults import kill_nodes
 from faults.test_cloned_disks import clone_node_1
-from harness.commands import wait_until
+from harness.commands import VRLOG, wait_until
 from regressions.appends import append_values, check_offset_not_reused
+from release_binaries import get_binary
 
 
 @pytest.mark.parametrize("is_attested, format_version", [
@@ -95,3 +96,16 @@ def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster):
         cluster.start_nodes([1, 3, 5])
         check_offset_not_reused(cluster, 5, offset)
     wait_until(lambda: "event=process_restarting" in cluster.read_log(1), "the detection")
+
+
+def test_node_that_started_empty_beside_an_old_release_restarts(start_fault_cluster):
+    cluster = start_fault_cluster(partition_count=1, binary=get_binary("1.2.4"))
+    cluster.wipe_node(1)
+    cluster.run_dev("start", "--binary", VRLOG, 1)
+    append_values(cluster, 2, [b"first"])
+    cluster.wait_until_recovered()
+    cluster.run_dev("stop", 3)
+    cluster.run_dev("kill", 1)
+    cluster.start_node(1)
+    assert "peer-generations.frame is missing" not in cluster.read_log(1)
+    append_values(cluster, 2, [b"second"])

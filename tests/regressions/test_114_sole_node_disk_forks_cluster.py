@@ -2,8 +2,10 @@
 
 import pytest
 
+from faults.backups import Backup
 from faults.test_restored_groups import back_up_nodes
 from regressions.appends import append_values, check_offset_not_reused
+from regressions.node_config import set_node_setting
 from regressions.restores import restore_nodes
 
 
@@ -22,5 +24,19 @@ def test_old_sole_node_does_not_reuse_offset(start_fault_cluster, restores_confi
     cluster.run_dev("kill", 2, 3)
     if restores_config:
         config_path.write_text(config_text)
+    restore_nodes(cluster, [1], backups)
+    check_offset_not_reused(cluster, 1, offset)
+
+
+def test_decommissioned_node_does_not_count_as_a_known_seed(start_fault_cluster):
+    cluster = start_fault_cluster(1, 1, 1)
+    cluster.run_dev("up", "--nodes", 2)
+    cluster.run_admin("node", "decommission", 2, "--force", node_id=1)
+    cluster.run_dev("kill", 1, 2)
+    backups = [Backup(cluster.get_data_directory(1), "rsync_inplace")]
+    cluster.start_node(1)
+    # No node runs at the second seed, which stands for one that joined after the backup.
+    set_node_setting(cluster, 1, "seeds", [cluster.get_peer_address(node_id) for node_id in (1, 3)])
+    offset = append_values(cluster, 1, [b"acknowledged"])
     restore_nodes(cluster, [1], backups)
     check_offset_not_reused(cluster, 1, offset)

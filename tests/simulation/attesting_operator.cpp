@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "vsr/protocol_entry.h"
 
 namespace vrlog::simulation {
 namespace {
@@ -16,45 +15,16 @@ bool has_lost_entries(const storage::RecoveredReplica& replica) {
          find_missing_op(replica);
 }
 
-// The memberships that the stored reconfigurations of intact nodes propose.
-std::multimap<GroupId, format::Membership> read_proposed_memberships(
-    Cluster& cluster, const SimulatedNode& damaged_node) {
-  std::multimap<GroupId, format::Membership> memberships;
-  for (SimulatedNode& node : cluster.get_nodes()) {
-    if (&node == &damaged_node || !node.is_running()) continue;
-    for (const auto& [group, replica] : node.read_usable_replicas()) {
-      for (const format::Entry& entry : replica.entries) {
-        if (entry.kind == format::EntryKind::kReconfigure)
-          memberships.emplace(group, vsr::get_next_membership(entry));
-      }
-    }
-  }
-  return memberships;
-}
-
-// An unproven member of the next epoch also needs the reports of that epoch's members.
-std::uint64_t count_groups_with_lost_peer(Cluster& cluster, SimulatedNode& node,
-                                          SimulatedNode& damaged_node) {
+std::uint64_t count_groups_with_lost_peer(SimulatedNode& node, SimulatedNode& damaged_node) {
   if (!node.is_running() || !damaged_node.is_running()) return 0;
   const std::map<GroupId, storage::RecoveredReplica> remaining_replicas =
       damaged_node.read_usable_replicas();
-  const auto has_lost_member = [&](GroupId group, const format::Membership& membership) {
-    const format::Member* member = membership.find_member(damaged_node.get_id());
-    const auto found = remaining_replicas.find(group);
+  return std::ranges::count_if(node.read_usable_replicas(), [&](const auto& item) {
+    const format::Member* member = item.second.state->membership.find_member(damaged_node.get_id());
+    const auto found = remaining_replicas.find(item.first);
     return member != nullptr &&
            (found == remaining_replicas.end() || found->second.state->identity != *member ||
             has_lost_entries(found->second));
-  };
-  const auto proposals = read_proposed_memberships(cluster, damaged_node);
-  return std::ranges::count_if(node.read_usable_replicas(), [&](const auto& item) {
-    const format::DurableState& state = *item.second.state;
-    const auto [first, last] = proposals.equal_range(state.group);
-    return has_lost_member(state.group, state.membership) ||
-           std::any_of(first, last, [&](const auto& proposal) {
-             const format::Membership& next = proposal.second;
-             return next.epoch == state.membership.epoch + 1 && next.contains(state.identity) &&
-                    has_lost_member(state.group, next);
-           });
   });
 }
 
@@ -91,7 +61,7 @@ void return_failed_volumes(environment::World& world, SimulatedNode& node) {
       [on_statistics](node::Node& running) { running.collect_statistics(on_statistics); });
 }
 
-void resolve_freshness_wait(environment::World& world, Cluster& cluster, SimulatedNode& node,
+void resolve_freshness_wait(environment::World& world, SimulatedNode& node,
                             SimulatedNode& damaged_node) {
   const auto on_statistics = [&](const node::NodeStatistics& statistics) {
     std::uint64_t waiting_count = 0;
@@ -104,7 +74,7 @@ void resolve_freshness_wait(environment::World& world, Cluster& cluster, Simulat
     if (waiting_count == 0) return;
     world.schedule_event({}, [&, waiting_count] {
       // An attestation covers the whole node, so it would also hide a wait without a lost peer.
-      if (waiting_count <= count_groups_with_lost_peer(cluster, node, damaged_node)) {
+      if (waiting_count <= count_groups_with_lost_peer(node, damaged_node)) {
         attest_disk(node);
       } else if (has_outdated_peer(node, damaged_node)) {
         reinstall_new_build(damaged_node);
@@ -123,7 +93,7 @@ void schedule_attestations(environment::World& world, Cluster& cluster,
                            SimulatedNode& damaged_node) {
   world.schedule_event(kAttestationInterval, [&] {
     for (SimulatedNode& node : cluster.get_nodes()) {
-      if (&node != &damaged_node) resolve_freshness_wait(world, cluster, node, damaged_node);
+      if (&node != &damaged_node) resolve_freshness_wait(world, node, damaged_node);
     }
     schedule_attestations(world, cluster, damaged_node);
   });
