@@ -32,7 +32,8 @@ def test_decommissioned_node_does_not_count_as_a_known_seed(start_fault_cluster)
     cluster = start_fault_cluster(1, 1, 1)
     cluster.run_dev("up", "--nodes", 2)
     cluster.run_admin("node", "decommission", 2, "--force", node_id=1)
-    cluster.run_dev("kill", 1, 2)
+    cluster.run_dev("kill", 2)
+    cluster.run_dev("stop", 1)
     backups = [Backup(cluster.get_data_directory(1), "rsync_inplace")]
     cluster.start_node(1)
     # No node runs at the second seed, which stands for one that joined after the backup.
