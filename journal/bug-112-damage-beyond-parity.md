@@ -28,9 +28,10 @@ records in such blocks, for 15 s of 200-byte records on a loaded machine, with `
 A block of one large batch, and one that a state transfer has copied, is always equal. Replicated boundaries would raise the share, but not to all: a
 checkpoint must sync a partial block whenever its own shard's WAL fills, and a deferred block differs from a compressed one.
 
-**Why no decoder can close the rest.** Compression stores a repeated text once, in the first record of the block that has it. Let all records repeat one
+**Why no decoder can close the worst case.** Compression stores a repeated text once, in the first record of the block that has it. Let all records repeat one
 text above 4 KiB, and let each replica's blocks start at other records. Damage to the first record of every block then hits different records on each replica, and removes every copy of the text.
-No layout that compresses across batches can therefore promise what layout 2 does. The remaining fixes are to give up that compression, which is the purpose of
+No layout that compresses across batches with unequal boundaries can therefore promise what layout 2 does. This covers only damage to every block
+of every replica. It does not show that one damaged block on each is beyond repair. The remaining fixes are to give up that compression, which is the purpose of
 format 6, or more parity, which only moves the limit.
 
 **Tests.** `test_112_damage_beyond_parity.py` has passing tests, and an expected failure for different boundaries. `Block.CorrectsThreeFlipsOrTwoSectorsInDifferentColumns`.
