@@ -7,5 +7,8 @@
 - **Test:** `tests/regressions/test_525_polled_revert_forgets_target.py`.
 - **Cost:** None known.
 - **Second fix:** A new control primary does not know the target, and the formats below 7, through which the revert passes, cannot hold it.
-  It now refuses a poll without `format_version`, and the client repeats the call with that of its first response.
+  It now refuses a call with `is_poll` and without `format_version`, and the client repeats the call with that of its first response.
   A call without `is_poll` is a new revert, as in bug 214.
+- **What remains** (found by the `failback` tester, an expected failure): `has_started` is false until the last step, so a client passes no `is_poll` before it.
+  After a change of the control primary, such a revert from 7 to 4 completed at 5 without an error. No fix was tried. A client avoids it by passing
+  `format_version`, as the CLI does.

@@ -4,6 +4,7 @@ import pytest
 
 from faults.node_faults import kill_nodes
 from harness.commands import wait_until
+from harness.symptoms import check_symptom
 from regressions.formats import revert_to_format
 
 
@@ -25,7 +26,8 @@ def test_polled_revert_reaches_first_target(start_fault_cluster, selection):
     assert cluster.get_format_floor() == 4
 
 
-def test_new_control_primary_refuses_poll_without_target(start_fault_cluster):
+def interrupt_revert(start_fault_cluster):
+    """Restarts the only node during a revert from format 7 to 4. Returns (cluster, call_revert)."""
     def call_revert(**arguments):
         return cluster.call_node(1, "upgrade.revert", **arguments)
 
@@ -38,6 +40,20 @@ def test_new_control_primary_refuses_poll_without_target(start_fault_cluster):
     with kill_nodes(cluster, [1]):
         pass
     cluster.wait_until_recovered()
+    return cluster, call_revert
+
+
+def test_new_control_primary_refuses_poll_without_target(start_fault_cluster):
+    cluster, call_revert = interrupt_revert(start_fault_cluster)
     wait_until(lambda: "does not know its target" in str(call_revert(is_poll=True)), "the refusal")
     wait_until(lambda: call_revert(format_version=4).get("is_complete"), "the revert")
     assert cluster.get_format_floor() == 4
+
+
+@pytest.mark.known_bug(525, is_race=True)
+def test_new_control_primary_keeps_target_before_has_started(start_fault_cluster):
+    _, call_revert = interrupt_revert(start_fault_cluster)
+    # has_started was false in each response, so the client does not yet pass is_poll.
+    format_version = wait_until(lambda: call_revert().get("format_version"), "a response")
+    with check_symptom():
+        assert format_version == 4

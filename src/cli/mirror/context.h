@@ -10,6 +10,10 @@ namespace vrlog::cli {
 inline constexpr std::string_view kRenumberAdvice =
     "--renumber copies the remaining records with new offsets, and translates committed offsets";
 
+using RetentionKeysByTopic = std::map<std::string, std::set<std::string>>;
+// By topic and retention key, the reason why a lower limit of the source is not copied.
+using ProtectedLimits = std::map<std::string, Properties>;
+
 // What the parts of a mirror share. Only the main thread uses source, target and admin.
 struct MirrorContext {
   MirrorOptions options;
@@ -19,8 +23,8 @@ struct MirrorContext {
   MirrorStatus status{options.should_follow ? std::optional(options.sync_interval) : std::nullopt};
   // By topic, as of the last listing. A target before release 1.5.0 reports none.
   std::map<std::string, std::optional<std::uint64_t>> promotion_counts;
-  // The topics whose source has no lower retention limit than the target, as of the last listing.
-  std::set<std::string> topics_within_source_retention;
+  // The limits that are no lower in the source than the target enforces, as of the last listing.
+  RetentionKeysByTopic keys_within_source_retention;
 };
 
 }  // namespace vrlog::cli

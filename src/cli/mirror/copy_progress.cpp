@@ -23,7 +23,7 @@ void visit_fields(auto& progress, auto visit_field) {
   visit_field("source_offset", progress.source_offset);
   visit_field("first_renumbered_offset", progress.first_renumbered_offset);
   visit_field("last_gap_offset", progress.last_gap_offset);
-  visit_field("follows_retention", progress.follows_retention);
+  visit_field("followed_retention_keys", progress.followed_retention_keys);
 }
 
 // Throws Json::exception.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cli/mirror/partition_id.h"
 #include "cli/mirror/record_identity.h"
 
@@ -27,9 +29,9 @@ struct CopyProgress {
   std::optional<std::int64_t> first_renumbered_offset;
   // The source could not be identified here, so the target's earlier records may be of another log.
   std::optional<std::int64_t> last_gap_offset;
-  // Set if, since the topic's last promotion, it was new or had no higher retention limit than the
+  // Has a key if, since the topic's last promotion, it was new or enforced no higher limit than the
   // source. Until then, a lower limit of the source is no change: it may be that of a standby.
-  std::optional<bool> follows_retention;
+  std::optional<std::set<std::string>> followed_retention_keys;
   // The last record that was compared. It stands for that record once the target has deleted it.
   std::optional<RecordIdentity> anchor;
 

@@ -120,7 +120,7 @@ class Mirror {
     promotion_counts_ = context_.promotion_counts;
     ProgressTracker tracker(context_);
     const CopyPositions positions = TRY(tracker.find_copy_positions(topics));
-    if (TRY(topics_.sync_topics(tracker.list_protected_topics())) != topics) return {};
+    if (TRY(topics_.sync_topics(tracker.list_protected_limits())) != topics) return {};
     CopierPool copiers;
     TRY(copiers.start_copiers(context_, unconnected_target_, positions));
     // A following mirror reports no lag until it has also copied the commits.
@@ -182,7 +182,7 @@ class Mirror {
       return false;
     const Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
     TRY(tracker.update_progress(topics));
-    if (TRY(topics_.sync_topics(tracker.list_protected_topics())) != topics) return false;
+    if (TRY(topics_.sync_topics(tracker.list_protected_limits())) != topics) return false;
     TRY(commits.and_then([&](const SourceCommits& fetched) {
       return groups_.sync_groups(topics, fetched, tracker.get_progress());
     }));

@@ -1,5 +1,6 @@
 #include "cli/mirror/resumption.h"
 
+#include "control/topic_state.h"
 #include "partition/mirrored_batches.h"
 
 namespace vrlog::cli {
@@ -100,17 +101,19 @@ Result<> ProgressTracker::update_progress(const TopicSizes& topics) {
   return store_progress();
 }
 
-std::map<std::string, std::string> ProgressTracker::list_protected_topics() const {
-  std::map<std::string, std::string> topics;
+ProtectedLimits ProgressTracker::list_protected_limits() const {
+  ProtectedLimits limits;
   for (const auto& [id, progress] : progress_) {
-    if (target_ranges_.at(id).start < progress.last_gap_offset) {
-      topics[id.topic] = "while the target has records from before the source's deletion";
-    } else if (!progress.follows_retention) {
-      topics.emplace(id.topic,
-                     "to a topic that had a higher one before this copy, as in a failback");
+    Properties& reasons = limits[id.topic];
+    for (const char* key : control::kRetentionKeys) {
+      if (target_ranges_.at(id).start < progress.last_gap_offset) {
+        reasons[key] = "while the target has records from before the source's deletion";
+      } else if (!followed_retention_keys_.at(id.topic).contains(key)) {
+        reasons.emplace(key, "to a topic that had a higher one before this copy, as in a failback");
+      }
     }
   }
-  return topics;
+  return limits;
 }
 
 Result<> ProgressTracker::fetch_ranges(const TopicSizes& topics) {
@@ -131,10 +134,11 @@ Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
   ProgressMap resumed;
   if (uses_source_progress) resumed = TRY(fetch_source_progress());
   const std::string cluster_id = context_.source->get_cluster_id();
-  topics_following_retention_.clear();
-  for (const auto& [topic, partition_count] : topics) topics_following_retention_.insert(topic);
+  for (const auto& [topic, partition_count] : topics)
+    followed_retention_keys_[topic] = {control::kRetentionKeys.begin(),
+                                       control::kRetentionKeys.end()};
   for (const auto& [id, range] : target_ranges_) {
-    if (range.end > 0) topics_following_retention_.erase(id.topic);
+    if (range.end > 0) followed_retention_keys_.at(id.topic).clear();
   }
   for (const auto& [id, progress] : stored) {
     if (!target_ranges_.contains(id) ||
@@ -142,9 +146,9 @@ Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
         !TRY(is_current(id, progress)))
       continue;
     resumed.emplace(id, progress);
-    if (progress.follows_retention &&
+    if (progress.followed_retention_keys &&
         progress.promotion_count == context_.promotion_counts.at(id.topic))
-      topics_following_retention_.insert(id.topic);
+      followed_retention_keys_.at(id.topic).merge(std::set(*progress.followed_retention_keys));
   }
   for (const auto& [id, range] : target_ranges_) {
     if (!resumed.contains(id)) resumed.emplace(id, TRY(create_progress(id)));
@@ -335,11 +339,10 @@ Result<> ProgressTracker::check_source_start(const PartitionId& id,
 }
 
 Result<> ProgressTracker::store_progress() {
-  topics_following_retention_.merge(std::set(context_.topics_within_source_retention));
-  for (auto& [id, progress] : progress_) {
-    progress.follows_retention =
-        topics_following_retention_.contains(id.topic) ? std::optional(true) : std::nullopt;
-  }
+  for (const auto& [topic, keys] : context_.keys_within_source_retention)
+    followed_retention_keys_[topic].insert(keys.begin(), keys.end());
+  for (auto& [id, progress] : progress_)
+    progress.followed_retention_keys = followed_retention_keys_.at(id.topic);
   // Repeating the unchanged commits keeps the group from expiring.
   return context_.target.store_mirror_commits(kPositionGroup, encode_progress(progress_));
 }

@@ -32,8 +32,7 @@ class ProgressTracker {
   // Repeats the proof, for all or some topics of the last call. Copiers may be running.
   Result<> update_progress(const TopicSizes& topics);
   const ProgressMap& get_progress() const { return progress_; }
-  // Returns the topics that may get no shorter retention, each with the condition that applies.
-  std::map<std::string, std::string> list_protected_topics() const;
+  ProtectedLimits list_protected_limits() const;
 
  private:
   Result<> fetch_ranges(const TopicSizes& topics);
@@ -69,8 +68,8 @@ class ProgressTracker {
   OffsetMap source_ends_;
   // The partitions whose source the last advance_progress has identified by a record.
   std::set<PartitionId> identified_ids_;
-  // The topics whose CopyProgress has follows_retention.
-  std::set<std::string> topics_following_retention_;
+  // What store_progress writes to the CopyProgress of each partition.
+  RetentionKeysByTopic followed_retention_keys_;
   // Until then, a topic ID is fetched only if it is needed.
   MonotonicTime topic_id_refresh_time_;
 };

@@ -37,7 +37,7 @@ void MirrorStatus::record_group(const std::string& group) {
 
 void MirrorStatus::remove_topic(const std::string& topic) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(partitions_, [&](const auto& entry) { return entry.first.topic == topic; });
+  removed_topics_.insert(topic);
 }
 
 void MirrorStatus::set_problem(std::string problem) {
@@ -71,6 +71,7 @@ Json MirrorStatus::make_report() const {
   std::map<std::string, std::int64_t> topic_lags;
   std::int64_t total_lag = 0;
   for (const auto& [id, progress] : partitions_) {
+    if (removed_topics_.contains(id.topic)) continue;
     const std::int64_t lag = std::max<std::int64_t>(progress.source_end - progress.position, 0);
     topic_lags[id.topic] += lag;
     total_lag += lag;

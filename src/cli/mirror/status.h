@@ -24,6 +24,7 @@ class MirrorStatus {
   // For all partitions. The lag is unknown while the last call is overdue.
   void record_source_ends(const OffsetMap& end_offsets);
   void record_group(const std::string& group);
+  // Omits topic from all later reports, even if its copiers are still running.
   void remove_topic(const std::string& topic);
   // An empty string means that there is none.
   void set_problem(std::string problem);
@@ -50,6 +51,7 @@ class MirrorStatus {
   MonotonicTime source_ends_time_;
   std::map<PartitionId, PartitionProgress> partitions_;
   std::uint64_t copied_record_count_ = 0;
+  std::set<std::string> removed_topics_;
   std::set<std::string> groups_;
   std::set<std::string> notices_;
   std::string problem_ = "starting";

@@ -8,14 +8,13 @@ namespace {
 
 constexpr const char* kMinInSyncKey = "min.insync.replicas";
 
-// Returns whether settings has a value for the retention limit key that is below that of topic.
-bool has_lower_limit(const Properties& settings, const char* key, const Json& topic) {
+// Returns whether settings has a value for the retention limit key that is below that of config.
+bool has_lower_limit(const Properties& settings, const std::string& key, const Json& config) {
   // -1 means no limit.
   const auto get_limit = [&](const control::TopicSettings& values) {
     return static_cast<std::uint64_t>(control::get_integer_setting(values, key));
   };
-  return settings.contains(key) &&
-         get_limit({{key, settings.at(key)}}) < get_limit(topic.at("config"));
+  return settings.contains(key) && get_limit({{key, settings.at(key)}}) < get_limit(config);
 }
 
 }  // namespace
@@ -25,7 +24,7 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
   // No topic is created unless the source can serve all of them.
   source_sizes_.clear();
   source_retention_.clear();
-  context_.topics_within_source_retention.clear();
+  context_.keys_within_source_retention.clear();
   std::erase_if(suspended_names_, [&](const std::string& name) {
     return !names_.contains(name) || (known_targets_.contains(name) && !targets.contains(name));
   });
@@ -47,12 +46,13 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
     promotion_count.reset();
     if (target.contains("promotion_count"))
       target.at("promotion_count").get_to(promotion_count.emplace());
-    if (source_retention_.contains(name) &&
-        std::ranges::none_of(control::kRetentionKeys,
-                             [&, &limits = source_retention_.at(name)](const char* key) {
-                               return has_lower_limit(limits, key, target);
-                             }))
-      context_.topics_within_source_retention.insert(name);
+    // A shorter limit of the target does not count during its delay, in which it can be undone.
+    const Json enforced_limits = target.value("enforced_retention", target.at("config"));
+    const Properties& source_limits = source_retention_[name];
+    for (const auto& [key, limit] : source_limits) {
+      if (!has_lower_limit(source_limits, key, enforced_limits))
+        context_.keys_within_source_retention[name].insert(key);
+    }
     target_sizes[name] = target.at("partition_count");
     if (target_sizes.at(name) <= partition_count) continue;
     return make_error(
@@ -64,8 +64,7 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
   return target_sizes;
 }
 
-Result<TopicSizes> TopicSynchronizer::sync_topics(
-    const std::map<std::string, std::string>& protected_topics) {
+Result<TopicSizes> TopicSynchronizer::sync_topics(const ProtectedLimits& protected_limits) {
   // A request to the source can take long, and a promoted topic must not change.
   const std::map<std::string, Json> targets = TRY(list_targets());
   std::erase_if(source_sizes_, [&](const auto& entry) {
@@ -73,18 +72,19 @@ Result<TopicSizes> TopicSynchronizer::sync_topics(
     return target == targets.end() || target->second.value("mirror_state", "") != "target";
   });
   for (const auto& [name, partition_count] : source_sizes_) {
-    if (protected_topics.contains(name))
-      remove_shorter_retention(targets.at(name), protected_topics.at(name));
+    if (protected_limits.contains(name))
+      remove_shorter_retention(targets.at(name), protected_limits.at(name));
     TRY(alter_target(targets.at(name), partition_count, source_settings_.at(name)));
   }
   return source_sizes_;
 }
 
-void TopicSynchronizer::remove_shorter_retention(const Json& topic, const std::string& reason) {
+void TopicSynchronizer::remove_shorter_retention(const Json& topic, const Properties& reasons) {
   const std::string name = topic.at("name");
   Properties& settings = source_settings_.at(name);
-  for (const char* key : control::kRetentionKeys) {
-    if (context_.options.setting_overrides.contains(key) || !has_lower_limit(settings, key, topic))
+  for (const auto& [key, reason] : reasons) {
+    if (context_.options.setting_overrides.contains(key) ||
+        !has_lower_limit(settings, key, topic.at("config")))
       continue;
     settings.erase(key);
     context_.status.print_notice(fmt::format(

@@ -13,9 +13,8 @@ class TopicSynchronizer {
   // of the topics that are still to be copied, which excludes the promoted ones.
   Result<TopicSizes> prepare_topics();
   // Applies what prepare_topics has read, so the source must be verified between the two calls.
-  // Returns the resulting sizes of the topics that are still targets. protected_topics get no
-  // shorter retention, for the reason that each maps to.
-  Result<TopicSizes> sync_topics(const std::map<std::string, std::string>& protected_topics);
+  // Returns the resulting sizes of the topics that are still targets.
+  Result<TopicSizes> sync_topics(const ProtectedLimits& protected_limits);
   // Returns whether a topic that was still to be copied is now promoted.
   Result<bool> remove_promoted_topics();
   // Returns the topics that are still to be copied.
@@ -33,8 +32,8 @@ class TopicSynchronizer {
   // Stops copying the promoted topics, and returns the other topics of the target by name.
   Result<std::map<std::string, Json>> list_targets();
   Result<Properties> fetch_settings(const std::string& name);
-  // Removes the source's retention limits that are below those of the target's topic.
-  void remove_shorter_retention(const Json& topic, const std::string& reason);
+  // Removes each source limit that has a key in reasons and is below that of the target's topic.
+  void remove_shorter_retention(const Json& topic, const Properties& reasons);
   Result<> check_cluster_ids();
   Result<Json> create_target(const std::string& name, std::int32_t partition_count,
                              Properties settings);
