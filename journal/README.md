@@ -181,6 +181,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [162](bug-162-failback-copies-standby-retention.md): a failback gave the original cluster the shorter retention of its standby.
 - [163](bug-163-read-error-skips-saved-page.md): a read error let an append destroy committed records.
 - [164](bug-164-health-ignores-damage.md): the cluster was healthy while a member lacked nearly all its records.
+- [165](bug-165-late-commit-to-recreated-topic.md): a late commit for a deleted topic is stored for its successor (partly open).
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -353,6 +354,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [488](bug-488-fenced-consumer-without-report.md): consumers stall while a new primary cannot reach the control primary.
 - [489](bug-489-new-topic-beside-stalled-disk.md): a stalled disk hides new topics, and blocks the reuse of a name (open).
 - [490](bug-490-node-record-written-after-release.md): a predecessor overwrote the node record of its successor.
+- [491](bug-491-upgrade-beside-hung-disk.md): `node upgrade` beside an idle hung disk ends the node (open).
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.

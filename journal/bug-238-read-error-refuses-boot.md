@@ -9,6 +9,9 @@ copies of the node record are missing or damaged".
 one. That covers the shards' tables too, where a lost slot 0 formats the WAL. Two more callers hid an error: an unreadable
 directory was a refusal, and an unreadable node record selected the default `shard_count`, which starts a resharding.
 
-**Test.** `test_238_read_error_refuses_boot.py`.
+**Second fix.** Simulator seed 5030554 at `e9106e34` gave the same advice with three damaged copies and a temporary error of the fourth, from which a node can boot.
+The refusal now needs retries that confirm a bad block.
+
+**Test.** `test_238_read_error_refuses_boot.py`; `DataDirectoryTest.ReportsTheReadErrorOfTheLastCopyOfTheNodeRecord`.
 
 **Cost.** A slot with one bad block and two damaged copies fails each boot, where 1.4.0 refilled its replica.

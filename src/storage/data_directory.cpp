@@ -99,6 +99,8 @@ Result<> read_node_table(io::Disk& disk, DataDirectory& directory, ReadErrors& e
       TRY(directory.node_table->read_slots(disk, {.max = options.support.versions.max}, errors));
   const auto& content = slots[0].content ? slots[0].content : slots[0].unconfirmed_content;
   if (!content || !std::holds_alternative<NodeRecord>(*content)) {
+    // A single copy is enough to boot, and it may be the unreadable one.
+    TRY(errors.confirm_bad_blocks(disk));
     return make_error(ErrorCode::kRefused,
                       "all four copies of the node record ({}/node-0 to node-3) are missing or "
                       "damaged, so the owner of the directory is unknown; empty the directory to "

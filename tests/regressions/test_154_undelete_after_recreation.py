@@ -60,6 +60,8 @@ def test_consumer_of_recreated_topic_starts_over(start_fault_cluster, connect_cl
     restored_epoch = fetch_first_epoch(client)
     assert restored_epoch > recreated_epoch > original_epoch
     assert fetch_epoch_end(client, restored_epoch) == restored_offset + 1
+    # A running consumer of the original starts over, and so skips nothing.
+    assert fetch_epoch_end(client, original_epoch) == 0
     assert fetch_epoch_end(client, recreated_epoch) == 0
     for offset in (5, 20):
         assert fetch_partition(client, offset, recreated_epoch) == (FENCED_LEADER_EPOCH, b"")

@@ -90,6 +90,17 @@ TEST_F(DataDirectoryTest, NeverFormatsADirectoryThatLostItsNodeRecord) {
   expect_refusal(ErrorCode::kRefused, "all four copies");
 }
 
+TEST_F(DataDirectoryTest, ReportsTheReadErrorOfTheLastCopyOfTheNodeRecord) {
+  using environment::DiskFault;
+  for (const int copy : {1, 2}) get_files().remove_tree(fmt::format("/data/node-{}", copy));
+  // The read of node-0 fails, and so does its repetition for the first block.
+  machine.set_disk_hook([read_count = 0](const environment::DiskOperation& operation) mutable {
+    const bool is_read = operation.kind == environment::DiskOperationKind::kRead;
+    return is_read && read_count++ < 2 ? DiskFault::kError : DiskFault::kNone;
+  });
+  expect_refusal(ErrorCode::kIo, "a later read of position=0 succeeded");
+}
+
 TEST_F(DataDirectoryTest, RefusesAChangedSchema) {
   options.support.fingerprints[kFormat1] = Checksum{9};
   expect_refusal(ErrorCode::kUnsupportedVersion, "fingerprint");
