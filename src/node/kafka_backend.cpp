@@ -88,9 +88,8 @@ void KafkaBackend::mark_unknown_partitions() {
         std::max(latest_count, topic.partition_count) - topic.partition_count;
     const bool is_unknown =
         !has_name ||
-        (has_peer_reply_
-             ? count != peer_partition_counts_.end() && count->second > latest_count
-             : !has_sole_replica(*view_.metadata, topic, options_.node_id));
+        (has_peer_reply_ ? count != peer_partition_counts_.end() && count->second > latest_count
+                         : !has_sole_replica(*view_.metadata, topic, options_.node_id));
     if (std::exchange(topic.has_unknown_partitions, is_unknown) != is_unknown)
       ++cache_expiry_count_;
   }

@@ -121,7 +121,8 @@ void MetadataBuilder::add_brokers() {
 
 void MetadataBuilder::add_topic(const TopicInfo& topic) {
   if (!topic.has_unknown_partitions)
-    pending_topics_.push_back({topic.id, topic.partition_count + topic.unstored_partition_count, response_.topics.size()});
+    pending_topics_.push_back({topic.id, topic.partition_count + topic.unstored_partition_count,
+                               response_.topics.size()});
   response_.topics.push_back(
       {.error = topic.has_unknown_partitions ? kLeaderNotAvailable : kNoError,
        .name = topic.name,
