@@ -355,6 +355,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [489](bug-489-new-topic-beside-stalled-disk.md): a stalled disk hides new topics, and blocks the reuse of a name (open).
 - [490](bug-490-node-record-written-after-release.md): a predecessor overwrote the node record of its successor.
 - [491](bug-491-upgrade-beside-hung-disk.md): `node upgrade` beside an idle hung disk ends the node (open).
+- [492](bug-492-repair-stalls-after-read-errors.md): a repair does not finish after read errors (open).
+- [493](bug-493-no-boot-after-shard-count-change.md): a simulated node does not boot after a change of `shard_count` (open).
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.

@@ -20,3 +20,8 @@ In seeds 1070099 and 2013150 a node has rebooted while another member has lost i
 - **Test:** With only the changes of the simulator, both seeds pass at `356e3235`. Seed 1081112 still fails, as it should.
 - Seed 2013150 also showed that a simulated successor never accepted clients if its predecessor was killed during the takeover. It now does.
 - **Undone:** An operator that also attests in the wait of bug 410 passed the other two seeds. The `pages` tester found that check weaker, so such seeds still fail.
+
+## Release 1.5.0
+
+Of seeds 6,000,000 to 6,199,999, three fail: bugs [492](bug-492-repair-stalls-after-read-errors.md) and [493](bug-493-no-boot-after-shard-count-change.md). Seed 5087381 fails too, with two
+members that wait for a proof of freshness. It was not traced, and may be bug 410.
