@@ -21,3 +21,5 @@
   Reporting the end of the log as the end of every epoch would close it, but is a false answer that hides the truncation by a restore.
   A retriable error for an OffsetForLeaderEpoch that follows records of a later epoch on its connection was not tried. That state would have to
   survive a takeover, and does not cover a validation at another node.
+
+A 40-minute soak of 1.5.0 beside 1.4.0 had one repeat of eight records by a librdkafka consumer, after a pause of 0.7 s in its reads. It was not traced.
