@@ -66,11 +66,13 @@ def test_damage_next_to_lost_range_is_repaired(start_fault_cluster):
         for node_id in (1, 2, 3):
             zero_file(list_segments(cluster, node_id)[0], None)
         # The boot finds both ranges at once, because only their indexes remain.
-        for path in list_segments(cluster, 1)[:2]:
+        paths = list_segments(cluster, 1)[:2]
+        for path in paths:
             path.with_suffix(".index").touch()
             path.unlink()
     wait_until(lambda: cluster.has_primary([1], "events"), "the damaged member to lead")
-    result = cluster.run_client("consume", "events", "--from", LINES_PER_SEGMENT, "--timeout=5s",
-                                expected_status=None)
     with check_symptom():
-        assert result.stdout.splitlines() == lines[LINES_PER_SEGMENT:]
+        # A read alone can pass, because node 1 may hand its first view over to an intact member.
+        wait_until(paths[1].exists, "the repair of the second segment", timeout=5)
+        assert cluster.consume_lines("events", "--from", LINES_PER_SEGMENT, "--timeout=5s") == (
+            lines[LINES_PER_SEGMENT:])
