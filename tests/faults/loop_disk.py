@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from faults.namespaces import enter_mount_namespace
-from harness.commands import run_command
+from harness.commands import run_command, wait_until
 
 DISK_SIZE = 256 << 20
 EXT4 = ("mkfs.ext4", "-q", "-m0", "-b4096")
@@ -32,8 +32,14 @@ class LoopDisk:
         run_command("mount", "-o", "loop", self.image_path, self.mount_point)
 
     def unmount(self) -> None:
+        """Waits while the disk is busy: Linux frees an io_uring after its process has exited."""
+        def try_unmount() -> bool:
+            result = run_command("umount", self.mount_point, expected_status=None)
+            assert result.returncode == 0 or "target is busy" in result.stderr, result.stderr
+            return result.returncode == 0
+
         if self.mount_point.is_mount():
-            run_command("umount", self.mount_point)
+            wait_until(try_unmount, f"the release of {self.mount_point}", timeout=10)
 
     def send_ioctl(self, request: int, argument: int = 0) -> None:
         """Refuses any file system that is not backed by image_path."""
