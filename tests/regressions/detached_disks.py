@@ -3,7 +3,6 @@
 import contextlib
 import shutil
 
-from faults.node_faults import kill_nodes
 from harness.commands import wait_until
 from harness.reboot import clear_machine_memory
 
@@ -13,6 +12,10 @@ def is_registered(cluster, node_id):
     with contextlib.suppress(ConnectionError):
         return cluster.call_node(node_id, "node.status").get("is_registered")
     return False
+
+
+def wait_for_registration(cluster, node_id):
+    wait_until(lambda: is_registered(cluster, node_id), f"the registration of {node_id=}")
 
 
 @contextlib.contextmanager
@@ -29,8 +32,14 @@ def detach_data_directories(cluster, node_ids):
         directory.mkdir()
     yield
     for node_id in node_ids:
-        wait_until(lambda: is_registered(cluster, node_id), f"the registration of {node_id=}")
-    with kill_nodes(cluster, node_ids):
-        for directory in directories:
-            shutil.rmtree(directory)
-            directory.with_name("original").rename(directory)
+        wait_for_registration(cluster, node_id)
+    cluster.run_dev("kill", *node_ids)
+    # Until a node learns that its disk is retired, it can complete a view change with another of
+    # node_ids. Each therefore registers first while the others are down.
+    for node_id, directory in zip(node_ids, directories):
+        shutil.rmtree(directory)
+        directory.with_name("original").rename(directory)
+        cluster.start_node(node_id)
+        wait_for_registration(cluster, node_id)
+        cluster.run_dev("kill", node_id)
+    cluster.start_nodes(node_ids)

@@ -1,5 +1,7 @@
 """Replicas that are cut off from the control group acknowledge nothing after a confirmed change."""
 
+import time
+
 import pytest
 
 from faults.network import add_reverse_links, drop_packets, make_links
@@ -36,6 +38,10 @@ def test_purged_topic_acknowledges_no_append(start_fault_cluster):
     cluster = start_with_separate_control_node(start_fault_cluster)
     with drop_packets(cluster, add_reverse_links(make_links([1], [2, 3, 4]))):
         cluster.run_admin("topic", "delete", "events", "--purge", "--force", node_id=1)
-        is_acknowledged = any(append_record(cluster, 2) == 0 for _ in range(5))
-    with check_symptom():
-        assert not is_acknowledged
+        # A pause of a member causes refusals too, so a few attempts show nothing.
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            error = append_record(cluster, 2)
+            with check_symptom():
+                assert error != 0, "the append was acknowledged"
+            time.sleep(0.05)
