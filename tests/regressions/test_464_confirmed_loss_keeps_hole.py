@@ -1,11 +1,13 @@
 """`confirm-restore` ends a log at an entry that no member has, unless records follow that entry."""
 
+import json
+
 import pytest
 
 from faults import damage
 from faults.node_faults import kill_nodes
 from faults.produce_connection import append_record
-from harness.commands import wait_until
+from harness.commands import VRLOG, run_command, wait_until
 from regressions import wal_records
 
 
@@ -22,6 +24,18 @@ def damage_text(cluster, node_id, text):
 def confirm_loss(cluster, node_id, topic="events"):
     replicas = cluster.call_node(node_id, "node.confirm_restore")["replicas"]
     return next(replica for replica in replicas if replica["topic"] == topic)
+
+
+def wait_for_wal_purge(cluster):
+    """A new node purges its WAL's writes of format 1, which checkpoints the control group."""
+    def has_tail_advanced():
+        dump = run_command(VRLOG, "storage", "dump", cluster.get_data_directory(1),
+                           expected_status=None)
+        wal = dump.returncode == 0 and json.loads(dump.stdout)["shards"][0]["record"]["wal"]
+        # The first position of a WAL equals its size.
+        return wal and wal["tail"] > wal["size"]
+
+    wait_until(has_tail_advanced, "the purge of the WAL")
 
 
 def test_later_view_names_entry_of_lost_writes(start_fault_cluster):
@@ -58,6 +72,7 @@ def test_group_resumes_before_entry_that_no_member_has(start_fault_cluster, repl
 
 def test_control_group_resumes_and_recovers_its_metadata(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1, **wal_records.SETTINGS)
+    wait_for_wal_purge(cluster)
     for topic in (wal_records.VALUE, "later"):
         cluster.create_topic(topic, replica_count=1)
         cluster.produce_lines(topic, ["value"])
