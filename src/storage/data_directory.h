@@ -43,6 +43,8 @@ struct RecoveredReplica {
   std::vector<format::Entry> entries;
   // The replica was fresh in the previous process, and the files hold all of its writes.
   bool is_fresh = false;
+  // In the previous process, its freshness rested on an attestation alone.
+  bool is_attested = false;
   // The head is unknown, and a write that the last power loss tore does not explain that.
   bool has_lost_writes = false;
   // An entry that an earlier process knew to be committed. The log need not contain it.

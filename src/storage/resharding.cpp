@@ -24,6 +24,7 @@ Proofs collect_proofs(const DataDirectory& directory) {
         proofs.founding_proof, shard.image->table->get_witness().get_founding_proof());
     for (const RecoveredReplica& replica : shard.replicas) {
       proofs.replicas[replica.group] = {.is_fresh = replica.is_fresh,
+                                        .is_attested = replica.is_attested,
                                         .has_lost_writes = replica.has_lost_writes,
                                         .known_commit = replica.known_commit};
     }
@@ -38,10 +39,13 @@ void apply_proofs(const Proofs& proofs, RecoveredShard& shard) {
   for (RecoveredReplica& replica : shard.replicas) {
     const RecoveredReplica& previous = proofs.replicas.at(replica.group);
     replica.is_fresh = previous.is_fresh;
+    replica.is_attested = previous.is_attested;
     replica.has_lost_writes = previous.has_lost_writes;
     replica.known_commit = previous.known_commit;
     witness.record_replica(shard.image->replicas.at(replica.group).slot,
-                           {replica.is_fresh ? replica.state->identity.incarnation : Incarnation{},
+                           {replica.is_fresh ? encode_freshness(replica.state->identity.incarnation,
+                                                                replica.is_attested)
+                                             : Incarnation{},
                             replica.known_commit});
   }
 }

@@ -38,7 +38,11 @@ Result<> consult_witness(io::Disk& disk, DataDirectory& directory, RecoveredShar
     if (!replica.record) continue;
     const format::DurableState& state = replica.record->state;
     const WitnessedReplica witnessed = witness.get_replica(replica.slot);
+    recovered.is_attested =
+        shard.is_current && witnessed.fresh_incarnation ==
+                                encode_freshness(state.identity.incarnation, /*is_attested=*/true);
     recovered.is_fresh =
+        recovered.is_attested ||
         (shard.is_current && witnessed.fresh_incarnation == state.identity.incarnation) ||
         (was_handed_over && state.membership.contains(state.identity));
     if (shard.is_current) recovered.known_commit = witnessed.commit;

@@ -32,8 +32,14 @@ struct ShardPositions {
   ChangeTimes change_times{};
 };
 
+// Returns WitnessedReplica::fresh_incarnation for a fresh replica. One store records the freshness
+// and its origin, and a release before 1.5.0 reads an attested replica as one that is not fresh.
+inline Incarnation encode_freshness(Incarnation incarnation, bool is_attested) {
+  return is_attested ? Incarnation{~incarnation.value} : incarnation;
+}
+
 struct WitnessedReplica {
-  // Incarnation{} if the replica is not fresh.
+  // From encode_freshness, or Incarnation{} if the replica is not fresh.
   Incarnation fresh_incarnation;
   format::EntryId commit;
 

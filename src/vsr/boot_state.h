@@ -36,6 +36,8 @@ struct BootState {
   // promised: the disk reaches the last positions of a Replica for which is_fresh() was true, or
   // the replica is a new founder of a group that no earlier process can have heard of.
   bool is_fresh = false;
+  // What Replica::is_attested last returned for the Replica that is_fresh refers to.
+  bool is_attested = false;
   // LogDamage::is_head_unknown may have another cause than a torn write.
   bool has_lost_writes = false;
   // What Replica::get_commit_id last returned in an earlier boot, if the host knows. The durable

@@ -42,6 +42,7 @@ Replica::Replica(const ReplicaOptions& options, Effects& effects, BootState boot
       recovery_(boot.durable.damage, is_fresh_at_boot(boot, options), boot.fork, view_),
       is_sealed_(boot.durable.is_sealed),
       asserted_view_op_(boot.durable.asserted_view_op),
+      is_attested_(boot.is_attested),
       writes_(std::move(boot.durable)),
       peers_(identity_.node, boot_id_),
       fetcher_(peers_, options.failure_timeout) {

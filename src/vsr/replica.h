@@ -192,6 +192,8 @@ class Replica {
   bool is_fresh() const { return recovery_.is_fresh(); }
   // Supplies the proof of BootState::is_fresh after the boot. A restored replica ignores it.
   void confirm_freshness(MonotonicTime now);
+  // Whether is_fresh() rests on confirm_freshness alone. See BootState::is_attested.
+  bool is_attested() const { return is_attested_; }
   // Set once the replica has stopped because of a fork. It then votes, acknowledges, serves and
   // deletes nothing. The host makes that durable, and passes it to each boot as BootState::fork.
   const std::optional<Fork>& get_fork() const { return recovery_.get_fork(); }
@@ -496,8 +498,8 @@ class Replica {
   Op commit_at_new_nonces_;
   bool is_sealed_;
   Op asserted_view_op_;
-  // From confirm_freshness until the replica has installed the log of a view.
-  bool is_attested_ = false;
+  // From confirm_freshness until the replica is a member with the durable log of a view.
+  bool is_attested_;
 
   WriteTracker writes_;
   PeerTable peers_;

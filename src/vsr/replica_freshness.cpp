@@ -53,11 +53,12 @@ bool Replica::may_join_view() const {
 // A member had its view confirmed before it joined. A learner follows any primary, and needs that
 // confirmation afterwards: it may have forgotten that it became a member.
 void Replica::prove_freshness() {
-  if (!recovery_.is_unproven() || !is_operating() || has_pending_reconfiguration() ||
-      (needs_freshness_proof() && !is_member() && !is_view_confirmed())) {
+  if (!(recovery_.is_unproven() || is_attested_) || !is_operating() ||
+      has_pending_reconfiguration()) {
     return;
   }
-  recovery_.mark_fresh();
+  if (is_member()) is_attested_ = false;
+  if (!needs_freshness_proof() || is_member() || is_view_confirmed()) recovery_.mark_fresh();
 }
 
 // With five members, a later boot of this replica need not hear from the primary that holds its

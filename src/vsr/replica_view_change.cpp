@@ -181,7 +181,6 @@ void Replica::advance_view_change() {
 void Replica::enter_normal_status() {
   const Op head = log_.get_head().op;
   recovery_.handle_log_installed(has_pending_reconfiguration());
-  is_attested_ = false;
   // A confirmed loss can include committed entries.
   recorded_commit_ = std::min(recorded_commit_, head);
   recorded_head_.reset();

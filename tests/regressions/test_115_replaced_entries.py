@@ -22,11 +22,11 @@ def emulate_power_loss(cluster, node_id):
         path.unlink()
 
 
-@pytest.mark.parametrize("needs_state_transfer, format_version", [
-    (False, None), (True, None),
-    pytest.param(False, 6, marks=pytest.mark.known_bug(115, is_race=True))])
+@pytest.mark.parametrize("needs_state_transfer, format_version, restarts_before_vote", [
+    (False, None, False), (True, None, False), (False, None, True),
+    pytest.param(False, 6, False, marks=pytest.mark.known_bug(115, is_race=True))])
 def test_records_are_archived_after_wrong_attestation(start_fault_cluster, needs_state_transfer,
-                                                      format_version):
+                                                      format_version, restarts_before_vote):
     cluster = start_fault_cluster(4, 1, checkpoint_interval="1h", digest_interval=None)
     if format_version:
         revert_to_format(cluster, format_version)
@@ -43,9 +43,13 @@ def test_records_are_archived_after_wrong_attestation(start_fault_cluster, needs
     emulate_power_loss(cluster, 2)
     backup.restore_data()
     clear_machine_memory(cluster, [1])
-    cluster.start_nodes([1, 3, 4])
+    cluster.start_nodes([1, 4] if restarts_before_vote else [1, 3, 4])
     wait_until(lambda: cluster.call_node(1, "node.attest_disk", node_ids=[1]).get("attested_nodes"),
                "the attestation")
+    if restarts_before_vote:
+        with stop_nodes(cluster, [1]):
+            pass
+        cluster.start_node(3)
     append_batches(cluster, NEW)
     if needs_state_transfer:
         for node_id in (1, 3):

@@ -380,7 +380,10 @@ void HostedReplica::schedule_advance() {
 void HostedReplica::update_witness() {
   const storage::WitnessedReplica current{
       .fresh_incarnation =
-          replica_.is_fresh() ? replica_.get_durable_state().identity.incarnation : Incarnation{},
+          replica_.is_fresh()
+              ? storage::encode_freshness(replica_.get_durable_state().identity.incarnation,
+                                          replica_.is_attested())
+              : Incarnation{},
       .commit = replica_.get_commit_id()};
   if (!is_closed() && std::exchange(witnessed_, current) != current)
     context_.store.witness_replica(group_, current);

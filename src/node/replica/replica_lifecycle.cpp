@@ -69,6 +69,7 @@ Result<> ReplicaSet::open_replicas(std::vector<storage::RecoveredReplica> recove
     vsr::BootState boot{.durable = *replica.state,
                         .entries = std::move(replica.entries),
                         .is_fresh = replica.is_fresh,
+                        .is_attested = replica.is_fresh && replica.is_attested,
                         .has_lost_writes = replica.has_lost_writes,
                         .known_commit = commit};
     if (marker) boot.fork = {.peer = marker->peer, .op = marker->op};

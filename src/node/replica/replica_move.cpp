@@ -168,6 +168,7 @@ void ReplicaMove::close_source(const HostedReplica& replica) {
   boot_ = {.durable = protocol.get_durable_state(),
            .entries = collect_entries(protocol, SIZE_MAX).value(),
            .is_fresh = true,
+           .is_attested = protocol.is_attested(),
            .known_commit = protocol.get_commit_id()};
   marker_.view = {boot_.durable.membership.epoch, boot_.durable.view};
   source_->close_replica(group_, guard_step([this] {
@@ -213,7 +214,8 @@ void ReplicaMove::activate_target() {
 void ReplicaMove::remove_source() {
   step_ = Step::kRemovingSource;
   target_->get_context().store.witness_replica(
-      group_, {boot_.durable.identity.incarnation, boot_.known_commit});
+      group_, {storage::encode_freshness(boot_.durable.identity.incarnation, boot_.is_attested),
+               boot_.known_commit});
   if (source_ == nullptr) return start_target();
   source_->get_context().store.witness_replica(group_, {});
   source_->get_context().store.remove_replica(group_, guard_step([this] { start_target(); }));
