@@ -1,6 +1,18 @@
 #include "control/messages.h"
 
 namespace vrlog::control {
+namespace {
+
+// Returns null if message has no ReportSet. The result is const if message is.
+auto* find_reports(auto& message) {
+  auto* reply = std::get_if<CallReply>(&message);
+  auto* reports = reply == nullptr ? nullptr : std::get_if<ReportSet>(&reply->body);
+  if (auto* registration = std::get_if<Register>(&message)) reports = &registration->reports;
+  if (auto* heartbeat = std::get_if<Heartbeat>(&message)) reports = &heartbeat->changes;
+  return reports;
+}
+
+}  // namespace
 
 std::string describe_duplicate_node(NodeId node, const io::Address& address) {
   return fmt::format(
@@ -10,8 +22,18 @@ std::string describe_duplicate_node(NodeId node, const io::Address& address) {
 }
 
 Buffer encode_message(const Message& message, FormatVersion version) {
-  return std::visit([&](const auto& value) { return format::encode_frame(value, version); },
-                    message);
+  const auto encode_value = [&](const auto& value) { return format::encode_frame(value, version); };
+  const auto has_newer_state = [&](const GroupReport& report) {
+    return version < get_first_version(report.digest_state);
+  };
+  const ReportSet* reports = find_reports(message);
+  if (reports == nullptr || std::ranges::none_of(reports->groups, has_newer_state))
+    return std::visit(encode_value, message);
+  Message converted = message;
+  for (GroupReport& report : find_reports(converted)->groups) {
+    if (has_newer_state(report)) report.digest_state = DigestState::kPending;
+  }
+  return std::visit(encode_value, converted);
 }
 
 Result<Message> decode_message(const format::Frame& frame) {

@@ -6,7 +6,14 @@
 namespace vrlog::control {
 
 // kPending: a member changed its build, and the replicas have not compared digests since.
-BOOST_DEFINE_FIXED_ENUM_CLASS(DigestState, std::uint8_t, kMatched, kPending, kMismatched)
+// kPendingInSync: the same, and in_sync_nodes are comparing theirs without the other members.
+BOOST_DEFINE_FIXED_ENUM_CLASS(DigestState, std::uint8_t, kMatched, kPending, kMismatched,
+                              kPendingInSync)
+
+// Below this version, encode_message replaces state with kPending.
+constexpr FormatVersion get_first_version(DigestState state) {
+  return state == DigestState::kPendingInSync ? FormatVersion{7} : format::kFormat1;
+}
 
 // From a primary that has committed the first entry of its view in membership.epoch.
 struct GroupReport {

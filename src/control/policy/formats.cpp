@@ -104,7 +104,9 @@ std::string find_finalize_delay(const ClusterView& view, const std::set<TopicId>
     if (node->permit) return fmt::format("node {} is catching up after its restart", node->id);
   }
   return find_group_problem(view, topics, [](const GroupReport& report) {
-    return report.digest_state == DigestState::kPending ? "has not compared state digests" : "";
+    const bool is_pending = report.digest_state == DigestState::kPending ||
+                            report.digest_state == DigestState::kPendingInSync;
+    return is_pending ? "has not compared state digests" : "";
   });
 }
 

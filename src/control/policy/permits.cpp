@@ -96,11 +96,12 @@ std::string find_retention_blocker(const ClusterView& view, const std::string& b
   return {};
 }
 
-// A group that lacks a member compares no digests, and so holds up no permit.
+// A group that lacks a member stays at kPending until that member returns, and holds up no permit.
 bool is_comparing_digests(const ClusterView& view, GroupId group) {
   const GroupObservation* report = view.find_serving_report(group);
-  return report != nullptr && report->digest_state == DigestState::kPending &&
-         report->in_sync_nodes.size() == report->membership.members.size();
+  return report != nullptr && (report->digest_state == DigestState::kPendingInSync ||
+                               (report->digest_state == DigestState::kPending &&
+                                report->in_sync_nodes.size() == report->membership.members.size()));
 }
 
 // A new primary knows of no mismatch that its predecessor has found.

@@ -224,7 +224,8 @@ void PrimaryReconciler::reconcile_digests(const control::ClusterMetadata& metada
   // Among thousands of replicas, the group's next tick can be seconds away.
   if (digest_state_ == DigestState::kPending && !reserved_digest_time_ &&
       now - digest_time_ < kMaxDigestWait &&
-      count_members(progress, &vsr::ReplicaProgress::is_reachable) == members.size()) {
+      (count_members(progress, &vsr::ReplicaProgress::is_reachable) == members.size() ||
+       get_reported_digest_state(progress) == DigestState::kPendingInSync)) {
     wait_until(now + std::max(kDigestAnswerDelay, (now - digest_time_) / 4), now);
   }
 }
@@ -243,6 +244,31 @@ void PrimaryReconciler::adopt_matching_digest(const Progress& progress, Monotoni
 bool PrimaryReconciler::are_all_members_caught_up(const Progress& progress) const {
   return count_members(progress, &vsr::ReplicaProgress::is_caught_up) ==
          replica_.get_protocol().get_membership().members.size();
+}
+
+// A roll continues without a member for as long as the others are more than a majority.
+bool PrimaryReconciler::can_compare_digests(const Progress& progress) const {
+  return are_all_members_caught_up(progress) ||
+         (has_mixed_builds_ && count_members(progress, &vsr::ReplicaProgress::is_caught_up) >
+                                   replica_.get_protocol().get_membership().get_majority_size());
+}
+
+// Whether the members that are caught up have not been found to match with their present builds.
+bool PrimaryReconciler::needs_digests(const Progress& progress) const {
+  if (digest_state_ != DigestState::kPending) return digest_state_ == DigestState::kMismatched;
+  const std::optional<vsr::DigestComparison> digests = replica_.get_protocol().compare_digests();
+  return !digests || digests->op != digest_op_ || !digests->mismatching_nodes.empty() ||
+         std::ranges::any_of(progress, [&](const vsr::ReplicaProgress& peer) {
+           return peer.is_voting && peer.is_caught_up &&
+                  std::ranges::count(digests->pending_nodes, peer.identity.node) > 0;
+         });
+}
+
+DigestState PrimaryReconciler::get_reported_digest_state(const Progress& progress) const {
+  const bool is_partial = !are_all_members_caught_up(progress) && can_compare_digests(progress);
+  return digest_state_ == DigestState::kPending && is_partial && needs_digests(progress)
+             ? DigestState::kPendingInSync
+             : digest_state_;
 }
 
 // Returns whether now has reached time. If not, reconcile_group runs again by then.
@@ -264,17 +290,16 @@ void PrimaryReconciler::propose_due_digest(const Progress& progress, MonotonicTi
       estimate_digest_size(replica_.get_machine(), protocol.get_format_version());
   const Duration retry_interval =
       kDigestRetryInterval + compute_transfer_time(size, kMinDigestRate);
+  const bool is_awaited = needs_digests(progress);
   const bool is_due =
-      digest_state_ != DigestState::kMatched
-          ? digest_op_ == Op{} || now - digest_time_ >= retry_interval
-          : protocol.get_applied_id().op > digest_op_ && now - digest_time_ >= interval;
-  if (!is_due || !are_all_members_caught_up(progress) || !replica_.can_propose()) {
+      is_awaited ? digest_op_ == Op{} || now - digest_time_ >= retry_interval
+                 : protocol.get_applied_id().op > digest_op_ && now - digest_time_ >= interval;
+  if (!is_due || !can_compare_digests(progress) || !replica_.can_propose()) {
     // The times that pass while a member is absent must not all be used when it returns.
     if (reserved_digest_time_ && now - *reserved_digest_time_ > kDigestRetryInterval)
       reserved_digest_time_.reset();
     return;
   }
-  const bool is_awaited = digest_state_ != DigestState::kMatched;
   if (!reserved_digest_time_) {
     reserved_digest_time_ =
         is_awaited ? context_.snapshots.reserve_awaited_digest_time(size, context_.replica_count)
@@ -338,14 +363,15 @@ void PrimaryReconciler::reconcile_primary(const control::NodeInfo* preferred,
 
 std::optional<control::GroupReport> PrimaryReconciler::take_report(MonotonicTime now) {
   const vsr::Replica& protocol = replica_.get_protocol();
+  const Progress progress = protocol.get_progress();
   control::GroupReport report{.group = replica_.get_group(),
                               .leader_epoch = get_reported_epoch(),
                               .membership = protocol.get_membership(),
                               .stored_size = report_.stored_size,
                               .format_version = protocol.get_format_version(),
-                              .digest_state = digest_state_};
+                              .digest_state = get_reported_digest_state(progress)};
   report.revert_blocker = replica_.get_machine().find_revert_blocker(report.format_version - 1);
-  for (const vsr::ReplicaProgress& peer : protocol.get_progress()) {
+  for (const vsr::ReplicaProgress& peer : progress) {
     if (peer.is_voting && peer.is_caught_up) report.in_sync_nodes.push_back(peer.identity.node);
   }
   const vsr::RecordStore* records = replica_.get_machine().get_record_store();

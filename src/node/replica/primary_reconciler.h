@@ -40,6 +40,9 @@ class PrimaryReconciler {
                          MonotonicTime now);
   void adopt_matching_digest(const Progress& progress, MonotonicTime now);
   bool are_all_members_caught_up(const Progress& progress) const;
+  bool can_compare_digests(const Progress& progress) const;
+  bool needs_digests(const Progress& progress) const;
+  control::DigestState get_reported_digest_state(const Progress& progress) const;
   bool wait_until(MonotonicTime time, MonotonicTime now);
   void propose_due_digest(const Progress& progress, MonotonicTime now);
   void reconcile_primary(const control::NodeInfo* preferred, const Progress& progress,
@@ -63,7 +66,8 @@ class PrimaryReconciler {
 
   control::MetadataVersion builds_version_;
   Checksum member_builds_;
-  bool has_mixed_builds_ = false;
+  // The first report can precede the first call of reconcile_digests.
+  bool has_mixed_builds_ = true;
   control::DigestState digest_state_ = control::DigestState::kPending;
   // The last kDigest entry that was proposed with the present member_builds_, and when.
   Op digest_op_;

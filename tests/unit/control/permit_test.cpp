@@ -158,6 +158,23 @@ TEST(Permits, WaitForTheDigestsOfANewPrimaryBesideTheTargetBuild) {
   EXPECT_EQ(request_permit(cluster, 3)["state"], "granted");
 }
 
+TEST(Permits, WaitForTheDigestsOfFourMembersOfFive) {
+  ModelCluster cluster(5, 5);
+  cluster.create_topic("events", 1, 5);
+  cluster.start_node(1, "new", 2);
+  cluster.report_groups();
+  const auto report_state = [&](DigestState state) {
+    cluster.change_report(kFirstGroup, [&](GroupReport& report) {
+      report.digest_state = state;
+      std::erase(report.in_sync_nodes, NodeId{5});
+    });
+  };
+  report_state(DigestState::kPendingInSync);
+  EXPECT_THAT(request_permit(cluster, 2), ContainsText("events/0 has not compared state digests"));
+  report_state(DigestState::kPending);
+  EXPECT_EQ(request_permit(cluster, 2)["state"], "granted");
+}
+
 TEST(Permits, AllowOnlyARollbackAfterADigestMismatch) {
   ModelCluster cluster(3, 3);
   cluster.create_topic("events", 1, 3);
