@@ -190,6 +190,9 @@ class Replica {
   // The completed writes include everything that this identity has acknowledged or promised. The
   // host reads it after each event, and passes it to the next boot as BootState::is_fresh.
   bool is_fresh() const { return recovery_.is_fresh(); }
+  bool needs_freshness_proof() const {
+    return !is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict;
+  }
   // Supplies the proof of BootState::is_fresh after the boot. A restored replica ignores it.
   void confirm_freshness(MonotonicTime now);
   // Whether is_fresh() rests on confirm_freshness alone. See BootState::is_attested.
@@ -301,9 +304,6 @@ class Replica {
   bool is_backup() const { return current_.is_normal && !is_view_primary(); }
   // The group is new and has served nobody. Its nodes may be busy creating thousands of others.
   bool is_founding() const { return is_new_ && commit_ == Op{} && view_ == format::EpochView{}; }
-  bool needs_freshness_proof() const {
-    return !is_fresh() && options_.cold_start_quorum == ColdStartQuorum::kStrict;
-  }
   bool has_holes() const { return recorded_head_ || lost_head_; }
   bool is_view_durable() const { return writes_.get_durable_view() == view_; }
   // The condition for sending StartView, Prepare and PrepareOk.

@@ -12,6 +12,7 @@ from faults.node_faults import kill_nodes
 from faults.test_cloned_disks import clone_node_1
 from harness.commands import VRLOG, wait_until
 from regressions.appends import append_values, check_offset_not_reused
+from regressions.formats import revert_to_format
 from release_binaries import get_binary
 
 
@@ -59,17 +60,31 @@ def test_attestation_is_refused_until_the_other_members_have_reported(start_faul
     wait_until(lambda: attest_node_3()["attested_nodes"], "the attestation")
 
 
-def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster):
+@pytest.mark.parametrize("peer_release, format_version", [
+    (None, None), ("1.4.0", None),
+    pytest.param("1.4.0", 3, marks=pytest.mark.known_bug(110, is_race=True))])
+def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster, peer_release,
+                                                           format_version):
     cluster = start_fault_cluster(6, 1, 5, disk_size=DISK_SIZE, digest_interval=None,
-                                  has_private_network=True)
+                                  has_private_network=True,
+                                  request_hold_timeout="2s" if peer_release else None,
+                                  binary=get_binary(peer_release) if peer_release else VRLOG)
+    if format_version:
+        for version in range(cluster.get_format_floor() - 1, format_version - 1, -1):
+            revert_to_format(cluster, version)
+    if peer_release:
+        cluster.run_dev("roll", "--binary", VRLOG, 3)
     cluster.run_admin("cluster", "set-control-nodes", "--control-nodes=6", "--force")
     cluster.run_admin("partition", "move", "events", 0, "--nodes", "2,1,3,4,5")
     cluster.wait_until_recovered()
 
     def wait_until_in_view(node_id):
-        wait_until(lambda: any(replica["role"] in ("primary", "backup")
-                               and replica["end_offset"] > offset
-                               for replica in cluster.list_replicas(node_id, "events")),
+        def has_log():
+            return any(replica["role"] in ("primary", "backup") and replica["end_offset"] > offset
+                       for replica in cluster.list_replicas(node_id, "events"))
+
+        # Node 3 stays out of the view if its peers cannot report their generations.
+        wait_until(lambda: has_log() or "event=peer_ignored" in cluster.read_log(node_id),
                    f"the log on {node_id=}")
 
     # Without the control group, the clone cannot register. Node 5 never hears it.
@@ -91,11 +106,28 @@ def test_member_of_five_learns_of_the_clone_from_its_peers(start_fault_cluster):
         clone.start_node(1)
         offset = append_values(cluster, 2, [b"acknowledged"])
         cluster.run_dev("kill", 2, 4)
+    if peer_release:
+        cluster.start_nodes([1, 3, 5])
+        check_offset_not_reused(cluster, 5, offset)
+        return
     # Node 3 would soon tell the original that it is one.
     with drop_packets(cluster, add_reverse_links([(1, 3)])):
         cluster.start_nodes([1, 3, 5])
         check_offset_not_reused(cluster, 5, offset)
     wait_until(lambda: "event=process_restarting" in cluster.read_log(1), "the detection")
+
+
+def test_member_of_five_without_the_file_rejoins_during_a_roll(start_fault_cluster):
+    cluster = start_fault_cluster(5, 1, 5, binary=get_binary("1.4.0"))
+    append_values(cluster, 2, [b"first"])
+    cluster.verify_replicas()
+    cluster.run_dev("stop", 3)
+    (cluster.get_data_directory(3) / "peer-generations.frame").unlink()
+    cluster.run_dev("start", "--binary", VRLOG, 3)
+    cluster.run_dev("roll", "--binary", VRLOG, 1, 2, 4)
+    cluster.wait_until_recovered()
+    assert "event=peer_generations_merged" in cluster.read_log(3)
+    assert append_values(cluster, 3, [b"second"]) > 0
 
 
 def test_node_that_started_empty_beside_an_old_release_restarts(start_fault_cluster):

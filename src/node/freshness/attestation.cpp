@@ -19,26 +19,6 @@ Result<std::vector<NodeId>> parse_node_ids(const nlohmann::json& json) {
                     nodes.size(), kMaxNodeCount);
 }
 
-// A majority of the members, not counting a clone, has stored its generation. Returns the members
-// that have not reported theirs, unless those that have must include one of that majority.
-std::vector<NodeId> list_unmerged_members(const vsr::Replica& protocol,
-                                          const PeerGenerations& generations) {
-  const format::Membership& membership = protocol.get_membership();
-  std::vector<NodeId> nodes;
-  std::size_t merged_count = 0;
-  for (const format::Member& member : membership.members) {
-    if (member.node == protocol.get_durable_state().identity.node) continue;
-    if (generations.needs_merge(member.node)) {
-      nodes.push_back(member.node);
-    } else {
-      ++merged_count;
-    }
-  }
-  // Each member of two has every acknowledged entry.
-  if (membership.members.size() <= 2 || merged_count >= membership.get_majority_size()) return {};
-  return nodes;
-}
-
 Result<> check_attestable(const PeerGenerations& generations, Shard& shard) {
   if (shard.get_replicas() == nullptr)
     return make_error(ErrorCode::kUnavailable, "the process has released its data directory");

@@ -71,6 +71,24 @@ std::optional<DiskGeneration> PeerGenerations::find_generation(NodeId node, Disk
   return found == disks->second.end() ? std::nullopt : std::optional(found->second);
 }
 
+std::vector<NodeId> list_unmerged_members(const vsr::Replica& protocol,
+                                          const PeerGenerations& generations) {
+  const format::Membership& membership = protocol.get_membership();
+  std::vector<NodeId> nodes;
+  std::size_t merged_count = 0;
+  for (const format::Member& member : membership.members) {
+    if (member.node == protocol.get_durable_state().identity.node) continue;
+    if (generations.needs_merge(member.node)) {
+      nodes.push_back(member.node);
+    } else {
+      ++merged_count;
+    }
+  }
+  // Each member of two has every acknowledged entry.
+  if (membership.members.size() <= 2 || merged_count >= membership.get_majority_size()) return {};
+  return nodes;
+}
+
 Result<PeerGenerations> read_peer_generations(const storage::DataDirectory& directory) {
   const auto file = directory.files.find(kFileName);
   if (file == directory.files.end()) return PeerGenerations{};
@@ -184,6 +202,16 @@ bool PeerGenerationFilter::is_recorded(const net::PeerIdentity& peer) const {
   if (awaits_report(*generations_, peer)) return false;
   const std::optional<DiskGeneration> generation = net::find_disk_generation(peer);
   return !generation || generation == generations_->find_generation(peer.node_id, peer.disk_id);
+}
+
+// A member of a smaller group needs the report of every other one. Below kFirstVersion, the members
+// can run releases that store no generations, and a roll from those must not wait.
+bool PeerGenerationFilter::must_ignore_unmerged(const vsr::Replica& protocol) const {
+  const format::Membership& membership = protocol.get_membership();
+  return protocol.needs_freshness_proof() &&
+         membership.members.size() > membership.get_majority_size() + 1 &&
+         protocol.get_format_version() >= PeerGenerations::kFirstVersion &&
+         !list_unmerged_members(protocol, *generations_).empty();
 }
 
 bool PeerGenerationFilter::hold_frame(const net::FrameSource& source, const format::Frame& frame) {

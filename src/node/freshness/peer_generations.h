@@ -11,6 +11,7 @@
 #include "net/peer_network.h"
 #include "net/process_id.h"
 #include "storage/mirrored_node_store.h"
+#include "vsr/replica.h"
 
 namespace vrlog::node {
 
@@ -27,6 +28,11 @@ struct PeerGenerations {
 
   static void visit_fields(auto& self, auto& field) { field("nodes", self.nodes); }
 };
+
+// A majority of the members, not counting a clone, has stored its generation. Returns the members
+// that have not reported theirs, unless those that have must include one of that majority.
+std::vector<NodeId> list_unmerged_members(const vsr::Replica& protocol,
+                                          const PeerGenerations& generations);
 
 // A missing file is empty. One that is intact and does not decode is kUnsupportedVersion.
 Result<PeerGenerations> read_peer_generations(const storage::DataDirectory& directory);
@@ -88,6 +94,12 @@ class PeerGenerationFilter {
     return cached == key;
   }
   void clear_cache() { admitted_peers_ = {}; }
+
+  // Whether the file was lost, and that of node is not merged. Only then can must_ignore_unmerged
+  // apply to its frames, and only an older release is admitted in that state.
+  bool needs_merge(NodeId node) const { return generations_->needs_merge(node); }
+  // Whether the reports of such nodes could make protocol fresh although it has missed a clone.
+  bool must_ignore_unmerged(const vsr::Replica& protocol) const;
 
   // Returns true for the first held frame of a process.
   bool hold_frame(const net::FrameSource& source, const format::Frame& frame);
