@@ -21,8 +21,13 @@ An attestation is refused until each group has that many merged members. The fil
 which older releases preserve, so a restart forgets neither.
 
 A peer that runs a release before 1.5.0 cannot report its file. It is heard without that, and does not count toward an attestation.
-One of five members can then still become fresh without learning of the clone. That stays open, and has no test. Not hearing such peers would keep the
-node out of its groups until they are upgraded; it was not tried.
+One of five members then became fresh without learning of the clone, and the test reused an offset beside 1.4.0. In a group that needs fewer reports than those of all other
+members, a replica that is not fresh now ignores such peers until a majority of the members is merged. The other four continue a roll, which ends the wait.
+
+## What remains
+
+That rule applies from format 4. Below it, a stop and start of a release before 1.3.0 looks like the loss, so two members of five could be out of the group
+in an ordinary roll, and no further restart would be permitted. The test has an expected failure at format 3.
 
 ## Test
 
@@ -32,7 +37,7 @@ node out of its groups until they are upgraded; it was not tried.
 
 Such a boot counts as a reboot, and the first contact with each peer takes one more request and one more write. Beside a member of three
 that never returns, the node cannot be attested, and needs one boot with `cold_start_quorum = "majority"`. The same holds after a release before 1.3.0 is stopped and
-this one started, and once for a node that has only ever heard such releases.
+this one started, and once for a node that has only ever heard such releases. Beside 1.3.0 or 1.4.0, a member of five that has lost the file is absent from its group until three others run 1.5.0.
 
 ## A first boot beside old releases
 

@@ -36,10 +36,13 @@ its view starts, `asserted_view_op`. Heartbeats spread the maximum, and each rep
 A replica whose commit point is below that op archives the commands that it truncates, and its next durable record waits for the archive. Before a state
 transfer, a new incarnation or its removal it archives its uncommitted entries, unless the peer's lineage includes them.
 
+An attestation was at first forgotten if the process restarted before it had joined a view, because the witness kept only the freshness. Until the replica is a member
+with the durable log of a view, the witness now holds the complement of its incarnation. That is one store, like the freshness itself; a field of the durable record would lag behind it.
+Release 1.4.0 reads it as not fresh, so a rollback in that interval needs another attestation.
+
 ## What remains
 
-**Below format 7** no message carries the statement, and the test has an expected failure. An attestation is also forgotten if the process restarts before
-it has joined a view: the witness keeps the freshness, but not its origin.
+**Below format 7** no message carries the statement, and the test has an expected failure.
 
 **A partition with no comparable lineage and no offset in common with the primary.** Its records are all below the primary's start offset,
 and the primary has forgotten the views that wrote them. Nothing is left to compare, so a replica that was only absent for longer than the
