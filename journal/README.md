@@ -239,7 +239,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [256](bug-256-consumer-without-epochs-in-recreated-topic.md): kafka-python skips the first records of a recreated topic (open).
 - [257](bug-257-mirror-lag-before-commits.md): a following mirror reported `lag: 0` before it had copied any commit.
 - [258](bug-258-list-groups-beside-older-release.md): ListGroups omitted or repeated groups beside nodes of 1.4.0.
-- [260](bug-260-absent-member-stops-digests.md): a group of five with one member down compares no digests (open).
+- [260](bug-260-absent-member-stops-digests.md): a group of five with one member down compared no digests.
 - [261](bug-261-revert-lowers-record-epochs.md): a revert stops the automatic commits of librdkafka in a restored topic (open).
 - [259](bug-259-retry-in-sealed-partition.md): a sealed partition refuses the retry of a stored batch.
 - [262](bug-262-resend-after-omitted-broker.md): librdkafka resends and reorders batches with `retries=0`.
