@@ -243,6 +243,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [261](bug-261-revert-lowers-record-epochs.md): a revert stops the automatic commits of librdkafka in a restored topic (open).
 - [259](bug-259-retry-in-sealed-partition.md): a sealed partition refuses the retry of a stored batch.
 - [262](bug-262-resend-after-omitted-broker.md): librdkafka resends and reorders batches with `retries=0`.
+- [264](bug-264-mirror-misses-lost-commit.md): a following mirror did not notice that the target had lost a commit.
+- [265](bug-265-mirror-omits-group-with-nul.md): the mirror omits a group whose ID contains U+0000 (open).
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.
 - [302](bug-302-denied-describe-changes-acls.md): a denial of `describe` does not stop changes of ACLs.
 - [303](bug-303-denied-change-not-logged.md): denied changes are not logged.
@@ -357,6 +359,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [491](bug-491-upgrade-beside-hung-disk.md): `node upgrade` beside an idle hung disk ends the node (open).
 - [492](bug-492-repair-stalls-after-read-errors.md): a repair does not finish after read errors (open).
 - [493](bug-493-no-boot-after-shard-count-change.md): a simulated node does not boot after a change of `shard_count` (open).
+- [495](bug-495-commit-above-size-limit.md): the mirror and `group undelete` exceeded the size limit of a commit.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.

@@ -31,6 +31,34 @@ protocol::KafkaError find_partition_error(const auto& response) {
   return protocol::kNoError;
 }
 
+// Like call_coordinator, but halves a request that is too large for the coordinator. After an
+// error, some of its offsets may therefore be committed.
+Result<> commit_in_parts(KafkaClient& client, protocol::OffsetCommitRequest request,
+                         auto get_error) {
+  const bool has_one_topic = request.topics.size() == 1;
+  const bool can_split = !has_one_topic || request.topics[0].partitions.size() > 1;
+  const auto is_too_large = [&](const auto& response) {
+    return can_split && find_partition_error(response) == protocol::kInvalidCommitOffsetSize;
+  };
+  const auto response =
+      TRY(call_coordinator(client, request.group_id, request, [&](const auto& result) {
+        return is_too_large(result) ? protocol::kNoError : get_error(result);
+      }));
+  if (!is_too_large(response)) return {};
+  protocol::OffsetCommitRequest rest = request;
+  const auto split_list = [](auto& first, auto& second) {
+    first.resize(first.size() / 2);
+    second.erase(second.begin(), second.begin() + std::ssize(first));
+  };
+  if (has_one_topic) {
+    split_list(request.topics[0].partitions, rest.topics[0].partitions);
+  } else {
+    split_list(request.topics, rest.topics);
+  }
+  TRY(commit_in_parts(client, std::move(request), get_error));
+  return commit_in_parts(client, std::move(rest), get_error);
+}
+
 inline Result<protocol::TopicList<protocol::OffsetFetchPartition>> fetch_group_offsets(
     KafkaClient& client, const std::string& group) {
   const auto response = TRY(

@@ -202,8 +202,8 @@ Result<> run_undelete(const Arguments& arguments) {
                                               .metadata = deleted.metadata});
     }
     if (request.topics[0].partitions.empty()) continue;
-    TRY(call_coordinator(client, name, request,
-                         find_partition_error<protocol::OffsetCommitResponse>));
+    TRY(commit_in_parts(client, std::move(request),
+                        find_partition_error<protocol::OffsetCommitResponse>));
     is_changed = true;
   }
   if (is_changed) return print_group(client, arguments, previous_offsets);

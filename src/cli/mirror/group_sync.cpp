@@ -67,6 +67,9 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
   if (source_commits.empty() && !context_.options.groups.empty())
     report_omission(fmt::format("group {:?} has no offset for these topics in the source", group));
   std::map<PartitionId, CopiedCommit>& copied = copied_commits_[group];
+  // The target loses a copied commit with its topic or its group, and a reset can lower it.
+  const GroupCommits current =
+      copied.empty() ? GroupCommits() : TRY(context_.target.fetch_commits(group));
   std::map<PartitionId, CopiedCommit> changes;
   for (const auto& [id, commit] : source_commits) {
     if (commit.metadata.ends_with('\0')) {
@@ -80,7 +83,8 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
     const std::optional<std::string>& topic_id = progress_.at(id).source_topic_id;
     const auto last = copied.find(id);
     if (last != copied.end() && last->second.source == commit &&
-        last->second.source_topic_id == topic_id &&
+        last->second.source_topic_id == topic_id && current.contains(id) &&
+        current.at(id).offset >= last->second.target.offset &&
         (!last->second.is_limited || last->second.target.offset == end)) {
       continue;
     }

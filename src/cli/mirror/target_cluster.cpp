@@ -146,10 +146,12 @@ Result<bool> TargetCluster::commit_offsets(const std::string& group, const Group
   }
   bool has_members = false;
   if (commits.empty()) return true;
-  TRY(call_coordinator(client_, group, request, [&](const auto& response) {
+  TRY(commit_in_parts(client_, std::move(request), [&](const auto& response) {
     const protocol::KafkaError error = find_partition_error(response);
-    has_members = error == protocol::kUnknownMemberId || error == protocol::kRebalanceInProgress;
-    return has_members ? protocol::kNoError : error;
+    if (error != protocol::kUnknownMemberId && error != protocol::kRebalanceInProgress)
+      return error;
+    has_members = true;
+    return protocol::kNoError;
   }));
   return !has_members;
 }

@@ -1,0 +1,8 @@
+# Bug 264: a following mirror did not notice that the target had lost a commit
+
+- **Found by** the `clients` tester.
+- **Symptom:** after a recreation of the target's topic, `group delete` or `group reset` there, an unchanged commit stayed missing or lower for up to 33 minutes. The mirror reported no lag.
+- **Cause:** it skipped each commit that equalled the one it had last copied, without asking the target.
+- **Fix:** a commit counts as copied only while the target has that offset or a higher one.
+- **Test:** `test_264_mirror_misses_lost_commit.py`.
+- **Cost:** each comparison sends the target one FindCoordinator and one OffsetFetch for each copied group, one after another.
