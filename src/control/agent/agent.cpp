@@ -86,7 +86,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   const std::set<NodeId>& get_slow_nodes() const override { return session_.get_slow_nodes(); }
   void check_control_nodes(Function<void(Result<>)> on_done) override {
     control::check_control_nodes(context_, cache_, discovery_.make_contacts({}),
-                                 std::move(on_done));
+                                 discovery_.list_unregistered_nodes(), std::move(on_done));
   }
   AgentStatistics get_statistics() const override { return context_.statistics; }
 

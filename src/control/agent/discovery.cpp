@@ -129,6 +129,14 @@ Contacts Discovery::make_contacts(NodeId primary) const {
   return contacts;
 }
 
+std::vector<NodeId> Discovery::list_unregistered_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, address] : addresses_) {
+    if (cache_.get_latest().find_node(node) == nullptr) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 Duration Discovery::get_connection_period() const {
   return kConnectionPeriodPerNode * std::ssize(cache_.get_latest().nodes);
 }

@@ -23,6 +23,8 @@ class Discovery {
   NodeId choose_control_node();
   bool has_primary_hint() const { return contacts_.primary != NodeId{}; }
   Contacts make_contacts(NodeId primary) const;
+  // Returns the nodes that have a known address and are not in the local metadata.
+  std::vector<NodeId> list_unregistered_nodes() const;
 
   // Asks the seeds and one other node for contacts, unless it has done so recently.
   void search_cluster();

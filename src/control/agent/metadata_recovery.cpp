@@ -61,6 +61,7 @@ DiscoverReply make_snapshot_reply(const ClusterMetadata& metadata, const AdminRe
 }
 
 void check_control_nodes(AgentContext& context, MetadataCache& cache, const Contacts& contacts,
+                         const std::vector<NodeId>& unregistered_nodes,
                          Function<void(Result<>)> on_done) {
   const ClusterMetadata& metadata = cache.get_latest();
   if (contacts.version <= metadata.version) return on_done(Result<>());
@@ -84,10 +85,13 @@ void check_control_nodes(AgentContext& context, MetadataCache& cache, const Cont
   if (known == nullptr && !sources.empty()) {
     for (const NodeId node : nodes) sources.emplace_back(node, MetadataVersion{1});
   }
-  for (const auto& [id, node] : metadata.nodes) {
-    if (sources.size() < kMaxSourceCount && !contacts.control_nodes.contains(id))
-      sources.emplace_back(id, contacts.version);
-  }
+  const auto add_source = [&](NodeId node) {
+    if (sources.size() < kMaxSourceCount && !contacts.control_nodes.contains(node))
+      sources.emplace_back(node, contacts.version);
+  };
+  // A node that joined after the backup can be the only one with contacts.version.
+  if (known != nullptr) std::ranges::for_each(unregistered_nodes, add_source);
+  std::ranges::for_each(std::views::keys(metadata.nodes), add_source);
   std::erase_if(sources, [&](const MetadataSource& source) { return source.first == local_node; });
   fetch_metadata(context, cache, std::move(sources),
                  [nodes, has_new_peer, on_done = std::move(on_done)](bool is_adopted) mutable {

@@ -19,6 +19,7 @@ DiscoverReply make_snapshot_reply(const ClusterMetadata& metadata, const AdminRe
 // Implements Agent::check_control_nodes. A control replica learns of a later membership only from
 // its node's metadata, which no control primary updates while the group waits for that replica.
 void check_control_nodes(AgentContext& context, MetadataCache& cache, const Contacts& contacts,
+                         const std::vector<NodeId>& unregistered_nodes,
                          Function<void(Result<>)> on_done);
 
 }  // namespace vrlog::control
