@@ -182,6 +182,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [163](bug-163-read-error-skips-saved-page.md): a read error let an append destroy committed records.
 - [164](bug-164-health-ignores-damage.md): the cluster was healthy while a member lacked nearly all its records.
 - [165](bug-165-late-commit-to-recreated-topic.md): a late commit for a deleted topic is stored for its successor (partly open).
+- [166](bug-166-refill-skips-last-copy.md): a returning disk lost the last intact copy of a range.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -243,6 +244,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [261](bug-261-revert-lowers-record-epochs.md): a revert stops the automatic commits of librdkafka in a restored topic (open).
 - [259](bug-259-retry-in-sealed-partition.md): a sealed partition refuses the retry of a stored batch.
 - [262](bug-262-resend-after-omitted-broker.md): librdkafka resends and reorders batches with `retries=0`.
+- [263](bug-263-restart-forgets-damage.md): a restart during a repair made the cluster healthy (partly open).
 - [264](bug-264-mirror-misses-lost-commit.md): a following mirror did not notice that the target had lost a commit.
 - [265](bug-265-mirror-omits-group-with-nul.md): the mirror omits a group whose ID contains U+0000 (open).
 - [301](bug-301-revoke-keeps-right.md): `user revoke` succeeds while the user keeps the right.

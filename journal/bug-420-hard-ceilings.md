@@ -7,13 +7,12 @@
 - **Symptom:** if no member had an intact copy of one range, `partition move` and a decommission waited until retention removed it. A wiped member was
   not refilled either, so all later records had one copy less.
 - **Cause:** a state transfer stopped at the donor's damage, and the check before a removal read every record.
-- **Fix:** `find_lost_range` asks each member what it holds there (`ReadDamagedRecords`). A range is lost only if all answer that no read, parity or saved page
-  restores it, and that no read error is temporary. The transfer then stores an empty segment, which every release treats as damage, and continues behind it.
-  A member that is down, or runs 1.4.0, may hold the last copy, so the transfer still waits for it.
-- **Also needed:** the index of a damaged file gets a point at the next intact block, since a read otherwise starts before the damage. And two replicas
+- **Tried and undone:** a state transfer asked each other member what it held there. If all answered that no read, parity or saved page restored the range,
+  it stored an empty segment and continued behind it. That lost data twice ([166](bug-166-refill-skips-last-copy.md)), so a refill waits again.
+- **Kept:** the index of a damaged file gets a point at the next intact block, since a read otherwise starts before the damage. And two replicas
   whose last record is damaged on both now compare as unknown, as one with local damage always did.
-- **Test:** `test_420_move_with_lost_range.py`, for both layouts.
-- **Tried and undone:** the check before a removal skipped such a range too. The `blocks` tester twice made a recoverable range count as lost, and the move
+- **Test:** `test_420_move_with_lost_range.py` has the expected failures, for both layouts.
+- **Also tried and undone:** the check before a removal skipped such a range too. The `blocks` tester twice made a recoverable range count as lost, and the move
   then deleted its last bytes. That is worse than the wait, so a move still waits. A fix must first archive the departing replica.
 - **Open:** a replica whose own damage directly follows a lost range does not repair it, because the two ranges merge and a repair starts at the front.
 

@@ -192,6 +192,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     if (!adopted) return handle_segment_error(adopted.error());
     // A revert checks only these layouts.
     for (const auto& [layout, start] : log_.layouts) segments_.restore_lost_segment(start, layout);
+    segments_.verify_lost_segments();
     if (segments_.has_expired_segments()) context_.host.request_checkpoint();
   }
 

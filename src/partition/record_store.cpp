@@ -123,31 +123,15 @@ void SegmentRecordStore::import_chunk(vsr::RecordChunk chunk, Function<void(Resu
     });
   }
   on_done = defer_callback(std::move(on_done));
-  if (chunk.bytes.empty()) {
-    if (const Result<> result = prepare_import(chunk); !result) return on_done(result);
-    return segments_.append_lost_range(chunk.range.end, storage::SegmentLayout{chunk.layout},
-                                       std::move(on_done));
-  }
   if (const Result<> result = append_chunk(chunk); !result) return on_done(result);
   segments_.write_batches([on_done = std::move(on_done)]() mutable { on_done({}); });
 }
 
-Result<> SegmentRecordStore::prepare_import(const vsr::RecordChunk& chunk) {
-  TRY(storage::check_segment_layout(storage::SegmentLayout{chunk.layout}, "a peer's segment"));
-  if (chunk.bytes.empty() &&
-      chunk.range.end <= std::max(chunk.range.start, segments_.get_range().end)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the lost offsets [{}, {}) do not extend the log", chunk.range.start,
-                      chunk.range.end);
-  }
-  if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
-  return {};
-}
-
 Result<> SegmentRecordStore::append_chunk(const vsr::RecordChunk& chunk) {
   TRY(check_chunk(chunk, context_.group));
-  TRY(prepare_import(chunk));
   const storage::SegmentLayout layout{chunk.layout};
+  TRY(storage::check_segment_layout(layout, "a peer's segment"));
+  if (chunk.range.start > segments_.get_range().end) discard_records(chunk.range.start);
   const bool has_blocks = holds_blocks(chunk.bytes);
   if (context_.is_disk_full() || (has_blocks && !segments_.can_append_blocks())) {
     return make_error(ErrorCode::kNoSpace, "cannot import offset={} of group={}: the disk is full",

@@ -38,7 +38,6 @@ class SegmentRecordStore final : public vsr::RecordStore {
   vsr::RecordDigest get_scrub_digest() const override;
 
  private:
-  Result<> prepare_import(const vsr::RecordChunk& chunk);
   Result<> append_chunk(const vsr::RecordChunk& chunk);
   storage::SegmentLog::ReadCallback make_chunk_callback(
       Offset start, Function<void(Result<vsr::RecordChunk>)> on_done);

@@ -120,8 +120,7 @@ class RecordStore {
   virtual void verify_chunk(OffsetRange range, std::size_t max_size,
                             Function<void(Result<RecordChunk>)> on_done) = 0;
   // Appends a peer's chunk. If it starts beyond the stored range, the peer's committed retention
-  // has deleted the records between, and the store restarts at chunk.range.start. A chunk without
-  // bytes stands for lost records, and becomes a damaged range.
+  // has deleted the records between, and the store restarts at chunk.range.start.
   virtual void import_chunk(RecordChunk chunk, Function<void(Result<>)> on_done) = 0;
   // Deletes at once the records below the start of a peer's stored range, which committed retention
   // has expired. A replica with a full disk needs that space before it can import.
@@ -143,7 +142,7 @@ class RecordStore {
   // Restores the first damaged records from start with the parity that is stored beside them.
   virtual void repair_from_parity(Offset start, Function<void(Result<>)> on_done) = 0;
   // Returns the first damaged records from start that only a peer could restore, with up to
-  // max_size of their damaged bytes. With max_size=0, it fails unless the damage is permanent.
+  // max_size of their damaged bytes.
   virtual void read_damaged_chunk(Offset start, std::size_t max_size,
                                   Function<void(Result<RecordChunk>)> on_done) = 0;
   // Restores the records at start by combining the damaged bytes of several replicas.

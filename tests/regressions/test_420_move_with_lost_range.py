@@ -1,4 +1,4 @@
-"""A member is refilled although no member has an intact copy of one range."""
+"""Refills, moves and repairs while no member has an intact copy of one range."""
 
 import pytest
 
@@ -27,6 +27,7 @@ def destroy_segment(cluster, node_ids, segment_index):
             zero_file(list_segments(cluster, node_id)[segment_index], None)
 
 
+@pytest.mark.known_bug(420)
 @pytest.mark.parametrize("segment_index, revert_count", [(0, 0), (1, 2), (2, 1)])
 def test_refill_completes_despite_lost_range(start_fault_cluster, segment_index, revert_count):
     cluster, lines = start_with_segments(start_fault_cluster, revert_count)
@@ -34,7 +35,9 @@ def test_refill_completes_despite_lost_range(start_fault_cluster, segment_index,
     cluster.produce_lines("events", ["later"])
     with stop_nodes(cluster, [1]):
         damage_directory(cluster.get_data_directory(1), "wiped", None)
-    wait_until(lambda: cluster.has_primary([1], "events"), "the refilled member to lead")
+    with check_symptom():
+        wait_until(lambda: cluster.has_primary([1], "events"), "the refilled member to lead",
+                   timeout=8)
     for index in {0, 1, 2} - {segment_index}:
         start = index * LINES_PER_SEGMENT
         assert cluster.consume_lines("events", "--from", start, "--count", LINES_PER_SEGMENT) == (

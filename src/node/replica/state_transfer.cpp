@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "node/replica/hosted_replica.h"
-#include "node/replica/lost_range.h"
 
 namespace vrlog::node {
 
@@ -73,30 +72,14 @@ void StateTransfer::read_chunk() {
     const ReadRecords arguments{
         .start = records_->get_stored_range().end,
         .max_size = static_cast<std::uint32_t>(context_.options.transfer_chunk_size)};
-    context_.caller.call_replica(
-        donor_, group_, arguments,
-        lifetime_.guard_callback(std::bind_front(&StateTransfer::handle_read_result, this)));
+    // The transfer never skips damaged records, even if every running member reports them: the
+    // member that it replaces may have an intact copy on an absent disk.
+    context_.caller.call_replica(donor_, group_, arguments,
+                                 make_step<ReadRecords::Reply>([this](ReadRecords::Reply reply) {
+                                   import_chunk(std::move(reply));
+                                 }));
   };
   select_limiter().acquire_permit(lifetime_.guard_callback(on_acquired), remaining_chunk_count_);
-}
-
-void StateTransfer::handle_read_result(Result<ReadRecords::Reply> reply) {
-  if (reply) return import_chunk(*std::move(reply));
-  const auto error = tl::make_unexpected(reply.error());
-  if (!is_damage_error(reply.error())) return finish_transfer(error);
-  permit_.reset();
-  std::vector<NodeId> peers;
-  for (const format::Member& member : replica_.get_protocol().get_membership().members) {
-    if (member.node != context_.options.node_id) peers.push_back(member.node);
-  }
-  auto on_found = [this, error](Result<ReadRecords::Reply> lost) {
-    if (!lost ||
-        lost->chunk.range.start != std::max(records_->get_stored_range().end, lost->stored.start))
-      return finish_transfer(error);
-    import_chunk(*std::move(lost));
-  };
-  find_lost_range(context_.caller, group_, donor_, std::move(peers),
-                  records_->get_stored_range().end, lifetime_.guard_callback(std::move(on_found)));
 }
 
 void StateTransfer::import_chunk(ReadRecords::Reply reply) {

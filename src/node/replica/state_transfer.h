@@ -23,8 +23,6 @@ class StateTransfer {
   void verify_stored_records(Offset donor_end);
   TransferLimiter& select_limiter() const;
   void read_chunk();
-  // Continues behind records that no member can restore.
-  void handle_read_result(Result<ReadRecords::Reply> reply);
   void import_chunk(ReadRecords::Reply reply);
   void read_snapshot(std::uint64_t snapshot_id = 0);
   void add_snapshot_part(Result<ReadSnapshotPart::Reply> reply);

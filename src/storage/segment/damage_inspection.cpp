@@ -55,11 +55,8 @@ Result<InspectedDamage> inspect_batches(io::Disk& disk, const SegmentName& name,
 Result<InspectedDamage> inspect_damage(io::Disk& disk, const SegmentName& name,
                                        OffsetInterval suspected, std::size_t max_size) {
   BlockScanner scanner = TRY(BlockScanner::open_file(disk, name));
-  Result<InspectedDamage> damage = name.layout == kBlockLayout
-                                       ? inspect_blocks(disk, name, scanner, suspected, max_size)
-                                       : inspect_batches(disk, name, scanner, suspected);
-  if (damage && max_size == 0) TRY(scanner.confirm_bad_blocks(disk, name.get_data_path()));
-  return damage;
+  if (name.layout == kBlockLayout) return inspect_blocks(disk, name, scanner, suspected, max_size);
+  return inspect_batches(disk, name, scanner, suspected);
 }
 
 Result<Buffer> read_corrected_batches(io::Disk& disk, const SegmentName& name, Cursor start,

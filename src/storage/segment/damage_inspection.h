@@ -14,9 +14,7 @@ struct InspectedDamage {
   std::optional<Cursor> next_block;
 };
 
-// Blocks. suspected lies in the segment of name, and the result's range is a prefix of it. If
-// max_size is 0, the caller concludes that the records are lost, so a read error fails the call
-// unless it comes from a bad block of the device.
+// Blocks. suspected lies in the segment of name, and the result's range is a prefix of it.
 Result<InspectedDamage> inspect_damage(io::Disk& disk, const SegmentName& name,
                                        OffsetInterval suspected, std::size_t max_size);
 

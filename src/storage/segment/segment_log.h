@@ -56,6 +56,9 @@ class SegmentLog {
   // gone, its records are repaired into a file of layout, and not into a predecessor with another
   // layout.
   void restore_lost_segment(Offset base_offset, SegmentLayout layout);
+  // Follows restore_lost_segment. Reads the other segments whose files are gone, and so records
+  // their damage, unless an earlier repair has stored their records in a predecessor.
+  void verify_lost_segments();
   // Starts no more writes or deletions, and reports when those in flight have ended.
   void close_segments(Task on_closed);
 
@@ -80,8 +83,6 @@ class SegmentLog {
   // are stored unchanged, and can be read once they are written.
   Result<> append_blocks(Buffer blocks, std::uint64_t max_segment_size);
   bool can_append_blocks() const { return tail_.get_unwritten_size() == 0; }
-  // Extends the log to end with a segment that is empty, and therefore damaged.
-  void append_lost_range(Offset end, SegmentLayout layout, Function<void(Result<>)> on_done);
   // Gives up the batches from end on, which no checkpoint covers. Nothing proves that they belong
   // to the replica's log: a restore over existing files leaves those of another history behind.
   void discard_batches_from(Offset end);

@@ -116,27 +116,6 @@ void SegmentLog::inspect_damage(Offset start, std::size_t max_size,
       reader_.fail_after_truncation<InspectedDamage>(std::move(on_inspected)));
 }
 
-void SegmentLog::append_lost_range(Offset end, SegmentLayout layout,
-                                   Function<void(Result<>)> on_done) {
-  const SegmentName name{table_.get_directory(), table_.get_group(), table_.get_end(), layout};
-  discard_batches_from(name.base_offset);
-  seal_segment();
-  auto on_created = [this, name, end,
-                     on_done = std::move(on_done)](const Result<>& created) mutable {
-    if (!created) return on_done(created);
-    if (table_.get_end() != name.base_offset) {
-      return on_done(make_error(ErrorCode::kUnavailable, "group={} no longer ends at offset={}",
-                                name.group, name.base_offset));
-    }
-    table_.insert_segment(name.base_offset, name.layout);
-    table_.advance_range({.end = end});
-    writer_.discard_below(end);
-    damage_.add_range({name.base_offset, end});
-    on_done({});
-  };
-  writer_.create_empty_file(name, reader_.fail_after_truncation<void>(std::move(on_created)));
-}
-
 void SegmentLog::repair_batches(Buffer batches, Function<void(Result<>)> on_done) {
   const std::optional<OffsetInterval> damaged =
       batches.empty() ? std::nullopt : damage_.find_range(BatchView(batches).get_base_offset());
@@ -276,6 +255,16 @@ void SegmentLog::restore_lost_segment(Offset base_offset, SegmentLayout layout) 
     return;
   table_.insert_segment(base_offset, layout);
   damage_.add_range(table_.find_segment(base_offset));
+}
+
+void SegmentLog::verify_lost_segments() {
+  Offset limit = writer_.get_written_end();
+  for (const Offset base_offset : std::views::reverse(lost_base_offsets_)) {
+    if (base_offset <= table_.get_start() || base_offset >= limit) continue;
+    // One read finds all that is missing from the end of a file.
+    limit = table_.find_segment(base_offset).start;
+    if (limit < base_offset) read_batches(base_offset, 1, [](const Result<Buffer>&) {});
+  }
 }
 
 void SegmentLog::scrub_batches(Offset limit, std::size_t max_size,

@@ -137,33 +137,6 @@ void SegmentWriter::sync_batches(Task on_synced) {
   start_job();
 }
 
-void SegmentWriter::create_empty_file(const SegmentName& name, Function<void(Result<>)> on_done) {
-  const auto refusal =
-      make_error(ErrorCode::kUnavailable, "{} cannot be created now", name.get_data_path());
-  if (is_out_of_space()) return on_done(refusal);
-  sync_batches([this, name, refusal, on_done = std::move(on_done)]() mutable {
-    if (is_busy_ || is_stopped_ || table_.get_end() != name.base_offset) return on_done(refusal);
-    is_busy_ = true;
-    queue_->submit_job(
-        [name, discarded_names = discarded_names_](io::Disk& disk) -> Result<> {
-          TRY(remove_segments(disk, discarded_names));
-          TRY(open_segment_file(disk, name, /*is_new=*/true));
-          return disk.sync_directory(name.directory);
-        },
-        [this, removed_count = std::ssize(discarded_names_),
-         on_done = std::move(on_done)](const Result<>& result) mutable {
-          is_busy_ = false;
-          if (result)
-            discarded_names_.erase(discarded_names_.begin(),
-                                   discarded_names_.begin() + removed_count);
-          on_job_done_(result);
-          on_done(result);
-          start_job();
-          schedule_write();
-        });
-  });
-}
-
 void SegmentWriter::discard_below(Offset offset) {
   tail_.drop_blocks_below(offset);
   if (segment_ && segment_->name.base_offset < offset) segment_.reset();

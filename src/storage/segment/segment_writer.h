@@ -37,9 +37,6 @@ class SegmentWriter {
   void write_batches(Task on_written);
   // Reports once they are durable.
   void sync_batches(Task on_synced);
-  // Creates the file of a segment at the end of the log, once its predecessor is durable and the
-  // discarded files are gone. It fails if batches are added before that.
-  void create_empty_file(const SegmentName& name, Function<void(Result<>)> on_done);
   // Gives up the batches below offset, which is the base of a segment or the end of the log.
   void discard_below(Offset offset);
   // Gives up the batches from offset on. The next write removes the files of names first.
