@@ -182,6 +182,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [163](bug-163-read-error-skips-saved-page.md): a read error let an append destroy committed records.
 - [164](bug-164-health-ignores-damage.md): the cluster was healthy while a member lacked nearly all its records.
 - [165](bug-165-late-commit-to-recreated-topic.md): a late commit for a deleted topic is stored for its successor (partly open).
+- [170](bug-170-backup-of-decommissioned-node.md): the backup of a decommissioned node supplies no records (open).
+- [171](bug-171-absent-disk-hides-restore.md): a boot that lacks one disk hides a restore of the other (open).
 - [166](bug-166-refill-skips-last-copy.md): a returning disk lost the last intact copy of a range.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
@@ -394,6 +396,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [531](bug-531-permit-after-forgotten-mismatch.md): a change of primary let a roll continue past a digest mismatch.
 - [533](bug-533-boot-positions-keep-first-format.md): a joining node kept `boot-positions.frame` at format 1.
 - [534](bug-534-checksum-reads-beyond-range.md): the checksum of a short range read up to 1 MiB.
+- [536](bug-536-verify-during-disk-move.md): `cluster verify` times out while replicas move between disks (open).
 - [530](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
 - [532](bug-532-divergent-build-is-reinstalled.md): a node that was rolled back could return to a divergent build (partly open).
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
