@@ -119,9 +119,10 @@ void RecordRepair::read_chunk() {
                 protocol_.get_durable_state().group, donor, reply->chunk.range.start,
                 reply->chunk.range.end);
       context_.limiter.charge_bytes(reply->chunk.bytes.size());
-      records_.repair_chunk(
-          std::move(reply->chunk),
-          lifetime_->guard_callback([this](const Result<>& result) { finish_chunk(result); }));
+      records_.repair_chunk(std::move(reply->chunk),
+                            lifetime_->guard_callback([this, start](const Result<>& result) {
+                              finish_chunk(check_progress(start, result));
+                            }));
     }
   };
   context_.caller.call_replica(donor, protocol_.get_durable_state().group, arguments,
@@ -134,6 +135,12 @@ void RecordRepair::verify_donor(NodeId donor) {
     verified_donor_ = donor;
     read_chunk();
   }));
+}
+
+Result<> RecordRepair::check_progress(Offset start, const Result<>& result) const {
+  const std::optional<vsr::OffsetRange> damage = records_.find_damaged_range(start);
+  if (!result || !damage || damage->start > start) return result;
+  return make_error(ErrorCode::kCorruption, "offset={} is still damaged after its repair", start);
 }
 
 void RecordRepair::finish_chunk(const Result<>& result) {
@@ -193,7 +200,8 @@ void RecordRepair::collect_damaged_copies(vsr::OffsetRange damage,
                                lifetime_->guard_callback(std::move(on_reply)));
 }
 
-void RecordRepair::finish_range(vsr::OffsetRange damage, const Result<>& result) {
+void RecordRepair::finish_range(vsr::OffsetRange damage, const Result<>& attempt) {
+  const Result<> result = check_progress(damage.start, attempt);
   const auto is_exhausted = [this](const format::Member& member) {
     return member.node == context_.options.node_id || exhausted_donors_.contains(member.node);
   };

@@ -30,12 +30,15 @@ class RecordRepair {
   std::optional<vsr::OffsetRange> select_range();
   void read_chunk();
   void verify_donor(NodeId donor);
+  // Turns a success that has left start damaged into a failure, so that the round continues. Below
+  // the block layout, that is the result of a repair behind earlier damage in the same file.
+  Result<> check_progress(Offset start, const Result<>& result) const;
   void finish_chunk(const Result<>& result);
   void repair_from_parity();
   // Adds the damaged bytes of each of members to copies, and repairs damage with them.
   void collect_damaged_copies(vsr::OffsetRange damage, std::vector<format::Member> members,
                               std::vector<Buffer> copies);
-  void finish_range(vsr::OffsetRange damage, const Result<>& result);
+  void finish_range(vsr::OffsetRange damage, const Result<>& attempt);
 
   ReplicaContext& context_;
   const vsr::Replica& protocol_;

@@ -18,6 +18,10 @@ class LastCopy : public DataFixture {
     cluster.get_node(node).options.scrub_interval = 24h;
     start_nodes({node});
     world.run_for(10s);
+    flip_record_bit(node);
+  }
+
+  void flip_record_bit(int node) {
     int file_count = 0;
     for (const std::string& path : get_files(node).list_files()) {
       const std::size_t position = to_string_view(get_files(node).read_file(path)).find(kValue);
@@ -28,10 +32,14 @@ class LastCopy : public DataFixture {
     EXPECT_EQ(file_count, 1);
   }
 
-  void expect_readable(int node) {
-    const Json reply = cluster.call_admin(
+  Json read_replica(int node, int offset) {
+    return cluster.call_admin(
         1, "partition.read_replica",
-        {{"topic", "events"}, {"partition", 0}, {"node_id", node}, {"offset", 0}});
+        {{"topic", "events"}, {"partition", 0}, {"node_id", node}, {"offset", offset}});
+  }
+
+  void expect_readable(int node) {
+    const Json reply = read_replica(node, 0);
     EXPECT_NE(reply["batches"], "") << reply;
   }
 
@@ -61,6 +69,23 @@ TEST_P(LastCopy, StaysWhileItsNodeIsDownAndTheRemainingCopyIsDamaged) {
   start_nodes({6});
   cluster.wait_until_healthy();
   expect_readable(4);
+}
+
+// Bug 492. Without blocks, the repair of a record needs the earlier records of its file.
+TEST_P(LastCopy, RepairsTheOthersAfterTheirDamagedRangeHasGrown) {
+  // Otherwise the next append would rewrite the damaged page.
+  EXPECT_EQ(append_record(4, "events", std::string(2 * io::kBlockSize, 'x')), 1);
+  world.run_for(1min);
+  cluster.stop_node(6);
+  for (const int node : {4, 5}) flip_record_bit(node);
+  ASSERT_EQ(read_replica(4, 0)["damage_end_offset"], 2);
+  EXPECT_EQ(append_record(4, "events", "behind the damage"), 2);
+  world.run_for(cluster.get_node(4).options.segments.write_interval + 500ms);
+  ASSERT_EQ(read_replica(4, 0)["damage_end_offset"], 3);
+  world.run_for(2s);
+  start_nodes({6});
+  world.run_for(30s);
+  for (const int node : {4, 5}) expect_readable(node);
 }
 
 TEST_P(LastCopy, OnAReplicaWithoutItsCheckpointRepairsTheOthers) {
