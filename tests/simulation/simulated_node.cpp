@@ -41,6 +41,14 @@ SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions op
   install_build(Build::kNew);
 }
 
+// This replaces a fallback that no boot has tried yet. As in node::NodeRuntime, the configured
+// count is followed by all fallbacks.
+void SimulatedNode::set_shard_count(std::size_t shard_count) {
+  shard_count_ = shard_count;
+  fallback_count_ = 0;
+  options_.may_omit_volumes = false;
+}
+
 void SimulatedNode::install_build(Build build) {
   options_.build_id = build == Build::kOld ? "old" : "new";
   options_.format_versions.min =

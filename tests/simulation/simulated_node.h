@@ -61,7 +61,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   const storage::VolumeFailures& get_volume_failures() const { return volume_failures_; }
 
   // These apply from the next boot.
-  void set_shard_count(std::size_t shard_count) { shard_count_ = shard_count; }
+  void set_shard_count(std::size_t shard_count);
   void install_build(Build build);
   // While allowed, an old build that is refused is replaced by the new one.
   void allow_rollback_refusal(bool is_allowed) { is_rollback_refusal_allowed_ = is_allowed; }
@@ -102,7 +102,7 @@ class SimulatedNode final : private node::NodeEnvironment {
   std::string failing_path_;
   storage::VolumeFailures volume_failures_;
   InactiveReplicas inactive_replicas_;
-  // How many shard counts have been tried since the last successful boot.
+  // How many fallbacks have been chosen since the last successful boot or set_shard_count.
   std::size_t fallback_count_ = 0;
   // The working data directories of the last completed boot.
   std::set<std::string> booted_paths_;
