@@ -141,10 +141,14 @@ Result<> NodeRuntime::wait_until_caught_up(Duration timeout) {
   });
 }
 
-Result<> NodeRuntime::release_storage() {
+Result<> NodeRuntime::release_storage(bool has_successor) {
   admin_server_->stop_accepting();
-  return wait_for_call<void>(kCallTimeout,
-                             [](Node& node, auto on_done) { node.release_storage(on_done); });
+  // The release can start the first write to a hung disk, and only one of several disks can fail.
+  const NodeOptions& options = config_.options;
+  const bool awaits_disk_failure = has_successor && options.data_directories.size() > 1;
+  return wait_for_call<void>(
+      kCallTimeout + (awaits_disk_failure ? options.disk_failure_timeout : Duration{}),
+      [](Node& node, auto on_done) { node.release_storage(on_done); });
 }
 
 void NodeRuntime::prepare_to_exit() {
@@ -159,7 +163,7 @@ void NodeRuntime::prepare_to_exit() {
   log_failure(wait_for_call<void>(kDrainTimeout, [](Node& node, auto on_done) {
     node.export_connections([](ExportedConnection /*connection*/) {}, on_done);
   }));
-  log_failure(release_storage());
+  log_failure(release_storage(false));
 }
 
 // Runs no destructor: freeing the heap would take a core from the successor while its primaries

@@ -41,8 +41,9 @@ class NodeRuntime final : private NodeEnvironment {
   Result<> prepare_forwarding();
   Result<> drain_primaries();
   Result<> wait_until_caught_up(Duration timeout);
-  // Also stops accepting admin connections.
-  Result<> release_storage();
+  // Also stops accepting admin connections. With has_successor, it waits until a hung disk has
+  // failed.
+  Result<> release_storage(bool has_successor);
   // Moves primaries and clients to other nodes before an exit that has no successor.
   void prepare_to_exit();
   // Requires that a successor has the storage and the clients.

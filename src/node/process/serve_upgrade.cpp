@@ -54,7 +54,7 @@ class Upgrade {
   // Returns an error only if the node has ended up with no process although it should run.
   Result<> perform_takeover() {
     report_progress("starting the new process");
-    TRY(runtime_.release_storage());
+    TRY(runtime_.release_storage(true));
     const BuildInfo build = successor_->get_hello().build;
     // A group can have stalled since the permit was granted.
     const Result<> readable = check_successor_reads_files();
