@@ -94,9 +94,10 @@ Result<> check_node_record(const NodeRecord& node, const DirectoryOptions& optio
 
 Result<> read_node_table(io::Disk& disk, DataDirectory& directory, ReadErrors& errors) {
   const DirectoryOptions& options = directory.options;
-  // Older versions are decoded so that check_node_record can give the next step.
+  // Older versions are decoded so that check_node_record can give the next step. Only slot 0 is
+  // ever written.
   const std::vector<OpenedSlot> slots =
-      TRY(directory.node_table->read_slots(disk, {.max = options.support.versions.max}, errors));
+      TRY(directory.node_table->read_slots(disk, {.max = options.support.versions.max}, errors, 1));
   const auto& content = slots[0].content ? slots[0].content : slots[0].unconfirmed_content;
   if (!content || !std::holds_alternative<NodeRecord>(*content)) {
     // A single copy is enough to boot, and it may be the unreadable one.

@@ -86,7 +86,8 @@ std::string RecordTable::get_copy_path(std::size_t copy) const {
 
 Result<std::vector<OpenedSlot>> RecordTable::read_slots(io::Disk& disk,
                                                         format::VersionRange versions,
-                                                        ReadErrors& errors) {
+                                                        ReadErrors& errors,
+                                                        std::uint32_t used_slot_count) {
   std::array<Buffer, kCopyCount> files;
   std::size_t size = 0;
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
@@ -98,7 +99,8 @@ Result<std::vector<OpenedSlot>> RecordTable::read_slots(io::Disk& disk,
     const SlotCopies copies = TRY(decode_copies(files, index, versions));
     slots[index] = choose_copy(copies, index);
     // Any pair has every completed write, so only a slot without one needs an unreadable copy.
-    if (!slots[index].content) TRY(check_slot_is_lost(copies, index, errors));
+    if (!slots[index].content && index < used_slot_count)
+      TRY(check_slot_is_lost(copies, index, errors));
   }
   return slots;
 }

@@ -63,9 +63,11 @@ class RecordTable {
       : prefix_(std::move(prefix)), table_id_(table_id), witness_(std::move(witness)) {}
 
   // Reads all copies and changes no byte. Fails if any intact copy has an unreadable version, or if
-  // the files belong to another table. Returns kIo if a slot needs an unreadable copy for a pair.
+  // the files belong to another table. Returns kIo if a slot below used_slot_count needs an
+  // unreadable copy for a pair.
   Result<std::vector<OpenedSlot>> read_slots(io::Disk& disk, format::VersionRange versions,
-                                             ReadErrors& errors);
+                                             ReadErrors& errors,
+                                             std::uint32_t used_slot_count = UINT32_MAX);
   // The number of copies in which read_slots found a damaged slot.
   std::size_t count_damaged_copies() const;
   // Makes repair_copies remove the slots from slot_count onwards, which an interrupted growth left.
