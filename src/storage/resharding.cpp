@@ -71,8 +71,10 @@ Result<> move_replica_directories(io::Disk& disk, const DataDirectory& directory
     const bool is_unused =
         shard_path !=
         get_shard_path(directory.options.path, get_shard_index(*group, directory.node.shard_count));
+    // An unused directory of an earlier change can have the name that this one has just assigned.
+    const bool is_name_taken = name.find('.') != std::string::npos && disk.list_directory(path);
     TRY(disk.rename_path(fmt::format("{}/{}", shard_path, name),
-                         is_unused ? make_unused_path(disk, path) : path));
+                         is_unused || is_name_taken ? make_unused_path(disk, path) : path));
   }
   return {};
 }
