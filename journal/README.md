@@ -360,10 +360,13 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [488](bug-488-fenced-consumer-without-report.md): consumers stall while a new primary cannot reach the control primary.
 - [489](bug-489-new-topic-beside-stalled-disk.md): a stalled disk hides new topics, and blocks the reuse of a name (open).
 - [490](bug-490-node-record-written-after-release.md): a predecessor overwrote the node record of its successor.
-- [491](bug-491-upgrade-beside-hung-disk.md): `node upgrade` beside an idle hung disk ends the node (open).
-- [492](bug-492-repair-stalls-after-read-errors.md): a repair does not finish after read errors (open).
-- [493](bug-493-no-boot-after-shard-count-change.md): a simulated node does not boot after a change of `shard_count` (open).
+- [491](bug-491-upgrade-beside-hung-disk.md): `node upgrade` beside an idle hung disk ended the node.
+- [492](bug-492-repair-stalls-after-read-errors.md): a repair repeated one chunk forever.
+- [493](bug-493-no-boot-after-shard-count-change.md): the simulator skipped the fallbacks of a changed `shard_count`.
+- [494](bug-494-full-wal-after-record-rollback.md): a rollback of the durable records leaves the WAL without space (open).
 - [495](bug-495-commit-above-size-limit.md): the mirror and `group undelete` exceeded the size limit of a commit.
+- [496](bug-496-two-bad-node-records.md): two bad copies of the node record stopped every boot.
+- [497](bug-497-unused-directory-collision.md): two unused directories got the same name.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.

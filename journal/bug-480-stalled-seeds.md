@@ -23,5 +23,5 @@ In seeds 1070099 and 2013150 a node has rebooted while another member has lost i
 
 ## Release 1.5.0
 
-Of seeds 6,000,000 to 6,199,999, three fail: bugs [492](bug-492-repair-stalls-after-read-errors.md) and [493](bug-493-no-boot-after-shard-count-change.md). Seed 5087381 fails too, with two
-members that wait for a proof of freshness. It was not traced, and may be bug 410.
+Of seeds 6,000,000 to 6,199,999, three failed at `a61dc20e`: bugs [492](bug-492-repair-stalls-after-read-errors.md) and [493](bug-493-no-boot-after-shard-count-change.md). Seed 5087381 fails too, with two
+members that wait for a proof of freshness. That is [bug 494](bug-494-full-wal-after-record-rollback.md).
