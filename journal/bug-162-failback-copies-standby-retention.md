@@ -13,6 +13,8 @@
 - **Second fix:** the `failback` tester found two defects. The first fix compared the target's requested limit, so after a mistaken `--config` was undone
   within its delay, the next mirror set it again and records were deleted. It also had one flag for both limits, so a standby with a higher
   `retention.bytes` never got a shorter `retention.ms`. Now `--config` ends the protection only if a mirror runs after its delay, with the source's limit unchanged or higher.
-- **What remains** (same tester, an expected failure): 1.4.0 counts no promotions, so the keys of an earlier failback survive one in each partition that has had
-  no record since. One such partition ends the protection of its topic. `--config` with the original's limits avoids it. No fix was tried; one could
-  require a `promotion_count`, and the key in every partition.
+- **Third fix** (same tester): 1.4.0 counts no promotions, so the keys of an earlier failback survived one in each partition that had had no record since.
+  Stored keys now count only with a `promotion_count`. So for a target of 1.4.0, a limit that was lowered while no mirror ran is named, and needs `--config` once.
+- **What remains** (an expected failure): the count is stored under 1.5.0, the cluster is rolled back, 1.4.0 both promotes and demotes the topic, and no mirror
+  copies into it before the next upgrade. The count is then unchanged. Distrusting every progress that trails the partition's end would cover such a topic if it
+  got a record, but also every mirror that was killed under load. That was not tried.

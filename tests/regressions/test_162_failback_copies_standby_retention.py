@@ -2,9 +2,10 @@
 
 import pytest
 
-from harness.commands import wait_until
+from harness.commands import VRLOG, wait_until
 from harness.symptoms import check_symptom
 from mirroring import TOPIC, Follower, run_mirror
+from regressions.formats import restart_with_binary, revert_to_format
 from release_binaries import get_binary
 
 LONG_LIMIT = "900000000"
@@ -89,13 +90,13 @@ def test_higher_limit_protects_only_its_own_key(start_cluster, key, other_key):
     assert read_limit(original, other_key) == LONG_LIMIT
 
 
-@pytest.mark.known_bug(162)
-def test_promotion_under_older_release_ends_the_copying_of_shorter_limits(start_cluster):
-    def switch_primary(source, target, *mirror_arguments):
-        source.run_admin("topic", "demote", TOPIC)
-        run_mirror(source, target, *mirror_arguments)
-        target.run_admin("topic", "promote", TOPIC)
+def switch_primary(source, target, *mirror_arguments):
+    source.run_admin("topic", "demote", TOPIC)
+    run_mirror(source, target, *mirror_arguments)
+    target.run_admin("topic", "promote", TOPIC)
 
+
+def test_promotion_under_older_release_ends_the_copying_of_shorter_limits(start_cluster):
     original = start_cluster(1, "--binary", get_binary("1.4.0"))
     standby = start_cluster(1, record_deletion_delay="0s")
     original.create_topic(TOPIC, 1, 1, {"retention.ms": LONG_LIMIT})
@@ -103,6 +104,22 @@ def test_promotion_under_older_release_ends_the_copying_of_shorter_limits(start_
     switch_primary(original, standby)
     switch_primary(standby, original)
     switch_primary(original, standby, f"--config=retention.ms={SHORT_LIMIT}")
+    wait_for_enforced_limits(standby)
+    notices = run_mirror(standby, original).stderr
+    assert read_limit(original) == LONG_LIMIT
+    assert "the lower retention.ms is not copied" in notices
+
+
+@pytest.mark.known_bug(162)
+def test_promotion_during_a_rollback_ends_the_copying_of_shorter_limits(start_cluster):
+    original, standby = fail_over(start_cluster)
+    revert_to_format(original, 6)
+    standby.run_admin("topic", "demote", TOPIC)
+    run_mirror(standby, original)
+    restart_with_binary(original, get_binary("1.4.0"))
+    original.run_admin("topic", "promote", TOPIC)
+    switch_primary(original, standby, f"--config=retention.ms={SHORT_LIMIT}")
+    restart_with_binary(original, VRLOG)
     wait_for_enforced_limits(standby)
     run_mirror(standby, original)
     limit = read_limit(original)

@@ -146,7 +146,8 @@ Result<ProgressMap> ProgressTracker::resume_partitions(const TopicSizes& topics,
         !TRY(is_current(id, progress)))
       continue;
     resumed.emplace(id, progress);
-    if (progress.followed_retention_keys &&
+    // Without a promotion_count, the keys may precede a promotion.
+    if (progress.followed_retention_keys && progress.promotion_count &&
         progress.promotion_count == context_.promotion_counts.at(id.topic))
       followed_retention_keys_.at(id.topic).merge(std::set(*progress.followed_retention_keys));
   }
