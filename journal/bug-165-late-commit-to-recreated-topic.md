@@ -7,6 +7,19 @@
   [an undelete](bug-255-undelete-under-a-used-name.md). The error is `FENCED_LEADER_EPOCH`.
 - **Test:** `tests/regressions/test_165_late_commit_to_recreated_topic.py`.
 - **Cost:** A consumer that follows the recreation can get that error until it has read a new record.
-- **What remains:** Formats below 7, commits without an epoch, and a topic that was purged first, which is an expected failure. After a purge the name is forgotten. Every later
-  topic would have to refuse low epochs, also those that a consumer brings from another cluster. That was not tried.
-  The tester also showed that an undelete has no such protection if 1.4.0 deleted the topic that it replaces, and that one was purged. Only a live successor marks its predecessors.
+
+## After a purge or a rename
+
+- **Found by** the `takeovers` tester, and for `undelete --as` by the `clients` tester.
+- **Cause:** Both left no record of the name.
+- **Fix:** A hidden setting of the control topic holds the CRC-32C of the last 256 released names, in every format. It changes in the delta that removes the topic.
+  A new topic with such a name refuses lower epochs. Other names accept them, because a consumer can bring them from another cluster. So does a topic that a
+  mirror creates, unless a deleted or renamed topic of its name still exists. The mirror's own commits have no epoch.
+- **The same mistake elsewhere:** An undelete did not notice a replaced topic that 1.4.0 had deleted, once that was purged. The purge now marks the predecessors too.
+- **Cost:** Up to 2.3 KB in the metadata, and in the delta of each purge.
+
+## What remains
+
+- Formats below 7, and a purge by 1.4.0.
+- A commit without an epoch, which is the expected failure. Its bytes equal those of a valid commit.
+- A name that precedes the last 256, and a topic that a mirror creates after a purge.

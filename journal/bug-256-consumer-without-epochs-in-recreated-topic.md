@@ -18,3 +18,10 @@ This holds while a new topic starts at offset 0, as in Kafka. It also covers a t
 
 A new topic could avoid both by starting above the old one's end. That was rejected on paper: a mirror target must have its source's offsets,
 the end is unknown after `--purge --force`, and a consumer that lagged would get a gap or the reset of point 2.
+
+## A position from a commit without an epoch
+
+The `clients` tester showed the same skip with librdkafka 2.16, in 6 of 6 runs. `group reset` and the mirror commit no leader epoch, so a consumer that starts
+at such a commit has none until it reads a record. This case could be fixed, but that was not tried, for lack of time. The tools would have to commit the epoch of the
+record before the offset: a higher one would stop librdkafka's automatic commits, as in [bug 261](bug-261-revert-lowers-record-epochs.md).
+`test_reset_commits_a_leader_epoch` is its expected failure.

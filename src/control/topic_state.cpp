@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "base/checksum.h"
 #include "control/text.h"
 
 namespace vrlog::control {
@@ -13,10 +14,12 @@ constexpr const char* kVersionKey = "@deleted.version";
 constexpr const char* kRemainingTimeKey = "@deleted.remaining.ms";
 constexpr const char* kFencedNodesKey = "@deleted.fenced.nodes";
 constexpr const char* kStoppedKey = "@deleted.stopped";
+constexpr const char* kLeaderEpochKey = "@deleted.leader.epoch";
 constexpr const char* kDisplacedReplicasKey = "@displaced.replicas";
 constexpr const char* kSharedNameKey = "@shared.name";
 constexpr const char* kSharedEpochsKey = "@shared.epochs";
 constexpr const char* kRenamedKey = "@renamed";
+constexpr const char* kReleasedNamesKey = "@released.names";
 
 std::string make_previous_key(std::string_view name) { return fmt::format("@previous.{}", name); }
 
@@ -43,6 +46,17 @@ std::set<Id> load_ids(const TopicSettings& settings, const std::string& key) {
   return ids;
 }
 
+std::string hash_name(std::string_view name) {
+  return fmt::format("{:08x}", compute_crc32c(to_bytes(name)));
+}
+
+// Returns the oldest first.
+std::vector<std::string> load_released_name_hashes(const TopicSettings& control_settings) {
+  const auto found = control_settings.find(kReleasedNamesKey);
+  if (found == control_settings.end()) return {};
+  return absl::StrSplit(found->second, ',');
+}
+
 }  // namespace
 
 std::string make_deleted_name_prefix(std::string_view name) {
@@ -59,20 +73,24 @@ std::optional<TopicDeletion> load_deletion(const TopicSettings& settings) {
   const std::optional<std::int64_t> version = find_integer(settings, kVersionKey);
   const std::optional<std::int64_t> remaining_ms = find_integer(settings, kRemainingTimeKey);
   if (!version || !remaining_ms) return std::nullopt;
+  const std::int64_t leader_epoch = find_integer(settings, kLeaderEpochKey).value_or(0);
   return TopicDeletion{.version = static_cast<std::uint64_t>(*version),
                        .remaining_time = std::chrono::milliseconds(*remaining_ms),
                        .fenced_nodes = load_ids<NodeId>(settings, kFencedNodesKey),
-                       .has_stopped = settings.contains(kStoppedKey)};
+                       .has_stopped = settings.contains(kStoppedKey),
+                       .leader_epoch = LeaderEpoch{static_cast<std::int32_t>(leader_epoch)}};
 }
 
 void store_deletion(const std::optional<TopicDeletion>& deletion, TopicSettings& settings) {
-  for (const char* key : {kVersionKey, kRemainingTimeKey, kFencedNodesKey, kStoppedKey})
+  for (const char* key :
+       {kVersionKey, kRemainingTimeKey, kFencedNodesKey, kStoppedKey, kLeaderEpochKey})
     settings.erase(key);
   if (!deletion) return;
   settings[kVersionKey] = std::to_string(deletion->version);
   settings[kRemainingTimeKey] = std::to_string(deletion->remaining_time.count());
   if (!deletion->fenced_nodes.empty())
     settings[kFencedNodesKey] = join_values(deletion->fenced_nodes, ",");
+  settings[kLeaderEpochKey] = std::to_string(deletion->leader_epoch.value);
   if (deletion->has_stopped) settings[kStoppedKey] = "true";
 }
 
@@ -99,9 +117,30 @@ void store_shared_epochs(bool has_shared_epochs, TopicSettings& settings) {
   if (has_shared_epochs) settings[kSharedEpochsKey] = "true";
 }
 
-bool load_renamed(const TopicSettings& settings) { return settings.contains(kRenamedKey); }
+std::optional<std::string> load_previous_name(const TopicSettings& settings) {
+  const auto found = settings.find(kRenamedKey);
+  return found == settings.end() ? std::nullopt : std::optional(found->second);
+}
 
-void mark_renamed(TopicSettings& settings) { settings[kRenamedKey] = "true"; }
+void store_previous_name(std::string_view name, TopicSettings& settings) {
+  settings[kRenamedKey] = name;
+}
+
+bool has_released_name(const TopicSettings& control_settings, std::string_view name) {
+  return std::ranges::count(load_released_name_hashes(control_settings), hash_name(name)) > 0;
+}
+
+void add_released_names(const std::vector<std::string_view>& names,
+                        TopicSettings& control_settings) {
+  std::vector<std::string> hashes = load_released_name_hashes(control_settings);
+  for (const std::string_view name : names) {
+    std::string hash = hash_name(name);
+    std::erase(hashes, hash);
+    if (hashes.size() >= kMaxReleasedNameCount) hashes.erase(hashes.begin());
+    hashes.push_back(std::move(hash));
+  }
+  control_settings[kReleasedNamesKey] = join_values(hashes, ",");
+}
 
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name) {
   const std::int64_t limit = get_integer_setting(settings, name);

@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -25,6 +26,8 @@ struct TopicDeletion {
   std::set<NodeId> fenced_nodes;
   // No group of the topic can serve a client, so its name may be reused.
   bool has_stopped = false;
+  // The highest known one of its partitions, as last committed. Release 1.4 does not store it.
+  LeaderEpoch leader_epoch;
 
   bool is_purged() const { return remaining_time <= 0ms; }
   bool operator==(const TopicDeletion&) const = default;
@@ -48,9 +51,16 @@ void mark_shared_name(TopicSettings& settings);
 // Whether such a topic may have used the same leader epochs, since this one was last deleted.
 bool load_shared_epochs(const TopicSettings& settings);
 void store_shared_epochs(bool has_shared_epochs, TopicSettings& settings);
-// Whether the topic has had another name.
-bool load_renamed(const TopicSettings& settings);
-void mark_renamed(TopicSettings& settings);
+// The name that the topic had before its last rename, if any.
+std::optional<std::string> load_previous_name(const TopicSettings& settings);
+void store_previous_name(std::string_view name, TopicSettings& settings);
+
+// The settings of kControlTopic hold a checksum of each of the last names that a purge or a rename
+// has released. The limit bounds the size of that topic's definition, which is never split.
+inline constexpr std::size_t kMaxReleasedNameCount = 256;
+bool has_released_name(const TopicSettings& control_settings, std::string_view name);
+void add_released_names(const std::vector<std::string_view>& names,
+                        TopicSettings& control_settings);
 
 // Returns the limit that partitions apply now for "retention.ms" or "retention.bytes".
 std::int64_t get_enforced_limit(const TopicSettings& settings, std::string_view name);

@@ -5,6 +5,8 @@ from kafka import KafkaConsumer, TopicPartition
 
 from harness.symptoms import check_symptom
 from regressions.appends import append_values
+from regressions.test_255_undelete_under_a_used_name import (CommittedOffsetRequest,
+                                                             call_until_accepted, commit_position)
 
 
 @pytest.mark.known_bug(256, is_race=True)
@@ -21,3 +23,18 @@ def test_kafka_python_skips_no_record(start_fault_cluster, request):
     append_values(cluster, 1, [b"first", b"second"])
     with check_symptom():
         assert next(consumer).value == b"first"
+
+
+@pytest.mark.known_bug(256)
+def test_reset_commits_a_leader_epoch(start_fault_cluster, connect_client):
+    """Without one, librdkafka does not validate the position after a recreation."""
+    cluster = start_fault_cluster(1, 1, 1)
+    append_values(cluster, 1, [b"old"])
+    client = connect_client(cluster, 1)
+    commit_position(client, "events", 0, -1)
+    cluster.run_client("group", "reset", "billing", "--topic", "events", "--to", "latest")
+    request = CommittedOffsetRequest("billing", [("events", [0])])
+    _, offset, epoch, _, _ = call_until_accepted(client, request, -1)
+    assert offset == 1
+    with check_symptom():
+        assert epoch >= 0

@@ -85,7 +85,7 @@ Result<Json> delete_topic(ClusterView& view, const Arguments& arguments) {
   if (TRY(arguments.get_value("dry_run", false))) return json;
   for (const auto& topic : topics) {
     if (is_forced) {
-      remove_topic(view, topic->id);
+      remove_topics(view, {topic->id});
     } else {
       schedule_purge(view, *topic, purge_delay);
     }

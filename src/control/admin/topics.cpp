@@ -116,7 +116,7 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
     }
   }
   if (!is_dry_run) {
-    for (const TopicId id : purged_topics) remove_topic(view, id);
+    remove_topics(view, purged_topics);
     view.change_metadata(std::move(delta));
   }
   return make_topic_json(view, topic, partition_count);
@@ -195,11 +195,7 @@ Result<Json> create_topic(ClusterView& view, const Arguments& arguments) {
     TRY(check_mirror_format(view, topic));
     store_mirror_state(MirrorState::kTarget, topic.settings);
   }
-  // Refuses the late commits of consumers that have read the deleted topic.
-  if (view.can_use_format(kFirstMinRecordEpochVersion) &&
-      topic.format_version >= kFirstMinRecordEpochVersion &&
-      !list_deleted_topics(metadata, name).empty())
-    topic.min_record_epoch = topic.min_leader_epoch;
+  if (should_refuse_lower_epochs(view, topic)) topic.min_record_epoch = topic.min_leader_epoch;
   TRY(apply_arguments(view, arguments, topic));
   const std::uint32_t partition_count =
       TRY(arguments.get_value<std::uint32_t>("partitions", get_default_partition_count(metadata)));

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "control/leader_table.h"
 #include "control/metadata.h"
 #include "control/options.h"
 #include "control/policy/topic_timers.h"
@@ -116,6 +117,8 @@ class ClusterView {
   // The default target of the latest revert of the cluster. Its first step changes that default.
   std::optional<FormatVersion> default_revert_version;
   TopicTimers topic_timers;
+  // Also has the leaders that this node knew before it became the primary. May be null.
+  const LeaderTable* leaders = nullptr;
   // The moves of the running rebalance that have not started. A new primary plans them again.
   std::optional<std::vector<Move>> pending_moves;
 

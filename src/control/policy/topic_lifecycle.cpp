@@ -16,13 +16,21 @@ constexpr std::int32_t kLeaderEpochMargin = 100;
 // Leaves half of the range to view changes.
 constexpr LeaderEpoch kMaxMinLeaderEpoch{INT32_MAX / 2};
 
-LeaderEpoch get_unused_leader_epoch(const ClusterView& view, const Topic& topic) {
+// A new control primary has no report of a partition until that has a primary.
+LeaderEpoch get_highest_leader_epoch(const ClusterView& view, const Topic& topic) {
   LeaderEpoch epoch = topic.min_leader_epoch;
-  for (std::uint32_t index = 0; index < topic.partitions.size(); ++index) {
-    if (const GroupObservation* report = view.find_last_report({topic.id, index}))
+  if (topic.config.deletion) epoch = std::max(epoch, topic.config.deletion->leader_epoch);
+  for (GroupId group{topic.id}; group.partition < topic.partitions.size(); ++group.partition) {
+    if (const GroupObservation* report = view.find_last_report(group))
       epoch = std::max(epoch, report->leader_epoch);
+    if (const LeaderInfo* leader = view.leaders ? view.leaders->find_leader(group) : nullptr)
+      epoch = std::max(epoch, leader->leader_epoch);
   }
-  return std::min(epoch + kLeaderEpochMargin, kMaxMinLeaderEpoch);
+  return epoch;
+}
+
+LeaderEpoch get_unused_leader_epoch(const ClusterView& view, const Topic& topic) {
+  return std::min(get_highest_leader_epoch(view, topic) + kLeaderEpochMargin, kMaxMinLeaderEpoch);
 }
 
 // Returns the minimum for all names once topic has left its name. Empty below its format version.
@@ -31,14 +39,15 @@ std::optional<LeaderEpoch> find_next_min_leader_epoch(const ClusterView& view, c
   return std::max(view.get_metadata().min_leader_epoch, get_unused_leader_epoch(view, topic));
 }
 
-bool can_topic_use_format(const ClusterView& view, const Topic& topic, FormatVersion version) {
+bool can_topic_use_format(const ClusterView& view, const TopicDefinition& topic,
+                          FormatVersion version) {
   return view.can_use_format(version) && topic.format_version >= version;
 }
 
-// The metadata records neither the name of a removed topic nor the earlier name of a renamed one.
+// Release 1.4 records no name that a removal or a rename has released, and later ones not all.
 bool has_forgotten_names(const ClusterMetadata& metadata) {
   const auto known_count = std::ranges::count_if(metadata.topics, [](const auto& entry) {
-    return !entry.second->is_internal() && !load_renamed(entry.second->settings);
+    return !entry.second->is_internal() && !load_previous_name(entry.second->settings);
   });
   return std::cmp_less(known_count, metadata.next_topic_id.value - kFirstUserTopic.value);
 }
@@ -62,21 +71,44 @@ void rename_topic(ClusterView& view, TopicDefinition topic, std::string name) {
   view.change_metadata({.topics = {topic, placeholder}, .deleted_topics = {placeholder.id}});
 }
 
-void change_deletion(ClusterView& view, TopicDefinition topic, const TopicDeletion& deletion) {
-  store_deletion(deletion, topic.settings);
-  view.change_metadata({.topics = {std::move(topic)}});
+TopicDefinition make_deleted_definition(const ClusterView& view, const Topic& topic,
+                                        TopicDeletion deletion) {
+  deletion.leader_epoch = get_highest_leader_epoch(view, topic);
+  TopicDefinition deleted = topic;
+  store_deletion(deletion, deleted.settings);
+  return deleted;
 }
 
-// Precedes the deletion of live_topic. A node that boots after its purge would not know that it has
-// had the name of those topics.
-void mark_deleted_predecessors(ClusterView& view, const Topic& live_topic) {
-  for (const auto& topic : list_deleted_topics(view.get_metadata(), live_topic.name)) {
-    if (topic->config.deletion->is_purged()) continue;
+void change_deletion(ClusterView& view, const Topic& topic, const TopicDeletion& deletion) {
+  view.change_metadata({.topics = {make_deleted_definition(view, topic, deletion)}});
+}
+
+// Precedes the deletion of successor, and its removal, because release 1.4 may have deleted it. A
+// node that boots after its purge would not know that it has had the name of those topics.
+void mark_deleted_predecessors(ClusterView& view, const Topic& successor) {
+  const std::optional<TopicDeletion>& deletion = successor.config.deletion;
+  for (const auto& topic :
+       list_deleted_topics(view.get_metadata(), get_original_name(successor.name))) {
+    if (topic->config.deletion->is_purged() ||
+        (deletion && topic->config.deletion->version >= deletion->version))
+      continue;
     TopicDefinition marked = *topic;
     mark_shared_name(marked.settings);
     store_shared_epochs(true, marked.settings);
     if (marked.settings != topic->settings) view.change_metadata({.topics = {std::move(marked)}});
   }
+}
+
+// Returns the delta that records the names of topics, which no topic shows after their removal or
+// renaming.
+MetadataDelta make_released_names_delta(const ClusterMetadata& metadata,
+                                        const std::vector<TopicId>& topics) {
+  std::vector<std::string_view> names;
+  names.reserve(topics.size());
+  for (const TopicId id : topics) names.push_back(get_original_name(metadata.topics.at(id)->name));
+  TopicDefinition control_topic = *metadata.find_topic(kControlTopic);
+  add_released_names(names, control_topic.settings);
+  return {.topics = {std::move(control_topic)}};
 }
 
 void advance_run_time(ClusterView& view) {
@@ -207,9 +239,7 @@ void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay)
   TopicDeletion deletion = topic.config.deletion.value_or(TopicDeletion{.version = version.value});
   deletion.remaining_time = std::chrono::ceil<std::chrono::milliseconds>(purge_delay);
   if (topic.config.deletion) return change_deletion(view, topic, deletion);
-  TopicDefinition deleted = topic;
-  store_deletion(deletion, deleted.settings);
-  rename_topic(view, std::move(deleted),
+  rename_topic(view, make_deleted_definition(view, topic, deletion),
                fmt::format("{}{}", make_deleted_name_prefix(topic.name), topic.id));
 }
 
@@ -230,10 +260,11 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
   TopicDefinition restored = topic;
   const bool is_renamed = name != get_original_name(topic.name);
   if (is_renamed) {
-    mark_renamed(restored.settings);
+    store_previous_name(get_original_name(topic.name), restored.settings);
+    MetadataDelta delta = make_released_names_delta(view.get_metadata(), {topic.id});
     // The next topic of the old name starts above the epochs of this one.
-    if (const std::optional<LeaderEpoch> epoch = find_next_min_leader_epoch(view, topic))
-      view.change_metadata({.min_leader_epoch = epoch});
+    delta.min_leader_epoch = find_next_min_leader_epoch(view, topic);
+    view.change_metadata(std::move(delta));
   }
   restored.min_leader_epoch = get_min_leader_epoch(view, name);
   if (can_topic_use_format(view, topic, kFirstMinRecordEpochVersion) &&
@@ -244,14 +275,31 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
   rename_topic(view, std::move(restored), name);
 }
 
-void remove_topic(ClusterView& view, TopicId topic) {
-  const std::shared_ptr<const Topic> removed = view.get_metadata().topics.at(topic);
-  if (!removed->config.deletion) mark_deleted_predecessors(view, *removed);
-  log_info("event=topic_removed topic={:?}", removed->name);
-  view.topic_timers.deletions.erase(topic);
-  MetadataDelta delta{.deleted_topics = {topic}};
-  delta.min_leader_epoch = find_next_min_leader_epoch(view, *removed);
-  view.change_metadata(std::move(delta));
+void remove_topics(ClusterView& view, const std::vector<TopicId>& topics) {
+  if (topics.empty()) return;
+  // The first removal records all names.
+  MetadataDelta delta = make_released_names_delta(view.get_metadata(), topics);
+  for (const TopicId topic : topics) {
+    const std::shared_ptr<const Topic> removed = view.get_metadata().topics.at(topic);
+    mark_deleted_predecessors(view, *removed);
+    log_info("event=topic_removed topic={:?}", removed->name);
+    view.topic_timers.deletions.erase(topic);
+    delta.deleted_topics = {topic};
+    delta.min_leader_epoch = find_next_min_leader_epoch(view, *removed);
+    view.change_metadata(std::exchange(delta, {}));
+  }
+}
+
+bool should_refuse_lower_epochs(const ClusterView& view, const TopicDefinition& topic) {
+  const ClusterMetadata& metadata = view.get_metadata();
+  if (!can_topic_use_format(view, topic, kFirstMinRecordEpochVersion)) return false;
+  if (!list_deleted_topics(metadata, topic.name).empty()) return true;
+  if (!has_released_name(metadata.find_topic(kControlTopic)->settings, topic.name)) return false;
+  // A copy's consumers can have the epochs of its source, and a purge may be long ago.
+  return load_mirror_state(topic.settings) == MirrorState::kNone ||
+         std::ranges::any_of(metadata.topics, [&](const auto& entry) {
+           return load_previous_name(entry.second->settings) == topic.name;
+         });
 }
 
 LeaderEpoch get_min_leader_epoch(const ClusterView& view, std::string_view name) {
@@ -289,7 +337,7 @@ void advance_deletions(ClusterView& view) {
       change_deletion(view, *topic, deletion);
     }
   }
-  for (const TopicId id : removable_topics) remove_topic(view, id);
+  remove_topics(view, removable_topics);
 }
 
 void advance_topic_lifecycles(ClusterView& view) {

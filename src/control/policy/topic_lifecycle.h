@@ -27,8 +27,11 @@ void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay)
 Result<> check_consumers_can_follow(const ClusterView& view, const Topic& topic,
                                     const std::string& name);
 void restore_topic(ClusterView& view, const Topic& topic, const std::string& name);
-// Removes topic from the metadata, which frees its name even if its groups have not stopped.
-void remove_topic(ClusterView& view, TopicId topic);
+// Removes topics from the metadata, which frees their names even if their groups have not stopped.
+void remove_topics(ClusterView& view, const std::vector<TopicId>& topics);
+// Whether the new topic needs a min_record_epoch, which refuses the late commits of consumers that
+// have read an earlier topic of its name.
+bool should_refuse_lower_epochs(const ClusterView& view, const TopicDefinition& topic);
 
 // Each returns the time that is left, for a deleted topic or one whose retention is delayed.
 Duration get_purge_delay(const ClusterView& view, const Topic& topic);

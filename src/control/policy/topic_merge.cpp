@@ -34,6 +34,7 @@ std::optional<TopicDeletion> merge_deletions(const ClusterView& view, const Clus
     const TopicDeletion deletion = topic->config.deletion.value_or(new_deletion);
     merged.version = std::max(merged.version, deletion.version);
     merged.remaining_time = std::max(merged.remaining_time, deletion.remaining_time);
+    merged.leader_epoch = std::max(merged.leader_epoch, deletion.leader_epoch);
     merged.has_stopped &= deletion.has_stopped;
   }
   return merged;

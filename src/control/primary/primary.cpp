@@ -53,6 +53,7 @@ Primary::Primary(const Dependencies& dependencies, const ClusterMetadata& local_
       broadcast_timer_(loop_.create_timer([this] { broadcast_update(); })) {
   refresh_view();
   view_.control_primary = dependencies.local_node;
+  view_.leaders = &leaders_;
   log_info("event=control_primary_started metadata_version={}", broadcast_version_);
   if (broadcast_version_ == MetadataVersion{}) {
     view_.change_metadata(local_metadata.make_snapshot());
