@@ -185,6 +185,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [170](bug-170-backup-of-decommissioned-node.md): the backup of a decommissioned node supplies no records (open).
 - [171](bug-171-absent-disk-hides-restore.md): a boot that lacks one disk hides a restore of the other (open).
 - [166](bug-166-refill-skips-last-copy.md): a returning disk lost the last intact copy of a range.
+- [172](bug-172-last-copy-in-wal.md): a replica without its checkpoint discarded the last copy of records in its WAL.
 - [167](bug-167-recreated-topic-with-lower-epoch.md): a topic that is recreated under a new control primary gets a lower leader epoch (partly open).
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.

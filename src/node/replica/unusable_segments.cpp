@@ -177,7 +177,9 @@ void UnusableSegments::compare_log() {
   auto on_lineage = [this, on_range](const Result<ExchangeLineages::Reply>& reply) {
     if (!reply && reply.error().code != ErrorCode::kUnsupportedVersion) return stop_pass();
     const Ancestry ancestry = log_.compare_lineage(reply ? reply->lineage : Lineage{});
-    if (ancestry == Ancestry::kShared) return report_verdict(Verdict::kRedundant);
+    // A shared lineage does not prove that the primary can read the records.
+    if (ancestry == Ancestry::kShared && !salvage_reader_)
+      return report_verdict(Verdict::kRedundant);
     if (ancestry == Ancestry::kForked) return report_verdict(Verdict::kDifferent);
     if (!salvage_reader_) return reply ? compare_commit() : report_verdict(Verdict::kUnverified);
     context_.caller.call_replica(primary_, group_, ReadRecords{.start = Offset{INT64_MAX}},
