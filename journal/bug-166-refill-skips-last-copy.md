@@ -12,3 +12,4 @@
   - Skipping only in the transfer of a lagging member, which is the second case.
 - **Test:** `tests/regressions/test_166_refill_skips_last_copy.py`.
 - **Cost:** If no member has an intact copy of a range, a refill or a state transfer waits until retention or DeleteRecords removes it. That is bug 420 again.
+- **Remains:** In the second case, the member keeps its entries and the cluster is unhealthy, but those entries do not repair the others. Only the tester's script ran that case.
