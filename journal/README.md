@@ -187,6 +187,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [166](bug-166-refill-skips-last-copy.md): a returning disk lost the last intact copy of a range.
 - [172](bug-172-last-copy-in-wal.md): a replica without its checkpoint discarded the last copy of records in its WAL.
 - [167](bug-167-recreated-topic-with-lower-epoch.md): a topic that is recreated under a new control primary gets a lower leader epoch (partly open).
+- [168](bug-168-salvage-after-catch-up.md): salvage omits the records of a catch-up after a restart (open).
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
