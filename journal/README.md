@@ -188,6 +188,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [172](bug-172-last-copy-in-wal.md): a replica without its checkpoint discarded the last copy of records in its WAL.
 - [167](bug-167-recreated-topic-with-lower-epoch.md): a topic that is recreated under a new control primary gets a lower leader epoch (partly open).
 - [168](bug-168-salvage-after-catch-up.md): salvage omits the records of a catch-up after a restart (open).
+- [169](bug-169-removal-skips-later-records.md): a removal did not read back the records that were appended while it waited.
 - [201](bug-201-throttled-batch-order.md): A quota and a change of leader reorder acknowledged records.
 - [202](bug-202-client-link-outage-order.md): A batch that an outage of the client's link delayed is stored behind later ones.
 - [203](bug-203-batch-overtakes-lost-batch.md): A batch is stored although its predecessor was lost between two nodes.
@@ -370,6 +371,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [495](bug-495-commit-above-size-limit.md): the mirror and `group undelete` exceeded the size limit of a commit.
 - [496](bug-496-two-bad-node-records.md): two bad copies of the node record stopped every boot.
 - [497](bug-497-unused-directory-collision.md): two unused directories got the same name.
+- [4003](bug-4003-permit-counts-down-member.md): during a digest mismatch, restart permits counted a member that was down.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
@@ -402,6 +404,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [531](bug-531-permit-after-forgotten-mismatch.md): a change of primary let a roll continue past a digest mismatch.
 - [533](bug-533-boot-positions-keep-first-format.md): a joining node kept `boot-positions.frame` at format 1.
 - [534](bug-534-checksum-reads-beyond-range.md): the checksum of a short range read up to 1 MiB.
+- [535](bug-535-survivor-beside-empty-disks.md): the last survivor of a sealed partition was decommissioned without `--force` (partly open).
 - [536](bug-536-verify-during-disk-move.md): `cluster verify` times out while replicas move between disks (open).
 - [530](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
 - [532](bug-532-divergent-build-is-reinstalled.md): a node that was rolled back could return to a divergent build (partly open).

@@ -39,7 +39,8 @@ std::string find_group_blocker(const ClusterView& view, GroupId group, NodeId no
     if (member.node == node) continue;
     if (has_permit(metadata, member.node)) {
       other_holder = member.node;
-    } else if (is_diverged || (report != nullptr && is_in_sync(view, *report, member.node))) {
+    } else if ((is_diverged && !view.is_down(member.node)) ||
+               (report != nullptr && is_in_sync(view, *report, member.node))) {
       ++remaining_count;
     }
   }

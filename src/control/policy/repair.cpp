@@ -105,16 +105,20 @@ bool is_decommissioned(const ClusterView& view, NodeId node) {
   return view.get_metadata().find_node(node)->state == NodeState::kDecommissioned;
 }
 
+// Returns whether node reports that it has lost its member of group.
+bool has_only_learner(const ClusterView& view, NodeId node, GroupId group) {
+  const auto& problems = view.get_observation(node).replica_problems;
+  const auto problem = problems.find(group);
+  return problem != problems.end() && problem->second.starts_with(vsr::kLearnerWaitReason);
+}
+
 // Returns whether group holds consumer offsets, has no primary, and has a member for whose node
 // is_absent is true. The other nodes that still have their members must be no majority.
 bool is_coordinator_lost(const ClusterView& view, GroupId group, auto is_absent) {
   if (group.topic != kConsumerGroupTopic || view.find_serving_report(group) != nullptr)
     return false;
   const auto has_member = [&](NodeId node) {
-    const auto& problems = view.get_observation(node).replica_problems;
-    const auto problem = problems.find(group);
-    return !is_absent(node) &&
-           (problem == problems.end() || !problem->second.starts_with(vsr::kLearnerWaitReason));
+    return !is_absent(node) && !has_only_learner(view, node, group);
   };
   const std::vector<NodeId> nodes = view.get_metadata().find_assignment(group)->list_member_nodes();
   return std::ranges::any_of(nodes, is_absent) &&
@@ -253,11 +257,11 @@ bool can_abandon_replica(const ClusterView& view, GroupId group, NodeId node, bo
   if (is_coordinator_lost(view, group, is_absent)) return is_forced;
   if (!is_immovable(view, group)) return false;
   const ClusterMetadata& metadata = view.get_metadata();
-  return is_forced ||
-         std::ranges::any_of(
-             metadata.find_assignment(group)->list_member_nodes(), [&](NodeId member) {
-               return view.is_up(member) && metadata.find_node(member)->state == NodeState::kActive;
-             });
+  return is_forced || std::ranges::any_of(
+                          metadata.find_assignment(group)->list_member_nodes(), [&](NodeId member) {
+                            return view.is_up(member) && !has_only_learner(view, member, group) &&
+                                   metadata.find_node(member)->state == NodeState::kActive;
+                          });
 }
 
 void finish_decommissions(ClusterView& view, NodeId forced_node) {

@@ -7,13 +7,17 @@ namespace {
 
 // With one call in each reconciliation, a member reads at most 160 MiB/s for a group.
 constexpr std::uint64_t kMaxBytesPerCall = 16 << 20;
+constexpr Duration kMaxLastRoundDuration = 1s;
+// The rounds get no shorter if appends are faster than reads.
+constexpr std::size_t kMaxRoundCount = 4;
 
 }  // namespace
 
 RemovalCheck::RemovalCheck(const ReplicaContext& context, const HostedReplica& replica)
     : context_(context),
       replica_(replica),
-      end_offset_(replica.get_protocol().get_applied_end_offset()) {}
+      end_offset_(replica.get_protocol().get_applied_end_offset()),
+      round_start_time_(context.loop.get_monotonic_time()) {}
 
 bool RemovalCheck::verify_members(const std::vector<format::Member>& new_members,
                                   const std::vector<vsr::ReplicaProgress>& progress) {
@@ -25,7 +29,22 @@ bool RemovalCheck::verify_members(const std::vector<format::Member>& new_members
     if (verify_records(peer.identity)) ++verified_count;
   }
   return verified_count == caught_up_count && 2 * verified_count > new_members.size() &&
-         have_agreed_state(new_members);
+         have_agreed_state(new_members) && !start_next_round();
+}
+
+bool RemovalCheck::start_next_round() {
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  const Offset applied_end = replica_.get_protocol().get_applied_end_offset();
+  if (applied_end == end_offset_ || now - round_start_time_ <= kMaxLastRoundDuration ||
+      round_number_ == kMaxRoundCount) {
+    // A later change of the targets continues this check.
+    round_number_ = 1;
+    return false;
+  }
+  end_offset_ = applied_end;
+  round_start_time_ = now;
+  ++round_number_;
+  return true;
 }
 
 // While state digests differ, only the copies of a minority may be dropped.

@@ -24,14 +24,19 @@ class RemovalCheck {
     bool has_failed = false;
   };
 
+  // Extends the check to the records that were appended during a long round. Returns false if the
+  // finished round was the last.
+  bool start_next_round();
   bool have_agreed_state(const std::vector<format::Member>& new_members) const;
   bool verify_records(const format::Member& member);
   void read_records(const format::Member& member, TransferLimiter::Permit permit);
 
   const ReplicaContext& context_;
   const HostedReplica& replica_;
-  // Later records are written during the check, from entries whose checksums were just verified.
+  // Later records are written during the round, from entries whose checksums were just verified.
   Offset end_offset_;
+  MonotonicTime round_start_time_;
+  std::size_t round_number_ = 1;
   std::map<std::pair<NodeId, Incarnation>, MemberState> members_;
   Lifetime lifetime_;
 };
