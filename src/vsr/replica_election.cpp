@@ -155,8 +155,17 @@ void Replica::step_down_unless_eligible() {
     if (get_leading_view()) leave_normal_status("no majority is reachable");
     return;
   }
-  const NodeId target = leadership_.choose_handover_target(
+  NodeId target = leadership_.choose_handover_target(
       view_.view, candidacy, [this](const Peer& peer) { return is_handover_target(peer); });
+  // A full primary refuses all appends, so any fallback with space is better if a majority can
+  // store them. Only a full primary hands over to an equal candidate, so the view does not return.
+  if (target == NodeId{} && is_disk_full_ &&
+      count_storing_peers(full_disk_commit_) >= membership_.get_majority_size()) {
+    target = leadership_.choose_handover_target(
+        view_.view, Candidacy::kIneligible, [this](const Peer& peer) {
+          return !peer.heartbeat.is_disk_full && is_handover_target(peer);
+        });
+  }
   if (target == NodeId{}) return;
   if (is_disk_stalled()) hit_probe<"vsr.stalled_primary_handover">();
   hand_over_to(target);
