@@ -26,11 +26,38 @@ std::optional<WalPosition> find_damaged_sector(io::Disk& disk, const std::string
   return std::nullopt;
 }
 
+// Whether path has been deleted, or names another file than expected. Other errors prove neither.
+bool is_file_replaced(io::Disk& disk, const std::string& path, io::FileIdentity expected) {
+  const Result<std::unique_ptr<io::File>> file = open_direct_reader(disk, path);
+  return file && (*file == nullptr || (*file)->get_identity().value_or(expected) != expected);
+}
+
+// No boot reads what is written to a WAL that has lost its path, so its disk must fail. The purge
+// first stores the applied entries in checkpoints, because the other members may have the same
+// damage.
+void verify_wal_identity(StoreContext& context, io::DiskQueue& queue, WalReclaimer& reclaimer) {
+  const std::string path = get_wal_path(context.path);
+  const io::FileIdentity expected{context.record.wal_inode, context.record.wal_birth_time_ns};
+  queue.submit_job(
+      [path, expected](io::Disk& disk) { return is_file_replaced(disk, path, expected); },
+      [&context, &reclaimer, path](bool is_replaced) {
+        if (!is_replaced || context.is_stopped()) return;
+        reclaimer.purge_wal([&context, path] {
+          context.listener.handle_fatal_error(
+              make_error(ErrorCode::kIo, "path={} was deleted or replaced while it was open", path)
+                  .value());
+        });
+      });
+}
+
 }  // namespace
 
 void ShardStore::scrub_wal(std::size_t max_size, Function<void(std::size_t)> on_done) {
   const WalGeometry geometry = context_.wal.get_geometry();
-  if (scrub_range_.end == 0) scrub_range_.end = context_.wal.get_durable_position();
+  if (scrub_range_.end == 0) {
+    scrub_range_.end = context_.wal.get_durable_position();
+    verify_wal_identity(context_, *scrub_queue_, reclaimer_);
+  }
   const WalPosition start = std::max(scrub_range_.start, context_.wal.get_tail());
   if (start >= scrub_range_.end || context_.is_closing) {
     return overflow_.scrub_next_file(
