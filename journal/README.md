@@ -186,6 +186,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [171](bug-171-absent-disk-hides-restore.md): a boot that lacks one disk hides a restore of the other (open).
 - [166](bug-166-refill-skips-last-copy.md): a returning disk lost the last intact copy of a range.
 - [172](bug-172-last-copy-in-wal.md): a replica without its checkpoint discarded the last copy of records in its WAL.
+- [173](bug-173-deleted-wal.md): a running node acknowledges appends into a deleted WAL until the next scrub (open).
 - [167](bug-167-recreated-topic-with-lower-epoch.md): a topic that is recreated under a new control primary gets a lower leader epoch (partly open).
 - [168](bug-168-salvage-after-catch-up.md): salvage omits the records of a catch-up after a restart (open).
 - [169](bug-169-removal-skips-later-records.md): a removal did not read back the records that were appended while it waited.
@@ -371,6 +372,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [495](bug-495-commit-above-size-limit.md): the mirror and `group undelete` exceeded the size limit of a commit.
 - [496](bug-496-two-bad-node-records.md): two bad copies of the node record stopped every boot.
 - [497](bug-497-unused-directory-collision.md): two unused directories got the same name.
+- [498](bug-498-full-primary-beside-repairs.md): a primary with a full disk did not hand over to repairing members.
 - [4003](bug-4003-permit-counts-down-member.md): during a digest mismatch, restart permits counted a member that was down.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
