@@ -97,6 +97,9 @@ class Mirror {
     Properties properties = context_.options.source_properties;
     // This client reads no record. Its end offsets include the records behind an open transaction.
     properties["isolation.level"] = "read_uncommitted";
+    // Without a group.id, librdkafka dereferences a null pointer after a coordinator error of
+    // OffsetFetch. It only finds this group's coordinator, and a denial affects no other request.
+    properties["group.id"] = kPositionGroup;
     context_.source = TRY(SourceClient::create_client(std::move(properties)));
     return {};
   }
