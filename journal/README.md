@@ -184,6 +184,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [165](bug-165-late-commit-to-recreated-topic.md): a late commit for a deleted topic is stored for its successor (partly open).
 - [170](bug-170-backup-of-decommissioned-node.md): the backup of a decommissioned node supplies no records (open).
 - [171](bug-171-absent-disk-hides-restore.md): a boot that lacks one disk hides a restore of the other (open).
+- [174](bug-174-busy-disk-hides-restore.md): appends to one disk hide a restore of the node's other disk (open).
 - [166](bug-166-refill-skips-last-copy.md): a returning disk lost the last intact copy of a range.
 - [172](bug-172-last-copy-in-wal.md): a replica without its checkpoint discarded the last copy of records in its WAL.
 - [173](bug-173-deleted-wal.md): a running node acknowledges appends into a deleted WAL until the next scrub (open).
@@ -372,6 +373,9 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [495](bug-495-commit-above-size-limit.md): the mirror and `group undelete` exceeded the size limit of a commit.
 - [496](bug-496-two-bad-node-records.md): two bad copies of the node record stopped every boot.
 - [497](bug-497-unused-directory-collision.md): two unused directories got the same name.
+- [499](bug-499-mirror-coordinator-error.md): a coordinator error of OffsetFetch ended the mirror with SIGSEGV.
+- [4001](bug-4001-mirror-aborts-in-librdkafka.md): a following mirror aborts inside librdkafka when source nodes fail (open).
+- [4002](bug-4002-mirror-under-source-quota.md): a mirror with a backlog copies nothing under a source quota or on a slow link (open).
 - [498](bug-498-full-primary-beside-repairs.md): a primary with a full disk did not hand over to repairing members.
 - [4003](bug-4003-permit-counts-down-member.md): during a digest mismatch, restart permits counted a member that was down.
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
