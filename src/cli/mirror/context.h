@@ -23,6 +23,8 @@ struct MirrorContext {
   MirrorStatus status{options.should_follow ? std::optional(options.sync_interval) : std::nullopt};
   // By topic, as of the last listing. A target before release 1.5.0 reports none.
   std::map<std::string, std::optional<std::uint64_t>> promotion_counts;
+  // The IDs of the target's topics, as of the last listing.
+  std::map<std::string, std::uint64_t> target_topic_ids;
   // The limits that are no lower in the source than the target enforces, as of the last listing.
   RetentionKeysByTopic keys_within_source_retention;
 };

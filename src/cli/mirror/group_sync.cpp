@@ -7,6 +7,7 @@ Result<SourceCommits> GroupSynchronizer::fetch_source_commits(const TopicSizes& 
   SourceCommits commits;
   if (!context_.options.should_copy_groups) return commits;
   omission_count_ = 0;
+  TRY(find_lost_commits());
   const std::vector<std::string> groups = TRY(list_groups());
   for (std::span rest(groups); !rest.empty();) {
     const std::size_t count = std::min(rest.size(), kMaxConcurrentRequestCount);
@@ -43,6 +44,16 @@ Result<> GroupSynchronizer::sync_groups(const TopicSizes& topics, const SourceCo
                     "with --group or --skip-groups");
 }
 
+Result<> GroupSynchronizer::find_lost_commits() {
+  for (auto& [group, copied] : copied_commits_) {
+    if (copied.empty()) continue;
+    const GroupCommits current = TRY(context_.target.fetch_commits(group));
+    for (auto& [id, commit] : copied)
+      commit.is_lost = !current.contains(id) || current.at(id).offset < commit.target.offset;
+  }
+  return {};
+}
+
 void GroupSynchronizer::report_omission(const std::string& reason) {
   ++omission_count_;
   context_.status.print_notice(reason);
@@ -67,9 +78,6 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
   if (source_commits.empty() && !context_.options.groups.empty())
     report_omission(fmt::format("group {:?} has no offset for these topics in the source", group));
   std::map<PartitionId, CopiedCommit>& copied = copied_commits_[group];
-  // The target loses a copied commit with its topic or its group, and a reset can lower it.
-  const GroupCommits current =
-      copied.empty() ? GroupCommits() : TRY(context_.target.fetch_commits(group));
   std::map<PartitionId, CopiedCommit> changes;
   for (const auto& [id, commit] : source_commits) {
     if (commit.metadata.ends_with('\0')) {
@@ -83,8 +91,7 @@ Result<> GroupSynchronizer::sync_group(const std::string& group,
     const std::optional<std::string>& topic_id = progress_.at(id).source_topic_id;
     const auto last = copied.find(id);
     if (last != copied.end() && last->second.source == commit &&
-        last->second.source_topic_id == topic_id && current.contains(id) &&
-        current.at(id).offset >= last->second.target.offset &&
+        last->second.source_topic_id == topic_id && !last->second.is_lost &&
         (!last->second.is_limited || last->second.target.offset == end)) {
       continue;
     }

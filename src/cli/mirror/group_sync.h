@@ -27,8 +27,12 @@ class GroupSynchronizer {
     std::optional<std::string> source_topic_id;
     // The group had no commit for the partition in the target.
     bool is_first = false;
+    // The target has since deleted or lowered it.
+    bool is_lost = false;
   };
 
+  // It precedes the check for a promotion, so that no change after a promotion counts as a loss.
+  Result<> find_lost_commits();
   Result<std::vector<std::string>> list_groups();
   Result<> sync_group(const std::string& group, const GroupCommits& source_commits);
   // Returns the target's offset of the first record at or after source_offset, or else its end.

@@ -121,6 +121,7 @@ class Mirror {
     is_finished_ = topics.empty();
     if (is_finished_) return {};
     promotion_counts_ = context_.promotion_counts;
+    target_topic_ids_ = context_.target_topic_ids;
     ProgressTracker tracker(context_);
     const CopyPositions positions = TRY(tracker.find_copy_positions(topics));
     if (TRY(topics_.sync_topics(tracker.list_protected_limits())) != topics) return {};
@@ -179,9 +180,11 @@ class Mirror {
   }
 
   // Reads the settings and commits, verifies the source, and only then applies them. Returns
-  // whether topics are still the partitions to copy, and none was promoted during the session.
+  // whether topics are still the partitions to copy, and none was promoted or replaced during the
+  // session.
   Result<bool> sync_metadata(ProgressTracker& tracker, const TopicSizes& topics) {
-    if (TRY(topics_.prepare_topics()) != topics || context_.promotion_counts != promotion_counts_)
+    if (TRY(topics_.prepare_topics()) != topics || context_.promotion_counts != promotion_counts_ ||
+        context_.target_topic_ids != target_topic_ids_)
       return false;
     const Result<SourceCommits> commits = groups_.fetch_source_commits(topics);
     TRY(tracker.update_progress(topics));
@@ -200,6 +203,7 @@ class Mirror {
   GroupSynchronizer groups_{context_};
   // As of the start of the session.
   decltype(MirrorContext::promotion_counts) promotion_counts_;
+  decltype(MirrorContext::target_topic_ids) target_topic_ids_;
   // The error of the last topic that was abandoned.
   Result<> topic_result_;
   bool has_followed_ = false;

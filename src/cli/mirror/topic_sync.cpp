@@ -42,6 +42,7 @@ Result<TopicSizes> TopicSynchronizer::prepare_topics() {
     const Json& target = targets.at(name);
     if (target.value("mirror_state", "") != "target") TRY(adopt_topic(target));
     known_targets_[name] = target.at("partition_count");
+    context_.target_topic_ids[name] = target.at("topic_id");
     std::optional<std::uint64_t>& promotion_count = context_.promotion_counts[name];
     promotion_count.reset();
     if (target.contains("promotion_count"))
