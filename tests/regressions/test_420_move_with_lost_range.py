@@ -27,23 +27,29 @@ def destroy_segment(cluster, node_ids, segment_index):
             zero_file(list_segments(cluster, node_id)[segment_index], None)
 
 
-@pytest.mark.known_bug(420)
-@pytest.mark.parametrize("segment_index, revert_count", [(0, 0), (1, 2), (2, 1)])
-def test_refill_completes_despite_lost_range(start_fault_cluster, segment_index, revert_count):
-    cluster, lines = start_with_segments(start_fault_cluster, revert_count)
-    destroy_segment(cluster, [1, 2, 3], segment_index)
-    cluster.produce_lines("events", ["later"])
-    with stop_nodes(cluster, [1]):
-        damage_directory(cluster.get_data_directory(1), "wiped", None)
-    with check_symptom():
-        wait_until(lambda: cluster.has_primary([1], "events"), "the refilled member to lead",
-                   timeout=8)
+def check_reads(cluster, lines, segment_index):
+    """Only the destroyed segment is unreadable."""
     for index in {0, 1, 2} - {segment_index}:
         start = index * LINES_PER_SEGMENT
         assert cluster.consume_lines("events", "--from", start, "--count", LINES_PER_SEGMENT) == (
             lines[start:start + LINES_PER_SEGMENT])
     assert not cluster.run_client("consume", "events", "--from", segment_index * LINES_PER_SEGMENT,
                                   "--timeout=1s", expected_status=1).stdout
+
+
+@pytest.mark.known_bug(420)
+@pytest.mark.parametrize("segment_index, revert_count", [(0, 0), (1, 2), (2, 1)])
+def test_refill_completes_despite_lost_range(start_fault_cluster, segment_index, revert_count):
+    cluster, lines = start_with_segments(start_fault_cluster, revert_count)
+    destroy_segment(cluster, [1, 2, 3], segment_index)
+    cluster.produce_lines("events", ["later"])
+    check_reads(cluster, lines, segment_index)
+    with stop_nodes(cluster, [1]):
+        damage_directory(cluster.get_data_directory(1), "wiped", None)
+    with check_symptom():
+        wait_until(lambda: cluster.has_primary([1], "events"), "the refilled member to lead",
+                   timeout=8)
+    check_reads(cluster, lines, segment_index)
 
 
 def test_move_waits_for_member_that_may_have_the_range(start_fault_cluster):
