@@ -370,7 +370,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [492](bug-492-repair-stalls-after-read-errors.md): a repair repeated one chunk forever.
 - [493](bug-493-no-boot-after-shard-count-change.md): the simulator skipped the fallbacks of a changed `shard_count`.
 - [494](bug-494-full-wal-after-record-rollback.md): a rollback of the durable records leaves the WAL without space (open).
-- [495](bug-495-commit-above-size-limit.md): the mirror and `group undelete` exceeded the size limit of a commit.
+- [495](bug-495-commit-above-size-limit.md): the mirror and `group undelete` exceeded the size limit of a commit (partly open).
 - [496](bug-496-two-bad-node-records.md): two bad copies of the node record stopped every boot.
 - [497](bug-497-unused-directory-collision.md): two unused directories got the same name.
 - [499](bug-499-mirror-coordinator-error.md): a coordinator error of OffsetFetch ended the mirror with SIGSEGV.

@@ -23,3 +23,5 @@
 - Formats below 7, and a purge by 1.4.0.
 - A commit without an epoch, which is the expected failure. Its bytes equal those of a valid commit.
 - A name that precedes the last 256, and a topic that a mirror creates after a purge.
+- Two cases of the `names` tester, for which no fix was tried: `merge_definitions` drops the released names of the merged copy, and `restore_topic` marks no predecessor
+  when it renames a topic that 1.4.0 deleted.

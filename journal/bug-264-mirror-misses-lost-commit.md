@@ -8,3 +8,4 @@
   It also found that a recreated target stayed empty beside an idle source. A new topic ID in the target now starts a new session.
 - **Test:** `test_264_mirror_misses_lost_commit.py`.
 - **Cost:** each comparison sends the target one FindCoordinator and one OffsetFetch for each copied group, one after another.
+  With 1,000 groups on a loaded machine, a commit took 4.3 to 6.2 s to copy, against 2.9 to 4.7 s.
