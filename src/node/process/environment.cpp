@@ -79,12 +79,19 @@ Result<> check_tree_access(const std::filesystem::path& directory, bool is_data_
 
 }  // namespace
 
+void probe_data_directories(NodeOptions& options) {
+  std::vector<std::string> paths = options.list_data_directories();
+  for (const std::string& path : options.hung_directories) std::erase(paths, path);
+  if (paths.size() < 2) return;
+  for (const std::string& path : find_hung_directories(paths, options.disk_failure_timeout))
+    options.hung_directories.push_back(path);
+}
+
 Result<> prepare_environment(NodeConfig& config) {
   NodeOptions& options = config.options;
   std::vector<std::string> paths = options.list_data_directories();
   const bool has_several_disks = paths.size() > 1;
-  if (has_several_disks)
-    options.hung_directories = find_hung_directories(paths, options.disk_failure_timeout);
+  probe_data_directories(options);
   for (const std::string& path : options.hung_directories) std::erase(paths, path);
   // A boot with a failed disk never takes the node for a new one.
   if (options.hung_directories.empty()) TRY(check_optional_mounts(options));

@@ -9,6 +9,7 @@
 #include "base/log_output.h"
 #include "io/linux/volume_loop.h"
 #include "node/process/channel.h"
+#include "node/process/environment.h"
 #include "node/process/preflight.h"
 #include "node/process/successor_process.h"
 #include "storage/volume_set.h"
@@ -66,6 +67,8 @@ Result<> NodeRuntime::create_node() {
   node_ = TRY(boot_using_reserves(config_.options, loops, *this));
   return {};
 }
+
+void NodeRuntime::probe_disks() { probe_data_directories(config_.options); }
 
 Result<> NodeRuntime::boot_node() {
   loop_options_ = TRY(make_loop_options(config_));

@@ -32,6 +32,8 @@ class NodeRuntime final : private NodeEnvironment {
   void record_voting_predecessor() { has_voting_predecessor_ = true; }
   void record_witnessing_predecessor() { has_witnessing_predecessor_ = true; }
   void set_overflow_suspended(bool is_suspended) { is_overflow_suspended_ = is_suspended; }
+  // Makes boot_node omit the disks that have begun to hang since prepare_environment.
+  void probe_disks();
 
   void set_loop_class(io::ThreadClass thread_class);
   void post_call(Function<void(Node&)> call);

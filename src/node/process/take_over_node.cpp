@@ -49,6 +49,8 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   TRY(run_preflight(runtime.get_config(), TRY(predecessor.receive_message<PreflightRequest>())));
   TRY(predecessor.send_message(StepReport{TakeoverStep::kPreflightPassed}));
   const BootRequest request = TRY(receive_boot_request(process, predecessor));
+  // The wait for a restart permit can have lasted a day.
+  runtime.probe_disks();
   if (predecessor.get_version() >= kFirstWitnessVersion) {
     runtime.record_witnessing_predecessor();
   } else if (request.must_catch_up) {
