@@ -378,6 +378,8 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [4002](bug-4002-mirror-under-source-quota.md): a mirror with a backlog copies nothing under a source quota or on a slow link (open).
 - [498](bug-498-full-primary-beside-repairs.md): a primary with a full disk did not hand over to repairing members.
 - [4003](bug-4003-permit-counts-down-member.md): during a digest mismatch, restart permits counted a member that was down.
+- [4004](bug-4004-failed-upgrade-beside-hung-disk.md): beside a hung disk, a failed or cancelled `node upgrade` blocks the old process (partly open).
+- [4005](bug-4005-roll-beside-lost-generations.md): members without `peer-generations.frame` deadlock a roll from 1.4.0 (open).
 - [501](bug-501-unfrozen-default-format.md): new clusters used a format that was not frozen.
 - [502](bug-502-rollback-api-versions.md): A rollback fails the next request of current clients.
 - [503](bug-503-mirror-target-survives-revert.md): a mirror target passes the check of a revert.
@@ -412,6 +414,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [534](bug-534-checksum-reads-beyond-range.md): the checksum of a short range read up to 1 MiB.
 - [535](bug-535-survivor-beside-empty-disks.md): the last survivor of a sealed partition was decommissioned without `--force` (partly open).
 - [536](bug-536-verify-during-disk-move.md): `cluster verify` times out while replicas move between disks (open).
+- [537](bug-537-rollback-loses-attestation.md): a rollback to 1.4.0 loses an attestation (open).
 - [530](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
 - [532](bug-532-divergent-build-is-reinstalled.md): a node that was rolled back could return to a divergent build (partly open).
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.

@@ -22,7 +22,7 @@ which older releases preserve, so a restart forgets neither.
 
 A peer that runs a release before 1.5.0 cannot report its file. It is heard without that, and does not count toward an attestation.
 One of five members then became fresh without learning of the clone, and the test reused an offset beside 1.4.0. In a group that needs fewer reports than those of all other
-members, a replica that is not fresh now ignores such peers until a majority of the members is merged. The other four continue a roll, which ends the wait.
+members, a replica that is not fresh now ignores such peers until a majority of the members is merged. The other four continue a roll, which ends the wait, unless one of them is out too ([bug 4005](bug-4005-roll-beside-lost-generations.md)).
 
 ## What remains
 
