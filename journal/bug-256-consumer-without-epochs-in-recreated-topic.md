@@ -6,7 +6,7 @@
   [other clients](leader-epochs-of-recreated-topics.md) follow a recreation.
 - **Test:** `tests/regressions/test_256_consumer_without_epochs_in_recreated_topic.py`, an expected failure.
 
-## Why no fix is possible
+## Why no complete fix is possible
 
 This holds while a new topic starts at offset 0, as in Kafka. It also covers a topic that `topic undelete` restores, whose offsets cannot change.
 
@@ -15,6 +15,8 @@ This holds while a new topic starts at offset 0, as in Kafka. It also covers a t
    return offset 3 in the second. A record of each connection's topic IDs would cover only a consumer that keeps its connection.
 2. **No response could correct it.** In the source of kafka-python 2.0.2, `PartitionRecords` drops the records below the requested offset. Only
    `OFFSET_OUT_OF_RANGE` moves the position, by `auto_offset_reset`. Its default is `latest`, which would skip all 6 records instead of 3.
+
+Neither point covers a consumer that keeps its connection and resets to `earliest`, like that of the test. No fix for it was tried.
 
 A new topic could avoid both by starting above the old one's end. That was rejected on paper: a mirror target must have its source's offsets,
 the end is unknown after `--purge --force`, and a consumer that lagged would get a gap or the reset of point 2.
