@@ -6,4 +6,5 @@
 - **Fix:** a node that reports a waiting learner is none.
 - **Test:** `test_535_survivor_beside_empty_disks.py`.
 - **Cost:** none.
-- **What remains:** the first seconds after such a node's boot, before its report. The test showed that without its wait.
+- **What remains:** the first seconds after such a node's boot, before its report. The test showed that without its wait. The `probes` tester also showed
+  that a lagging or restored member counts, since no log positions are compared; that is the expected failure, and no fix for it was tried.

@@ -91,7 +91,8 @@ class FaultCluster(Cluster):
             except ConnectionError:
                 # A node that learns of its disk's rollback restarts within its process.
                 return False
-            if not status.get("is_ready") or any(
+            # Only a node that has registered is past that restart.
+            if not status.get("is_ready") or not status["is_registered"] or any(
                     replica["role"] not in ("primary", "backup") or replica["is_damaged"]
                     for replica in status["replicas"]):
                 return False
