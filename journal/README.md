@@ -416,6 +416,7 @@ Each entry records a decision or a measurement as of its time. [docs/](../README
 - [536](bug-536-verify-during-disk-move.md): `cluster verify` times out while replicas move between disks (open).
 - [537](bug-537-rollback-loses-attestation.md): a rollback to 1.4.0 loses an attestation (open).
 - [538](bug-538-mirror-waits-for-coordinator.md): the mirror times out beside a source that cannot create its coordinators (open).
+- [539](bug-539-slow-verify-in-simulation.md): `cluster verify` is too slow in one simulator seed (open).
 - [530](bug-530-failover-cancels-shorter-retention.md): a planned failover cancels a shorter retention that is in its delay.
 - [532](bug-532-divergent-build-is-reinstalled.md): a node that was rolled back could return to a divergent build (partly open).
 - [replacement-after-a-joint-reboot](replacement-after-a-joint-reboot.md): An unusable member was replaced for a primary without a majority.
