@@ -30,7 +30,7 @@ run: build
 test: test-packages build/tools/promtool
 	$(call build_targets,release,all)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
-	$(PYTHON) scripts/build_releases.py $(JOBS) --patches tests/compatibility/releases/patches
+	$(PYTHON) scripts/build_releases.py $(JOBS) --patches tests/harness/releases/patches
 	$(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
 build-sanitizers: test-packages
@@ -71,10 +71,10 @@ package: build-packages
 releases: build-packages
 	$(PYTHON) scripts/build_releases.py $(JOBS)
 
-# Regenerates the table at the end of docs/configuration.md.
+# Regenerates the table at the end of docs/reference/configuration.md.
 docs: build
-	sed -i '/^| Setting |/,$$d' docs/configuration.md
-	build/release/vrlog generate settings >>docs/configuration.md
+	sed -i '/^| Setting |/,$$d' docs/reference/configuration.md
+	build/release/vrlog generate settings >>docs/reference/configuration.md
 
 build/tools/promtool:
 	scripts/fetch_promtool.sh $@

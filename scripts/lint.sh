@@ -9,8 +9,11 @@ exit_status=0
 list_files '*.cpp' '*.h' | xargs clang-format-19 --dry-run --Werror || exit_status=1
 list_files '*.py' | xargs /usr/bin/python3 -m flake8 || exit_status=1
 list_files '*.py' ':!tests/' |
-  xargs /usr/bin/python3 -m mypy --exclude '/(test_|conftest)' tests/harness tests/faults ||
+  MYPYPATH=tests xargs /usr/bin/python3 -m mypy --follow-imports=silent || exit_status=1
+if git grep -nE '^\s*(from|import) process\b' -- '*.py'; then
+  echo "A module imports a test module. Move the helper to tests/harness." >&2
   exit_status=1
+fi
 list_files '*.cpp' | xargs ls -S |
   xargs --max-procs "$1" --max-args 1 clang-tidy-19 -p build/lint --quiet \
     --extra-arg=-fno-caret-diagnostics || exit_status=1

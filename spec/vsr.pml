@@ -1,5 +1,5 @@
 /* The safety of the protocol in src/vsr. check_models.py lists the configurations and the seeded
- * bugs, and docs/protocol.md says what the model leaves out. */
+ * bugs, and docs/internals/protocol.md says what the model leaves out. */
 
 #include "state.pml"
 #include "normal_operation.pml"

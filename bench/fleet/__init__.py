@@ -1,1 +1,1 @@
-"""Runs the reference workload, a roll and a rack failure on separate machines (docs/fleet.md)."""
+"""Runs a workload, a roll and a rack failure on separate machines (docs/operating/fleet.md)."""

@@ -17,7 +17,7 @@ from suite.processes import BenchmarkError, capture_output
 VIEW_CHANGE_TIMEOUT_S = 5
 SLOT_SIZE = 512
 COPY_COUNT = 4
-# The magic and the body length of a frame (docs/formats.md).
+# The magic and the body length of a frame (docs/internals/formats.md).
 ENVELOPE = struct.Struct("<4s4xI8x")
 
 

@@ -6,7 +6,8 @@ namespace {
 // A partition is backlogged if its producers have this many times their window outstanding.
 constexpr std::uint64_t kBacklogWindowCount = 16;
 // After this many consecutive appends to backlogged partitions, the next ones would only be queued
-// too. A wakeup for each would take the CPU that the responses need. See journal/overload.md.
+// too. A wakeup for each would take the CPU that the responses need. See
+// journal/design/overload.md.
 constexpr std::uint64_t kMinBackloggedAppendCount = 64;
 constexpr Duration kBackloggedTimerInterval = 1ms;
 

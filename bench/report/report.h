@@ -31,7 +31,8 @@ struct ReportOptions {
   bool has_histograms = false;
 };
 
-// docs/benchmarking.md describes the fields. check is absent if the history was not checked.
+// docs/reference/benchmarking.md describes the fields. check is absent if the history was not
+// checked.
 Result<Json> build_report(const History& history, const std::optional<CheckResult>& check,
                           const ReportOptions& options);
 

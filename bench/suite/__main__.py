@@ -1,4 +1,4 @@
-"""Measures the roofline, vrlog and NATS JetStream side by side. See docs/benchmarking.md."""
+"""Measures the roofline, vrlog and NATS side by side (docs/reference/benchmarking.md)."""
 
 import argparse
 import dataclasses

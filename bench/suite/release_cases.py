@@ -3,7 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
-from compatibility.releases.release_binaries import RELEASES, get_binary, list_formats
+from harness.releases.release_binaries import RELEASES, get_binary, list_formats
 from suite.disruption_cases import SHORT_RECOVERY_S, record_event_stalls, roll_cluster, run_events
 from suite.experiment import Experiment
 from suite.processes import BenchmarkError

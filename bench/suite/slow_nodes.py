@@ -5,10 +5,10 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 
-from faults import gray_failures
-from faults.loop_disk import LoopDisk
-from faults.namespace_cluster import NamespaceCluster
-from faults.stock_load import Client, list_latencies_ms
+from harness.faults import gray_failures
+from harness.faults.loop_disk import LoopDisk
+from harness.faults.namespace_cluster import NamespaceCluster
+from harness.faults.stock_load import Client, list_latencies_ms
 from suite.experiment import Experiment
 from suite.processes import capture_output
 from suite.stock_faults import (DATA_NODE_ID, Preparation, finish_run, measure_stall_ms,

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
-from compatibility.releases.release_binaries import get_binary
+from harness.releases.release_binaries import get_binary
 from suite.cluster import VrlogCluster
 from suite.disruption_cases import PEAK_RATE_PER_NODE, copy_binary, roll_cluster
 from suite.experiment import Experiment

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from compatibility.kafka.kafka_clients import Driver, build_driver
+from harness.clients.kafka_clients import Driver, build_driver
 from suite.cluster import NODE_IDS
 from suite.disruption_cases import PEAK_LOAD, copy_binary, upgrade_nodes
 from suite.experiment import Experiment

@@ -8,8 +8,9 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, nullco
 from dataclasses import dataclass
 from pathlib import Path
 
-from faults.namespace_cluster import NamespaceCluster, run_namespace_cluster
-from faults.stock_load import Client, StockLoad, find_group_id, list_latencies_ms, list_libraries
+from harness.faults.namespace_cluster import NamespaceCluster, run_namespace_cluster
+from harness.faults.stock_load import (Client, StockLoad, find_group_id, list_latencies_ms,
+                                       list_libraries)
 from suite.experiment import PARTITION_COUNT, Experiment
 from suite.processes import BenchmarkError, measure_seconds, poll_until
 from suite.results import Target
@@ -146,7 +147,7 @@ def measure_rack_isolation(experiment: Experiment) -> None:
 
 
 def measure_client_timeouts(experiment: Experiment) -> None:
-    """Clients that use only a frozen node, with the timeouts of docs/silent-nodes.md."""
+    """Clients that use only a frozen node, with the timeouts of docs/operating/silent-nodes.md."""
     with start_namespace_cluster(experiment) as cluster, ExitStack() as cleanup:
         for library in list_libraries():
             load = cleanup.enter_context(StockLoad(cluster, library))

@@ -8,8 +8,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
-from faults.loop_disk import LoopDisk
-from faults.resources import measure_process
+from harness.faults.loop_disk import LoopDisk
+from harness.faults.resources import measure_process
 from suite.cluster import NODE_IDS, TOPIC, VrlogCluster
 from suite.experiment import FLEET_LOAD, Experiment, Measurement
 from suite.lookup_cases import record_seeks

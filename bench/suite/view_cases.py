@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 
-from faults import network
-from faults.namespaces import enter_network_namespace
 from harness.cluster import Cluster
+from harness.faults import network
+from harness.faults.namespaces import enter_network_namespace
 from suite.cluster import CONTROL_GROUP, NODE_IDS, TOPIC, VrlogCluster
 from suite.disruption_cases import PEAK_LOAD, copy_binary, upgrade_nodes
 from suite.experiment import LARGE_BATCHES, MANY_CONNECTIONS, PARTITION_COUNT, Experiment

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-// Limits on what Kafka clients may use of each node. docs/quotas.md explains them.
+// Limits on what Kafka clients may use of each node. docs/operating/quotas.md explains them.
 namespace vrlog {
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(QuotaKind, std::uint8_t, kProducerByteRate, kConsumerByteRate,

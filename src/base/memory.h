@@ -4,7 +4,7 @@
 #include <memory>
 
 // Uninitialized byte arrays. Large ones come from pools that all threads share, because glibc keeps
-// the peak use of each thread in that thread's arena. See journal/memory-growth.md.
+// the peak use of each thread in that thread's arena. See journal/measurements/memory-growth.md.
 namespace vrlog {
 
 using SharedBytes = std::shared_ptr<std::uint8_t[]>;

@@ -170,8 +170,8 @@ class Agent {
   // Starts to create kConsumerGroupTopic, unless it exists or is being created.
   virtual void create_consumer_group_topic() = 0;
 
-  // Runs a control operation of docs/admin-api.md; kNotFound for any other name. A change is
-  // published on this node before on_done runs, which is never inside the call.
+  // Runs a control operation of docs/reference/admin-api.md; kNotFound for any other name. A change
+  // is published on this node before on_done runs, which is never inside the call.
   void call_admin(const std::string& operation, const nlohmann::json& arguments,
                   AdminCallback on_done) {
     call_admin_for_client(operation, arguments, [] { return true; }, std::move(on_done));

@@ -11,7 +11,7 @@
 
 // The state that makes a deletion or a shorter retention reversible. It is stored in a topic's name
 // and settings, with a prefix that users cannot write. Every format version can hold it, and a
-// release that does not know it sees an ordinary topic (journal/reversible-deletion.md).
+// release that does not know it sees an ordinary topic (journal/design/reversible-deletion.md).
 namespace vrlog::control {
 
 inline constexpr std::string_view kStatePrefix = "@";

@@ -18,7 +18,8 @@ struct ByteCounter {
   void append(Bytes bytes) { size += bytes.size(); }
 };
 
-// Appends the encoding of values at one format version to output. docs/formats.md gives the layout.
+// Appends the encoding of values at one format version to output. docs/internals/formats.md gives
+// the layout.
 template <typename Output>
 class Encoder {
  public:

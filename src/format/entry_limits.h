@@ -14,7 +14,8 @@ inline constexpr std::size_t kCommandOverhead = 256;
 // The largest entry in a WAL write of 8 MiB.
 inline constexpr std::size_t kMaxRegularEntrySize = 8'052'640;
 inline constexpr std::size_t kMaxRegularCommandSize = kMaxRegularEntrySize - kEntryOverhead;
-// From this version, an entry that holds a single batch can be larger (journal/large-batches.md).
+// From this version, an entry that holds a single batch can be larger
+// (journal/design/large-batches.md).
 inline constexpr FormatVersion kFirstLargeEntryVersion{5};
 
 // max_command_size is the limit of the smallest WAL.

@@ -14,7 +14,7 @@
 
 namespace vrlog::kafka {
 
-// docs/kafka.md explains each limit. Budgets are per Server.
+// docs/reference/kafka.md explains each limit. Budgets are per Server.
 struct ServerOptions {
   NodeId node_id;
   // Clients must authenticate with SASL, and then have only the rights of their Account.

@@ -6,7 +6,7 @@
 
 #include "control/agent.h"
 #include "node/cluster_view.h"
-#include "node/replica/replica_caller.h"
+#include "replica/transfer/replica_caller.h"
 
 namespace vrlog::node {
 

@@ -1,8 +1,8 @@
 #include "node/directory_check.h"
 
 #include "node/freshness/peer_generations.h"
-#include "node/replica/messages.h"
 #include "partition/partition.h"
+#include "replica/transfer/messages.h"
 #include "storage/files.h"
 #include "storage/segment/segment_file.h"
 #include "vsr/protocol_entry.h"

@@ -328,7 +328,7 @@ std::vector<NodeId> KafkaBackend::list_in_sync_nodes(GroupId group,
 // Clients refresh their metadata when a leader's connection breaks, which is before the view change
 // ends, and then not for a second. Any replica can hold and forward their requests meanwhile. It is
 // the one least likely to lead next: librdkafka can stay with the dead node until the named leader
-// changes again (journal/metadata-after-leader-exit.md).
+// changes again (journal/design/metadata-after-leader-exit.md).
 NodeId KafkaBackend::choose_substitute_leader(const kafka::PartitionInfo& info) const {
   std::vector<NodeId> successors = info.replicas;
   std::ranges::rotate(successors, std::ranges::find(successors, info.leader));

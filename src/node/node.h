@@ -63,7 +63,7 @@ class Node {
   // Starts to accept Kafka clients. It may also be called before the loops run.
   virtual Result<> start_accepting_clients() = 0;
 
-  // Runs an operation of docs/admin-api.md.
+  // Runs an operation of docs/reference/admin-api.md.
   void call_admin(const std::string& operation, const nlohmann::json& arguments,
                   AdminCallback on_done) {
     call_admin_for_client(operation, arguments, [] { return true; }, std::move(on_done));

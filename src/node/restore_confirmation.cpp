@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
-#include "node/replica/lost_epochs.h"
+#include "node/assignment/lost_epochs.h"
 
 namespace vrlog::node {
 namespace {

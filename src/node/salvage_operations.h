@@ -3,7 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "control/agent.h"
-#include "node/replica/replica_caller.h"
+#include "replica/transfer/replica_caller.h"
 
 namespace vrlog::node {
 

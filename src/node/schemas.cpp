@@ -7,10 +7,10 @@
 #include "node/freshness/peer_generations.h"
 #include "node/health/messages.h"
 #include "node/process/schemas.h"
-#include "node/replica/messages.h"
 #include "node/routing/messages.h"
 #include "node/silence_notice.h"
 #include "partition/schemas.h"
+#include "replica/transfer/messages.h"
 #include "storage/schemas.h"
 #include "vsr/schemas.h"
 

@@ -7,7 +7,7 @@
 #include "format/entry_limits.h"
 #include "node/health/health_monitor.h"
 #include "node/loop_callback.h"
-#include "node/replica/replica_service.h"
+#include "replica/transfer/replica_service.h"
 #include "storage/sharding.h"
 
 namespace vrlog::node {

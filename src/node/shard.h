@@ -6,11 +6,11 @@
 #include "node/freshness/wait_logger.h"
 #include "node/health/messages.h"
 #include "node/kafka_backend.h"
-#include "node/replica/heartbeat_exchange.h"
-#include "node/replica/shard_replicas.h"
 #include "node/routing/router.h"
 #include "node/silence_detector.h"
 #include "node/silence_notice.h"
+#include "node/volumes/shard_replicas.h"
+#include "replica/host/heartbeat_exchange.h"
 
 namespace vrlog::node {
 

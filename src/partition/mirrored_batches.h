@@ -2,9 +2,10 @@
 
 #include "storage/segment/batch_view.h"
 
-// What `vrlog mirror` sends as the records of one partition in a Produce request (docs/mirror.md):
-// consecutive batches with their final offsets and timestamps, or one skip batch. The primary
-// executes them only if the first base offset is its end offset, so a retry duplicates nothing.
+// What `vrlog mirror` sends as the records of one partition in a Produce request
+// (docs/operating/mirror.md): consecutive batches with their final offsets and timestamps, or one
+// skip batch. The primary executes them only if the first base offset is its end offset, so a retry
+// duplicates nothing.
 namespace vrlog::partition {
 
 // Marks the first batch. Producers send -1 or 0, and the primary overwrites the field.

@@ -19,7 +19,8 @@ struct ProducerPosition {
 };
 
 // The replicated state of a partition's producers, in about 90 bytes each. A window is stored as
-// varints, which are also its form in a packed snapshot and in the digest; see docs/formats.md.
+// varints, which are also its form in a packed snapshot and in the digest; see
+// docs/internals/formats.md.
 class ProducerRows {
  public:
   // The result must not be changed.

@@ -5,7 +5,8 @@
 #include "base/checksum.h"
 #include "storage/records.h"
 
-// The stored types of the checkpoint log, and what the host passes to it. See docs/formats.md.
+// The stored types of the checkpoint log, and what the host passes to it. See
+// docs/internals/formats.md.
 namespace vrlog::storage {
 
 inline constexpr FormatVersion kFirstCheckpointLogVersion{5};

@@ -1,6 +1,6 @@
 // Chooses the groups that take a checkpoint to free WAL space. Each takes it as late as possible,
 // but never many at once, because WAL writes wait behind their syncs.
-// See journal/checkpoint-schedule.md.
+// See journal/design/checkpoint-schedule.md.
 #pragma once
 
 #include <span>

@@ -18,7 +18,7 @@ struct StorageOptions {
   std::uint64_t wal_size = 128 << 20;
   std::uint32_t max_wal_writes_in_flight = 2;
   // While a write is in flight, another starts only once this many bytes are queued. Overlapping
-  // small writes costs CPU and gains no latency; see journal/wal-writes-in-flight.md.
+  // small writes costs CPU and gains no latency; see journal/design/wal-writes-in-flight.md.
   std::uint64_t min_overlapping_write_size = 128 << 10;
   // From this many groups with applied entries in the WAL, their checkpoints share state writes.
   std::size_t min_batching_group_count = 256;
@@ -32,7 +32,7 @@ struct StorageOptions {
   Duration stall_timeout = 200ms;
   // Moves every stalled entry to an overflow file, even from an empty ring. It only adds writes;
   // the simulator sets it because its entries are too small to fill a ring. See
-  // journal/bug-421-wal-deadlock.md.
+  // journal/bugs/bug-421-wal-deadlock.md.
   bool should_always_overflow = false;
   // While this is true, stalled entries stay in the ring. It may be null.
   const std::atomic<bool>* is_overflow_suspended = nullptr;

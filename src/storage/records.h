@@ -8,7 +8,8 @@
 #include "format/durable_state.h"
 #include "format/support.h"
 
-// The stored types of record tables, checkpoint files and node files. See docs/formats.md.
+// The stored types of record tables, checkpoint files and node files. See
+// docs/internals/formats.md.
 namespace vrlog::storage {
 
 // A byte position in the WAL. It increases forever; the file position is this modulo the ring size.

@@ -4,7 +4,7 @@
 
 // Changes the shard count of a data directory during a boot. The new shards are written beside the
 // old ones, one write of the node record commits them, and renames complete the change. No segment
-// is copied. All functions block. See journal/shard-count.md.
+// is copied. All functions block. See journal/design/shard-count.md.
 namespace vrlog::storage {
 
 // The subdirectory of a data directory that holds the new shards.

@@ -103,7 +103,8 @@ void ShardStore::write_state(const format::DurableState& state, Task on_durable)
     return;
   }
   // The groups of a handover request their writes together. If the idle ones went first, the others
-  // would wait for that whole batch while their clients are stalled. See journal/view-change.md.
+  // would wait for that whole batch while their clients are stalled. See
+  // journal/design/view-change.md.
   context_.records.delay_next_batch();
   // The state may name the checkpoint that frees the space for the entries before it.
   if (context_.wal.is_full()) reclaimer_.schedule_reclaim();

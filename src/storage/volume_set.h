@@ -7,7 +7,8 @@
 #include "storage/data_directory.h"
 
 // The boot of a node with any number of data directories, or volumes. Each volume has every shard,
-// and a copy of the node record and of the node files. All functions block. See docs/disks.md.
+// and a copy of the node record and of the node files. All functions block. See
+// docs/operating/disks.md.
 namespace vrlog::storage {
 
 // Why each volume cannot be used, by path.

@@ -11,7 +11,7 @@ namespace vrlog::storage {
 void record_overflow_head(const LiveReplica& replica, format::DurableState& state);
 
 // Moves the unapplied entries of stalled groups from the WAL ring to overflow files, so that they
-// block no other group. See "Progress" in docs/protocol.md.
+// block no other group. See "Progress" in docs/internals/protocol.md.
 class WalOverflow {
  public:
   struct Callbacks {

@@ -3,7 +3,7 @@
 #include "storage/wal_scanner.h"
 
 // An overflow file is a sequence of entry frames that have left the WAL ring. It is written once,
-// and counts as a write of that ring at the position in its name. See docs/formats.md.
+// and counts as a write of that ring at the position in its name. See docs/internals/formats.md.
 namespace vrlog::storage {
 
 // Precedes the name of the shard's directory. The refusal of an older release quotes it.

@@ -22,7 +22,7 @@ std::uint64_t compute_max_applied_age(std::uint64_t capacity) {
 // Each active group takes a checkpoint whenever the head advances by max_age, and at a low rate
 // that distance is mostly padding. Returns the interval at which writes of one block leave
 // kTimePerCheckpoint for each group below format 5, whose checkpoint takes three syncs. See
-// journal/many-partitions.md.
+// journal/design/many-partitions.md.
 Duration compute_min_write_interval(std::int64_t active_count, std::uint64_t max_age) {
   constexpr Duration kTimePerCheckpoint = 17'500us;
   // A shorter interval would save few writes, because a write itself takes about half of it.

@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMinWriteSizeLimit = 1 << 20;
 constexpr std::size_t kMaxWriteSizeLimit = 4 << 20;
 // A device's queue needs a descriptor for each physically contiguous part of a write, and that of a
-// virtual disk can have only 256. See journal/batched-appends.md.
+// virtual disk can have only 256. See journal/design/batched-appends.md.
 constexpr std::size_t kMinHugePageWriteSize = 64 << 10;
 // Padding is a small part of a write of this size.
 constexpr std::size_t kMaxDelayedSize = 4 * io::kBlockSize;

@@ -20,7 +20,7 @@ enum class Freshness : std::uint8_t {
 };
 
 // What a replica may have forgotten, and whether it has stopped at a fork. The Replica decides when
-// a transition is due, and docs/protocol.md gives the reasons.
+// a transition is due, and docs/internals/protocol.md gives the reasons.
 class RecoveryState {
  public:
   // damage.is_restored overrides is_fresh.

@@ -27,7 +27,8 @@ struct FormatPolicy {
   FormatVersion floor = format::VersionRange{}.max;
 };
 
-// One replica of one group: events in, Effects out. docs/protocol.md describes the protocol.
+// One replica of one group: events in, Effects out. docs/internals/protocol.md describes the
+// protocol.
 //
 // Any call that takes `now` may commit entries and change what the getters return. Afterwards the
 // host applies take_committed_entry() until it returns null, and then reads get_leading_view().

@@ -1,5 +1,5 @@
 // Compares the server CPU time of one request and response on the epoll loop, on Asio and on
-// io_uring; see journal/event-loop.md.
+// io_uring; see journal/design/event-loop.md.
 #include <benchmark/benchmark.h>
 #include <liburing.h>
 #include <boost/asio.hpp>

@@ -1,4 +1,4 @@
-// Compares the WriteMethods in the current directory; see journal/durable-write-path.md.
+// Compares the WriteMethods in the current directory; see journal/design/durable-write-path.md.
 #include <benchmark/benchmark.h>
 #include <sys/socket.h>
 #include <sys/wait.h>

@@ -5,7 +5,7 @@
 # SAMPLE_SIZE selects that many patches, different ones for each commit. A sample omits those whose
 # description ends in "(rare)", which need too many seeds.
 # A patch with a line "Scenario: TEST [TARGET]" must fail that test instead. TARGET is vsr_test,
-# storage_test or control_test, and defaults to the first.
+# storage_test or scenarios_test, and defaults to the first.
 set -euo pipefail
 
 jobs=${1:?usage: run_mutations.sh JOBS [PATCH...]}

@@ -1,6 +1,6 @@
 #include "message_checker.h"
 
-#include "node/replica/messages.h"
+#include "replica/transfer/messages.h"
 
 namespace vrlog::simulation {
 

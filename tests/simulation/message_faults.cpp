@@ -1,7 +1,7 @@
 #include "message_faults.h"
 
 #include "base/probe.h"
-#include "node/replica/messages.h"
+#include "replica/transfer/messages.h"
 
 namespace vrlog::simulation {
 

@@ -6,7 +6,7 @@
 
 #include "control/policy/cluster_view.h"
 
-// The control operations of docs/admin-api.md, except cluster.init.
+// The control operations of docs/reference/admin-api.md, except cluster.init.
 namespace vrlog::control {
 
 enum class OperationKind : std::uint8_t {

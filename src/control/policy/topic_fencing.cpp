@@ -58,7 +58,7 @@ bool are_groups_fenced(const ClusterView& view, const Topic& topic, MetadataVers
 
 // A coordinator refuses the commits of a topic once it knows of the deletion. A silent member is
 // not awaited if its partition has a primary and a majority that know
-// (node/replica/deletion_survey.h).
+// (node/assignment/deletion_survey.h).
 bool are_coordinators_informed(const ClusterView& view, const TopicDeletion& deletion,
                                const DeletionTimer& timer) {
   const Topic* offsets = view.get_metadata().find_topic(kConsumerGroupTopic);

@@ -16,7 +16,7 @@ struct RemovalBacklog {
 };
 
 // Returns how many bytes a second to free. WAL writes wait behind discards, so the rate is only
-// as high as the backlog requires. See journal/background-disk-work.md.
+// as high as the backlog requires. See journal/design/background-disk-work.md.
 std::int64_t compute_truncation_rate(const RemovalBacklog& backlog, std::int64_t available_size);
 
 // Removes the name of a file or an empty directory at once. A background thread then frees the

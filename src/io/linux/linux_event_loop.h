@@ -17,7 +17,8 @@ class ListenerTable;
 class TlsContext;
 class WorkerPool;
 
-// How EventLoop::start_write reaches the kernel. journal/durable-write-path.md compares them.
+// How EventLoop::start_write reaches the kernel. journal/design/durable-write-path.md compares
+// them.
 enum class WriteMethod : std::uint8_t { kIoUring, kThreads };
 
 struct LoopOptions {

@@ -17,7 +17,7 @@ namespace vrlog::io {
 namespace {
 
 // Bounds an iteration, and with it the time for which clients can delay replication and
-// responses. See journal/client-scheduling.md.
+// responses. See journal/design/client-scheduling.md.
 constexpr std::size_t kMaxClientReadsPerIteration = 32;
 constexpr int kMaxAcceptsPerIteration = 64;
 // Creating a TLS session takes several times as long as the accept.

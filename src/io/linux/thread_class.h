@@ -21,7 +21,7 @@ enum class ThreadClass : std::uint8_t {
 };
 
 // Applies to the calling thread. It is a hint: time slices need Linux 6.12, and a process with a
-// scheduling policy other than the default keeps it. See journal/process-takeover.md.
+// scheduling policy other than the default keeps it. See journal/design/process-takeover.md.
 void set_thread_class(ThreadClass thread_class);
 
 }  // namespace vrlog::io

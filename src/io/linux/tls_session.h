@@ -7,7 +7,7 @@
 namespace vrlog::io {
 
 // One TLS 1.3 connection, without I/O. libssl performs the handshake and is then freed: it cannot
-// export a live connection, and a RecordCipher can (journal/tls-takeover.md).
+// export a live connection, and a RecordCipher can (journal/design/tls-takeover.md).
 class TlsSession {
  public:
   static Result<std::unique_ptr<TlsSession>> import_session(const TlsState& state);

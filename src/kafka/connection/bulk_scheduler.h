@@ -8,7 +8,7 @@ namespace vrlog::kafka {
 
 // One event loop's access to the BulkQueue. It delays large Produce requests while the node also
 // serves light producers, whose appends would wait behind them in the WAL and on the peer
-// connections. See journal/fair-scheduling.md.
+// connections. See journal/design/fair-scheduling.md.
 class BulkScheduler {
  public:
   static constexpr std::size_t kMinRequestSize = 128 * 1024;

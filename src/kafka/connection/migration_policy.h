@@ -7,7 +7,7 @@
 
 namespace vrlog::kafka {
 
-// The nodes that one shard's clients should leave (journal/silent-nodes.md).
+// The nodes that one shard's clients should leave (journal/design/silent-nodes.md).
 class MigrationPolicy {
  public:
   explicit MigrationPolicy(NodeId local_node) : local_node_(local_node) {}

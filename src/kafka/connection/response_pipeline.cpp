@@ -91,7 +91,7 @@ bool ResponsePipeline::admit_bulk_request(std::size_t size) {
   return next_ticket_->is_admitted();
 }
 
-// Inlining the codec saves about 45 ns a request (journal/kafka-produce-path.md).
+// Inlining the codec saves about 45 ns a request (journal/design/kafka-produce-path.md).
 [[gnu::flatten]] Result<> ResponsePipeline::dispatch_produce(const RequestFrame& frame) {
   ProduceRequest& request = context_.produce_request;
   ProduceResponse& response = context_.produce_response;

@@ -5,7 +5,7 @@
 
 // The cluster setting auto.create.topics.enable. It is off by default, because a misspelled name
 // then creates a topic, and running producers recreate a deleted one. Turn it on for applications
-// that never create their topics (journal/kafka-admin-requests.md).
+// that never create their topics (journal/design/kafka-admin-requests.md).
 namespace vrlog::kafka {
 
 bool should_create_topics(const Call& call, const protocol::MetadataRequest& request);

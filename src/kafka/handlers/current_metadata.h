@@ -4,7 +4,7 @@
 #include "kafka/connection/call.h"
 
 // A topic change is acknowledged before every node has it. A request whose answer would deny such
-// a change first waits until its node has caught up (journal/kafka-metadata-barrier.md).
+// a change first waits until its node has caught up (journal/design/kafka-metadata-barrier.md).
 namespace vrlog::kafka {
 
 inline constexpr Duration kMetadataSyncTimeout = 1s;

@@ -7,7 +7,7 @@
 #include "kafka/security/account.h"
 
 // Each Grant is equivalent to a set of Kafka's ACLs. It is created or deleted only by a request
-// that names the whole set (journal/kafka-admin-requests.md).
+// that names the whole set (journal/design/kafka-admin-requests.md).
 namespace vrlog::kafka {
 
 std::string make_principal(const std::string& user_name);

@@ -5,7 +5,8 @@
 
 namespace vrlog::node {
 
-// Returns kPermissionDenied unless request may be served. docs/security.md gives the rules.
+// Returns kPermissionDenied unless request may be served. docs/operating/security.md gives the
+// rules.
 Result<> check_admin_access(const NodeConfig& config, const HttpRequest& request);
 
 }  // namespace vrlog::node

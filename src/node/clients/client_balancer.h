@@ -14,7 +14,8 @@ double compute_load(const io::LoopLoad& previous, const io::LoopLoad& current, D
 
 // Decides which event loops serve client connections. It uses as few as are not saturated, because
 // each hop between threads costs CPU and latency. Loops are indexed with the shards before the
-// frontends, and the active ones are a prefix that includes all shards. See journal/cores.md.
+// frontends, and the active ones are a prefix that includes all shards. See
+// journal/design/cores.md.
 class ClientBalancer {
  public:
   struct Move {

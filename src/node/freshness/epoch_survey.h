@@ -4,7 +4,7 @@
 
 #include "base/lifetime.h"
 #include "control/metadata.h"
-#include "node/replica/replica_caller.h"
+#include "replica/transfer/replica_caller.h"
 #include "vsr/replica.h"
 #include "vsr/state_machine.h"
 

@@ -1,5 +1,5 @@
 // A node stores the generation of a peer's disk before its replicas hear that peer, and refuses an
-// earlier one from then on. See journal/cloned-disks.md.
+// earlier one from then on. See journal/design/cloned-disks.md.
 #pragma once
 
 #include <map>

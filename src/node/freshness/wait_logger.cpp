@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "control/text.h"
-#include "node/replica/shard_replicas.h"
+#include "node/volumes/shard_replicas.h"
 
 namespace vrlog::node {
 namespace {

@@ -7,7 +7,7 @@
 namespace vrlog::node {
 
 // Exchanges HealthReports, and moves primaries and clients off a node that is far slower than its
-// peers (docs/slow-nodes.md). It runs on shard 0. Safety depends on nothing here.
+// peers (docs/operating/slow-nodes.md). It runs on shard 0. Safety depends on nothing here.
 class HealthMonitor {
  public:
   // on_change follows each change of is_slow().

@@ -6,7 +6,7 @@
 #include "node/process/build_info.h"
 
 // The messages between `node upgrade`, the node's process (the predecessor) and its successor.
-// docs/networking.md gives their order.
+// docs/internals/networking.md gives their order.
 namespace vrlog::node {
 
 // The first message in each direction, always at format 1. All later ones use the highest version

@@ -170,7 +170,7 @@ void NodeRuntime::prepare_to_exit() {
 }
 
 // Runs no destructor: freeing the heap would take a core from the successor while its primaries
-// return. See journal/process-takeover.md.
+// return. See journal/design/process-takeover.md.
 void NodeRuntime::exit_after_takeover() {
   stop_threads();
   flush_log_output(100ms);

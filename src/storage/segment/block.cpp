@@ -12,7 +12,7 @@
 namespace vrlog::storage {
 namespace {
 
-// journal/segment-compression.md has the measurements behind these values.
+// journal/design/segment-compression.md has the measurements behind these values.
 // Damage beyond the parity costs a whole block. Only a block of one batch is larger than this.
 constexpr std::size_t kMaxRestoredSize = std::size_t{256} << 10U;
 constexpr std::size_t kMinBlockSize = 9 * kBlockWordSize;

@@ -6,7 +6,8 @@
 #include "storage/segment/batch_view.h"
 
 // A block of segment layout 3: consecutive batches, compressed together and independently of other
-// blocks. docs/segments.md gives the encoding. Replicas agree on the batches, not on the blocks.
+// blocks. docs/internals/segments.md gives the encoding. Replicas agree on the batches, not on the
+// blocks.
 namespace vrlog::storage {
 
 inline constexpr std::size_t kBlockHeaderSize = 49;

@@ -7,8 +7,8 @@
 #include "base/buffer.h"
 
 // The trailer of a block: a code that corrects one burst of damage as long as its parity, which is
-// an eighth of the block and at most 4 KiB. docs/segments.md gives the encoding. In this file, the
-// data of a block is everything before the trailer.
+// an eighth of the block and at most 4 KiB. docs/internals/segments.md gives the encoding. In this
+// file, the data of a block is everything before the trailer.
 namespace vrlog::storage {
 
 // The size of a block, and of its data, is a multiple of this.

@@ -3,7 +3,7 @@
 #include "storage/segment/batch_view.h"
 
 // A batch in segment layout 2. It keeps only what the previous batch and the records do not imply,
-// and expands to the bytes of the original. docs/segments.md gives the encoding.
+// and expands to the bytes of the original. docs/internals/segments.md gives the encoding.
 namespace vrlog::storage {
 
 // What the encoding of a batch takes from its predecessor. A segment starts with CompactContext{}.

@@ -8,7 +8,7 @@ namespace vrlog::storage {
 
 // Starts the large file reads of one shard. While the shard appends, they run one at a time,
 // because a WAL write waits in the device for the reads before it.
-// See journal/background-disk-work.md.
+// See journal/design/background-disk-work.md.
 class ReadScheduler {
  public:
   // Starts a read, and calls on_done when it has completed.

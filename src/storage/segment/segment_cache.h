@@ -160,7 +160,8 @@ class SegmentCache {
   }
   Permit acquire_rewrite_permit() const { return rewrite_permits_.acquire_permit(1); }
   // An overloaded shard defers the compression of a write that gets none. Writes that wait for the
-  // disk hold no permit, so only a lack of CPU defers many. See journal/segment-compression.md.
+  // disk hold no permit, so only a lack of CPU defers many. See
+  // journal/design/segment-compression.md.
   Permit acquire_compression_permit() const;
   // Call it for each write of at least write_size, with its log's unwritten_size. Returns
   // is_overloaded.

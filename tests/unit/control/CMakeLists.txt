@@ -1,1 +1,1 @@
-vrlog_add_unit_test(control vrlog_control vrlog_node vrlog_environment)
+vrlog_add_unit_test(control vrlog_control_model vrlog_node vrlog_environment)

@@ -2,7 +2,7 @@
 
 #include "control/leader_table.h"
 #include "control/primary/state_machine.h"
-#include "model_cluster.h"
+#include "control_model/model_cluster.h"
 
 namespace vrlog::control {
 namespace {

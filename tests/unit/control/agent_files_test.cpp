@@ -1,6 +1,6 @@
 #include "control/agent/producer_ids.h"
+#include "control_model/model_cluster.h"
 #include "environment/world.h"
-#include "model_cluster.h"
 
 namespace vrlog::control {
 namespace {

@@ -1,6 +1,6 @@
 #include "control/primary/admission.h"
 #include "control/topic_state.h"
-#include "model_cluster.h"
+#include "control_model/model_cluster.h"
 
 namespace vrlog::control {
 namespace {

@@ -1,6 +1,6 @@
 #include "control/policy/formats.h"
 #include "control/primary/admission.h"
-#include "model_cluster.h"
+#include "control_model/model_cluster.h"
 
 namespace vrlog::control {
 namespace {

@@ -1,6 +1,6 @@
 #include "control/metadata_changes.h"
 
-#include "model_cluster.h"
+#include "control_model/model_cluster.h"
 
 namespace vrlog::control {
 namespace {

@@ -1,6 +1,6 @@
 #include "control/policy/permits.h"
 #include "control/primary/change_fence.h"
-#include "model_cluster.h"
+#include "control_model/model_cluster.h"
 
 namespace vrlog::control {
 namespace {

@@ -3,7 +3,7 @@
 #include "control/policy/layout.h"
 #include "control/policy/rebalance.h"
 #include "control/policy/repair.h"
-#include "model_cluster.h"
+#include "control_model/model_cluster.h"
 
 namespace vrlog::control {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/replica/admission_pacer.h"
+#include "replica/host/admission_pacer.h"
 
 #include <gtest/gtest.h>
 

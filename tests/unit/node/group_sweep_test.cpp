@@ -1,10 +1,10 @@
-#include "node/replica/group_sweep.h"
+#include "replica/schedule/group_sweep.h"
 
 #include <gmock/gmock.h>
 
 #include "environment/world.h"
-#include "node/replica/group_timers.h"
-#include "node/replica/pacer.h"
+#include "replica/schedule/group_timers.h"
+#include "replica/schedule/pacer.h"
 
 namespace vrlog::node {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/replica/lineage.h"
+#include "replica/history/log_lineage.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/replica/proposal_tracker.h"
+#include "replica/host/proposal_tracker.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

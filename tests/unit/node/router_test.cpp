@@ -7,8 +7,8 @@
 #include <random>
 
 #include "environment/world.h"
-#include "node/replica/admission_queue.h"
 #include "partition/requests.h"
+#include "replica/host/admission_queue.h"
 
 namespace vrlog::node {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/replica/transfer_limiter.h"
+#include "replica/transfer/transfer_limiter.h"
 
 #include <gtest/gtest.h>
 

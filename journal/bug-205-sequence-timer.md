@@ -1,28 +1,0 @@
-# Bug 205: A timer lets an idempotent producer's second batch overtake its first (open)
-
-- **Found by** a review of the documented limits. The `stock` tester showed it in a recreated topic.
-- **Symptom:** The second batch is stored after 250 ms or 30 s, and the first then gets `OUT_OF_ORDER_SEQUENCE_NUMBER`.
-- **Cause:** A partition that does not know a producer gets the same request in two cases: the earlier batch is delayed, or it was
-  acknowledged by a topic that is now deleted, or before the producer expired. Only the client knows which.
-- **Attempt:** `ProducerTable::resume_producer` never accepted. This bug's test then passed. But an idempotent librdkafka producer whose topic
-  was recreated stalled for its whole `message.timeout.ms` (20 s in that run; the default is 5 minutes) and failed its record. It now
-  continues after 0.3 s. A producer that returns after its expiry takes the same path. The change was not adopted, because it turns an
-  error after a rare delay into a stall and an error in plain use. [Asking the client](producer-sequences.md#unknown-producers) with
-  `UNKNOWN_PRODUCER_ID` is fatal for KafkaJS and librdkafka.
-- **Not tried:** Never accepting from a producer whose ID was issued after the topic's creation, and has not expired. That needs a
-  replicated record of the IDs issued by then, and leaves the timer for all older producers.
-- **Test:** `tests/regressions/test_205_sequence_timer.py`, an expected failure.
-- **Review of the untried idea:** An ID does not show when it was issued. Its block belongs to a process, which counts on its own, so a topic's
-  creation would need the counter of every node, also of one that is cut off. A primary also forgets producers without a trace in a
-  restore, after a revert below format 4, and beyond 1,024 expired blocks. Never accepting would stall those for good. The idea was
-  therefore not built. The bug loses and reorders no acknowledged record, because the first batch gets an error.
-- **Second attempt:** Never accepting where nothing suggests a forgotten producer: from format 4, with no expired ID that covers it, no other
-  topic of that name, and no raised leader epoch, which marks a deleted topic or a restore. It was built and not committed.
-
-  | Case, one run each | With the timer | With the attempt |
-  |---|---|---|
-  | The first batch is 33 s late in a new cluster | Error 45 | Stored at offset 0 |
-  | An idempotent librdkafka producer is idle while its topic is purged and recreated at format 3, and the cluster is upgraded and finalized | Its next record is stored after 30 s | It fails after its whole `message.timeout.ms` of 50 s |
-
-  A partition does not record whether its history includes an older format, so it cannot know that it has forgotten nobody. The attempt would
-  turn an error after a rare delay into a permanent stall without any fault, and would not help any topic created after a cluster's first purge.

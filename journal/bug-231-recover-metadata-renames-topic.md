@@ -1,19 +1,0 @@
-# Bug 231: recover-metadata renamed a topic whose name nothing took
-
-The `recovery` tester found it on real processes.
-
-## Cause
-
-The search for conflicts included the copy's topics that the merge discards.
-
-## Fix
-
-It runs on the merged definitions.
-
-## Test
-
-`test_231_recover_metadata_renames_topic.py`.
-
-## Cost
-
-None.

@@ -1,19 +1,0 @@
-# Bug 233: recover-metadata undid cluster alter
-
-The `access` tester found it on real processes.
-
-## Cause
-
-The merge kept all restored settings of `__control`, which include those of the cluster.
-
-## Fix
-
-It takes the cluster settings from the copy, and prints each change.
-
-## Test
-
-`test_233_recover_metadata_cluster_settings.py`.
-
-## Cost
-
-None.

@@ -1,15 +1,0 @@
-# Bug 4004: beside a hung disk, a failed or cancelled `node upgrade` blocks the old process (partly open)
-
-- **Found by** the `repairs` tester.
-- **Symptom:** One of a node's two disks hangs.
-  1. If it began to hang after the preflight, the successor hung in its boot. The node was down with the replicas of its other disk, and held the restart permit.
-  2. If the successor fails to boot or catch up for another reason, the same outage lasts until the disk recovers. The process is alive, so a supervisor restarts nothing.
-  3. If the upgrade is cancelled, the node serves, but ignores SIGTERM until the disk recovers.
-- **Cause:** The successor probed the disks only before its preflight, which can be a day before its boot. `SuccessorProcess::wait_for_exit` waits without a limit after SIGKILL,
-  and a process with a thread that waits for a hung disk cannot be reaped.
-- **Fix of case 1:** The successor probes again directly before its boot.
-- **Tried and rejected:** Undoing the fix of [bug 491](bug-491-upgrade-beside-hung-disk.md). The command then failed after 30 s, but 12 s later the old process had neither exited nor closed its listeners.
-- **What remains:** Cases 2 and 3, and case 1 if the successor is an older release or the disk begins to hang during the boot (bug 419). No fix was tried. A limit on the wait should suffice for case 3.
-  In case 2, by reading, the unreaped successor keeps the lock of the working disk, so no other process could boot.
-- **Cost:** A takeover of a node with several disks syncs one more temporary file on each while its replicas are closed. A newly hung disk adds `disk_failure_timeout`, which counts toward `--catch-up-timeout`.
-- **Test:** `test_4004_failed_upgrade_beside_hung_disk.py` covers case 1, and has an expected failure for case 3.

@@ -1,21 +1,0 @@
-# Bug 475: missing segments were repaired uncompressed, and the repair filled the disk
-
-- **Found by** the `endurance` tester.
-- **Symptom:** 8.9 MB of lost segments became one file of 144 MB, and the repair continued below `min_free_space`.
-- **Cause:** the offsets below the first file became one segment of layout 1. A lost file behind one of an older layout was
-  repaired into that one. No repair checked the disk's space.
-- **Fix:** boot restores the listed segments below the first file, and each listed change of layout. A new segment has the oldest
-  replicated layout of its range, so the check of a revert covers it ([512](bug-512-repair-blocks-rollback.md)).
-- **Test:** `tests/regressions/test_475_repair_inflates_segments.py`.
-- **Cost:** a file that an earlier release has repaired keeps its layout until it expires.
-
-## Open: a repair continues below `min_free_space`
-
-The first fix also refused to extend a file on a full disk. That part is undone, because it was worse than the bug.
-
-- **Found by** the `stalls` tester.
-- **Symptom:** with all disks below `min_free_space`, a primary with one missing or truncated segment served none of that
-  segment's records, although both backups had them. Release 1.4.0 repairs the file and serves.
-- **Cause:** only the repair makes those records readable: damage causes no handover, and all members were equally full.
-- **Test:** `test_primary_repairs_while_all_disks_are_full`. `test_repair_waits_for_space` is the expected failure of what remains.
-- **Not tried:** a wait on backups only. It also needs a move of a damaged replica, or that replica cannot leave its full disk.

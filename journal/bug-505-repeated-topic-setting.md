@@ -1,8 +1,0 @@
-# Bug 505: CreateTopics accepts a setting that is named twice
-
-- **Found by** the `groups` tester.
-- **Symptom:** `retention.ms=-1` and `retention.ms=1000` created the topic with 1000.
-- **Cause:** only the requests that alter settings had the check.
-- **Fix:** CreateTopics gives the same refusal.
-- **Test:** `tests/regressions/test_505_repeated_topic_setting.py`.
-- **Cost:** none.

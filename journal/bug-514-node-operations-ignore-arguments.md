@@ -1,19 +1,0 @@
-# Bug 514: node.confirm_restore ignored dry_run
-
-The `recovery` tester found it on real processes.
-
-## Cause
-
-Four operations of the node did not parse their arguments.
-
-## Fix
-
-They refuse any argument, as other operations refuse an unknown one.
-
-## Test
-
-`test_514_node_operations_ignore_arguments.py`.
-
-## Cost
-
-A caller that sent such an argument gets `invalid_argument`.

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "node/node_services.h"
+#include "replica/host/hosted_replica.h"
+
+namespace vrlog::node {
+
+// Asks the other members of a coordinator partition which topics are deleted, when the local
+// replica becomes its primary. A name is reused only after a majority of them knows of the
+// deletion, so a node that is cut off from the control group learns of it before it accepts a
+// commit.
+class DeletionSurvey {
+ public:
+  DeletionSurvey(const ReplicaContext& context, NodeServices& node, HostedReplica& replica)
+      : context_(context), node_(node), replica_(replica) {}
+
+  // Advances the survey by one step. Returns true once a majority has answered in the leading view.
+  bool poll_members();
+  // Returns whether a member with metadata after local_version has reported topic as deleted.
+  bool is_deleted(TopicId topic, control::MetadataVersion local_version) const {
+    return latest_.version > local_version && latest_.is_deleted(topic);
+  }
+
+ private:
+  void handle_reply(std::optional<format::EpochView> view, NodeId member,
+                    Result<control::PeerTopics> topics);
+
+  const ReplicaContext& context_;
+  NodeServices& node_;
+  HostedReplica& replica_;
+  std::optional<format::EpochView> view_;
+  // Includes answered_nodes_.
+  std::set<NodeId> queried_nodes_;
+  std::set<NodeId> answered_nodes_;
+  control::PeerTopics latest_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,84 @@
+#include "node/salvage/salvage_source.h"
+
+#include "partition/partition.h"
+#include "storage/files.h"
+#include "storage/segment/salvage_reader.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr std::size_t kChunkSize = 1 << 20;
+
+// The record store refuses a damaged range until it is repaired, which can take a peer.
+void read_damaged_range(HostedReplica& replica, vsr::OffsetRange range, SalvageRecords::Reply reply,
+                        CallCallback on_done) {
+  const auto batches = std::make_shared<Result<Buffer>>();
+  const GroupId group = replica.get_group();
+  replica.get_store().submit_replica_work(
+      group,
+      [=](io::Disk& disk, const std::string& path) {
+        *batches = storage::SalvageReader(storage::get_segment_path(path), group)
+                       .read_range(disk, {range.start, range.end});
+        return Result<>();
+      },
+      [batches, range, reply = std::move(reply), on_done = std::move(on_done)]() mutable {
+        if (!*batches) return on_done(CallFailure{batches->error().message});
+        add_stored_batches(**batches, range, reply);
+        on_done(std::move(reply));
+      });
+}
+
+}  // namespace
+
+void add_stored_batches(const Buffer& batches, vsr::OffsetRange range,
+                        SalvageRecords::Reply& reply) {
+  const Offset first = batches.empty() ? range.end : storage::BatchView(batches).get_base_offset();
+  if (first > range.start) {
+    reply.damage_end = first;
+  } else {
+    reply.batches = batches;
+  }
+}
+
+void add_entry_batches(std::span<const format::Entry> entries, Offset start,
+                       SalvageRecords::Reply& reply) {
+  BufferBuilder chunk;
+  for (const format::Entry& entry : entries) {
+    if (entry.end_offset <= start) continue;
+    const Buffer batches = partition::get_entry_batches(entry);
+    const Offset first =
+        batches.empty() ? entry.end_offset : storage::BatchView(batches).get_base_offset();
+    if (first > start && chunk.empty()) reply.damage_end = first;
+    if (first > start || chunk.size() >= kChunkSize) break;
+    chunk.append(batches);
+    start = entry.end_offset;
+  }
+  reply.batches = chunk.finish();
+}
+
+void salvage_records(HostedReplica& replica, Offset start, CallCallback on_done) {
+  vsr::RecordStore& records = *replica.get_machine().get_record_store();
+  const vsr::ReplicaStatus status = replica.get_protocol().get_status();
+  SalvageRecords::Reply reply{records.get_stored_range(), status.log_view, status.head};
+  const Offset low_watermark =
+      dynamic_cast<const partition::Partition&>(replica.get_machine()).get_offset_range().start;
+  reply.stored.start = std::clamp(low_watermark, reply.stored.start, reply.stored.end);
+  start = std::max(start, reply.stored.start);
+  if (start >= reply.stored.end) {
+    add_entry_batches(replica.get_protocol().list_unapplied_entries(), start, reply);
+    return on_done(std::move(reply));
+  }
+  auto on_chunk = [&replica, &records, start, reply,
+                   on_done = std::move(on_done)](const Result<vsr::RecordChunk>& chunk) mutable {
+    if (chunk) {
+      reply.batches = chunk->bytes;
+      return on_done(std::move(reply));
+    }
+    const std::optional<vsr::OffsetRange> damage = records.find_damaged_range(start);
+    if (!damage || damage->start != start) return on_done(CallFailure{chunk.error().message});
+    read_damaged_range(replica, *damage, std::move(reply), std::move(on_done));
+  };
+  records.read_chunk(start, kChunkSize, std::move(on_chunk));
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,54 @@
+#include "replica/host/admission_queue.h"
+
+#include "partition/requests.h"
+
+namespace vrlog::node {
+namespace {
+
+bool is_read(const RoutedRequest& routed) {
+  return routed.group.topic >= kFirstUserTopic &&
+         partition::Operation{routed.request.operation} == partition::Operation::kFetch;
+}
+
+}  // namespace
+
+void AdmissionQueue::set_location(PrimaryLocation location) {
+  if (location.token != location_.token) {
+    for (const WaitingRequest& waiting : requests_) waiting.reply_address.send_location({});
+    for (const WaitingRequest& waiting : reads_) waiting.reply_address.send_location({});
+    requests_.clear();
+    reads_.clear();
+  }
+  location_ = location;
+  if (is_location_final()) answer_probes();
+}
+
+void AdmissionQueue::add_request(RoutedRequest& routed, ReplyAddress reply_address) {
+  if (routed.has_expired && routed.token != AdmissionToken{} && routed.token == location_.token) {
+    // Another token refuses its successors too. Tokens are odd, so that none is AdmissionToken{}.
+    set_location(
+        {location_.node, location_.leader_epoch, AdmissionToken{location_.token.value + 2}});
+  }
+  if (routed.token == AdmissionToken{}) {
+    probes_.push_back(std::move(reply_address));
+    if (is_location_final()) answer_probes();
+  } else if (routed.token == location_.token && is_read(routed)) {
+    reads_.push_back({std::move(routed.request), std::move(reply_address)});
+  } else if (routed.token == location_.token) {
+    requests_.push_element({std::move(routed.request), std::move(reply_address)});
+  } else {
+    reply_address.send_location({});
+  }
+}
+
+void AdmissionQueue::answer_probes() {
+  for (const ReplyAddress& probe : probes_) probe.send_location(location_);
+  probes_.clear();
+}
+
+bool AdmissionQueue::is_location_final() const {
+  return location_.token != AdmissionToken{} ||
+         (location_.node != NodeId{} && location_.node != node_id_);
+}
+
+}  // namespace vrlog::node

@@ -1,0 +1,365 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <list>
+#include <map>
+#include <ranges>
+
+#include "node/assignment/deletion_survey.h"
+#include "node/assignment/primary_reconciler.h"
+#include "node/assignment/topic_name_history.h"
+#include "node/cluster_view.h"
+#include "node/freshness/epoch_survey.h"
+#include "node/freshness/founding_proof.h"
+#include "node/node_services.h"
+#include "node/routing/router.h"
+#include "node/statistics.h"
+#include "node/volume.h"
+#include "partition/partition.h"
+#include "replica/host/hosted_replica.h"
+#include "replica/lifecycle/unusable_segments.h"
+#include "replica/schedule/entry_cache_budget.h"
+#include "replica/schedule/group_sweep.h"
+#include "replica/schedule/group_timers.h"
+#include "replica/schedule/tick_scheduler.h"
+#include "storage/data_directory.h"
+#include "storage/segment/segment_cache.h"
+#include "vsr/node_monitor.h"
+
+namespace vrlog::node {
+
+// One shard's store and replicas on one volume. It changes and removes replicas as the cluster
+// metadata says.
+class ReplicaSet final : storage::ShardListener, ReplicaOwner {
+ public:
+  using HeartbeatsByNode = std::map<NodeId, std::vector<vsr::Heartbeat>>;
+
+  struct Dependencies {
+    const NodeOptions& options;
+    io::EventLoop& loop;
+    net::PeerNetwork& network;
+    ReplicaCaller& caller;
+    Router& router;
+    const ClusterView& view;
+    NodeServices& node;
+    DiskId disk_id;
+    net::ProcessId process_id;
+    std::size_t shard_index = 0;
+    std::size_t shard_count = 1;
+    // Sends the heartbeats of the replicas that a tick visits after handle_tick has returned.
+    std::function<void(HeartbeatsByNode)> send_heartbeats;
+  };
+
+  struct Resources {
+    Volume& volume;
+    // The shard's loop, with the volume's disk scheduler.
+    io::EventLoop& loop;
+    // All sets of a shard share these two.
+    TransferLimiter& limiter;
+    FoundingProof& founding_proof;
+  };
+
+  ReplicaSet(const Dependencies& dependencies, const Resources& resources,
+             storage::RecoveredShard& recovered);
+
+  // replica_lifecycle.cpp
+  Result<> open_replicas(std::vector<storage::RecoveredReplica> recovered);
+  // The first call also starts the recovered replicas.
+  void apply_metadata(std::shared_ptr<const control::ClusterMetadata> metadata);
+  // Also creates the group's replica if the metadata assigns one and the set has none.
+  void reconcile_replica(GroupId group);
+  bool is_process_registered() const;
+  // Lets the waiting sole members resume, unless a later epoch is known.
+  void confirm_restore();
+  // Returns the unusable replicas that need a confirmation. Each becomes an archive, and is then
+  // treated as a replica that the backup lacked.
+  std::vector<GroupId> confirm_unusable_replicas();
+  // Closes every replica and the store. The set can then only be destroyed.
+  void close_replicas(Task on_closed);
+  // Follows close_replicas. Returns what would take long to destroy.
+  std::vector<std::shared_ptr<const void>> take_closed_objects();
+  // Like close_replicas, but at once, and without a write to the store.
+  void abandon_replicas(Task on_closed);
+  // The steps of a ReplicaMove. The set ignores a closed replica's group until it is reopened.
+  void close_replica(GroupId group, Task on_closed);
+  void transfer_group(GroupId group, ReplicaSet& target) {
+    slots_.erase(group);
+    target.slots_.try_emplace(group);
+  }
+  void reopen_replica(vsr::BootState boot,
+                      const std::optional<storage::RecoveredCheckpoint>& checkpoint);
+  // The replica must not run. Its records stay until a primary has them, and can be salvaged.
+  void keep_unusable_replica(const storage::RecoveredReplica& replica);
+  // The steps of StandbyReplicas. The second follows a removal from the store.
+  void start_recovered_replica(storage::RecoveredReplica recovered);
+  void reconcile_removed_replica(GroupId group);
+  bool is_closing() const { return is_closing_; }
+
+  // These include the replicas that do not run.
+  bool has_group(GroupId group) const { return slots_.contains(group); }
+  std::size_t count_groups() const { return slots_.size(); }
+  std::vector<GroupId> list_groups() const {
+    const auto groups = std::views::keys(slots_);
+    return {groups.begin(), groups.end()};
+  }
+
+  const absl::btree_set<GroupId>& get_running_groups() const { return running_groups_; }
+  // Returns a running replica, or null.
+  HostedReplica* find_replica(GroupId group) const {
+    const auto found = running_.find(group);
+    return found == running_.end() ? nullptr : found->second.replica;
+  }
+
+  // Returns null unless the group's replica is unusable.
+  UnusableSegments* find_unusable_segments(GroupId group) const {
+    const auto found = slots_.find(group);
+    return found == slots_.end() ? nullptr : found->second.unusable_segments.get();
+  }
+
+  void for_each_replica(auto callback) const {
+    for (const auto& [group, slot] : slots_) {
+      if (slot.state == SlotState::kRunning) callback(*slot.replica);
+    }
+  }
+
+  // Returns a running replica that satisfies predicate, or null. It starts with the groups that a
+  // sweep reaches last, so that polling for the effect of a sweep is cheap.
+  HostedReplica* find_replica_if(auto predicate) const {
+    for (const auto& [group, slot] : std::views::reverse(slots_)) {
+      if (slot.state == SlotState::kRunning && predicate(*slot.replica)) return slot.replica.get();
+    }
+    return nullptr;
+  }
+
+  // Calls HostedReplica::send_event on every running replica.
+  void broadcast_event(auto event) const {
+    for_each_replica([&](HostedReplica& replica) { replica.send_event(event); });
+  }
+
+  // replica_ticks.cpp
+  // Once in each heartbeat interval, returns the heartbeats for every peer node (possibly none).
+  HeartbeatsByNode handle_tick(MonotonicTime now);
+
+  void handle_peer_connected(NodeId node);
+  void handle_peer_reset(NodeId node);
+  void record_message(NodeId sender) {
+    monitor_.record_message(sender);
+    if (!reset_nodes_.empty()) reset_nodes_.erase(sender);
+    isolated_tick_count_ = 0;
+  }
+  // Whether this shard has peers in its groups, and has heard none of them for failure_timeout.
+  bool is_isolated() const {
+    return isolated_tick_count_ * context_.options.tick_interval >=
+           context_.options.replica.failure_timeout;
+  }
+  void handle_heartbeat(NodeId sender, const vsr::Heartbeat& heartbeat);
+  void set_draining(bool is_draining);
+  void update_format_policy(HostedReplica& replica) const;
+  std::vector<NodeId> list_heartbeat_peers() const { return monitor_.list_nodes(); }
+  void set_max_command_size(std::size_t size) { context_.max_command_size = size; }
+
+  // Returns a relevant group whose replica is not voting in a started view, or is missing, and why.
+  std::optional<std::pair<GroupId, std::string>> find_problem(
+      absl::FunctionRef<bool(GroupId)> is_relevant) const;
+  static constexpr std::string_view kRepairProblem = "its damaged records are not repaired yet";
+  bool needs_repair(GroupId group) const {
+    const auto found = running_.find(group);
+    return found != running_.end() && found->second.slot->needs_repair;
+  }
+  // Returns a partition that this node leads and whose producer table is full.
+  std::optional<GroupId> find_full_producer_table() const;
+  void add_statistics(ShardStatistics& statistics) const;
+  storage::SegmentCache& get_segment_cache() { return segment_cache_; }
+  ReplicaContext& get_context() { return context_; }
+  Volume& get_volume() const { return volume_; }
+
+ private:
+  // For the sweeps that cause no write and no message.
+  static constexpr std::int64_t kLocalSweepSpeedup = 6;
+
+  enum class SlotState : std::uint8_t {
+    kOpened,
+    kRunning,
+    // Its files are being created, replaced or removed.
+    kChanging,
+    // Its durable record or checkpoint is lost, or its move was interrupted. Its segments are kept
+    // until they have been compared with those of a serving primary.
+    kUnusable,
+  };
+
+  struct Slot {
+    SlotState state = SlotState::kChanging;
+    std::unique_ptr<HostedReplica> replica;
+    // The replica's state machine, if it is a data partition.
+    partition::Partition* partition = nullptr;
+    std::optional<PrimaryReconciler> reconciler;
+    std::optional<format::EpochView> reconciler_view;
+    bool is_reported = false;
+    // See ReplicaOwner::set_needs_repair.
+    bool needs_repair = false;
+    // The replica has needed repair since a time at which it did not lead. A primary that finds
+    // damage keeps its view, because the other members may have damage that they have not found.
+    bool avoids_leading = false;
+    // The reason for kUnusable is an interrupted move.
+    bool is_moved = false;
+    // Set while the metadata does not name this node for the group.
+    std::optional<MonotonicTime> removal_time;
+    // While removal_time is set: the last heartbeat of a serving primary, and the highest epoch.
+    MonotonicTime served_time;
+    NodeId serving_node;
+    // The primary's last head before removal_time, until that is committed.
+    std::optional<Op> awaited_commit;
+    MembershipEpoch heard_epoch;
+    // The epoch that confirm_restore declared to be the group's latest.
+    std::optional<MembershipEpoch> operator_confirmed_epoch;
+    // Set by confirm_unusable_replicas, until the directory is archived or a primary serves.
+    bool is_archiving_confirmed = false;
+    // A restore has lost the assignment's epoch, so a node that has left can have the only copy.
+    bool is_assigned_epoch_lost = false;
+    std::unique_ptr<EpochSurvey> epoch_survey;
+    std::unique_ptr<DeletionSurvey> deletion_survey;
+    std::unique_ptr<UnusableSegments> unusable_segments;
+  };
+
+  struct RunningReplica {
+    HostedReplica* replica = nullptr;
+    Slot* slot = nullptr;
+  };
+
+  // storage::ShardListener
+  void handle_entries_durable(storage::WalSequence sequence) override;
+  void handle_checkpoint_needed(GroupId group) override;
+  void handle_disk_full_changed(bool is_full) override;
+  void handle_backlog_cleared(GroupId group) override;
+  void handle_fatal_error(const Error& error) override;
+
+  // ReplicaOwner
+  void watch_wal_sequence(GroupId group, storage::WalSequence sequence) override;
+  bool prepare_leading(HostedReplica& replica) override;
+  void handle_primary_change(HostedReplica& replica) override;
+  void activate_replica(GroupId group) override { ticks_.activate_group(group); }
+  void prepare_handover(NodeId node) override {
+    dependencies_.node.open_request_lanes({node}, [] {});
+  }
+  void schedule_reconciliation(GroupId group, MonotonicTime time) override {
+    reconciliation_timers_.add_timer(group, time);
+  }
+  bool is_peer_rejoining(NodeId node) const override;
+  void set_needs_repair(GroupId group, bool needs_repair) override;
+  bool has_node_failed(NodeId node) override { return monitor_.has_node_failed(node); }
+
+  GroupSweep& get_peer_sweep(NodeId node);
+  void update_willingness();
+  void sweep_willingness();
+  bool is_willing_to_lead(const Slot& slot) const {
+    return is_willing_to_lead_ && !slot.avoids_leading;
+  }
+  void update_repair_willingness(Slot& slot);
+  void update_reconciler(Slot& slot);
+  void report_group(Slot& slot);
+  static std::string describe_problem(const Slot& slot);
+  static bool refuses_new_producers(const Slot& slot);
+  void report_problems();
+
+  // replica_ticks.cpp
+  void visit_group(GroupId group, TickScheduler::Duties duties, MonotonicTime now);
+  void activate_all_replicas();
+  void activate_next_replicas();
+  void reconcile_slot(GroupId group, Slot& slot, MonotonicTime now);
+  void reconcile_primary(GroupId group) override;
+  bool awaits_peer_sweep(const HostedReplica& replica, NodeId node) const;
+  bool has_peers() const;
+
+  // replica_lifecycle.cpp
+  Result<> open_replica(vsr::BootState boot,
+                        const std::optional<storage::RecoveredCheckpoint>& checkpoint);
+  void start_replica(Slot& slot);
+  void open_and_start_replica(vsr::BootState boot,
+                              const std::optional<storage::RecoveredCheckpoint>& checkpoint);
+  void start_recovered_replicas();
+  void create_assigned_replica(GroupId group, const control::Assignment& assignment);
+  void observe_departed_group(NodeId sender, const vsr::Heartbeat& heartbeat);
+  void apply_assignment(Slot& slot, const control::Assignment& assignment);
+  void configure_partition(const Slot& slot) const;
+  bool is_epoch_current(Slot& slot) const;
+  void confirm_current_epoch(Slot& slot) const;
+  void create_learner(GroupId group);
+  void reincarnate_replica(HostedReplica& replica);
+  UnusableSegments& get_unusable_segments(GroupId group);
+  void replace_unusable_replica(GroupId group, NodeId primary);
+  void archive_replica(HostedReplica& replica);
+  using ArchiveWriter = std::function<Result<>(io::Disk&, const std::string& replica_path)>;
+  void archive_directory(GroupId group, const ArchiveWriter& archive);
+  void archive_unusable_replica(GroupId group, bool is_unverified);
+  void discard_unusable_replica(GroupId group);
+  static bool needs_loss_confirmation(const Slot& slot);
+  void create_replica(const format::DurableState& state,
+                      std::optional<storage::RecoveredCheckpoint> checkpoint = {});
+  void remove_replica(GroupId group);
+  void finish_closing();
+
+  Dependencies dependencies_;
+  storage::ShardStore store_;
+  Volume& volume_;
+  FoundingProof& founding_proof_;
+  storage::SegmentCache segment_cache_;
+  ReplicaContext context_;
+  // Ticks and sweeps visit this many replicas in one iteration of the event loop.
+  const std::size_t batch_size_;
+  std::shared_ptr<const control::ClusterMetadata> metadata_;
+  TopicNameHistory topic_names_;
+  std::int64_t isolated_tick_count_ = 0;
+  vsr::NodeMonitor monitor_{static_cast<std::uint64_t>(context_.options.replica.failure_timeout /
+                                                       context_.options.tick_interval)};
+  std::map<GroupId, Slot> slots_;
+  // Where activate_next_replicas continues.
+  GroupId last_activated_group_;
+  absl::flat_hash_map<GroupId, RunningReplica> running_;
+  // The keys of running_.
+  absl::btree_set<GroupId> running_groups_;
+  GroupSweep willingness_sweep_{context_.loop, running_groups_, batch_size_};
+  std::unique_ptr<io::Timer> willingness_timer_ =
+      context_.loop.create_timer([this] { sweep_willingness(); });
+  GroupSweep closing_sweep_{context_.loop, running_groups_, batch_size_};
+  GroupSweep activation_sweep_{context_.loop, running_groups_, 16 * batch_size_};
+  GroupTimers reconciliation_timers_{context_.loop, batch_size_,
+                                     [this](GroupId group) { reconcile_primary(group); }};
+  std::map<NodeId, GroupSweep> peer_sweeps_;
+  // The nodes that have sent nothing since their connection was reset.
+  std::set<NodeId> reset_nodes_;
+  // Those of the current batch of visits.
+  HeartbeatsByNode heartbeats_;
+  TickScheduler ticks_{
+      context_.options,
+      context_.loop,
+      {.visit_group = std::bind_front(&ReplicaSet::visit_group, this),
+       .finish_batch = [this] { dependencies_.send_heartbeats(std::exchange(heartbeats_, {})); }}};
+  EntryCacheBudget cache_budget_{context_.options.entry_cache_size};
+  std::deque<std::pair<storage::WalSequence, GroupId>> wal_sequences_;
+  std::map<GroupId, std::string> reported_problems_;
+  std::unique_ptr<io::Timer> problem_timer_ = context_.loop.create_timer([this] {
+    if (!is_closing_) report_problems();
+  });
+  // The counters of replicas that no longer exist.
+  ReplicaTotals closed_totals_;
+  std::vector<std::shared_ptr<const void>> closed_objects_;
+  // The replicas whose segment jobs may still run, and the task that waits for all of them.
+  std::size_t closing_replica_count_ = 0;
+  Task on_replicas_closed_;
+  std::uint32_t tick_count_ = 0;
+  // The groups that were found not voting, or in need of repair, since the last report of problems.
+  absl::btree_set<GroupId> nonvoting_groups_;
+  // The last result of find_problem. It is checked first, so that polling is cheap.
+  mutable GroupId problem_group_;
+  // The last group in which a reconciliation has found the producer table full.
+  GroupId full_producer_group_;
+  bool is_draining_ = false;
+  bool is_willing_to_lead_ = true;
+  bool is_closing_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,91 @@
+#include "replica/lifecycle/standby_replicas.h"
+
+#include "base/log.h"
+#include "storage/superseded_replicas.h"
+
+namespace vrlog::node {
+
+void StandbyReplicas::add_standby(ReplicaSet& set, storage::RecoveredReplica learner) {
+  const GroupId group = learner.group;
+  log_info("event=standby_kept group={} disk={:?}", group, set.get_volume().get_path());
+  CHECK(standbys_.emplace(group, Standby{set, std::move(learner)}).second, "group={}", group);
+}
+
+std::vector<GroupId> StandbyReplicas::list_groups() const {
+  const auto groups = std::views::keys(standbys_);
+  return {groups.begin(), groups.end()};
+}
+
+void StandbyReplicas::reconcile_standby(GroupId group, ReplicaSet& active_set,
+                                        const control::Assignment* assignment) {
+  Standby& standby = standbys_.at(group);
+  const HostedReplica* active = active_set.find_replica(group);
+  if (active == nullptr || active_set.is_closing() || standby.is_being_removed) return;
+  const vsr::Replica& protocol = active->get_protocol();
+  const format::Membership& membership =
+      assignment != nullptr && assignment->membership.epoch > protocol.get_membership().epoch
+          ? assignment->membership
+          : protocol.get_membership();
+  if (membership.contains(standby.learner.state->identity) && !protocol.get_fork()) {
+    remove_active_replica(group, active_set);
+  } else if (active->is_voting() && protocol.is_fresh()) {
+    remove_standby(standby);
+  }
+}
+
+void StandbyReplicas::remove_active_replica(GroupId group, ReplicaSet& active_set) {
+  const auto on_removed = [this, group, &active_set] {
+    if (active_set.is_closing()) return;
+    const auto standby = standbys_.find(group);
+    // The standby's volume has failed since.
+    if (standby == standbys_.end()) return active_set.reconcile_removed_replica(group);
+    active_set.transfer_group(group, standby->second.set);
+    start_standby(group);
+  };
+  active_set.close_replica(group, [group, &active_set, on_removed] {
+    if (!active_set.is_closing()) active_set.get_context().store.remove_replica(group, on_removed);
+  });
+}
+
+bool StandbyReplicas::start_standby(GroupId group) {
+  const auto found = standbys_.find(group);
+  if (found == standbys_.end()) return false;
+  if (found->second.is_being_removed || found->second.set.is_closing()) return true;
+  Standby standby = std::move(standbys_.extract(found).mapped());
+  log_info("event=standby_started group={}", group);
+  standby.set.start_recovered_replica(std::move(standby.learner));
+  return true;
+}
+
+void StandbyReplicas::remove_standby(Standby& standby) {
+  standby.is_being_removed = true;
+  const GroupId group = standby.learner.group;
+  ReplicaSet& set = standby.set;
+  const auto on_removed = [this, group, &set] {
+    if (set.is_closing()) return;
+    standbys_.erase(group);
+    on_removed_(group);
+  };
+  set.get_context().store.submit_replica_work(
+      group,
+      [learner = std::move(standby.learner)](io::Disk& disk, const std::string& path) {
+        return storage::archive_recovered_replica(disk, path, learner);
+      },
+      [group, &set, on_removed] {
+        if (!set.is_closing()) set.get_context().store.remove_replica(group, on_removed);
+      });
+}
+
+bool StandbyReplicas::is_changing_files() const {
+  return std::ranges::any_of(std::views::values(standbys_), &Standby::is_being_removed);
+}
+
+void StandbyReplicas::handle_volume_failure(const ReplicaSet& set) {
+  for (const GroupId group : list_groups()) {
+    if (&standbys_.at(group).set != &set) continue;
+    standbys_.erase(group);
+    on_removed_(group);
+  }
+}
+
+}  // namespace vrlog::node

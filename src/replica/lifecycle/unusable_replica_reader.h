@@ -1,0 +1,32 @@
+#pragma once
+
+#include "replica/history/surviving_log.h"
+#include "replica/transfer/messages.h"
+#include "storage/segment/salvage_reader.h"
+
+namespace vrlog::node {
+
+// The records of a partition's replica that cannot run, for salvage: its segments, the batches in
+// the checkpoint log, and the entries of its WAL. One thread at a time may use it.
+class UnusableReplicaReader {
+ public:
+  UnusableReplicaReader(std::string segment_directory, GroupId group, const SurvivingLog& log);
+
+  // Answers SalvageRecords, as salvage_source.h describes. Blocks.
+  Result<SalvageRecords::Reply> read_records(io::Disk& disk, Offset start);
+  // Returns the end of the last record that read_records can return, or 0 without one. Blocks.
+  Result<Offset> find_readable_end(io::Disk& disk);
+
+ private:
+  Result<vsr::OffsetRange> find_stored_range(io::Disk& disk);
+  Result<Buffer> read_stored_batches(io::Disk& disk, Offset start);
+
+  std::string segment_directory_;
+  storage::SalvageReader reader_;
+  format::DurableState state_;
+  std::vector<std::pair<storage::OffsetInterval, Buffer>> runs_;
+  std::vector<format::Entry> entries_;
+  std::optional<vsr::OffsetRange> stored_range_;
+};
+
+}  // namespace vrlog::node

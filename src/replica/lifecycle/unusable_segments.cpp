@@ -1,0 +1,293 @@
+#include "replica/lifecycle/unusable_segments.h"
+
+#include <ranges>
+
+#include "base/log.h"
+
+namespace vrlog::node {
+namespace {
+
+constexpr std::size_t kChunkSize = 1 << 20;
+// In failure timeouts.
+constexpr int kApplyTimeoutFactor = 6;
+
+// Without a checkpoint, the log ends where its last file stops being valid.
+Result<storage::OffsetInterval> scan_range(io::Disk& disk, const std::string& directory,
+                                           GroupId group) {
+  const auto segments = TRY(storage::list_segments(disk, directory));
+  if (segments.empty()) return storage::OffsetInterval{};
+  const storage::SegmentName last{directory, group, segments.back().base_offset,
+                                  segments.back().layout};
+  const storage::Cursor end =
+      TRY(storage::scan_batches(disk, last, {.offset = last.base_offset}, Offset{INT64_MAX}));
+  return storage::OffsetInterval{segments.front().base_offset, end.offset};
+}
+
+}  // namespace
+
+UnusableSegments::UnusableSegments(ReplicaContext& context, storage::SegmentCache& cache,
+                                   GroupId group, Function<void(Verdict)> on_verdict)
+    : context_(context),
+      cache_(cache),
+      group_(group),
+      on_verdict_(std::move(on_verdict)),
+      queue_(context.loop.create_disk_queue(io::DiskPriority::kBackground)) {}
+
+bool UnusableSegments::is_orphaned() const {
+  const Duration timeout = kApplyTimeoutFactor * context_.options.replica.failure_timeout;
+  return !log_.has_state() &&
+         (!last_served_time_ || context_.loop.get_monotonic_time() - *last_served_time_ > timeout);
+}
+
+bool UnusableSegments::has_unique_records() const {
+  if (!salvage_reader_ || member_ends_.empty()) return false;
+  return !readable_end_ || *readable_end_ > std::ranges::max(std::views::values(member_ends_));
+}
+
+void UnusableSegments::survey_members(const std::vector<NodeId>& members) {
+  std::erase_if(member_ends_,
+                [&](const auto& entry) { return std::ranges::count(members, entry.first) == 0; });
+  for (const NodeId node : members) member_ends_.try_emplace(node);
+  if (!salvage_reader_ || members.empty() || !is_orphaned()) return;
+  if (!readable_end_ && !std::exchange(is_reading_end_, true)) {
+    queue_->submit_job(
+        [reader = salvage_reader_](io::Disk& disk) { return reader->find_readable_end(disk); },
+        lifetime_->guard_callback([this](const Result<Offset>& end) {
+          is_reading_end_ = false;
+          if (end) readable_end_ = *end;
+        }));
+  }
+  for (const NodeId node : members) {
+    if (node == context_.options.node_id || readable_end_ == Offset{0}) continue;
+    auto on_reply = [this, node](const Result<ReadRecords::Reply>& reply) {
+      if (member_ends_.contains(node)) member_ends_[node] = reply ? reply->stored.end : Offset{0};
+    };
+    context_.caller.call_replica(node, group_, ReadRecords{.start = Offset{INT64_MAX}},
+                                 lifetime_->guard_callback(on_reply));
+  }
+}
+
+void UnusableSegments::compare_records(NodeId primary) {
+  primary_ = primary;
+  if (std::exchange(is_comparing_, true)) return;
+  if (segments_) return continue_pass();
+  queue_->submit_job(
+      [directory = context_.store.get_segment_directory(group_), group = group_](io::Disk& disk) {
+        return scan_range(disk, directory, group);
+      },
+      lifetime_->guard_callback(
+          [this](const Result<storage::OffsetInterval>& range) { open_segments(range); }));
+}
+
+void UnusableSegments::open_segments(const Result<storage::OffsetInterval>& range) {
+  if (!range) return handle_read_error(range.error());
+  if (range->start >= range->end) return compare_log();
+  auto segments =
+      std::make_unique<storage::SegmentLog>(group_, context_.store.get_segment_directory(group_),
+                                            cache_, static_cast<storage::SegmentListener&>(*this));
+  if (const Result<> opened = segments->open_segments(); !opened)
+    return handle_read_error(opened.error());
+  segments->adopt_range(*range);
+  segments_ = std::move(segments);
+  pending_ranges_ = {{range->start, range->end}};
+  continue_pass();
+}
+
+void UnusableSegments::continue_pass() {
+  permit_.reset();
+  if (!pending_ranges_.empty() && pending_ranges_.front().start >= pending_ranges_.front().end)
+    pending_ranges_.pop_front();
+  if (pending_ranges_.empty()) {
+    if (unreadable_ranges_.empty()) return compare_log();
+    pending_ranges_.swap(unreadable_ranges_);
+    single_batch_end_ = {};
+    if (!std::exchange(is_donor_, true)) {
+      log_warning("event=segments_kept_for_repair group={} primary={} offset={}", group_, primary_,
+                  pending_ranges_.front().start);
+    }
+    return stop_pass();
+  }
+  context_.limiter.acquire_permit(lifetime_->guard_callback([this](TransferLimiter::Permit permit) {
+    permit_ = std::move(permit);
+    context_.caller.call_replica(
+        primary_, group_, ReadRecords{.start = Offset{INT64_MAX}},
+        lifetime_->guard_callback([this](const Result<ReadRecords::Reply>& reply) {
+          if (!reply) return stop_pass();
+          read_chunk(reply->stored);
+        }));
+  }));
+}
+
+void UnusableSegments::read_chunk(vsr::OffsetRange primary_range) {
+  vsr::OffsetRange& range = pending_ranges_.front();
+  range.start = std::max(range.start, primary_range.start);
+  if (range.start >= range.end) return continue_pass();
+  segments_->read_batches(
+      range.start, range.start < single_batch_end_ ? 1 : kChunkSize,
+      lifetime_->guard_callback([this, &range, primary_range](const Result<Buffer>& batches) {
+        if (batches) return compare_chunk(*batches, primary_range.end);
+        if (batches.error().code != ErrorCode::kCorruption)
+          return handle_read_error(batches.error());
+        const auto damage = segments_->find_damaged_range(range.start);
+        range.start = damage && damage->start <= range.start ? damage->end : range.start + 1;
+        continue_pass();
+      }));
+}
+
+void UnusableSegments::compare_chunk(Bytes batches, Offset primary_end) {
+  batches = batches.first(storage::measure_batches_before(batches, primary_end));
+  if (batches.empty()) return wait_for_primary(Verdict::kDifferent);
+  const ChecksumRecords::Reply expected{.end = storage::check_batch_sequence(batches).value().end,
+                                        .checksum = storage::checksum_batches(batches, {})};
+  const vsr::OffsetRange range{pending_ranges_.front().start, expected.end};
+  auto on_reply = [this, range, expected](const Result<ChecksumRecords::Reply>& reply) {
+    if (reply && *reply != expected) return report_verdict(Verdict::kDifferent);
+    if (!reply && range.start >= single_batch_end_) {
+      single_batch_end_ = range.end;
+      return continue_pass();
+    }
+    if (!reply) {
+      if (unreadable_ranges_.empty() || unreadable_ranges_.back().end < range.start)
+        unreadable_ranges_.push_back(range);
+      unreadable_ranges_.back().end = std::max(unreadable_ranges_.back().end, range.end);
+    }
+    pending_ranges_.front().start = range.end;
+    continue_pass();
+  };
+  context_.caller.call_replica(primary_, group_,
+                               ChecksumRecords{.range = range, .max_size = UINT64_MAX},
+                               lifetime_->guard_callback(on_reply));
+}
+
+// The primary may not have applied the replica's last entries yet.
+void UnusableSegments::wait_for_primary(Verdict verdict) {
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  const MonotonicTime deadline = apply_deadline_.value_or(
+      now + (kApplyTimeoutFactor * context_.options.replica.failure_timeout));
+  apply_deadline_ = deadline;
+  return now < deadline ? stop_pass() : report_verdict(verdict);
+}
+
+void UnusableSegments::compare_log() {
+  auto on_range = [this](const Result<ReadRecords::Reply>& reply) {
+    if (!reply) return stop_pass();
+    const Offset start = segments_ ? segments_->get_range().end : Offset{};
+    compare_later_records(std::max(start, reply->stored.start));
+  };
+  auto on_lineage = [this, on_range](const Result<ExchangeLineages::Reply>& reply) {
+    if (!reply && reply.error().code != ErrorCode::kUnsupportedVersion) return stop_pass();
+    const Ancestry ancestry = log_.compare_lineage(reply ? reply->lineage : Lineage{});
+    // A shared lineage does not prove that the primary can read the records.
+    if (ancestry == Ancestry::kShared && !salvage_reader_)
+      return report_verdict(Verdict::kRedundant);
+    if (ancestry == Ancestry::kForked) return report_verdict(Verdict::kDifferent);
+    if (!salvage_reader_) return reply ? compare_commit() : report_verdict(Verdict::kUnverified);
+    context_.caller.call_replica(primary_, group_, ReadRecords{.start = Offset{INT64_MAX}},
+                                 lifetime_->guard_callback(on_range));
+  };
+  context_.caller.call_replica(primary_, group_,
+                               ExchangeLineages{.caller = context_.options.node_id},
+                               lifetime_->guard_callback(on_lineage));
+}
+
+// The durable record names the last entry of a lost checkpoint, which had the lineage.
+void UnusableSegments::compare_commit() {
+  const format::EntryId commit = log_.get_commit();
+  auto on_reply = [this, commit](const Result<ExchangeLineages::Reply>& reply) {
+    if (!reply) return stop_pass();
+    if (reply->lineage.head.op < commit.op) return wait_for_primary(Verdict::kDifferent);
+    const Ancestry ancestry = log_.compare_lineage(reply->lineage);
+    if (ancestry == Ancestry::kUnknown) return report_verdict(Verdict::kUnverified);
+    report_verdict(ancestry == Ancestry::kShared ? Verdict::kRedundant : Verdict::kDifferent);
+  };
+  context_.caller.call_replica(
+      primary_, group_,
+      ExchangeLineages{context_.options.node_id, {.base = commit.op, .head = commit}},
+      lifetime_->guard_callback(on_reply));
+}
+
+// Compares the batches behind damage in the last segment, in the checkpoint log and in the WAL.
+void UnusableSegments::compare_later_records(Offset start) {
+  auto on_read = [this](const Result<SalvageRecords::Reply>& local) {
+    if (!local) return handle_read_error(local.error());
+    if (local->damage_end) return compare_later_records(*local->damage_end);
+    if (local->batches.empty()) return report_verdict(Verdict::kRedundant);
+    const storage::OffsetInterval range = storage::check_batch_sequence(local->batches).value();
+    const ChecksumRecords::Reply expected{
+        .end = range.end, .checksum = storage::checksum_batches(local->batches, {})};
+    context_.caller.call_replica(
+        primary_, group_,
+        ChecksumRecords{.range = {range.start, range.end}, .max_size = UINT64_MAX},
+        lifetime_->guard_callback([=, this](const Result<ChecksumRecords::Reply>& reply) {
+          if (!reply) return wait_for_primary(Verdict::kUnverified);
+          if (*reply != expected) return report_verdict(Verdict::kUnverified);
+          compare_later_records(range.end);
+        }));
+  };
+  queue_->submit_job([reader = salvage_reader_,
+                      start](io::Disk& disk) { return reader->read_records(disk, start); },
+                     lifetime_->guard_callback(on_read));
+}
+
+// Records that this build cannot read are kept. Any other error may be temporary.
+void UnusableSegments::handle_read_error(const Error& error) {
+  if (error.code == ErrorCode::kUnsupportedVersion) return report_verdict(Verdict::kDifferent);
+  log_debug("event=segment_comparison_failed group={} reason={:?}", group_, error.message);
+  stop_pass();
+}
+
+void UnusableSegments::stop_pass() {
+  permit_.reset();
+  is_comparing_ = false;
+}
+
+void UnusableSegments::report_verdict(Verdict verdict) {
+  permit_.reset();
+  context_.loop.defer_task(lifetime_->guard_callback([this, verdict] { on_verdict_(verdict); }));
+}
+
+void UnusableSegments::allow_salvage(const storage::RecoveredReplica& replica) {
+  log_ = SurvivingLog(replica);
+  if (group_.topic < kFirstUserTopic) return;
+  salvage_reader_ = std::make_shared<UnusableReplicaReader>(
+      context_.store.get_segment_directory(group_), group_, log_);
+}
+
+void UnusableSegments::serve_call(const CallArguments& arguments, CallCallback on_done) {
+  if (const auto* salvage = std::get_if<SalvageRecords>(&arguments);
+      salvage != nullptr && salvage_reader_) {
+    return queue_->submit_job(
+        [reader = salvage_reader_, start = salvage->start](io::Disk& disk) {
+          return reader->read_records(disk, start);
+        },
+        [on_done = std::move(on_done)](Result<SalvageRecords::Reply> reply) mutable {
+          if (!reply) return on_done(CallFailure{reply.error().message});
+          on_done(*std::move(reply));
+        });
+  }
+  // The lineage is lost, and the comparison of all records takes its place.
+  if (const auto* exchange = std::get_if<ExchangeLineages>(&arguments);
+      exchange != nullptr && is_donor_)
+    return on_done(ExchangeLineages::Reply{exchange->lineage});
+  const auto* read = std::get_if<ReadRecords>(&arguments);
+  if (read == nullptr || !is_donor_) return on_done(CallFailure{std::string(kNoReplicaMessage)});
+  const vsr::OffsetRange stored{segments_->get_range().start, segments_->get_range().end};
+  segments_->read_batches(
+      read->start, std::min<std::size_t>(read->max_size, kChunkSize),
+      [stored, on_done = std::move(on_done)](const Result<Buffer>& batches) mutable {
+        if (!batches) return on_done(CallFailure{batches.error().message});
+        const storage::OffsetInterval range = storage::check_batch_sequence(*batches).value();
+        on_done(ReadRecords::Reply{{.range = {range.start, range.end}, .bytes = *batches}, stored});
+      });
+}
+
+void UnusableSegments::close_segments(Task on_closed) {
+  lifetime_.reset();
+  permit_.reset();
+  is_donor_ = false;
+  salvage_reader_.reset();
+  if (!segments_) return on_closed();
+  segments_->close_segments(std::move(on_closed));
+}
+
+}  // namespace vrlog::node

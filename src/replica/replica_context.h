@@ -1,0 +1,69 @@
+#pragma once
+
+#include "node/options.h"
+#include "node/statistics.h"
+#include "replica/checkpoint/snapshot_scheduler.h"
+#include "replica/transfer/replica_caller.h"
+#include "replica/transfer/transfer_limiter.h"
+#include "storage/shard_store.h"
+
+namespace vrlog::node {
+
+class HostedReplica;
+
+class ReplicaOwner {
+ public:
+  virtual ~ReplicaOwner() = default;
+
+  // Must call handle_wal_progress on the group's replica once sequence is durable.
+  virtual void watch_wal_sequence(GroupId group, storage::WalSequence sequence) = 0;
+  // Returns whether the replica, which is the primary, may start to serve requests.
+  virtual bool prepare_leading(HostedReplica& replica) = 0;
+  // The replica's primary changed, or it started or stopped leading.
+  virtual void handle_primary_change(HostedReplica& replica) = 0;
+  // Resumes the ticks and heartbeats of a quiescent replica.
+  virtual void activate_replica(GroupId group) = 0;
+  // node is about to become the primary of a group that this node leads.
+  virtual void prepare_handover(NodeId node) = 0;
+  // Runs the PrimaryReconciler of the group at time, without waiting for the group's next tick.
+  virtual void schedule_reconciliation(GroupId group, MonotonicTime time) = 0;
+  // Runs it inside the call.
+  virtual void reconcile_primary(GroupId group) = 0;
+  // Whether node has connected so recently that some replicas have not contacted it yet.
+  virtual bool is_peer_rejoining(NodeId node) const = 0;
+  // Whether the group's replica has damaged records that another member may still supply. It sends
+  // no event to the replica inside the call.
+  virtual void set_needs_repair(GroupId group, bool needs_repair) = 0;
+  virtual bool has_node_failed(NodeId node) = 0;
+  virtual void handle_fatal_error(const Error& error) = 0;
+};
+
+// What the replicas of one shard share.
+struct ReplicaContext {
+  const NodeOptions& options;
+  io::EventLoop& loop;
+  net::PeerNetwork& network;
+  ReplicaCaller& caller;
+  storage::ShardStore& store;
+  TransferLimiter& limiter;
+  ReplicaOwner& owner;
+  // Each replica's share of NodeOptions::entry_cache_size.
+  std::size_t entry_cache_share = 0;
+  // The lowest limit of any node in the cluster.
+  std::size_t max_command_size = 0;
+  // Until this time, the topic settings count as confirmed by the control group.
+  MonotonicTime settings_deadline = MonotonicTime::min();
+  SnapshotScheduler snapshots{loop};
+  // Paces the handovers to preferred primaries.
+  Pacer handovers;
+  // The running replicas, as of the last tick.
+  std::size_t replica_count = 0;
+  // Set while the disk may be an old copy that the control group has not checked. Until this time,
+  // only the control group's replica may lead.
+  std::optional<MonotonicTime> disk_check_deadline;
+  // Set while a rebalance has a rate. It replaces limiter for the learners of moves.
+  TransferLimiter* rebalance_limiter = nullptr;
+  TransferStatistics statistics;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "io/event_loop.h"
+#include "node/peer_sender.h"
+#include "replica/transfer/messages.h"
+
+namespace vrlog::node {
+
+// The CallFailure of a node without the replica, in every release.
+inline constexpr std::string_view kNoReplicaMessage = "it runs no replica of the group";
+
+// Calls one named replica of a group, which need not be the primary.
+class ReplicaCaller {
+ public:
+  // Runs a call on this node's replica, and its callback on the calling shard.
+  using LocalCall = Function<void(GroupId, CallArguments, CallCallback)>;
+
+  ReplicaCaller(const net::PeerIdentity& identity, io::EventLoop& loop, const PeerSender& peers,
+                LocalCall call_local)
+      : node_id_(identity.node_id),
+        max_version_(identity.format_support.versions.max),
+        loop_(loop),
+        peers_(peers),
+        call_local_(std::move(call_local)) {}
+
+  // Calls on_done exactly once, and never inside this call. A call that is newer than the format
+  // level is sent if both builds read it, and otherwise fails with kUnsupportedVersion.
+  template <typename Arguments>
+  void call_replica(NodeId node, GroupId group, const Arguments& arguments,
+                    Function<void(Result<typename Arguments::Reply>)> on_done) {
+    start_call(node, group, arguments,
+               [node, on_done = std::move(on_done)](Result<CallResult> result) mutable {
+                 if (!result) {
+                   on_done(tl::make_unexpected(result.error()));
+                 } else if (auto* reply = std::get_if<typename Arguments::Reply>(&*result)) {
+                   on_done(std::move(*reply));
+                 } else {
+                   on_done(make_call_error(node, *result));
+                 }
+               });
+  }
+
+  // Reports true only if node answers that it runs no replica of group.
+  void check_absence(NodeId node, GroupId group, Function<void(bool)> on_done);
+
+  void handle_reply(ReplicaCallReply reply);
+  // Both are for the bulk lane.
+  void handle_connection(const net::PeerIdentity& peer);
+  void handle_disconnection(NodeId node);
+
+ private:
+  using Callback = Function<void(Result<CallResult>)>;
+
+  struct PendingCall {
+    NodeId node;
+    // Present until the peer's versions are known.
+    std::optional<ReplicaCall> unsent_call;
+    Callback on_done;
+    std::unique_ptr<io::Timer> timer;
+  };
+
+  static tl::unexpected<Error> make_call_error(NodeId node, const CallResult& result);
+  void start_call(NodeId node, GroupId group, const CallArguments& arguments, Callback on_done);
+  void send_call(std::uint64_t id);
+  void finish_call(std::uint64_t id, Result<CallResult> result);
+
+  NodeId node_id_;
+  FormatVersion max_version_;
+  // The highest version that each connected peer reads.
+  std::map<NodeId, FormatVersion> peer_versions_;
+  io::EventLoop& loop_;
+  const PeerSender& peers_;
+  LocalCall call_local_;
+  std::uint64_t next_id_ = 0;
+  std::map<std::uint64_t, PendingCall> calls_;
+};
+
+}  // namespace vrlog::node

@@ -1,0 +1,1 @@
+vrlog_add_library(control_model vrlog_control GTest::gmock)

@@ -1,0 +1,107 @@
+"""Runs `vrlog mirror`, and reads both sides with a client that shares no code with it."""
+
+import contextlib
+import json
+import subprocess
+
+from harness.commands import VRLOG, run_command, wait_until
+from kafka import KafkaAdminClient, KafkaConsumer, OffsetAndMetadata, TopicPartition
+
+TOPIC = "events"
+API_VERSION = (2, 1, 0)
+
+
+def make_mirror_command(source, target, *arguments):
+    return [VRLOG, "mirror", "--from", source.bootstrap, "--bootstrap", target.bootstrap,
+            "--admin", target.admin, "--topic", TOPIC, *arguments]
+
+
+def run_mirror(source, target, *arguments, **options):
+    return run_command(*make_mirror_command(source, target, *arguments), **options)
+
+
+def get_refusal(source, target, *arguments):
+    return run_mirror(source, target, *arguments, expected_status=1).stderr
+
+
+class Follower(subprocess.Popen):
+    """A `vrlog mirror --follow` that is killed at the end of a with statement."""
+
+    def __init__(self, source, target, *arguments, sync_interval="100ms"):
+        super().__init__(make_mirror_command(source, target, "--follow", "--json",
+                                             f"--sync-interval={sync_interval}", *arguments),
+                         stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def __exit__(self, *exception):
+        self.kill()
+        print(self.stderr.read())
+        super().__exit__(*exception)
+
+    def wait_for_report(self, is_expected):
+        wait_until(lambda: is_expected(json.loads(self.stdout.readline())), "a progress report")
+
+    def wait_for_exit(self, expected_status):
+        """Returns the standard error."""
+        assert self.wait(60) == expected_status
+        return self.stderr.read()
+
+
+def open_consumer(cluster, **options):
+    return contextlib.closing(KafkaConsumer(
+        bootstrap_servers=cluster.bootstrap, api_version=API_VERSION, enable_auto_commit=False,
+        fetch_max_wait_ms=10, **options))
+
+
+def read_records(cluster, topic=TOPIC):
+    """Returns each record's partition, offset, timestamp and its type, key, value and headers."""
+    with open_consumer(cluster, auto_offset_reset="earliest") as consumer:
+        partitions = [TopicPartition(topic, index)
+                      for index in consumer.partitions_for_topic(topic) or ()]
+        if not partitions:
+            return []
+        consumer.assign(partitions)
+        records = []
+        for partition, end_offset in consumer.end_offsets(partitions).items():
+            while consumer.position(partition) < end_offset:
+                records += [record[1:8] for batch in consumer.poll(100).values()
+                            for record in batch]
+        return sorted(records, key=lambda record: record[:2])
+
+
+def read_values(cluster):
+    """Returns the offset and the value of each record."""
+    return [(record[1], record[5]) for record in read_records(cluster)]
+
+
+def wait_for_copy(source, target, topic=TOPIC):
+    expected = read_records(source, topic)
+    assert expected
+    wait_until(lambda: read_records(target, topic) == expected, "the target to equal the source")
+
+
+def commit_offsets(cluster, group, offsets):
+    with open_consumer(cluster, group_id=group) as consumer:
+        consumer.commit({TopicPartition(TOPIC, index): OffsetAndMetadata(offset, "note")
+                         for index, offset in offsets.items()})
+
+
+def read_commits(cluster, group):
+    """Returns the committed offsets by partition."""
+    result = cluster.run_client("group", "describe", group, "--json", expected_status=None)
+    entries = json.loads(result.stdout)["offsets"] if result.returncode == 0 else []
+    return {entry["partition"]: entry["offset"] for entry in entries
+            if entry["topic"] == TOPIC and entry["offset"] is not None}
+
+
+def read_commit_metadata(cluster, group):
+    with contextlib.closing(KafkaAdminClient(bootstrap_servers=cluster.bootstrap)) as client:
+        return {commit.metadata for commit in client.list_consumer_group_offsets(group).values()}
+
+
+def make_lines(prefix, count):
+    return [f"{prefix}-{index}" for index in range(count)]
+
+
+def assert_refuses_producers(cluster):
+    result = cluster.run_client("produce", TOPIC, input_text="value\n", expected_status=1)
+    assert "(PolicyViolation): the topic is a mirror target" in result.stderr

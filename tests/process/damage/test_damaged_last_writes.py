@@ -1,0 +1,26 @@
+"""Damage in the last WAL writes is not taken for a torn write, also after a reboot."""
+
+import pytest
+
+from harness.faults import damage
+from harness.faults.produce_connection import append_record
+from harness.reboot import clear_machine_memory
+from harness.scenarios import wal_records
+
+pytestmark = pytest.mark.bug(111)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_group_reuses_no_offset(start_fault_cluster, replica_count):
+    cluster = start_fault_cluster(partition_count=1, replica_count=replica_count,
+                                  **wal_records.SETTINGS)
+    node_ids = wal_records.append_on_majority(cluster)
+    cluster.run_dev("kill", *cluster.node_ids)
+    clear_machine_memory(cluster, cluster.node_ids)
+    for node_id in node_ids:
+        path, start = wal_records.find_wal_block(cluster, node_id)
+        damage.overwrite_bytes(path, start, bytes(wal_records.find_wal_head(path, start) - start))
+    cluster.start_nodes(cluster.node_ids)
+    for _ in range(2):
+        assert append_record(cluster, node_ids[0]) != 0
+    wal_records.wait_for_reason(cluster, node_ids[0], "it needs")

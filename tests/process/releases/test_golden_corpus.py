@@ -1,0 +1,81 @@
+"""This build and each release read one another's bytes, and encode equal values equally."""
+
+import shutil
+import tarfile
+
+import pytest
+
+from harness.commands import VRLOG, run_command
+from harness.releases.golden_corpus import (FIRST_RELEASES, SETTINGS, check_node, fill_node,
+                                            get_golden_path, start_golden_node)
+from harness.releases.release_binaries import RELEASES, get_binary, get_newest_format, list_formats
+
+for_each_released_format = pytest.mark.parametrize("version", sorted(FIRST_RELEASES))
+
+
+def list_binaries(version):
+    return [VRLOG] + [get_binary(release["version"])
+                      for release in RELEASES if version in list_formats(release)]
+
+
+@for_each_released_format
+def test_released_schemas_are_unchanged(version):
+    expected = set(get_golden_path(version, "schemas.txt").read_text().splitlines())
+    actual = set(run_command(VRLOG, "format", "schemas", version).stdout.splitlines())
+    changed_types = sorted({line.split()[0] for line in actual ^ expected})
+    assert not changed_types, (
+        f"format version {version} is released, and its schemas must not change. Add a format "
+        "version, and restrict the change to it: see docs/internals/changing-formats.md")
+
+
+@for_each_released_format
+def test_every_type_has_equal_bytes_and_values_in_all_builds(version):
+    samples = get_golden_path(version, "samples.txt").read_text()
+    outputs = set()
+    for binary in list_binaries(version):
+        assert run_command(binary, "format", "samples", version).stdout == samples, binary
+        outputs.add(run_command(binary, "format", "decode", version, input_text=samples).stdout)
+    assert [output.count("\n") for output in outputs] == [samples.count("\n")]
+
+
+@for_each_released_format
+def test_this_build_serves_the_golden_directory(tmp_path, version):
+    with start_golden_node(tmp_path, VRLOG) as cluster:
+        cluster.run_dev("kill", 1)
+        shutil.rmtree(cluster.get_data_directory(1))
+        with tarfile.open(get_golden_path(version, "data.tar.xz")) as archive:
+            archive.extractall(cluster.get_node_directory(1))
+        cluster.run_dev("up")
+        cluster.wait_until_healthy()
+        check_node(cluster, version)
+
+
+@for_each_released_format
+def test_release_serves_a_directory_of_this_build(start_cluster, version):
+    release = get_binary(FIRST_RELEASES[version])
+    cluster = start_cluster(1, "--binary", release, **SETTINGS)
+    cluster.run_dev("roll", "--binary", VRLOG)
+    fill_node(cluster, version)
+    cluster.run_dev("start", "--binary", release, 1)
+    check_node(cluster, version)
+
+
+def test_newest_format_has_exactly_decodable_samples_of_every_type():
+    version = get_newest_format()
+    samples = run_command(VRLOG, "format", "samples", version).stdout
+    schemas = run_command(VRLOG, "format", "schemas", version).stdout
+    assert ({line.split(":")[0] for line in samples.splitlines()}
+            == {line.split()[0] for line in schemas.splitlines()})
+    output = run_command(VRLOG, "format", "decode", version, input_text=samples).stdout
+    assert output.count("\n") == samples.count("\n") > 0
+    for text in (samples.replace("\n", "00\n", 1), "vsr.Prepare:xyz", "unknown:00"):
+        result = run_command(VRLOG, "format", "decode", version, input_text=text, expected_status=1)
+        assert "line 1" in result.stderr
+    run_command(VRLOG, "format", "schemas", version + 1, expected_status=1)
+
+
+def test_newest_format_can_fill_a_golden_directory(start_cluster):
+    cluster = start_cluster(1, **SETTINGS)
+    fill_node(cluster, get_newest_format())
+    cluster.run_dev("start", 1)
+    check_node(cluster, get_newest_format())

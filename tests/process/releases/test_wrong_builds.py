@@ -1,0 +1,124 @@
+"""Binaries that are too old, too new or defective. patches/ holds the defects."""
+
+import pytest
+
+from harness.commands import run_command, wait_until
+from harness.releases.release_binaries import get_binary
+from harness.releases.release_cluster import (REFUSED, RELEASE_1_0, RELEASE_1_1, RELEASE_1_2,
+                                              hash_directory)
+
+TOO_NEW = get_binary("1.2.0", "without-format-1")
+
+
+def expect_refused_start(cluster, binary, node_id):
+    """Returns the log. The data directory must be unchanged."""
+    directory = cluster.get_data_directory(node_id)
+    expected_hashes = hash_directory(directory)
+    config = cluster.get_node_directory(node_id) / "node.toml"
+    result = run_command(binary, "node", "start", "--config", config, expected_status=REFUSED,
+                         timeout=60)
+    assert hash_directory(directory) == expected_hashes
+    return result.stderr
+
+
+@pytest.mark.parametrize("right_binary, wrong_binary, expected_texts", [
+    (RELEASE_1_1, RELEASE_1_0, ["[1, 1]", "upgrade revert"]),
+    (RELEASE_1_2, RELEASE_1_1, ["[1, 2]", "upgrade revert"]),
+    (RELEASE_1_0, TOO_NEW, ["[2, 3]", "release"]),
+    (RELEASE_1_0, get_binary("1.1.0", "unversioned-field"), ["fingerprint", "format version=1"]),
+], ids=["too-old-for-2", "too-old-for-3", "too-new", "unversioned-field"])
+def test_refusal_at_preflight_boot_and_join(start_release, right_binary, wrong_binary,
+                                            expected_texts):
+    cluster = start_release(right_binary)
+    cluster.wait_until_settled()
+    reasons = [cluster.expect_refused_roll(wrong_binary, 3)]
+    cluster.run_dev("kill", 3)
+    reasons.append(run_command(wrong_binary, "storage", "check", cluster.get_data_directory(3),
+                               expected_status=REFUSED).stderr)
+    reasons.append(expect_refused_start(cluster, wrong_binary, 3))
+    cluster.start_nodes(3, binary=right_binary)
+
+    cluster.wipe_node(3)
+    reasons.append(expect_refused_start(cluster, wrong_binary, 3))
+    assert "event=replica_created" not in reasons[-1]
+    cluster.start_nodes(3, binary=right_binary)
+    for reason in reasons:
+        assert all(text in reason for text in expected_texts), reason
+    assert not any("invalid_peer_frame" in cluster.read_log(node) for node in cluster.node_ids)
+    cluster.finish_and_verify()
+
+
+def test_release_that_needs_an_unfinalized_format(start_release):
+    cluster = start_release(RELEASE_1_0)
+    cluster.roll_nodes(RELEASE_1_1)
+    assert "not finalized" in cluster.run_admin("cluster", "status").stdout
+    cluster.run_dev("stop", 3)
+    assert "upgrade finalize" in expect_refused_start(cluster, TOO_NEW, 3)
+    cluster.start_nodes(3, binary=RELEASE_1_1)
+    cluster.wipe_node(3)
+    assert "upgrade finalize" in expect_refused_start(cluster, TOO_NEW, 3)
+    cluster.start_nodes(3, binary=RELEASE_1_1)
+    cluster.change_format("finalize", 2)
+    cluster.roll_nodes(TOO_NEW)
+    cluster.finish_and_verify()
+
+
+@pytest.mark.parametrize("wrong_nodes", [[1], [1, 2]], ids=["minority", "majority"])
+def test_rollback_restores_state_that_a_build_derived_differently(start_release, wrong_nodes):
+    def get_stored_size():
+        return cluster.list_partitions("lines")[0]["stored_bytes"]
+
+    def list_mismatches():
+        return cluster.get_upgrade_status()["digest_mismatches"]
+
+    def are_primaries_preferred():
+        partitions = cluster.list_partitions("events") + cluster.list_partitions("lines")
+        status = cluster.query_admin("cluster", "status", expected_status=None)
+        return (status["control_primary"] == 1
+                and all(item["leader"] == item["replicas"][0] for item in partitions))
+
+    binary = get_binary("1.1.0", "divergent")
+    cluster = start_release(RELEASE_1_0)
+    cluster.create_topic("lines")
+    cluster.produce_lines("lines", ["line"])
+    batch_size = wait_until(get_stored_size, "the size of one batch")
+    # Restart permits would stop the build at its first node.
+    cluster.run_dev("kill", *wrong_nodes)
+    cluster.run_dev("start", "--binary", binary, *wrong_nodes)
+    # These releases forget a mismatch at each change of a primary (bug 531).
+    wait_until(are_primaries_preferred, "the preferred primaries")
+    cluster.produce_lines("lines", ["line"])
+    wait_until(lambda: "lines" in str(list_mismatches()), "a digest mismatch")
+    assert "state digests" in cluster.expect_refused_change("finalize")
+    result = cluster.run_dev("roll", "--binary", binary, "--timeout=1s", 3, expected_status=1)
+    assert "only a rollback" in result.stderr
+    cluster.run_admin("cluster", "verify", expected_status=1)
+
+    cluster.roll_nodes(RELEASE_1_0, *wrong_nodes)
+    wait_until(lambda: not list_mismatches(), "equal digests")
+    for node_ids in ([1, 2, 3], [2, 3, 1], [3, 1, 2]):
+        cluster.move_partition(0, node_ids, "lines")
+        assert get_stored_size() == 2 * batch_size
+    cluster.roll_nodes(RELEASE_1_1)
+    cluster.change_format("finalize", 2)
+    cluster.finish_and_verify()
+
+
+@pytest.mark.parametrize("crashes_primary", [False, True])
+def test_crashing_release_is_rolled_back_without_a_control_quorum(start_release, crashes_primary):
+    def has_crashed(node_id):
+        return cluster.run_admin("node", "status", node_id=node_id, expected_status=None).returncode
+
+    cluster = start_release(RELEASE_1_0, 6)
+    control_nodes = cluster.query_admin("cluster", "status")["control_nodes"]
+    # A control primary that crashes may not tell a node outside its group the topic.
+    other_node = max(set(cluster.node_ids) - set(control_nodes))
+    node_ids = control_nodes[:2] if crashes_primary else [*control_nodes[1:], other_node]
+    assert len(control_nodes) == 3
+    cluster.roll_nodes(get_binary("1.1.0", "crashing"), *node_ids)
+    cluster.wait_for_status(is_healthy=True, control_primary=control_nodes[0])
+    cluster.run_admin("topic", "create", "crash", "--timeout=3s", expected_status=None)
+    wait_until(lambda: all(map(has_crashed, node_ids)), f"nodes {node_ids} to crash")
+    cluster.run_dev("start", *node_ids, expected_status=1)
+    cluster.roll_nodes(RELEASE_1_0, *node_ids)
+    cluster.finish_and_verify()

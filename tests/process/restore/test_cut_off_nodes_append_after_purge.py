@@ -1,0 +1,49 @@
+"""Replicas that are cut off from the control group acknowledge nothing after a confirmed change."""
+
+import time
+
+import pytest
+
+from harness.commands import wait_until
+from harness.faults.network import add_reverse_links, drop_packets, make_links
+from harness.faults.produce_connection import append_record
+from harness.scenarios.cluster_setups import start_with_separate_control_node
+from harness.scenarios.refusals import wait_for_refusal
+from harness.symptoms import check_symptom
+
+pytestmark = pytest.mark.bug(119)
+
+
+@pytest.mark.parametrize("command", [["delete"], ["delete", "--purge"], ["demote"]], ids=" ".join)
+def test_change_is_confirmed_only_after_the_last_append(start_fault_cluster, command):
+    cluster = start_with_separate_control_node(start_fault_cluster)
+    topic_id = cluster.query_admin("topic", "describe", "events")["topic_id"]
+    with drop_packets(cluster, add_reverse_links(make_links([1], [2, 3, 4]))):
+        if command == ["demote"]:
+            wait_for_refusal(cluster, "has not confirmed the change",
+                             "topic", "demote", "events", "--timeout=5s", node_id=1)
+        else:
+            result = cluster.run_admin("topic", *command, "events", "--timeout=60s", node_id=1,
+                                       expected_status=1)
+            assert "have not confirmed its deletion" in result.stderr
+    if command == ["demote"]:
+        cluster.run_admin("topic", "demote", "events", "--timeout=60s", node_id=1)
+    else:
+        wait_until(lambda: "error" not in cluster.call_node(
+            1, "topic.check_deletion", topic_id=topic_id), "the confirmation of the deletion")
+        assert append_record(cluster, 2) != 0
+    assert all(append_record(cluster, 2) != 0 for _ in range(5))
+
+
+@pytest.mark.known_bug(119)
+def test_purged_topic_acknowledges_no_append(start_fault_cluster):
+    cluster = start_with_separate_control_node(start_fault_cluster)
+    with drop_packets(cluster, add_reverse_links(make_links([1], [2, 3, 4]))):
+        cluster.run_admin("topic", "delete", "events", "--purge", "--force", node_id=1)
+        # A pause of a member causes refusals too, so a few attempts show nothing.
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            error = append_record(cluster, 2)
+            with check_symptom():
+                assert error != 0, "the append was acknowledged"
+            time.sleep(0.05)

@@ -1,0 +1,61 @@
+"""A password or a certificate that was replaced gives no access without a report."""
+
+import os
+import struct
+
+import pytest
+from kafka.protocol.types import Int8, Int16, Int32
+
+from harness.commands import VRLOG, run_command
+from harness.faults.node_client import define_request
+from harness.faults.security import set_password
+from harness.scenarios.scram_challenges import RawBytes
+from harness.symptoms import check_symptom
+
+pytestmark = pytest.mark.bug(306)
+
+SHA_256, SHA_512 = 1, 2
+UNACCEPTABLE_CREDENTIAL = 93
+AlterCredentialsRequest = define_request(
+    51, 0, {"body": RawBytes},
+    {"tag_count": Int8, "throttle_time_ms": Int32, "result_count": Int8, "name": Int32,
+     "error_code": Int16})
+
+
+def replace_credential(client, mechanism, salt_size=64):
+    """Sets a credential of the user "ann", and returns the error code."""
+    key_size = 32 * mechanism
+    body = (b"\0\1\2\4ann" + struct.pack(">biB", mechanism, 4096, salt_size + 1)
+            + os.urandom(salt_size) + bytes([key_size + 1]) + os.urandom(key_size) + b"\0\0")
+    return client.call_api(AlterCredentialsRequest(body)).error_code
+
+
+@pytest.mark.parametrize("first, second", [(SHA_256, SHA_512), (SHA_512, SHA_256)])
+def test_replacement_fails_while_old_password_is_valid(start_fault_cluster, connect_client, first,
+                                                       second):
+    cluster = start_fault_cluster(1, 1, 1)
+    set_password(cluster, "ann")
+    client = connect_client(cluster, 1)
+    assert replace_credential(client, first) == UNACCEPTABLE_CREDENTIAL
+    # This succeeds only if the first credential has changed.
+    assert replace_credential(client, second) == 0
+    assert replace_credential(client, first) == 0
+
+
+def test_client_with_parameters_of_user_set_replaces_credentials(start_fault_cluster,
+                                                                 connect_client):
+    client = connect_client(start_fault_cluster(1, 1, 1), 1)
+    for mechanism in (SHA_256, SHA_512) * 2:
+        assert replace_credential(client, mechanism, salt_size=24) == 0
+
+
+@pytest.mark.known_bug(306)
+def test_replaced_certificate_is_refused(start_fault_cluster):
+    cluster = start_fault_cluster(1, 1, 1, is_secure=True)
+    # The context keeps the first certificate and its key.
+    assert "users" in cluster.call_node(1, "user.list")
+    for name in ("admin.crt", "admin.key"):
+        (cluster.tls_directory / name).unlink()
+    run_command(VRLOG, "cert", "admin", "--dir", cluster.tls_directory)
+    with check_symptom():
+        assert "users" not in cluster.call_node(1, "user.list")

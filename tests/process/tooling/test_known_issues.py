@@ -1,0 +1,23 @@
+"""docs/known-issues.md agrees with the known_bug markers."""
+
+import re
+
+from harness.commands import SOURCE_DIRECTORY
+from harness.scenarios.source_search import find_in_tests
+
+
+def read_rows():
+    """Returns the number and the column "Test" of each row."""
+    section = (SOURCE_DIRECTORY / "docs/known-issues.md").read_text()
+    return re.findall(r"^\| (\d+) \|.*\| (.*) \|$", section, re.M)
+
+
+def test_each_bug_has_one_row():
+    numbers = [number for number, _ in read_rows()]
+    assert sorted(numbers) == sorted(set(numbers))
+
+
+def test_rows_state_which_bugs_have_a_marked_test():
+    marked_numbers = find_in_tests("test_*.py", r"mark\.known_bug\((\d{3,})")
+    rows = dict(read_rows())
+    assert rows == dict.fromkeys(rows, "no") | dict.fromkeys(marked_numbers, "yes")
