@@ -1,6 +1,6 @@
 #pragma once
 
-#include "../kafka/test_connection.h"
+#include "../unit/kafka/test_connection.h"
 #include "kafka/protocol/requests.h"
 #include "node_cluster.h"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "../kafka/test_connection.h"
+#include "../unit/kafka/test_connection.h"
 #include "environment/gray_failure.h"
 #include "kafka/protocol/requests.h"
 #include "node_cluster.h"
