@@ -18,6 +18,7 @@ def test_each_bug_has_one_row():
 
 
 def test_rows_state_which_bugs_have_a_marked_test():
-    marked_numbers = find_in_tests("test_*.py", r"mark\.known_bug\((\d{3,})")
+    marked_numbers = [*find_in_tests("test_*.py", r"mark\.known_bug\((\d{3,})"),
+                      *find_in_tests("*_test.cpp", r"expect_known_bug\(\s*(\d{3,})")]
     rows = dict(read_rows())
     assert rows == dict.fromkeys(rows, "no") | dict.fromkeys(marked_numbers, "yes")
