@@ -141,6 +141,8 @@ class Agent {
 
   // The last published metadata. Never null.
   virtual std::shared_ptr<const ClusterMetadata> get_metadata() const = 0;
+  // Whether the node's file has all metadata that the Agent has received.
+  virtual bool is_metadata_stored() const = 0;
   // Returns the control primary that this process is registered with now, or NodeId{}.
   virtual NodeId get_control_primary() const = 0;
   // Fails if a peer has named other control nodes, from newer metadata than this node's. The node

@@ -168,8 +168,8 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     if (operation == "node.status") {
       readiness_->check_readiness(
           *agent_, [this, on_done = std::move(on_done)](Readiness readiness) mutable {
-            collect_node_status(shards_, options_, *agent_, std::move(readiness),
-                                volumes_.list_statuses(), std::move(on_done));
+            collect_node_status(shards_, options_, *agent_, make_storage_report(),
+                                std::move(readiness), volumes_.list_statuses(), std::move(on_done));
           });
     } else if (operation == "topic.alter") {
       alter_topic(shards_, *agent_, options_.control.record_deletion_delay, arguments,
@@ -451,7 +451,12 @@ class RunningNode final : public Node, NodeServices, control::AgentHost {
     const control::NodeInfo* registered = agent_->get_metadata()->find_node(options_.node_id);
     if (registered != nullptr && registered->process_id == identity_.process_id)
       boot_positions_.release_positions(*store_);
-    control::NodeReport report = load_.add_load(levels_->get_report());
+    return load_.add_load(make_storage_report());
+  }
+
+  control::NodeReport make_storage_report() const {
+    if (!levels_) return {};
+    control::NodeReport report = levels_->get_report();
     if (boot_positions_.is_pinned()) report.wal_positions = boot_positions_.get_positions();
     // Nothing waits for the rewrite of that file after an interrupted change of the level.
     if (boot_positions_.has_file()) report.converted_version = {};

@@ -2,11 +2,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "node/pending_work.h"
+
 namespace vrlog::node {
 namespace {
 
 struct ShardStatus {
   bool is_voting = false;
+  std::string pending_work;
   std::vector<nlohmann::json> replicas;
 };
 
@@ -30,6 +33,7 @@ nlohmann::json describe_replica(const HostedReplica& replica,
       {"replicated_op", protocol.get_replicated_op().value},
       {"applied_op", status.applied.value},
       {"checkpoint_op", protocol.get_durable_state().checkpoint.entry.op.value},
+      {"checkpoint_end_offset", protocol.get_durable_state().checkpoint.end_offset.value},
       {"start_offset", records != nullptr ? records->get_stored_range().start.value : 0},
       {"end_offset", protocol.get_applied_end_offset().value},
       {"offset_limit", protocol.get_durable_state().offset_limit.value},
@@ -52,8 +56,8 @@ nlohmann::json describe_disks(const std::vector<VolumeStatus>& volumes) {
   return disks;
 }
 
-ShardStatus make_shard_status(Shard& shard) {
-  ShardStatus status;
+ShardStatus make_shard_status(Shard& shard, const NodeOptions& options) {
+  ShardStatus status{.pending_work = find_pending_shard_work(shard, options)};
   if (shard.get_replicas() == nullptr) return status;
   shard.get_replicas()->for_each_set([&](const ReplicaSet& set) {
     set.for_each_replica([&](const HostedReplica& replica) {
@@ -73,16 +77,22 @@ std::string_view get_role_name(vsr::Role role) {
 }
 
 void collect_node_status(const ShardSet& shards, const NodeOptions& options,
-                         const control::Agent& agent, Readiness readiness,
-                         const std::vector<VolumeStatus>& volumes,
+                         const control::Agent& agent, const control::NodeReport& report,
+                         Readiness readiness, const std::vector<VolumeStatus>& volumes,
                          Function<void(Result<nlohmann::json>)> on_done) {
-  shards.query_all(make_shard_status, [&options, &agent, readiness = std::move(readiness),
-                                       disks = describe_disks(volumes),
-                                       on_done = std::move(on_done)](
-                                          std::vector<ShardStatus> statuses) mutable {
-    ShardStatus total;
+  const auto query = [&options](Shard& shard) { return make_shard_status(shard, options); };
+  shards.query_all(query, [&options, &agent, readiness = std::move(readiness),
+                           disks = describe_disks(volumes), version = agent.get_metadata()->version,
+                           node_work = find_pending_node_work(agent, report),
+                           on_done =
+                               std::move(on_done)](std::vector<ShardStatus> statuses) mutable {
+    ShardStatus total{.pending_work = std::move(node_work)};
+    // The shards' results do not cover metadata that has arrived since.
+    if (agent.get_metadata()->version != version)
+      total.pending_work = "new metadata is being applied";
     for (ShardStatus& status : statuses) {
       total.is_voting = total.is_voting || status.is_voting;
+      if (total.pending_work.empty()) total.pending_work = status.pending_work;
       std::ranges::move(status.replicas, std::back_inserter(total.replicas));
     }
     on_done(nlohmann::json{{"node_id", options.node_id.value},
@@ -95,6 +105,7 @@ void collect_node_status(const ShardSet& shards, const NodeOptions& options,
                            {"is_ready", readiness.waiting_for.empty()},
                            {"waiting_for", readiness.waiting_for},
                            {"restart_blocker", readiness.restart_blocker},
+                           {"pending_work", total.pending_work},
                            {"is_voting", total.is_voting},
                            {"disks", disks},
                            {"replicas", total.replicas}});

@@ -125,6 +125,8 @@ class ShardStore {
   // Limits the store's level to level, and moves the WAL's tail past all present writes. Fails with
   // kFailedPrecondition, naming the group, if a record, checkpoint or unapplied entry is newer.
   void purge_newer_formats(FormatVersion level, Function<void(Result<>)> on_done);
+  // Also true for the purge that repairs a damaged WAL.
+  bool is_purging() const { return reclaimer_.is_purging(); }
   // No entry, replica record or checkpoint that boot would read is above this version.
   FormatVersion get_newest_version() const { return context_.newest_version; }
   // Whether boot would read a WAL summary or entry below version. A purge clears those too.

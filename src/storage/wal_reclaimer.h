@@ -38,6 +38,7 @@ class WalReclaimer {
   // Reports once the tail has passed all present writes.
   void purge_wal(Task on_done);
 
+  bool is_purging() const { return !purges_.empty(); }
   // Whether a write or a purge waits for the tail.
   bool is_awaited() const { return context_.wal.is_full() || !purges_.empty(); }
   // Whether the work that follows a checkpoint can wait for that of other groups.

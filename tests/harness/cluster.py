@@ -114,6 +114,38 @@ class Cluster:
 
         wait_until(is_healthy, "a healthy cluster")
 
+    def get_node_status(self, node_id: int) -> Any:
+        return self.query_admin("node", "status", node_id=node_id)
+
+    def wait_until_idle(self, node_ids: list[int] | None = None) -> None:
+        """Returns once the nodes, by default all, have the same metadata and no pending work.
+
+        No client may append meanwhile. A node of release 1.5.0 only has to be ready.
+        """
+        pending_work: dict[int, str] = {}
+
+        def is_idle() -> bool:
+            try:
+                statuses = list(map(self.get_node_status, node_ids or self.node_ids))
+            except ConnectionError:
+                # A node that learns of its disk's rollback restarts within its process.
+                return False
+            if any("error" in status for status in statuses):
+                return False
+            version = max(status["metadata_version"] for status in statuses)
+            for status in statuses:
+                is_current = status["is_registered"] and status["metadata_version"] == version
+                pending_work[status["node_id"]] = (
+                    status.get("pending_work", status["waiting_for"])
+                    or ("" if is_current else f"it is not registered at metadata {version=}"))
+            return not any(pending_work.values())
+
+        try:
+            wait_until(is_idle, "idle nodes", 120)
+        except AssertionError as error:
+            error.add_note(f"{pending_work=}")
+            raise
+
     def wipe_node(self, node_id: int) -> None:
         self.run_dev("kill", node_id)
         shutil.rmtree(self.get_data_directory(node_id))

@@ -1,5 +1,7 @@
 #include "node_cluster.h"
 
+#include <set>
+
 #include "base/log.h"
 
 namespace vrlog::control {
@@ -42,7 +44,8 @@ NodeCluster::NodeCluster(std::uint32_t node_count, std::uint32_t rack_count,
   set_log_level(std::getenv("VRLOG_TEST_LOG") == nullptr ? LogLevel::kOff : LogLevel::kInfo);
   options_.data_directory = "/data";
   options_.build_id = "old";
-  options_.storage.wal_size = 256 << 10;
+  if (options_.storage.wal_size == storage::StorageOptions{}.wal_size)
+    options_.storage.wal_size = 256 << 10;
   options_.storage.reserve_file_size = 4096;
   options_.storage.min_available_bytes = 0;
   for (std::uint32_t node = 1; node <= 3; ++node)
@@ -108,6 +111,25 @@ Json NodeCluster::poll_admin(std::uint32_t index, const std::string& operation,
 Json NodeCluster::wait_until_healthy(std::uint32_t index) {
   return poll_admin(index, "cluster.status", {{"max_groups", 3}},
                     {{"is_healthy", true}, {"moving_group_count", 0}});
+}
+
+void NodeCluster::wait_until_idle() {
+  const Duration deadline = world.get_elapsed_time() + 60s;
+  while (true) {
+    std::set<Json> versions;
+    std::string pending_work;
+    for (std::uint32_t index = 1; index <= nodes_.size(); ++index) {
+      const environment::Process* process = get_node(index).process;
+      if (process == nullptr || !process->is_alive() || process->is_paused()) continue;
+      const Json status = call_admin(index, "node.status");
+      versions.insert(status.at("metadata_version"));
+      pending_work += status.at("pending_work");
+    }
+    if (versions.size() == 1 && pending_work.empty()) return;
+    if (world.get_elapsed_time() > deadline)
+      throw std::runtime_error("the nodes did not become idle: " + pending_work);
+    world.run_for(20ms);
+  }
 }
 
 Json NodeCluster::find_replica(std::uint32_t index, std::string_view topic) {

@@ -58,6 +58,8 @@ class NodeCluster {
   Json poll_admin(std::uint32_t index, const std::string& operation, const Json& arguments,
                   const Json& expected = {{"is_complete", true}});
   Json wait_until_healthy(std::uint32_t index = 1);
+  // Waits until the running nodes have the same metadata and no pending work, or ends the test.
+  void wait_until_idle();
   // Returns the node's `node.status` element for partition 0 of topic, or null.
   Json find_replica(std::uint32_t index, std::string_view topic = "events");
   node::NodeStatistics get_statistics(std::uint32_t index);

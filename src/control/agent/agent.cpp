@@ -82,6 +82,7 @@ class NodeAgent final : public Agent, private ControlStateMachine::Listener {
   std::shared_ptr<const ClusterMetadata> get_metadata() const override {
     return cache_.get_published();
   }
+  bool is_metadata_stored() const override { return cache_.is_stored(); }
   NodeId get_control_primary() const override { return session_.get_primary(); }
   const std::set<NodeId>& get_slow_nodes() const override { return session_.get_slow_nodes(); }
   void check_control_nodes(Function<void(Result<>)> on_done) override {

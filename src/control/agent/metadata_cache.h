@@ -14,6 +14,7 @@ class MetadataCache {
   // Includes changes that are not published yet.
   const ClusterMetadata& get_latest() const { return latest_; }
   const std::shared_ptr<const ClusterMetadata>& get_published() const { return published_; }
+  bool is_stored() const { return !is_writing_ && written_version_ == latest_.version; }
   // Not empty once the node has joined, even if it has lost its copy of the metadata.
   ClusterId get_cluster_id() const;
 

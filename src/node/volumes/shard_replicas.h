@@ -67,6 +67,7 @@ class ShardReplicas {
   bool are_all_disks_full() const {
     return !search_sets([](ReplicaSet& set) { return !set.get_context().store.is_disk_full(); });
   }
+  bool is_moving_replica() const { return balancer_.is_moving_replica(); }
   bool is_isolated() const { return search_sets(std::mem_fn(&ReplicaSet::is_isolated)); }
 
   ReplicaSet::HeartbeatsByNode handle_tick(MonotonicTime now);

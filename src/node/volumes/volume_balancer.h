@@ -19,6 +19,7 @@ class VolumeBalancer {
   void check_source();
   // Precedes ReplicaSet::abandon_replicas.
   void handle_volume_failure(const ReplicaSet& set);
+  bool is_moving_replica() const { return move_ != nullptr; }
 
  private:
   void start_move(ReplicaSet& source, ReplicaSet& target);

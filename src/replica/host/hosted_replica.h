@@ -79,6 +79,8 @@ class HostedReplica final : vsr::Effects, vsr::StateMachineHost {
   bool is_installing() const {
     return snapshot_worker_.is_loading() || checkpointer_.is_installing();
   }
+  // Whether a state transfer or a repair of records is running.
+  bool is_transferring() const { return transfer_ || (repair_ && repair_->is_running()); }
   SnapshotScheduler& get_snapshot_scheduler() { return context_.snapshots; }
   storage::ShardStore& get_store() const { return context_.store; }
   SnapshotWorker& get_snapshot_worker() { return snapshot_worker_; }

@@ -44,6 +44,9 @@ class FaultCluster(Cluster):
         return call_operation(self.get_admin_address(node_id), self.tls_context, operation,
                               **arguments)
 
+    def get_node_status(self, node_id: int) -> Any:
+        return self.call_node(node_id, "node.status")
+
     def get_format_floor(self) -> int:
         return int(self.query_admin("upgrade", "status")["format_floor"])
 

@@ -1,11 +1,8 @@
 """`confirm-restore` ends a log at an entry that no member has, unless records follow that entry."""
 
-import json
-import time
-
 import pytest
 
-from harness.commands import VRLOG, run_command, wait_until
+from harness.commands import wait_until
 from harness.faults import damage
 from harness.faults.node_faults import kill_nodes
 from harness.faults.produce_connection import append_record
@@ -27,20 +24,6 @@ def damage_text(cluster, node_id, text):
 def confirm_loss(cluster, node_id, topic="events"):
     replicas = cluster.call_node(node_id, "node.confirm_restore")["replicas"]
     return next(replica for replica in replicas if replica["topic"] == topic)
-
-
-def wait_for_wal_purge(cluster):
-    """A new node purges its WAL's writes of format 1, which checkpoints the control group."""
-    def has_tail_advanced():
-        dump = run_command(VRLOG, "storage", "dump", cluster.get_data_directory(1),
-                           expected_status=None)
-        wal = dump.returncode == 0 and json.loads(dump.stdout)["shards"][0]["record"]["wal"]
-        # The first position of a WAL equals its size.
-        return wal and wal["tail"] > wal["size"]
-
-    # In rare runs the tail never advances. The test's own checks fail if a checkpoint follows.
-    deadline = time.monotonic() + 15
-    wait_until(lambda: has_tail_advanced() or time.monotonic() > deadline, "the purge of the WAL")
 
 
 def test_later_view_names_entry_of_lost_writes(start_fault_cluster):
@@ -77,7 +60,6 @@ def test_group_resumes_before_entry_that_no_member_has(start_fault_cluster, repl
 
 def test_control_group_resumes_and_recovers_its_metadata(start_fault_cluster):
     cluster = start_fault_cluster(1, 1, 1, **wal_records.SETTINGS)
-    wait_for_wal_purge(cluster)
     for topic in (wal_records.VALUE, "later"):
         cluster.create_topic(topic, replica_count=1)
         cluster.produce_lines(topic, ["value"])

@@ -1,7 +1,5 @@
 """The delta of a revert to format 3 reaches a node that has missed only that delta."""
 
-import time
-
 import pytest
 
 from harness.faults.node_faults import kill_nodes
@@ -16,9 +14,7 @@ def test_node_that_was_down_converts(start_fault_cluster):
     # The second topic of a name has a min_leader_epoch, which format 3 lacks.
     cluster.run_admin("topic", "delete", "events")
     cluster.create_topic("events")
-    cluster.wait_until_recovered()
-    # Node 4 stores the last metadata version.
-    time.sleep(1)
+    cluster.wait_until_idle()
     with kill_nodes(cluster, [4]):
         cluster.run_admin("upgrade", "revert", "--format-version", 3)
     cluster.wait_until_recovered()

@@ -1,0 +1,75 @@
+#include "node/pending_work.h"
+
+#include "node/shard.h"
+#include "node/shard_conditions.h"
+
+namespace vrlog::node {
+namespace {
+
+// A longer primary_return_delay is a way to turn handovers off.
+constexpr Duration kMaxPendingReturnDelay = 1min;
+
+std::string_view find_pending_primary_work(const ClusterView& view, const NodeOptions& options,
+                                           const HostedReplica& replica,
+                                           const control::Assignment& assignment) {
+  const vsr::Replica& protocol = replica.get_protocol();
+  const control::LeaderInfo* leader = view.find_leader(replica.get_group());
+  if (!replica.is_leading() || leader == nullptr || leader->leader != options.node_id)
+    return "the control group has not published this primary";
+  const control::NodeInfo* preferred = view.metadata->find_node(assignment.target_nodes.front());
+  for (const vsr::ReplicaProgress& peer : protocol.get_progress()) {
+    if (peer.identity.node == options.node_id || !peer.is_reachable) continue;
+    if (!peer.is_caught_up) return "a member is catching up";
+    if (preferred != nullptr && preferred->id == peer.identity.node && preferred->can_lead() &&
+        options.primary_return_delay <= kMaxPendingReturnDelay)
+      return "a handover to the preferred primary is planned";
+  }
+  return {};
+}
+
+std::string_view find_pending_replica_work(const ClusterView& view, const NodeOptions& options,
+                                           HostedReplica& replica) {
+  const vsr::ReplicaStatus status = replica.get_protocol().get_status();
+  if (replica.is_transferring()) return "a state transfer or a repair is in progress";
+  if (status.applied < status.head) return "entries are not applied";
+  if (replica.get_checkpointer().is_busy()) return "a checkpoint is in progress";
+  const control::Assignment* assignment = view.metadata->find_assignment(replica.get_group());
+  if (assignment == nullptr || assignment->target_nodes.empty()) return "its removal is pending";
+  if (assignment->is_moving()) return "its members are changing";
+  return status.role == vsr::Role::kPrimary
+             ? find_pending_primary_work(view, options, replica, *assignment)
+             : "";
+}
+
+}  // namespace
+
+std::string find_pending_node_work(const control::Agent& agent, const control::NodeReport& report) {
+  if (agent.get_control_primary() == NodeId{}) return "the node is not registered";
+  if (!agent.is_metadata_stored()) return "the metadata is not stored";
+  if (report.converted_version != agent.get_metadata()->version)
+    return "the stored formats are being checked, converted or purged";
+  return {};
+}
+
+std::string find_pending_shard_work(Shard& shard, const NodeOptions& options) {
+  const ShardReplicas* replicas = shard.get_replicas();
+  if (replicas == nullptr) return "the node has released its data directory";
+  if (replicas->is_moving_replica()) return "a replica is moving to another disk";
+  if (replicas->search_sets([](ReplicaSet& set) { return set.get_context().store.is_purging(); }))
+    return "a WAL is being purged";
+  const ClusterView& view = shard.get_view();
+  const auto is_relevant = [&](GroupId group) {
+    return view.metadata->find_assignment(group) == nullptr || is_in_service(shard, group);
+  };
+  if (const auto problem = replicas->find_problem(is_relevant))
+    return describe_problem(shard, problem->first, problem->second);
+  std::string_view work;
+  const HostedReplica* busy_replica = replicas->find_replica_if([&](HostedReplica& replica) {
+    work =
+        is_relevant(replica.get_group()) ? find_pending_replica_work(view, options, replica) : "";
+    return !work.empty();
+  });
+  return busy_replica != nullptr ? describe_problem(shard, busy_replica->get_group(), work) : "";
+}
+
+}  // namespace vrlog::node
