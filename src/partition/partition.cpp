@@ -23,9 +23,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
                  .clock = io::RunningClock(cache.get_loop(), max_tick_interval),
                  .segments = storage::SegmentLog(group, std::move(directory), cache, *this)} {}
 
-  Result<> open_segments() override { return segments_.open_segments(); }
+  Result<> open_segments() override { return segments_.get_recovery().open_segments(); }
   void set_carried_runs(std::vector<storage::RecordRun> runs) override {
-    segments_.set_carried_runs(std::move(runs));
+    segments_.get_recovery().set_carried_runs(std::move(runs));
   }
   void close_segments(Task on_closed) override { segments_.close_segments(std::move(on_closed)); }
   void set_config(const TopicConfig& config) override { context_.config = config; }
@@ -46,7 +46,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
   Result<> apply_entry(const format::Entry& entry) override {
     // The initial state takes the role of a checkpoint.
-    if (entry.op == Op{1}) segments_.adopt_range({});
+    if (entry.op == Op{1}) segments_.get_recovery().adopt_range({});
     const FormatVersion next_version = vsr::get_next_format_version(entry);
     if (!log_.delayed_deletions.empty() && next_version < HideRecordsCommand::kFirstVersion) {
       const DeleteRecordsCommand last_deletion = log_.delayed_deletions.back().deletion;
@@ -113,7 +113,7 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
   }
 
   void handle_checkpoint_durable() override {
-    segments_.delete_segments_below(checkpoint_start_offset_);
+    segments_.get_retention().delete_segments_below(checkpoint_start_offset_);
     if (checkpoint_start_offset_ < log_.start_offset) context_.host.request_checkpoint();
   }
 
@@ -185,15 +185,18 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
 
  private:
   void adopt_state(StoredState state) {
-    if (state.log.start_offset < log_.start_offset) segments_.lower_start(state.log.start_offset);
+    if (state.log.start_offset < log_.start_offset)
+      segments_.get_retention().lower_start(state.log.start_offset);
     log_ = std::move(state.log);
     context_.state.producers.load_rows(std::move(state.producers));
-    const Result<> adopted = segments_.adopt_checkpoint({log_.start_offset, log_.end_offset});
+    const Result<> adopted =
+        segments_.get_recovery().adopt_checkpoint({log_.start_offset, log_.end_offset});
     if (!adopted) return handle_segment_error(adopted.error());
     // A revert checks only these layouts.
-    for (const auto& [layout, start] : log_.layouts) segments_.restore_lost_segment(start, layout);
-    segments_.verify_lost_segments();
-    if (segments_.has_expired_segments()) context_.host.request_checkpoint();
+    for (const auto& [layout, start] : log_.layouts)
+      segments_.get_recovery().restore_lost_segment(start, layout);
+    segments_.get_recovery().verify_lost_segments();
+    if (segments_.get_retention().has_expired_segments()) context_.host.request_checkpoint();
   }
 
   template <typename Body>
@@ -235,9 +238,9 @@ class SegmentPartition final : public Partition, private storage::SegmentListene
     TRY(context_.state.apply_command(command));
     if (log_.start_offset == previous_start) return {};
     hit_probe<"partition.records_expired">();
-    segments_.advance_start(log_.start_offset);
+    segments_.get_retention().advance_start(log_.start_offset);
     // On a full disk the checkpoint may need the space that the deletion frees.
-    if (context_.is_disk_full()) segments_.delete_expired_segments();
+    if (context_.is_disk_full()) segments_.get_retention().delete_expired_segments();
     context_.host.request_checkpoint();
     return {};
   }

@@ -73,7 +73,8 @@ std::uint64_t SegmentRecordStore::get_stored_size() const {
 Offset SegmentRecordStore::get_retained_start() const { return context_.state.log.start_offset; }
 
 void SegmentRecordStore::require_retained_records() {
-  segments_.drop_unconfirmed_start({get_retained_start(), context_.state.log.end_offset});
+  segments_.get_recovery().drop_unconfirmed_start(
+      {get_retained_start(), context_.state.log.end_offset});
 }
 
 void SegmentRecordStore::read_chunk(Offset start, std::size_t max_size,
@@ -143,8 +144,8 @@ Result<> SegmentRecordStore::append_chunk(const vsr::RecordChunk& chunk) {
 }
 
 void SegmentRecordStore::discard_records(Offset start) {
-  segments_.advance_start(start);
-  segments_.delete_expired_segments();
+  segments_.get_retention().advance_start(start);
+  segments_.get_retention().delete_expired_segments();
 }
 
 void SegmentRecordStore::discard_unapplied_records(Offset start) {
@@ -165,7 +166,7 @@ Function<void(Result<>)> SegmentRecordStore::make_repair_callback(
 }
 
 void SegmentRecordStore::repair_from_parity(Offset start, Function<void(Result<>)> on_done) {
-  segments_.repair_from_parity(start, make_repair_callback(std::move(on_done)));
+  segments_.get_repairer().repair_from_parity(start, make_repair_callback(std::move(on_done)));
 }
 
 void SegmentRecordStore::read_damaged_chunk(Offset start, std::size_t max_size,
@@ -179,17 +180,18 @@ void SegmentRecordStore::read_damaged_chunk(Offset start, std::size_t max_size,
     return vsr::RecordChunk{
         {first, std::min({end, layout_end, log.end_offset})}, damage.bytes, layout.value};
   };
-  segments_.inspect_damage(start, max_size,
-                           [to_chunk, on_done = defer_callback(std::move(on_done))](
-                               const Result<storage::InspectedDamage>& damage) mutable {
-                             on_done(damage.and_then(to_chunk));
-                           });
+  segments_.get_repairer().inspect_damage(
+      start, max_size,
+      [to_chunk, on_done = defer_callback(std::move(on_done))](
+          const Result<storage::InspectedDamage>& damage) mutable {
+        on_done(damage.and_then(to_chunk));
+      });
 }
 
 void SegmentRecordStore::repair_from_damaged_copies(Offset start, std::vector<Buffer> copies,
                                                     Function<void(Result<>)> on_done) {
-  segments_.repair_from_damaged_blocks(start, std::move(copies),
-                                       make_repair_callback(std::move(on_done)));
+  segments_.get_repairer().repair_from_damaged_blocks(start, std::move(copies),
+                                                      make_repair_callback(std::move(on_done)));
 }
 
 void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) {
@@ -197,18 +199,19 @@ void SegmentRecordStore::repair_chunk(vsr::RecordChunk chunk, Function<void(Resu
   if (const Result<> result = check_chunk(chunk, context_.group); !result)
     return on_repaired(result);
   if (holds_blocks(chunk.bytes)) {
-    return segments_.repair_from_blocks(std::move(chunk.bytes), std::move(on_repaired));
+    return segments_.get_repairer().repair_from_blocks(std::move(chunk.bytes),
+                                                       std::move(on_repaired));
   }
-  segments_.repair_batches(std::move(chunk.bytes), std::move(on_repaired));
+  segments_.get_repairer().repair_batches(std::move(chunk.bytes), std::move(on_repaired));
 }
 
 void SegmentRecordStore::scrub_records(std::size_t max_size, Function<void(std::size_t)> on_done) {
-  segments_.scrub_batches(context_.state.log.end_offset, max_size,
-                          defer_callback(std::move(on_done)));
+  segments_.get_repairer().scrub_batches(context_.state.log.end_offset, max_size,
+                                         defer_callback(std::move(on_done)));
 }
 
 vsr::RecordDigest SegmentRecordStore::get_scrub_digest() const {
-  const auto& [interval, checksum] = segments_.get_scrub_digest();
+  const auto& [interval, checksum] = segments_.get_repairer().get_scrub_digest();
   return {.range = to_range(interval), .checksum = checksum};
 }
 

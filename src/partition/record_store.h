@@ -25,7 +25,7 @@ class SegmentRecordStore final : public vsr::RecordStore {
   void discard_unapplied_records(Offset start) override;
   std::vector<Offset> list_files() const override { return segments_.list_base_offsets(); }
   void remove_unlisted_files(const std::vector<Offset>& files, Offset end) override {
-    segments_.remove_unlisted_segments(files, end);
+    segments_.get_recovery().remove_unlisted_segments(files, end);
   }
   std::optional<vsr::OffsetRange> find_damaged_range(Offset start) const override;
   void repair_chunk(vsr::RecordChunk chunk, Function<void(Result<>)> on_done) override;

@@ -85,9 +85,9 @@ void UnusableSegments::open_segments(const Result<storage::OffsetInterval>& rang
   auto segments =
       std::make_unique<storage::SegmentLog>(group_, context_.store.get_segment_directory(group_),
                                             cache_, static_cast<storage::SegmentListener&>(*this));
-  if (const Result<> opened = segments->open_segments(); !opened)
+  if (const Result<> opened = segments->get_recovery().open_segments(); !opened)
     return handle_read_error(opened.error());
-  segments->adopt_range(*range);
+  segments->get_recovery().adopt_range(*range);
   segments_ = std::move(segments);
   pending_ranges_ = {{range->start, range->end}};
   continue_pass();

@@ -3,9 +3,14 @@
 #include "base/concatenate.h"
 #include "base/log.h"
 #include "base/probe.h"
-#include "storage/segment/saved_pages.h"
 
 namespace vrlog::storage {
+namespace {
+
+// A log that adds more between two checkpoints is not slow, and syncs its own file.
+constexpr std::size_t kMaxRunSize = 64 << 10;
+
+}  // namespace
 
 Result<OffsetInterval> check_batch_sequence(Bytes batches) {
   // It leaves room for any record count to be added.
@@ -53,71 +58,16 @@ SegmentLog::SegmentLog(GroupId group, std::string directory, SegmentCache& cache
       reader_(cache, table_, writer_, damage_),
       maintenance_queue_(cache.get_loop().create_disk_queue(io::DiskPriority::kBackground)) {}
 
-Result<> SegmentLog::open_segments() {
-  const std::vector<ListedSegment> segments =
-      TRY(list_segments(cache_.get_loop().get_disk(), table_.get_directory()));
-  for (const ListedSegment& segment : segments) {
-    table_.insert_segment(segment.base_offset, segment.layout);
-    unmeasured_base_offsets_.push_back(segment.base_offset);
-    if (!segment.has_data) missing_base_offsets_.push_back(segment.base_offset);
-  }
-  expiry_markers_ = TRY(list_expiry_markers(cache_.get_loop().get_disk(), table_.get_directory()));
-  writer_.discard_below(table_.get_end());
-  table_.set_start(table_.get_first_base_offset());
-  return {};
-}
-
 std::vector<Offset> SegmentLog::list_base_offsets() const {
   std::vector<Offset> offsets = table_.list_base_offsets();
   offsets.insert(std::ranges::lower_bound(offsets, table_.get_start()), table_.get_start());
   return offsets;
 }
 
-void SegmentLog::remove_unlisted_segments(const std::vector<Offset>& base_offsets, Offset end) {
-  if (base_offsets.empty()) return;
-  std::ranges::set_difference(base_offsets, table_.list_base_offsets(),
-                              std::back_inserter(lost_base_offsets_));
-  // The writer removes the later files, in order with the writes that replace them.
-  if (!boot_runs_.empty()) end = boot_runs_.front().start;
-  for (const Offset offset : table_.list_base_offsets()) {
-    if (offset < base_offsets.front() || offset >= end ||
-        std::ranges::binary_search(base_offsets, offset))
-      continue;
-    const SegmentName name = table_.remove_segment(offset);
-    log_warning("event=leftover_segment_removed group={} path={:?}", name.group,
-                name.get_data_path());
-    std::erase(missing_base_offsets_, offset);
-    remove_files({name});
-  }
-}
-
-void SegmentLog::adopt_range(OffsetInterval range) {
-  if (range.end > table_.get_end()) writer_.discard_below(range.end);
-  committed_start_ = std::max(committed_start_, range.start);
-  table_.set_start(committed_start_);
-  table_.advance_range(range);
-  if (table_.get_first_base_offset() > table_.get_start()) {
-    // A restore can leave a marker behind, so it counts only if records of the checkpoint are gone.
-    if (table_.get_start() >= range.end) {
-      discard_batches_from(range.end);
-    } else if (!expiry_markers_.empty() && expiry_markers_.back() > committed_start_) {
-      advance_start(expiry_markers_.back());
-      is_start_unconfirmed_ = true;
-    }
-  }
-  for (const Offset base_offset : std::exchange(missing_base_offsets_, {})) {
-    if (base_offset >= table_.get_first_base_offset() && base_offset < range.end) {
-      damage_.add_range(table_.find_segment(base_offset));
-    }
-  }
-  if (table_.get_first_base_offset() > table_.get_start()) {
-    hit_probe<"segment.first_segment_missing">();
-    restore_leading_segments(range.end);
-  }
-}
-
 void SegmentLog::close_segments(Task on_closed) {
   is_closed_ = true;
+  retention_.stop_deleting();
+  repairer_.stop_repairing();
   writer_.stop_writing();
   compressor_.stop_rewriting();
   writer_.wait_for_job([this, on_closed = std::move(on_closed)]() mutable {
@@ -130,7 +80,7 @@ void SegmentLog::close_segments(Task on_closed) {
 
 std::optional<std::uint64_t> SegmentLog::poll_stored_size() {
   std::vector<SegmentName> names;
-  for (const Offset base_offset : std::exchange(unmeasured_base_offsets_, {})) {
+  for (const Offset base_offset : recovery_.take_found_base_offsets()) {
     if (table_.get_segment_count() > 0 && base_offset >= table_.get_first_base_offset())
       names.push_back(table_.get_name(base_offset));
   }
@@ -164,7 +114,7 @@ bool SegmentLog::is_backlogged() const {
 
 Result<> SegmentLog::append_batches(Bytes batches, SegmentLayout layout,
                                     std::uint64_t max_segment_size) {
-  batches = batches.subspan(measure_batches_before(batches, committed_start_));
+  batches = batches.subspan(measure_batches_before(batches, retention_.get_committed_start()));
   if (!batches.empty()) TRY(prepare_append(BatchView(batches).get_base_offset()));
   while (!batches.empty()) {
     const BatchView batch(batches);
@@ -202,7 +152,7 @@ Result<> SegmentLog::prepare_append(Offset start) {
 }
 
 void SegmentLog::discard_batches_from(Offset end) {
-  end = std::max(end, committed_start_);
+  end = std::max(end, retention_.get_committed_start());
   const bool has_later_file =
       table_.get_segment_count() > 0 && table_.get_last_base_offset() >= end;
   if (end >= table_.get_end() && !has_later_file) return;
@@ -212,9 +162,26 @@ void SegmentLog::discard_batches_from(Offset end) {
              table_.get_group(), end, table_.get_end());
   }
   damage_.remove_range({.start = end, .end = table_.get_end()});
-  std::erase_if(missing_base_offsets_, [end](Offset base_offset) { return base_offset >= end; });
+  recovery_.handle_truncation(end);
   reader_.clear_hints();
   writer_.discard_from(end, table_.remove_segments_from(end));
+}
+
+std::optional<CarriedRecords> SegmentLog::carry_batches(OffsetInterval carried, Offset end) {
+  cache_.defer_small_writes();
+  const Offset start = writer_.get_synced_end();
+  if (start >= end || !tail_.contains(start) || start != writer_.get_written_end() ||
+      start < table_.get_start() || start < table_.get_last_base_offset()) {
+    return std::nullopt;
+  }
+  const bool keeps_runs = carried.start == start && carried.end > start && carried.end <= end;
+  RecordRun run{keeps_runs ? carried.end : start, end, table_.get_name(start).layout.value};
+  if (run.start < end) {
+    const Buffer batches = tail_.read_batches(run.start, kMaxRunSize);
+    run.batches = batches.slice(0, measure_batches_before(batches, end));
+    if (run.batches.size() > kMaxRunSize || is_run_damaged(run)) return std::nullopt;
+  }
+  return CarriedRecords{keeps_runs, std::move(run)};
 }
 
 void SegmentLog::read_batches(Offset offset, std::size_t max_size, ReadCallback on_done) {
@@ -304,104 +271,13 @@ void SegmentLog::find_batch_by_time(Offset start, std::int64_t timestamp, ReadCa
       });
 }
 
-void SegmentLog::advance_start(Offset start) {
-  if (start > table_.get_end()) {
-    hit_probe<"segment.log_restarted">();
-    writer_.discard_below(start);
-  }
-  if (start >= committed_start_) is_start_unconfirmed_ = false;
-  committed_start_ = std::max(committed_start_, start);
-  table_.advance_range({.start = start, .end = start});
-  damage_.remove_range({.end = start});
-}
-
-void SegmentLog::delete_segments_below(Offset limit) {
-  CHECK(limit <= table_.get_start(), "limit={} start={}", limit, table_.get_start());
-  remove_expiry_markers(limit);
-  remove_files_below(limit);
-}
-
-void SegmentLog::delete_expired_segments() {
-  if (!has_expired_segments() || is_closed_) return;
-  const Offset start = table_.get_start();
-  maintenance_queue_->enqueue_job(
-      [directory = table_.get_directory(), start](io::Disk& disk) -> Task {
-        // A full disk must not delay the deletion. Without the marker, a boot reports it as damage.
-        if (disk.open_file(get_expiry_marker_path(directory, start),
-                           {.is_writable = true, .should_create = true})) {
-          (void)disk.sync_directory(directory);
-        }
-        return [] {};
-      });
-  std::erase(expiry_markers_, start);
-  remove_expiry_markers(Offset{INT64_MAX});
-  expiry_markers_.push_back(start);
-  remove_files_below(start);
-}
-
-void SegmentLog::lower_start(Offset start) {
-  committed_start_ = start;
-  remove_expiry_markers(Offset{INT64_MAX});
-}
-
-void SegmentLog::drop_unconfirmed_start(OffsetInterval range) {
-  if (!std::exchange(is_start_unconfirmed_, false) || range.start >= committed_start_) return;
-  log_warning("event=leftover_expiry_marker_removed group={} marker_offset={} start_offset={}",
-              table_.get_group(), committed_start_, range.start);
-  lower_start(range.start);
-  discard_batches_from(range.end);
-  adopt_range(range);
-}
-
-void SegmentLog::remove_expiry_markers(Offset max_offset) {
-  std::erase_if(expiry_markers_, [&](Offset offset) {
-    if (offset > max_offset || is_closed_) return false;
-    maintenance_queue_->submit_job([path = get_expiry_marker_path(table_.get_directory(), offset)](
-                                       io::Disk& disk) { return disk.remove_path(path); },
-                                   [](const Result<>& /*removed*/) {});
-    return true;
-  });
-}
-
-void SegmentLog::remove_files_below(Offset limit) {
-  std::vector<SegmentName> names = table_.remove_segments_below(limit);
-  if (names.empty()) return;
-  log_info("event=segments_deleted group={} segment_count={} start_offset={}", table_.get_group(),
-           names.size(), limit);
-  cache_.get_statistics().deleted_segment_count += names.size();
-  writer_.discard_below(table_.get_first_base_offset());
-  remove_files(std::move(names));
-}
-
-void SegmentLog::remove_files(std::vector<SegmentName> names) {
-  // A write in flight could create one of the files again.
-  writer_.wait_for_job([this, names = std::move(names)]() mutable {
-    if (is_closed_) return;
-    if (compressor_.is_renaming()) {
-      return reader_.wait_for_jobs([this, names] { remove_files(names); });
-    }
-    // The saved pages of a missing segment with retained records can serve its repair.
-    const SegmentName first_retained{table_.get_directory(), table_.get_group(),
-                                     std::min(committed_start_, table_.get_first_base_offset())};
-    maintenance_queue_->submit_job(
-        [names = std::move(names), first_retained](io::Disk& disk) {
-          return remove_segments(disk, names).map([&] {
-            remove_expired_pages(disk, first_retained);
-          });
-        },
-        [this](const Result<>& result) {
-          if (!result) listener_.handle_segment_error(result.error());
-        });
-  });
-}
-
 void SegmentLog::handle_job_done(const Result<>& result) {
   if (!result) {
     if (result.error().code != ErrorCode::kNoSpace) {
       return listener_.handle_segment_error(result.error());
     }
     // The checkpoint that would release expired segments waits for this very write.
-    delete_expired_segments();
+    retention_.delete_expired_segments();
   }
   compressor_.schedule_rewrite();
   if (std::exchange(has_reported_backlog_, false)) listener_.handle_backlog_change();
