@@ -18,7 +18,7 @@ build_targets = cmake --preset $(1) --log-level=WARNING && \
 
 .PHONY: bench build run test lint package releases docs clean
 .PHONY: build-sanitizers test-sanitizers test-mutations test-mutation-sample check-models
-.PHONY: build-packages test-packages
+.PHONY: build-tests build-packages test-packages
 .NOTPARALLEL:
 
 build: build-packages
@@ -27,10 +27,13 @@ build: build-packages
 run: build
 	@PYTHONPATH=tests $(PYTHON) scripts/run_demo.py
 
-test: test-packages build/tools/promtool
+build-tests: test-packages build/tools/promtool
 	$(call build_targets,release,all)
-	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	$(PYTHON) scripts/build_releases.py $(JOBS) --patches tests/harness/releases/patches
+	PYTHONPATH=tests $(PYTHON) -m harness.current_librdkafka
+
+test: build-tests
+	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	$(AS_ROOT) $(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
 build-sanitizers: test-packages

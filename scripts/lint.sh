@@ -14,7 +14,5 @@ if git grep -nE '^\s*(from|import) process\b' -- '*.py'; then
   echo "A module imports a test module. Move the helper to tests/harness." >&2
   exit_status=1
 fi
-list_files '*.cpp' | xargs ls -S |
-  xargs --max-procs "$1" --max-args 1 clang-tidy-19 -p build/lint --quiet \
-    --extra-arg=-fno-caret-diagnostics || exit_status=1
+list_files '*.cpp' | xargs /usr/bin/python3 scripts/run_clang_tidy.py "$1" || exit_status=1
 exit "$exit_status"

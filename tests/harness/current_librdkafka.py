@@ -41,3 +41,7 @@ def build_current_librdkafka() -> Path:
             with tempfile.TemporaryDirectory(dir=directory) as build_directory:
                 compile_library(Path(build_directory)).rename(directory / "librdkafka.so.1")
     return directory
+
+
+if __name__ == "__main__":
+    build_current_librdkafka()

@@ -45,10 +45,10 @@ rm -rf "$copy"
 mkdir -p "$copy/tests/unit"
 cp -r "$root"/{CMakeLists.txt,CMakePresets.json,cmake,src} "$copy"
 rm -r "$copy/src/cli"
-cp -r "$root"/tests/{environment,simulation} "$copy/tests"
+cp -r "$root"/tests/{control_model,environment,scenarios,simulation} "$copy/tests"
 # With paths relative to the copy, ccache has the objects of the checkout's own build.
 export CCACHE_BASEDIR=$copy CCACHE_NOHASHDIR=1
-cp -r "$root"/tests/unit/{vsr,storage,control,kafka,*.h} "$copy/tests/unit"
+cp -r "$root"/tests/unit/{vsr,storage,kafka,*.h} "$copy/tests/unit"
 rm "$copy/tests/unit/kafka/CMakeLists.txt"
 cmake -S "$copy" --preset release >/dev/null
 
