@@ -3,6 +3,7 @@
 #include "control/metadata.h"
 #include "control/reports.h"
 #include "format/envelope.h"
+#include "format/features.h"
 
 // The frames that Agents exchange. A session is a Register, a SessionStart, and then Heartbeats one
 // way and Updates the other. Everything else is a Call and its CallReply.
@@ -66,7 +67,6 @@ struct Heartbeat {
 // Equal for all sessions, so it is encoded once. The receiver skips the deltas that it has.
 struct Update {
   static constexpr format::FrameType kFrameType{0x0503};
-  static constexpr format::VersionRange kSlowNodeVersions{.min = FormatVersion{5}};
 
   std::vector<MetadataDelta> deltas;
   std::vector<LeaderInfo> leaders;
@@ -78,7 +78,7 @@ struct Update {
     field("deltas", self.deltas);
     field("leaders", self.leaders);
     field("down_nodes", self.down_nodes);
-    field("slow_nodes", self.slow_nodes, kSlowNodeVersions);
+    field("slow_nodes", self.slow_nodes, Feature::kHealthReports);
   }
 };
 

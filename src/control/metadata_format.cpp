@@ -4,43 +4,44 @@
 #include "control/mirror_state.h"
 #include "format/encoder.h"
 #include "format/entry_limits.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 
 void clear_newer_fields(MetadataDelta& snapshot, FormatVersion version) {
-  if (version < kFirstPreviousLevelVersion && snapshot.formats)
+  if (!has_feature(version, Feature::kPreviousLevel) && snapshot.formats)
     snapshot.formats->previous_level.reset();
-  if (version < kFirstFoundingBranchVersion) {
+  if (!has_feature(version, Feature::kFoundingBranch)) {
     for (auto& [group, assignment] : snapshot.assignments) assignment.founding_branch.reset();
   }
-  if (version < kFirstMinRecordEpochVersion) {
+  if (!has_feature(version, Feature::kMinRecordEpoch)) {
     for (TopicDefinition& topic : snapshot.topics) topic.min_record_epoch = {};
   }
-  if (!kMinLeaderEpochVersions.contains(version)) {
+  if (!has_feature(version, Feature::kMinLeaderEpoch)) {
     snapshot.min_leader_epoch.reset();
     for (TopicDefinition& topic : snapshot.topics) topic.min_leader_epoch = {};
   }
 }
 
 std::string find_topic_revert_blocker(const Topic& topic, FormatVersion version) {
-  if (version < kFirstMirrorVersion && topic.config.is_mirror_target)
+  if (!has_feature(version, Feature::kMirrorTargets) && topic.config.is_mirror_target)
     return fmt::format("the mirror target {:?}; promote or delete it", topic.name);
-  if (version < format::kFirstLargeEntryVersion &&
+  if (!has_feature(version, Feature::kLargeEntries) &&
       topic.config.max_message_bytes > kLargeBatchThreshold)
     return fmt::format("max.message.bytes of topic {:?}; lower it to 8MiB", topic.name);
   return {};
 }
 
 std::string find_metadata_revert_blocker(const ClusterMetadata& metadata, FormatVersion version) {
-  if (metadata.quotas && !kQuotaVersions.contains(version))
+  if (metadata.quotas && !has_feature(version, Feature::kQuotas))
     return "client quotas; delete those that `vrlog quota list` shows";
   for (const auto& [name, user] : metadata.users) {
-    if (!kDenialVersions.contains(version)) {
+    if (!has_feature(version, Feature::kKafkaAcls)) {
       if (std::ranges::any_of(user->grants, &Grant::is_denied))
         return fmt::format("a denial of user {:?}; revoke it", name);
       if (name == kWildcardUser) return fmt::format("the rights of {:?}; revoke them", name);
     }
-    if (!kExactGrantVersions.contains(version) &&
+    if (!has_feature(version, Feature::kExactGrants) &&
         std::ranges::any_of(user->grants, &Grant::is_exact))
       return fmt::format("a right of user {:?} on an exact name; revoke it", name);
     for (const Grant& grant : user->grants) {

@@ -3,7 +3,7 @@
 #include "control/metadata.h"
 
 // What `upgrade revert` does with each metadata field that the older format version lacks. Set such
-// a field only while ClusterView::can_use_format allows it.
+// a field only while ClusterView::can_use_feature allows it.
 namespace vrlog::control {
 
 // Resets the fields that version lacks and whose loss is harmless.

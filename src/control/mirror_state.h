@@ -9,9 +9,6 @@
 // Kafka's configuration requests neither show nor change.
 namespace vrlog::control {
 
-// Older releases would let producers append to a mirror target.
-inline constexpr FormatVersion kFirstMirrorVersion{5};
-
 enum class MirrorState : std::uint8_t {
   // Producers append. A mirror may take over the topic while it has never held a record.
   kNone,

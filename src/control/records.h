@@ -7,6 +7,7 @@
 
 #include "base/client_quota.h"
 #include "control/topic_config.h"
+#include "format/features.h"
 #include "format/membership.h"
 #include "net/identity.h"
 
@@ -91,8 +92,6 @@ struct NodeInfo : NodeRegistration {
   }
 };
 
-inline constexpr FormatVersion kFirstFoundingBranchVersion{7};
-
 struct Assignment {
   // The founders, or the latest membership that a serving primary reported.
   format::Membership membership;
@@ -123,12 +122,9 @@ struct Assignment {
     field("founding_format_version", self.founding_format_version);
     field("is_sealed", self.is_sealed);
     field("has_abandoned_move", self.has_abandoned_move);
-    field("founding_branch", self.founding_branch, {.min = kFirstFoundingBranchVersion});
+    field("founding_branch", self.founding_branch, Feature::kFoundingBranch);
   }
 };
-
-inline constexpr format::VersionRange kMinLeaderEpochVersions{.min = FormatVersion{4}};
-inline constexpr FormatVersion kFirstMinRecordEpochVersion{7};
 
 struct TopicDefinition {
   TopicId id;
@@ -151,8 +147,8 @@ struct TopicDefinition {
     field("replica_count", self.replica_count);
     field("settings", self.settings);
     field("format_version", self.format_version);
-    field("min_leader_epoch", self.min_leader_epoch, kMinLeaderEpochVersions);
-    field("min_record_epoch", self.min_record_epoch, {.min = kFirstMinRecordEpochVersion});
+    field("min_leader_epoch", self.min_leader_epoch, Feature::kMinLeaderEpoch);
+    field("min_record_epoch", self.min_record_epoch, Feature::kMinRecordEpoch);
   }
 };
 
@@ -161,7 +157,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(ResourceKind, std::uint8_t, kTopic, kGroup, kClust
 BOOST_DEFINE_FIXED_ENUM_CLASS(Right, std::uint8_t, kRead, kWrite, kAdminister, kDescribe, kCreate)
 
 constexpr FormatVersion get_first_version(Right right) {
-  return right <= Right::kAdminister ? format::kFormat1 : FormatVersion{5};
+  return right <= Right::kAdminister ? format::kFormat1 : get_first_version(Feature::kKafkaAcls);
 }
 
 // The strings hold raw bytes.
@@ -179,9 +175,6 @@ struct ScramVerifier {
   }
 };
 
-inline constexpr format::VersionRange kExactGrantVersions{.min = FormatVersion{4}};
-inline constexpr format::VersionRange kDenialVersions{.min = FormatVersion{5}};
-
 // Allows right on each resource whose name starts with pattern, or equals it if is_exact.
 struct Grant {
   ResourceKind resource = ResourceKind::kTopic;
@@ -197,8 +190,8 @@ struct Grant {
     field("resource", self.resource);
     field("prefix", self.pattern);
     field("right", self.right);
-    field("is_exact", self.is_exact, kExactGrantVersions);
-    field("is_denied", self.is_denied, kDenialVersions);
+    field("is_exact", self.is_exact, Feature::kExactGrants);
+    field("is_denied", self.is_denied, Feature::kKafkaAcls);
   }
 };
 
@@ -226,8 +219,6 @@ struct PendingFinalize {
   }
 };
 
-inline constexpr FormatVersion kFirstPreviousLevelVersion{7};
-
 struct FormatState {
   // The version of node-wide files and messages, and of new topics.
   FormatVersion level = format::kFormat1;
@@ -245,7 +236,7 @@ struct FormatState {
     field("floor", self.floor);
     field("pending_finalize", self.pending_finalize);
     field("change_version", self.change_version);
-    field("previous_level", self.previous_level, {.min = kFirstPreviousLevelVersion});
+    field("previous_level", self.previous_level, Feature::kPreviousLevel);
   }
 };
 
@@ -277,8 +268,6 @@ struct RebalanceState {
     field("bytes_per_second", self.bytes_per_second);
   }
 };
-
-inline constexpr format::VersionRange kQuotaVersions{.min = FormatVersion{5}};
 
 // Replaces the records that it holds. A delta from the empty metadata is a snapshot.
 struct MetadataDelta {
@@ -315,8 +304,8 @@ struct MetadataDelta {
     field("assignments", self.assignments);
     field("deleted_topics", self.deleted_topics);
     field("users", self.users);
-    field("min_leader_epoch", self.min_leader_epoch, kMinLeaderEpochVersions);
-    field("quotas", self.quotas, kQuotaVersions);
+    field("min_leader_epoch", self.min_leader_epoch, Feature::kMinLeaderEpoch);
+    field("quotas", self.quotas, Feature::kQuotas);
   }
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/records.h"
+#include "format/features.h"
 
 // What a node tells the control primary. All of it is soft state.
 namespace vrlog::control {
@@ -12,7 +13,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(DigestState, std::uint8_t, kMatched, kPending, kMi
 
 // Below this version, encode_message replaces state with kPending.
 constexpr FormatVersion get_first_version(DigestState state) {
-  return state == DigestState::kPendingInSync ? FormatVersion{7} : format::kFormat1;
+  return state == DigestState::kPendingInSync ? get_first_version(Feature::kPendingInSync)
+                                              : format::kFormat1;
 }
 
 // From a primary that has committed the first entry of its view in membership.epoch.

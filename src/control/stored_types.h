@@ -2,6 +2,7 @@
 
 #include "control/records.h"
 #include "format/envelope.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 
@@ -35,7 +36,6 @@ struct Command {
 
 struct MetadataFile {
   static constexpr format::FrameType kFrameType{0x0510};
-  static constexpr format::VersionRange kBaseVersions{.min = FormatVersion{5}};
 
   // With base_checksum, it holds only the records that have changed since that base.
   MetadataDelta snapshot;
@@ -44,7 +44,7 @@ struct MetadataFile {
 
   static void visit_fields(auto& self, auto& field) {
     field("snapshot", self.snapshot);
-    field("base_checksum", self.base_checksum, kBaseVersions);
+    field("base_checksum", self.base_checksum, Feature::kMetadataBase);
   }
 };
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 
@@ -22,7 +23,7 @@ struct EffectiveSetting {
   bool is_default = true;
 };
 
-// A higher max.message.bytes needs format::kFirstLargeEntryVersion.
+// A higher max.message.bytes needs Feature::kLargeEntries.
 inline constexpr std::int64_t kLargeBatchThreshold = 8 << 20;
 
 // No value restores the default.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "format/entry.h"
+#include "format/features.h"
 #include "format/membership.h"
 
 namespace vrlog::format {
@@ -66,9 +67,6 @@ struct LogDamage {
   }
 };
 
-inline constexpr VersionRange kReplicatedOpVersions{.min = FormatVersion{2}};
-inline constexpr VersionRange kForkEvidenceVersions{.min = FormatVersion{7}};
-
 // The last kViewStart entry up to checkpoint_op. Storage can put a later checkpoint into a durable
 // record without changing its other fields.
 struct CheckpointViewStart {
@@ -123,9 +121,9 @@ struct DurableState {
     field("offset_limit", self.offset_limit);
     field("damage", self.damage);
     field("is_sealed", self.is_sealed);
-    field("replicated_op", self.replicated_op, kReplicatedOpVersions);
-    field("asserted_view_op", self.asserted_view_op, kForkEvidenceVersions);
-    field("view_start", self.view_start, kForkEvidenceVersions);
+    field("replicated_op", self.replicated_op, Feature::kReplicatedOp);
+    field("asserted_view_op", self.asserted_view_op, Feature::kForkEvidence);
+    field("view_start", self.view_start, Feature::kForkEvidence);
   }
 };
 

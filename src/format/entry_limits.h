@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/features.h"
 #include "format/version.h"
 
 namespace vrlog::format {
@@ -14,14 +15,11 @@ inline constexpr std::size_t kCommandOverhead = 256;
 // The largest entry in a WAL write of 8 MiB.
 inline constexpr std::size_t kMaxRegularEntrySize = 8'052'640;
 inline constexpr std::size_t kMaxRegularCommandSize = kMaxRegularEntrySize - kEntryOverhead;
-// From this version, an entry that holds a single batch can be larger
-// (journal/design/large-batches.md).
-inline constexpr FormatVersion kFirstLargeEntryVersion{5};
 
 // max_command_size is the limit of the smallest WAL.
 constexpr std::size_t get_max_batch_size(FormatVersion version,
                                          std::size_t max_command_size = SIZE_MAX) {
-  if (version < kFirstLargeEntryVersion)
+  if (!has_feature(version, Feature::kLargeEntries))
     max_command_size = std::min(max_command_size, kMaxRegularCommandSize);
   return max_command_size - kCommandOverhead;
 }

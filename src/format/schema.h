@@ -11,6 +11,7 @@
 #include <variant>
 
 #include "base/buffer.h"
+#include "format/features.h"
 #include "format/version.h"
 
 // A stored or transmitted type declares its fields once:
@@ -21,7 +22,7 @@
 //     bool operator==(const Example&) const = default;
 //     static void visit_fields(auto& self, auto& field) {
 //       field("op", self.op);
-//       field("note", self.note, {.min = FormatVersion{2}});
+//       field("note", self.note, Feature::kNotes);
 //     }
 //   };
 //
@@ -35,13 +36,16 @@
 // kFirstVersion`.
 namespace vrlog::format {
 
-// Adapts callback(name, value, versions) to the two forms of call in a field list.
+// Adapts callback(name, value, versions) to the three forms of call in a field list.
 template <typename Callback>
 struct FieldVisitor {
   Callback callback;
 
   void operator()(std::string_view name, auto& value, VersionRange versions = {}) {
     callback(name, value, versions);
+  }
+  void operator()(std::string_view name, auto& value, Feature feature) {
+    callback(name, value, VersionRange{.min = get_first_version(feature)});
   }
 };
 

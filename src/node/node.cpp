@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/admin/arguments.h"
 #include "control/text.h"
+#include "format/features.h"
 #include "node/client_migration.h"
 #include "node/clients/client_distributor.h"
 #include "node/cluster_verifier.h"
@@ -48,7 +49,7 @@ Buffer find_node_file(const storage::DataDirectory& directory, std::string_view 
 format::VersionRange get_registered_versions(const NodeOptions& options) {
   format::VersionRange versions = options.format_versions;
   if (options.data_directories.size() > 1)
-    versions.min = std::max(versions.min, storage::kFirstVolumeVersion);
+    versions.min = std::max(versions.min, get_first_version(Feature::kVolumes));
   return versions;
 }
 

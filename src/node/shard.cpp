@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "control/policy/cluster_view.h"
 #include "format/entry_limits.h"
+#include "format/features.h"
 #include "node/health/health_monitor.h"
 #include "node/loop_callback.h"
 #include "replica/transfer/replica_service.h"
@@ -340,12 +341,12 @@ void Shard::handle_connected(const net::PeerIdentity& peer, net::Lane lane) {
   // Such a peer cannot decode this node's request to join, and so cannot refuse it.
   if (options_.data_directories.size() > 1 && view_.metadata->nodes.empty() &&
       peer.cluster_id != ClusterId{} &&
-      peer.format_support.versions.max < storage::kFirstVolumeVersion) {
+      !has_feature(peer.format_support.versions.max, Feature::kVolumes)) {
     return node_.stop_node(
         make_error(ErrorCode::kUnsupportedVersion,
                    "several data_directories need format version {}, and node {} supports only {}; "
                    "start this node with one directory",
-                   storage::kFirstVolumeVersion, peer.node_id, peer.format_support.versions)
+                   get_first_version(Feature::kVolumes), peer.node_id, peer.format_support.versions)
             .value());
   }
   if (const FormatVersion version = peer.format_support.versions.max;

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "format/envelope.h"
+#include "format/features.h"
 
 namespace vrlog::node {
 
 // reporter, a peer of node, has found it silent. Each receiver passes the notice on.
 struct SilenceNotice {
   static constexpr format::FrameType kFrameType{0x0720};
-  static constexpr FormatVersion kFirstVersion{5};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kHealthReports);
 
   NodeId node;
   NodeId reporter;

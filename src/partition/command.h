@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "format/features.h"
 #include "vsr/request.h"
 
 // The bodies of a partition's kCommand entries. Each carries the primary's decisions, so applying
@@ -62,7 +63,7 @@ struct ExpireCommand {
 
 // Deletes the records below offset.
 struct DeleteRecordsCommand {
-  static constexpr FormatVersion kFirstVersion{2};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kDeleteRecords);
 
   Offset offset;
   // The batch that contains offset. Both equal offset at the end of the log.
@@ -78,7 +79,7 @@ struct DeleteRecordsCommand {
 
 // Hides the records that deletion names from clients, and keeps them until it is committed too.
 struct HideRecordsCommand {
-  static constexpr FormatVersion kFirstVersion{4};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kHiddenRecords);
 
   LogTime log_time;
   DeleteRecordsCommand deletion;
@@ -98,7 +99,7 @@ struct UndeleteRecordsCommand {
 
 // Starts leader_epoch without a change of primary, unless the partition has reached it.
 struct RaiseEpochCommand {
-  static constexpr FormatVersion kFirstVersion{4};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kMinLeaderEpoch);
 
   LeaderEpoch leader_epoch;
 
@@ -107,7 +108,7 @@ struct RaiseEpochCommand {
 
 // Moves the start and the end of a partition that holds no record forward to offset.
 struct SkipOffsetsCommand {
-  static constexpr FormatVersion kFirstVersion{5};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kMirrorTargets);
 
   Offset offset;
 

@@ -4,13 +4,14 @@
 #include <map>
 
 #include "base/ids.h"
+#include "format/features.h"
 
 namespace vrlog::partition {
 
 // A summary of the producers that a partition has forgotten. A node issues the IDs of one block of
 // 2^32 in increasing order, so a new producer is above every expired one of its block.
 struct ExpiredProducers {
-  static constexpr FormatVersion kFirstVersion{4};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kExpiredProducers);
   // Changing it changes the replicated state, and needs a new format version.
   static constexpr std::size_t kMaxBlockCount = 1024;
 

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "format/features.h"
+
 namespace vrlog::partition {
 namespace {
 
@@ -96,11 +98,9 @@ void PartitionState::start_epoch(LeaderEpoch epoch) {
 }
 
 void PartitionState::select_layout(FormatVersion version) {
-  constexpr FormatVersion kFirstCompactVersion{3};
-  constexpr FormatVersion kFirstCompressedVersion{6};
   storage::SegmentLayout layout = storage::kSegmentLayout1;
-  if (version >= kFirstCompactVersion) layout = storage::kCompactLayout;
-  if (version >= kFirstCompressedVersion) layout = storage::kBlockLayout;
+  if (has_feature(version, Feature::kCompactLayout)) layout = storage::kCompactLayout;
+  if (has_feature(version, Feature::kBlockLayout)) layout = storage::kBlockLayout;
   if (log.layouts.back().layout == layout) return;
   if (std::max(log.layouts.back().start_offset, log.start_offset) == log.end_offset)
     log.layouts.pop_back();

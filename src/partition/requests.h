@@ -2,6 +2,7 @@
 
 #include "format/decoder.h"
 #include "format/encoder.h"
+#include "format/features.h"
 #include "partition/command.h"
 #include "partition/mirrored_batches.h"
 #include "partition/status.h"
@@ -190,7 +191,7 @@ struct UndeleteRecordsRequest {
 };
 
 struct PreviewRetentionReply {
-  static constexpr FormatVersion kFirstVersion{4};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kRetentionPreview);
 
   Status status = Status::kOk;
   std::int64_t record_count = 0;

@@ -2,6 +2,7 @@
 
 #include "format/decoder.h"
 #include "format/encoder.h"
+#include "format/features.h"
 
 namespace vrlog::partition {
 namespace {
@@ -24,7 +25,7 @@ Result<LogState> read_log_state(format::Decoder& decoder) {
 }
 
 Result<> read_producers(format::Decoder& decoder, FormatVersion version, ProducerRows& producers) {
-  if (version >= vsr::kFirstIncrementalVersion) {
+  if (has_feature(version, Feature::kIncrementalState)) {
     Buffer packed;
     decoder.read_value(packed);
     TRY(decoder.finish());
@@ -44,7 +45,7 @@ Result<> read_producers(format::Decoder& decoder, FormatVersion version, Produce
 
 std::size_t estimate_producers_size(const ProducerRows& producers, FormatVersion version) {
   constexpr std::size_t kTypicalPackedSize = 10;
-  if (version >= vsr::kFirstIncrementalVersion)
+  if (has_feature(version, Feature::kIncrementalState))
     return (producers.get_producer_count() + producers.get_batch_count()) * kTypicalPackedSize;
   return (producers.get_producer_count() * format::get_encoded_size(ProducerState{}, version)) +
          (producers.get_batch_count() * format::get_encoded_size(ProducerBatch{}, version));
@@ -59,7 +60,7 @@ Buffer encode_snapshot(const LogState& log, const ProducerRows& producers, Forma
   format::Encoder encoder(output, version);
   encoder.write_value(log);
   encoder.write_value(count);
-  if (version >= vsr::kFirstIncrementalVersion) {
+  if (has_feature(version, Feature::kIncrementalState)) {
     producers.pack_producers(parent, output);
     // The length of Snapshot::packed_producers replaces count.
     boost::endian::store_little_u32(output.data() + header_size - sizeof(std::uint32_t),

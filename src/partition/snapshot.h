@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/features.h"
 #include "partition/partition_state.h"
 
 // The encoding of a partition's replicated state.
@@ -15,8 +16,8 @@ struct Snapshot {
 
   static void visit_fields(auto& self, auto& field) {
     field("log", self.log);
-    field("producers", self.producers, {.max = vsr::kFirstIncrementalVersion - 1});
-    field("packed_producers", self.packed_producers, {.min = vsr::kFirstIncrementalVersion});
+    field("producers", self.producers, {.max = get_first_version(Feature::kIncrementalState) - 1});
+    field("packed_producers", self.packed_producers, Feature::kIncrementalState);
   }
 };
 

@@ -3,18 +3,17 @@
 #include <optional>
 
 #include "base/checksum.h"
+#include "format/features.h"
 #include "storage/records.h"
 
 // The stored types of the checkpoint log, and what the host passes to it. See
 // docs/internals/formats.md.
 namespace vrlog::storage {
 
-inline constexpr FormatVersion kFirstCheckpointLogVersion{5};
-
 // The only frame of the log. content is a CheckpointRoot, a link or the batches of a run.
 struct CheckpointPart {
   static constexpr format::FrameType kFrameType{0x0205};
-  static constexpr FormatVersion kFirstVersion = kFirstCheckpointLogVersion;
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kCheckpointLog);
 
   GroupId group;
   Buffer content;
@@ -47,7 +46,7 @@ inline Checksum complement_checksum(Checksum checksum) { return Checksum{~checks
 
 // The part that a CheckpointId names.
 struct CheckpointRoot {
-  static constexpr FormatVersion kFirstVersion = kFirstCheckpointLogVersion;
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kCheckpointLog);
 
   // The base, and then the deltas.
   std::vector<Checksum> links;

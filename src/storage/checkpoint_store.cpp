@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/features.h"
 #include "storage/replica_files.h"
 #include "storage/segment/segment_file.h"
 
@@ -42,7 +43,8 @@ void CheckpointStore::write_checkpoint(ReplicaSlot& slot, format::CheckpointId i
                                        VersionedContent content, CheckpointOptions options,
                                        Function<void(format::CheckpointId)> on_durable) {
   LiveReplica& replica = *slot.live;
-  const bool is_file = content.version < kFirstCheckpointLogVersion || options.is_standalone;
+  const bool is_file =
+      !has_feature(content.version, Feature::kCheckpointLog) || options.is_standalone;
   PendingCheckpoint& pending = replica.pending_checkpoints.emplace_back(
       PendingCheckpoint{.is_file = is_file, .on_durable = std::move(on_durable)});
   StoredCheckpoint checkpoint{.id = id, .version = content.version};

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "format/durable_state.h"
+#include "format/features.h"
 #include "format/support.h"
 
 // The stored types of record tables, checkpoint files and node files. See
@@ -33,7 +34,6 @@ inline bool add_lost_head(std::vector<format::LostEntry>& heads, const format::L
   return true;
 }
 
-inline constexpr FormatVersion kFirstVolumeVersion{5};
 // It keeps a NodeRecord within one slot.
 inline constexpr std::size_t kMaxVolumeCount = 24;
 
@@ -88,7 +88,7 @@ struct NodeRecord {
   // The version of the record's frame. A build that would misread the directory cannot decode it.
   FormatVersion get_frame_version() const {
     const bool is_plain = next_shard_count == 0 && volumes == VolumeList{};
-    return is_plain ? format_level : std::max(format_level, kFirstVolumeVersion);
+    return is_plain ? format_level : std::max(format_level, get_first_version(Feature::kVolumes));
   }
 
   bool operator==(const NodeRecord&) const = default;
@@ -103,8 +103,8 @@ struct NodeRecord {
     field("format_level", self.format_level);
     field("format_floor", self.format_floor);
     field("support", self.support);
-    field("next_shard_count", self.next_shard_count, {.min = kFirstVolumeVersion});
-    field("volumes", self.volumes, {.min = kFirstVolumeVersion});
+    field("next_shard_count", self.next_shard_count, Feature::kVolumes);
+    field("volumes", self.volumes, Feature::kVolumes);
   }
 };
 

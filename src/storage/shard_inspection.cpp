@@ -1,5 +1,6 @@
 // The read-only phase of a shard's boot.
 #include "base/probe.h"
+#include "format/features.h"
 #include "storage/checkpoint_log_scan.h"
 #include "storage/commit_hints.h"
 #include "storage/move_marker.h"
@@ -373,8 +374,9 @@ class ShardInspector {
     } else {
       hit_probe<"storage.checkpoint_lost">();
       replica.orphaned_parts = log_scan_.retain_all_parts(group);
-      const bool lacks_root = replica.record->state.format_version >= kFirstCheckpointLogVersion &&
-                              !log_scan_.has_checkpoint(group, id);
+      const bool lacks_root =
+          has_feature(replica.record->state.format_version, Feature::kCheckpointLog) &&
+          !log_scan_.has_checkpoint(group, id);
       add_finding(fmt::format("group={} lost its checkpoint: {}{}", group,
                               lacks_root ? "the checkpoint log has no intact root; " : "",
                               checkpoint.error().message));

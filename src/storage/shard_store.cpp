@@ -1,6 +1,7 @@
 #include "storage/shard_store.h"
 
 #include "base/probe.h"
+#include "format/features.h"
 #include "storage/shard_recovery.h"
 
 namespace vrlog::storage {
@@ -172,7 +173,7 @@ void ShardStore::write_checkpoint(GroupId group, format::EntryId entry, Offset e
 
 std::optional<std::pair<Offset, Offset>> ShardStore::pin_carried_records(GroupId group,
                                                                          FormatVersion version) {
-  if (version < kFirstCheckpointLogVersion ||
+  if (!has_feature(version, Feature::kCheckpointLog) ||
       catalog_.get_slot_count() < context_.options.min_carrying_replica_count) {
     return std::nullopt;
   }

@@ -3,14 +3,13 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "format/features.h"
 
 namespace vrlog::storage {
 namespace {
 
 // A build that changes the meaning of any word needs another value.
 constexpr std::uint64_t kLayoutVersion = 1;
-// Every release that supports this format updates the witness.
-constexpr FormatVersion kFirstWitnessVersion{4};
 
 // Indexes of words. kLayoutWord is 0 while the other positions are invalid.
 constexpr std::size_t kLayoutWord = 0;
@@ -78,7 +77,7 @@ WitnessVerdict ShardWitness::compare_positions(const ShardPositions& files,
     return {kUnknown, "a process that did not update the witness has written to the directory"};
   }
   // A restore that undoes all writes of such a process needs a new mount, or rewrites every copy.
-  if (!is_handed_over && format_floor < kFirstWitnessVersion &&
+  if (!is_handed_over && !has_feature(format_floor, Feature::kWitness) &&
       region_->get_mount_id() != load_word(kMountIdWord)) {
     return {kUnknown,
             fmt::format("the file system may have been mounted again, and format_floor={} admits "

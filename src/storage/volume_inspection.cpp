@@ -1,6 +1,7 @@
 // The part of volume_set.h that reads the volumes and compares them with one another.
 
 #include "base/probe.h"
+#include "format/features.h"
 #include "storage/move_marker.h"
 #include "storage/shard_recovery.h"
 #include "storage/volume_set.h"
@@ -89,11 +90,13 @@ Result<> check_new_volume(io::Disk& disk, const DataDirectory& directory, const 
                       "if the disk is new",
                       directory.options.path);
   }
-  if (node.cluster_id == ClusterId{} || node.format_level >= kFirstVolumeVersion) return {};
+  if (node.cluster_id == ClusterId{} || has_feature(node.format_level, Feature::kVolumes))
+    return {};
   return make_error(ErrorCode::kRefused,
                     "data_directory={} cannot be added at format version {}; run `vrlog upgrade "
                     "finalize` to reach version {}",
-                    directory.options.path, node.format_level, kFirstVolumeVersion);
+                    directory.options.path, node.format_level,
+                    get_first_version(Feature::kVolumes));
 }
 
 }  // namespace
@@ -111,11 +114,11 @@ void discard_proofs(std::span<DataDirectory> directories, std::string_view reaso
 Result<VolumeSet> inspect_volumes(io::Disk& disk, const DirectoryOptions& options,
                                   const std::vector<std::string>& paths,
                                   VolumeFailures known_failures) {
-  if (paths.size() > 1 && options.support.versions.max < kFirstVolumeVersion) {
+  if (paths.size() > 1 && !has_feature(options.support.versions.max, Feature::kVolumes)) {
     return make_error(
         ErrorCode::kUnsupportedVersion,
         "several data directories need format version {}, and this build has range={}",
-        kFirstVolumeVersion, options.support.versions);
+        get_first_version(Feature::kVolumes), options.support.versions);
   }
   VolumeSet volumes{.failures = std::move(known_failures)};
   std::vector<DataDirectory>& directories = volumes.directories;

@@ -1,6 +1,7 @@
 #include "storage/volume_set.h"
 
 #include "base/probe.h"
+#include "format/features.h"
 #include "storage/resharding.h"
 #include "storage/shard_recovery.h"
 
@@ -105,9 +106,9 @@ std::vector<ShardCountFallback> list_shard_count_fallbacks(io::Disk& disk, Direc
 Result<> check_shard_count_change(io::Disk& disk, const DataDirectory& directory) {
   const DirectoryOptions& options = directory.options;
   if (!needs_resharding(directory)) return {};
-  if (options.support.versions.max < kFirstVolumeVersion) {
+  if (!has_feature(options.support.versions.max, Feature::kVolumes)) {
     return make_error(ErrorCode::kFailedPrecondition, "this build lacks format version {}",
-                      kFirstVolumeVersion);
+                      get_first_version(Feature::kVolumes));
   }
   std::uint64_t size = options.shard_count * options.storage.wal_size;
   for (const RecoveredShard& shard : directory.shards) {

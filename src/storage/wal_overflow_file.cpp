@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "format/features.h"
 #include "storage/files.h"
 
 namespace vrlog::storage {
@@ -71,7 +72,7 @@ bool is_overflow_marker(std::string_view name) {
 Result<> write_overflow_marker(io::Disk& disk, const std::string& shard_path) {
   const MarkerLocation marker = get_marker_location(shard_path);
   return replace_file(disk, marker.data_path, marker.name,
-                      format::encode_frame(NodeFile{}, kOverflowMarkerVersion));
+                      format::encode_frame(NodeFile{}, get_first_version(Feature::kWalOverflow)));
 }
 
 Result<> remove_unused_overflow_marker(io::Disk& disk, const std::string& shard_path) {

@@ -8,8 +8,6 @@ namespace vrlog::storage {
 
 // Precedes the name of the shard's directory. The refusal of an older release quotes it.
 inline constexpr std::string_view kOverflowMarkerPrefix = "overflow-needs-release-1.5.0-";
-// The first version that no release before 1.5.0 supports.
-inline constexpr FormatVersion kOverflowMarkerVersion{7};
 
 // unique_id distinguishes the files of one position.
 std::string get_overflow_file_name(std::uint32_t salt, WalPosition position,

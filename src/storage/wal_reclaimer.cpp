@@ -1,6 +1,7 @@
 #include "storage/wal_reclaimer.h"
 
 #include "base/probe.h"
+#include "format/features.h"
 #include "storage/checkpoint_schedule.h"
 
 namespace vrlog::storage {
@@ -57,7 +58,8 @@ void WalReclaimer::update_applied_group(const ReplicaSlot& slot) {
   AppliedGroup& applied = applied_groups_[slot.index];
   applied.group = slot.group;
   applied.position = slot.live->index.get_oldest_applied_position();
-  applied.uses_checkpoint_files = slot.live->durable.format_version < kFirstCheckpointLogVersion;
+  applied.uses_checkpoint_files =
+      !has_feature(slot.live->durable.format_version, Feature::kCheckpointLog);
 }
 
 void WalReclaimer::visit_tracked_slots() {

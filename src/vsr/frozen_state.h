@@ -9,9 +9,6 @@ namespace vrlog::vsr {
 // the generation of the next copy. It is local to a process.
 using StateGeneration = StrongInteger<struct StateGenerationTag, std::uint32_t>;
 
-// From this version a checkpoint can be a delta, and a state digest is a sum of row checksums.
-inline constexpr FormatVersion kFirstIncrementalVersion{5};
-
 // An immutable copy of a state machine's applied state. Any thread may use and destroy it, also
 // after the state machine is gone.
 class FrozenState {

@@ -6,6 +6,7 @@
 
 #include "format/durable_state.h"
 #include "format/entry.h"
+#include "format/features.h"
 
 // What the replicas of one group send to each other. Safety holds if any message is lost,
 // duplicated, delayed or reordered. Every frame starts with its group; see peek_group.
@@ -127,7 +128,7 @@ struct Heartbeat {
 
   // Precedes the encoding at version.
   void clear_newer_fields(FormatVersion version) {
-    if (format::kForkEvidenceVersions.contains(version)) return;
+    if (has_feature(version, Feature::kForkEvidence)) return;
     is_vote_asserted = false;
     asserted_view_op = {};
   }
@@ -157,8 +158,8 @@ struct Heartbeat {
     field("view_message", self.view_message);
     field("digest", self.digest);
     field("target_format", self.target_format);
-    field("is_vote_asserted", self.is_vote_asserted, format::kForkEvidenceVersions);
-    field("asserted_view_op", self.asserted_view_op, format::kForkEvidenceVersions);
+    field("is_vote_asserted", self.is_vote_asserted, Feature::kForkEvidence);
+    field("asserted_view_op", self.asserted_view_op, Feature::kForkEvidence);
   }
 };
 
@@ -176,7 +177,7 @@ struct Prepare {
     field("group", self.group);
     field("commit", self.commit);
     field("entry", self.entry);
-    field("replicated_op", self.replicated_op, format::kReplicatedOpVersions);
+    field("replicated_op", self.replicated_op, Feature::kReplicatedOp);
   }
 };
 

@@ -1,6 +1,8 @@
 // Construction, event dispatch and the durable record.
 #include "vsr/replica.h"
 
+#include "format/features.h"
+
 namespace vrlog::vsr {
 namespace {
 
@@ -218,7 +220,7 @@ format::DurableState Replica::make_durable_state() const {
       .damage = {.is_head_unknown = recovery_.is_head_unknown(), .is_restored = is_restored()},
       .is_sealed = is_sealed_,
       .replicated_op = get_replicated_op()};
-  if (format::kForkEvidenceVersions.contains(format_version_))
+  if (has_feature(format_version_, Feature::kForkEvidence))
     state.asserted_view_op = asserted_view_op_;
   if (recorded_head_) {
     state.log_head = recorded_head_->head;

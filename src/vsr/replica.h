@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "format/features.h"
 #include "vsr/boot_state.h"
 #include "vsr/effects.h"
 #include "vsr/entry_fetcher.h"
@@ -226,7 +227,7 @@ class Replica {
   FormatVersion get_format_version() const { return format_version_; }
   // A lower bound of the op that every member has acknowledged.
   Op get_replicated_op() const {
-    return format::kReplicatedOpVersions.contains(format_version_) ? replicated_op_ : Op{};
+    return has_feature(format_version_, Feature::kReplicatedOp) ? replicated_op_ : Op{};
   }
   // The last state that is known to be durable.
   const format::DurableState& get_durable_state() const { return writes_.get_durable_state(); }

@@ -8,6 +8,7 @@
 #include "base/function.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "format/features.h"
 #include "format/schema.h"
 
 // A request to a group's state machine, and its reply. The node routes them between shards and
@@ -26,7 +27,7 @@ BOOST_DESCRIBE_ENUM(Outcome, kCompleted, kNotExecuted, kUnknown)
 
 // The connection of an append that has no sequence number. See partition::OriginTable.
 struct Origin {
-  static constexpr FormatVersion kFirstVersion{7};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kOrigins);
 
   // Of the user and the client ID, so all connections of one producer have the same.
   std::uint64_t client_hash = 0;

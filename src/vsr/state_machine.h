@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "format/entry.h"
+#include "format/features.h"
 #include "format/membership.h"
 #include "vsr/frozen_state.h"
 #include "vsr/request.h"
@@ -181,7 +182,7 @@ class StateMachine {
   // Returns a copy of the applied state, in a small fraction of the time of save_snapshot.
   virtual std::shared_ptr<const FrozenState> freeze_state() { return nullptr; }
   virtual std::size_t estimate_snapshot_size(FormatVersion /*version*/) const { return 0; }
-  // Returns the state digest of a version from kFirstIncrementalVersion on. It visits no row.
+  // Returns the state digest of a version from Feature::kIncrementalState on. It visits no row.
   virtual std::optional<Checksum> find_incremental_digest(FormatVersion /*version*/) const {
     return std::nullopt;
   }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/log.h"
+#include "format/features.h"
 #include "node/schemas.h"
 #include "storage/superseded_replicas.h"
 
@@ -24,7 +25,7 @@ FormatVersion get_old_version(const node::NodeOptions& new_build_options) {
   const FormatVersion version = new_build_options.format_versions.max - 1;
   return new_build_options.data_directories.empty()
              ? version
-             : std::max(version, storage::kFirstVolumeVersion);
+             : std::max(version, get_first_version(Feature::kVolumes));
 }
 
 SimulatedNode::SimulatedNode(environment::Machine& machine, node::NodeOptions options,

@@ -2,6 +2,7 @@
 
 #include "control/admin/handlers.h"
 #include "control/text.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 namespace {
@@ -79,10 +80,10 @@ Result<Json> set_quota(ClusterView& view, const Arguments& arguments) {
   QuotaLimits limits = previous_limits;
   for (const auto& [key, value] : changes->items()) TRY(change_limit(limits, key, value));
   if (limits == previous_limits) return make_quota_json(entity, limits);
-  if (!view.can_use_format(kQuotaVersions.min)) {
+  if (!view.can_use_feature(Feature::kQuotas)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "quotas need format version {}; run `vrlog upgrade finalize`",
-                      kQuotaVersions.min);
+                      get_first_version(Feature::kQuotas));
   }
   const auto& quotas = view.get_metadata().quotas;
   if (previous_limits.empty() && quotas && quotas->size() >= kMaxQuotaCount) {

@@ -8,6 +8,7 @@
 #include "control/policy/repair.h"
 #include "control/policy/topic_lifecycle.h"
 #include "format/entry_limits.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 namespace {
@@ -17,12 +18,12 @@ constexpr std::size_t kMaxClusterPartitionCount = 50'000;
 Result<> check_max_batch_size(const ClusterView& view, const TopicDefinition& topic) {
   const std::int64_t size = get_integer_setting(topic.settings, "max.message.bytes");
   if (size <= kLargeBatchThreshold) return {};
-  if (!view.can_use_format(format::kFirstLargeEntryVersion) ||
-      topic.format_version < format::kFirstLargeEntryVersion) {
+  if (!view.can_use_feature(Feature::kLargeEntries) ||
+      !has_feature(topic.format_version, Feature::kLargeEntries)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "max.message.bytes={} is above {} and needs format version {}; run `vrlog "
                       "upgrade finalize`",
-                      size, kLargeBatchThreshold, format::kFirstLargeEntryVersion);
+                      size, kLargeBatchThreshold, get_first_version(Feature::kLargeEntries));
   }
   if (const std::size_t limit = format::get_max_batch_size(
           topic.format_version, view.get_metadata().get_max_command_size());
@@ -110,7 +111,7 @@ Result<Json> store_topic(ClusterView& view, const TopicDefinition& topic,
         TRY(node_lists == nullptr
                 ? place_partitions(view, topic, partition_count)
                 : parse_assignments(view, topic, old_count, partition_count, *node_lists));
-    if (view.can_use_format(kFirstFoundingBranchVersion)) {
+    if (view.can_use_feature(Feature::kFoundingBranch)) {
       for (auto& [group, assignment] : delta.assignments)
         assignment.founding_branch = metadata.lineage->branch;
     }

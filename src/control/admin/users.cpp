@@ -7,6 +7,7 @@
 #include "control/admin/handlers.h"
 #include "control/text.h"
 #include "format/encoder.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 namespace {
@@ -154,18 +155,18 @@ Result<> check_new_grant(const ClusterView& view, const std::string& name, const
   if (grant.is_denied && grant.resource == ResourceKind::kCluster && grant.right <= Right::kWrite)
     return refuse_grant("deny it on the topic or group prefix \"\" instead");
   const FormatVersion first_version = grant.is_denied || name == kWildcardUser
-                                          ? kDenialVersions.min
+                                          ? get_first_version(Feature::kKafkaAcls)
                                           : get_first_version(grant.right);
   if (!view.can_use_format(first_version)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} needs format version {}; run `vrlog upgrade finalize`",
                       describe_grant(grant), first_version);
   }
-  if (grant.is_exact && !view.can_use_format(kExactGrantVersions.min)) {
+  if (grant.is_exact && !view.can_use_feature(Feature::kExactGrants)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "a right on an exact name needs format version {}; run `vrlog upgrade "
                       "finalize`",
-                      kExactGrantVersions.min);
+                      get_first_version(Feature::kExactGrants));
   }
   return {};
 }

@@ -1,6 +1,7 @@
 #include "control/agent/metadata_files.h"
 
 #include "control/stored_types.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 namespace {
@@ -98,7 +99,7 @@ void MetadataWriter::write_metadata(const std::shared_ptr<const ClusterMetadata>
   }
   changes_.reset();
   if (!is_large(*metadata)) return write_main_file(encode_snapshot(*metadata), std::nullopt);
-  const bool has_base = MetadataFile::kBaseVersions.contains(metadata->formats.level);
+  const bool has_base = has_feature(metadata->formats.level, Feature::kMetadataBase);
   if (has_base) changes_.emplace();
   encoder_->submit_job([metadata](io::Disk& /*disk*/) { return encode_snapshot(*metadata); },
                        [this, metadata, has_base](Buffer snapshot) {

@@ -9,6 +9,7 @@
 #include "control/options.h"
 #include "control/policy/topic_timers.h"
 #include "control/reports.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 
@@ -66,6 +67,7 @@ class ClusterView {
   bool can_use_format(FormatVersion version) const {
     return version <= std::min(metadata_.get_format_version(), entry_format_version);
   }
+  bool can_use_feature(Feature feature) const { return can_use_format(get_first_version(feature)); }
   bool has_changes() const { return !changes_.empty(); }
   // Returns the oldest changes: at least one delta, and then up to max_size encoded bytes.
   std::vector<MetadataDelta> take_changes(std::size_t max_size);

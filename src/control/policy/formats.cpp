@@ -4,12 +4,10 @@
 #include "control/metadata_format.h"
 #include "control/policy/delta_parts.h"
 #include "control/text.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 namespace {
-
-// A node with several data directories registers this as its lowest version.
-constexpr FormatVersion kSeveralDirectoriesVersion{5};
 
 bool is_selected(const std::set<TopicId>& topics, TopicId topic) {
   return topics.empty() || topics.contains(topic);
@@ -35,7 +33,7 @@ void clamp_versions(ClusterView& view, const std::set<TopicId>& selection,
   formats.pending_finalize.reset();
   if (selection.empty() && !range.contains(formats.level)) {
     const bool skips_version =
-        range.min > formats.level + 1 && range.min >= kFirstPreviousLevelVersion;
+        range.min > formats.level + 1 && has_feature(range.min, Feature::kPreviousLevel);
     view.unrecorded_previous_level = skips_version ? std::optional(formats.level) : std::nullopt;
     formats.previous_level.reset();
     formats.level = std::clamp(formats.level, range.min, range.max);
@@ -118,7 +116,7 @@ Result<> check_revert(const ClusterView& view, FormatVersion version,
           ErrorCode::kFailedPrecondition,
           "cannot revert to format version {}: node {} supports only {}{}", version, node->id,
           node->format_versions,
-          node->format_versions.min == kSeveralDirectoriesVersion
+          node->format_versions.min == get_first_version(Feature::kVolumes)
               ? ", as it has several data_directories; move its replicas that have no "
                 "other copy, and upgrade it with one directory"
               : "");
@@ -312,7 +310,7 @@ void advance_format_change(ClusterView& view) {
     }
     return;
   }
-  if (view.unrecorded_previous_level && view.can_use_format(kFirstPreviousLevelVersion)) {
+  if (view.unrecorded_previous_level && view.can_use_feature(Feature::kPreviousLevel)) {
     formats.previous_level = std::exchange(view.unrecorded_previous_level, std::nullopt);
     view.change_metadata({.formats = formats});
   }

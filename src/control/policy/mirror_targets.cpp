@@ -1,5 +1,7 @@
 #include "control/policy/mirror_targets.h"
 
+#include "format/features.h"
+
 namespace vrlog::control {
 namespace {
 
@@ -24,11 +26,12 @@ std::string find_unconfirmed_node(const ClusterView& view, const TopicDefinition
 }  // namespace
 
 Result<> check_mirror_format(const ClusterView& view, const TopicDefinition& topic) {
-  if (view.can_use_format(kFirstMirrorVersion) && topic.format_version >= kFirstMirrorVersion)
+  if (view.can_use_feature(Feature::kMirrorTargets) &&
+      has_feature(topic.format_version, Feature::kMirrorTargets))
     return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "a mirror target needs format version {}; run `vrlog upgrade finalize`",
-                    kFirstMirrorVersion);
+                    get_first_version(Feature::kMirrorTargets));
 }
 
 Result<std::string> change_mirror_state(ClusterView& view, TopicDefinition topic,

@@ -5,6 +5,7 @@
 #include "control/policy/mirror_targets.h"
 #include "control/policy/topic_fencing.h"
 #include "control/text.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 namespace {
@@ -35,13 +36,12 @@ LeaderEpoch get_unused_leader_epoch(const ClusterView& view, const Topic& topic)
 
 // Returns the minimum for all names once topic has left its name. Empty below its format version.
 std::optional<LeaderEpoch> find_next_min_leader_epoch(const ClusterView& view, const Topic& topic) {
-  if (!view.can_use_format(kMinLeaderEpochVersions.min)) return std::nullopt;
+  if (!view.can_use_feature(Feature::kMinLeaderEpoch)) return std::nullopt;
   return std::max(view.get_metadata().min_leader_epoch, get_unused_leader_epoch(view, topic));
 }
 
-bool can_topic_use_format(const ClusterView& view, const TopicDefinition& topic,
-                          FormatVersion version) {
-  return view.can_use_format(version) && topic.format_version >= version;
+bool can_topic_use_feature(const ClusterView& view, const TopicDefinition& topic, Feature feature) {
+  return view.can_use_feature(feature) && has_feature(topic.format_version, feature);
 }
 
 // Release 1.4 records no name that a removal or a rename has released, and later ones not all.
@@ -245,14 +245,14 @@ void schedule_purge(ClusterView& view, const Topic& topic, Duration purge_delay)
 
 Result<> check_consumers_can_follow(const ClusterView& view, const Topic& topic,
                                     const std::string& name) {
-  if (can_topic_use_format(view, topic, kFirstMinRecordEpochVersion) ||
+  if (can_topic_use_feature(view, topic, Feature::kMinRecordEpoch) ||
       !has_ambiguous_epochs(view, topic, name))
     return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "another topic may have had the name {:?}, and below format version {} its "
                     "running consumers would skip records of {}; run `vrlog upgrade finalize`, or "
                     "stop all clients of that name and use force",
-                    name, kFirstMinRecordEpochVersion, topic.name);
+                    name, get_first_version(Feature::kMinRecordEpoch), topic.name);
 }
 
 void restore_topic(ClusterView& view, const Topic& topic, const std::string& name) {
@@ -267,7 +267,7 @@ void restore_topic(ClusterView& view, const Topic& topic, const std::string& nam
     view.change_metadata(std::move(delta));
   }
   restored.min_leader_epoch = get_min_leader_epoch(view, name);
-  if (can_topic_use_format(view, topic, kFirstMinRecordEpochVersion) &&
+  if (can_topic_use_feature(view, topic, Feature::kMinRecordEpoch) &&
       (is_renamed || has_ambiguous_epochs(view, topic, name)))
     restored.min_record_epoch = restored.min_leader_epoch;
   store_shared_epochs(false, restored.settings);
@@ -292,7 +292,7 @@ void remove_topics(ClusterView& view, const std::vector<TopicId>& topics) {
 
 bool should_refuse_lower_epochs(const ClusterView& view, const TopicDefinition& topic) {
   const ClusterMetadata& metadata = view.get_metadata();
-  if (!can_topic_use_format(view, topic, kFirstMinRecordEpochVersion)) return false;
+  if (!can_topic_use_feature(view, topic, Feature::kMinRecordEpoch)) return false;
   if (!list_deleted_topics(metadata, topic.name).empty()) return true;
   if (!has_released_name(metadata.find_topic(kControlTopic)->settings, topic.name)) return false;
   // A copy's consumers can have the epochs of its source, and a purge may be long ago.
@@ -303,7 +303,7 @@ bool should_refuse_lower_epochs(const ClusterView& view, const TopicDefinition& 
 }
 
 LeaderEpoch get_min_leader_epoch(const ClusterView& view, std::string_view name) {
-  if (!view.can_use_format(kMinLeaderEpochVersions.min)) return {};
+  if (!view.can_use_feature(Feature::kMinLeaderEpoch)) return {};
   LeaderEpoch epoch = view.get_metadata().min_leader_epoch;
   for (const auto& topic : list_deleted_topics(view.get_metadata(), name))
     epoch = std::max(epoch, get_unused_leader_epoch(view, *topic));

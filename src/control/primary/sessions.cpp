@@ -4,6 +4,7 @@
 #include "control/policy/topic_fencing.h"
 #include "control/primary/admission.h"
 #include "control/primary/primary.h"
+#include "format/features.h"
 
 namespace vrlog::control {
 
@@ -179,7 +180,7 @@ void Primary::merge_reports(NodeId node, const ReportSet& reports) {
 
 void Primary::add_liveness(Update& update) const {
   update.down_nodes = view_.get_down_nodes();
-  if (state_.get_metadata().get_format_version() >= Update::kSlowNodeVersions.min)
+  if (has_feature(state_.get_metadata().get_format_version(), Feature::kHealthReports))
     update.slow_nodes = slow_nodes_;
 }
 

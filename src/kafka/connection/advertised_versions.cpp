@@ -1,5 +1,6 @@
 #include "kafka/connection/advertised_versions.h"
 
+#include "format/features.h"
 #include "kafka/protocol/requests.h"
 
 namespace vrlog::kafka {
@@ -7,21 +8,21 @@ namespace {
 
 using namespace protocol;
 
-// A release that lacks format_version supports the request api_key only up to max_version.
+// A release that lacks feature supports the request api_key only up to max_version.
 struct VersionLimit {
-  FormatVersion format_version;
+  Feature feature{};
   std::int16_t api_key = 0;
   ApiVersion max_version = 0;
 };
 
 constexpr auto kVersionLimits = std::to_array<VersionLimit>({
-    {FormatVersion{4}, JoinGroupRequest::kApi.key, 7},
-    {FormatVersion{4}, CreateTopicsRequest::kApi.key, 5},
-    {FormatVersion{5}, ListOffsetsRequest::kApi.key, 6},
-    {FormatVersion{5}, MetadataRequest::kApi.key, 12},
-    {FormatVersion{5}, ListGroupsRequest::kApi.key, 4},
-    {FormatVersion{5}, DeleteTopicsRequest::kApi.key, 5},
-    {FormatVersion{5}, DescribeClusterRequest::kApi.key, 1},
+    {Feature::kJoinGroup9, JoinGroupRequest::kApi.key, 7},
+    {Feature::kJoinGroup9, CreateTopicsRequest::kApi.key, 5},
+    {Feature::kKafka4Requests, ListOffsetsRequest::kApi.key, 6},
+    {Feature::kKafka4Requests, MetadataRequest::kApi.key, 12},
+    {Feature::kKafka4Requests, ListGroupsRequest::kApi.key, 4},
+    {Feature::kKafka4Requests, DeleteTopicsRequest::kApi.key, 5},
+    {Feature::kKafka4Requests, DescribeClusterRequest::kApi.key, 1},
 });
 
 }  // namespace
@@ -29,7 +30,7 @@ constexpr auto kVersionLimits = std::to_array<VersionLimit>({
 ApiVersion get_max_advertised_version(const Api& api, FormatVersion floor) {
   ApiVersion version = api.max_version;
   for (const VersionLimit& limit : kVersionLimits) {
-    if (limit.api_key == api.key && floor < limit.format_version)
+    if (limit.api_key == api.key && !has_feature(floor, limit.feature))
       version = std::min(version, limit.max_version);
   }
   return version;
@@ -37,7 +38,7 @@ ApiVersion get_max_advertised_version(const Api& api, FormatVersion floor) {
 
 bool has_withdrawn_version(FormatVersion previous_floor, FormatVersion floor) {
   return std::ranges::any_of(kVersionLimits, [=](const VersionLimit& limit) {
-    return floor < limit.format_version && limit.format_version <= previous_floor;
+    return has_feature(previous_floor, limit.feature) && !has_feature(floor, limit.feature);
   });
 }
 

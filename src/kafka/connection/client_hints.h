@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/features.h"
 #include "kafka/connection/java_rebootstrap.h"
 #include "kafka/connection/session.h"
 #include "kafka/protocol/frame.h"
@@ -13,7 +14,7 @@ inline constexpr protocol::ApiVersion kKafkajsMetadataVersion = 6;
 
 // Below format 5, a rollback could pass the connection to a release that lacks that version.
 inline bool is_rebootstrap_enabled(const Backend& backend) {
-  return backend.get_format_floor() >= FormatVersion{5};
+  return has_feature(backend.get_format_floor(), Feature::kKafka4Requests);
 }
 
 // How a Metadata response treats the avoided nodes. All but kUnchanged replace them as leaders.

@@ -1,6 +1,7 @@
 #include "kafka/connection/connection.h"
 
 #include "base/probe.h"
+#include "format/features.h"
 #include "kafka/connection/call.h"
 #include "kafka/connection/fetch_waits.h"
 #include "kafka/handlers/dispatch.h"
@@ -492,7 +493,8 @@ bool Connection::finish_removal(Server::ExportCallback& on_exported) {
   if (is_exporting_) {
     if (hints_.should_renegotiate()) return true;
     const FormatVersion version = context_.backend.get_format_version();
-    if (version < kClientSoftwareVersions.min) session_.software = ClientSoftware::kUnknown;
+    if (!has_feature(version, Feature::kClientSoftware))
+      session_.software = ClientSoftware::kUnknown;
     if (version < vsr::Origin::kFirstVersion) {
       session_.connect_time_ms.reset();
       session_.previous_offsets.clear();

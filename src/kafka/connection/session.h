@@ -3,6 +3,7 @@
 #include <map>
 
 #include "format/envelope.h"
+#include "format/features.h"
 #include "kafka/connection/refusal_tracker.h"
 #include "kafka/coordinator/version.h"
 #include "kafka/security/scram.h"
@@ -39,8 +40,6 @@ struct SaslState {
 BOOST_DEFINE_FIXED_ENUM_CLASS(ClientSoftware, std::uint8_t, kUnknown, kUnnamed, kJava, kLegacyJava,
                               kOther)
 
-inline constexpr format::VersionRange kClientSoftwareVersions{.min = FormatVersion{5}};
-
 // All that a connection remembers between requests. It moves with the socket in a takeover.
 struct Session {
   static constexpr format::FrameType kFrameType{0x0601};
@@ -64,7 +63,7 @@ struct Session {
     field("refusals", self.refusals);
     field("fencing_tokens", self.fencing_tokens);
     field("unanswered_request", self.unanswered_request);
-    field("software", self.software, kClientSoftwareVersions);
+    field("software", self.software, Feature::kClientSoftware);
     field("connect_time_ms", self.connect_time_ms, {.min = vsr::Origin::kFirstVersion});
     field("previous_offsets", self.previous_offsets, {.min = vsr::Origin::kFirstVersion});
   }

@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/features.h"
 #include "io/running_clock.h"
 #include "kafka/coordinator/offset_deletion.h"
 #include "kafka/coordinator/query_fence.h"
@@ -57,8 +58,8 @@ class Coordinator final : public vsr::StateMachine {
         fence_(clock, host, state_, groups_) {}
 
   Result<> apply_entry(const format::Entry& entry) override {
-    if (entry.version >= kFirstSyncStateVersion &&
-        vsr::get_next_format_version(entry) < kFirstSyncStateVersion)
+    if (has_feature(entry.version, Feature::kMemberSyncState) &&
+        !has_feature(vsr::get_next_format_version(entry), Feature::kMemberSyncState))
       state_.clear_pending_syncs();
     if (entry.kind != format::EntryKind::kCommand) return {};
     // Records keep slices of their input, and entry.body may be part of a much larger allocation.
@@ -502,7 +503,7 @@ class Coordinator final : public vsr::StateMachine {
       if (version < OffsetsDeleted::kFirstVersion &&
           std::holds_alternative<OffsetsDeleted>(changes_.front()))
         continue;
-      if (version < kFirstSyncStateVersion) {
+      if (!has_feature(version, Feature::kMemberSyncState)) {
         if (std::holds_alternative<MemberSynced>(changes_.front())) continue;
         if (auto* change = std::get_if<GroupChanged>(&changes_.front()))
           change->record.clear_pending_syncs();

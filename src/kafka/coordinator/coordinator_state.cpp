@@ -6,6 +6,7 @@
 
 #include "format/decoder.h"
 #include "format/encoder.h"
+#include "format/features.h"
 #include "kafka/coordinator/deleted_offsets.h"
 
 namespace vrlog::kafka {
@@ -34,7 +35,7 @@ std::vector<TopicId> find_committed_topics(const GroupContent& group,
 
 // A field of a later version must be added to the digest in that version only.
 CoordinatorState::Summary CoordinatorState::summarize_values(const auto&... values) {
-  constexpr FormatVersion kVersion = vsr::kFirstIncrementalVersion;
+  constexpr FormatVersion kVersion = get_first_version(Feature::kIncrementalState);
   absl::FixedArray<std::uint8_t> bytes((format::get_encoded_size(values, kVersion) + ...));
   UncheckedOutput output{bytes.data()};
   format::Encoder encoder(output, kVersion);

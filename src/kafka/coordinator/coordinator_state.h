@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/result.h"
+#include "format/features.h"
 #include "kafka/coordinator/state.h"
 #include "vsr/chunked_table.h"
 
@@ -31,7 +32,7 @@ class CoordinatorState final : public vsr::FrozenState {
   void apply_change(const HourElapsed& change);
   void apply_change(const OffsetsDeleted& change);
   void apply_change(const MemberSynced& change);
-  // For a revert below kFirstSyncStateVersion.
+  // For a revert below Feature::kMemberSyncState.
   void clear_pending_syncs();
 
   std::size_t get_group_count() const { return table_.get_row_count(); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/features.h"
 #include "kafka/coordinator/state.h"
 
 // The requests to a coordinator partition. The body of a vsr::Request is a CoordinatorRequest, and
@@ -121,7 +122,6 @@ struct NamedGroupQuery {
 };
 
 struct OffsetsQuery {
-  static constexpr format::VersionRange kIndexVersions{.min = FormatVersion{7}};
   using Response = OffsetsResponse;
 
   std::string group_id;
@@ -130,7 +130,7 @@ struct OffsetsQuery {
 
   static void visit_fields(auto& self, auto& field) {
     field("group_id", self.group_id);
-    field("partition_indexes", self.partition_indexes, kIndexVersions);
+    field("partition_indexes", self.partition_indexes, Feature::kOffsetQueryIndexes);
   }
 };
 

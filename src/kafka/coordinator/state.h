@@ -6,6 +6,7 @@
 #include <set>
 #include <variant>
 
+#include "format/features.h"
 #include "format/schema.h"
 #include "kafka/coordinator/version.h"
 #include "kafka/protocol/group_admin.h"
@@ -19,8 +20,6 @@ BOOST_DESCRIBE_ENUM(GroupPhase, kEmpty, kPreparingRebalance, kCompletingRebalanc
 
 // Returns Kafka's name of the state, such as "Stable".
 std::string get_phase_name(GroupPhase phase);
-
-inline constexpr FormatVersion kFirstSyncStateVersion{7};
 
 struct MemberRecord {
   // Present for a static member.
@@ -48,7 +47,7 @@ struct MemberRecord {
     field("rebalance_timeout_ms", self.rebalance_timeout_ms);
     field("protocols", self.protocols);
     field("assignment", self.assignment);
-    field("is_sync_pending", self.is_sync_pending, {.min = kFirstSyncStateVersion});
+    field("is_sync_pending", self.is_sync_pending, Feature::kMemberSyncState);
   }
 };
 
@@ -161,7 +160,7 @@ struct HourElapsed {
 
 // Deletes one group's offsets of whole topics and of single partitions.
 struct OffsetsDeleted {
-  static constexpr FormatVersion kFirstVersion{5};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kDeleteOffsets);
 
   std::string group_id;
   // Sorted.
@@ -177,7 +176,7 @@ struct OffsetsDeleted {
 
 // Resets MemberRecord::is_sync_pending, without the cost of a GroupChanged.
 struct MemberSynced {
-  static constexpr FormatVersion kFirstVersion = kFirstSyncStateVersion;
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kMemberSyncState);
 
   std::string group_id;
   std::string member_id;

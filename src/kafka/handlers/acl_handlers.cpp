@@ -1,4 +1,5 @@
 #include "base/user_names.h"
+#include "format/features.h"
 #include "kafka/handlers/change_log.h"
 #include "kafka/handlers/current_metadata.h"
 #include "kafka/handlers/handlers.h"
@@ -12,8 +13,6 @@ using namespace protocol;
 
 // Limits the ACLs that the filters of one DeleteAcls request match, as in Kafka.
 constexpr std::size_t kMaxMatchCount = 10'000;
-// From this version, an ACL may precede the credential of its user.
-constexpr FormatVersion kFirstUserCreationVersion{5};
 
 // The changes of one request, and the parts of its response that depend on each. Those that reduce
 // rights come first, so no user ever has a right that it lacks both before and after the request.
@@ -60,7 +59,7 @@ class GrantChanges : public std::enable_shared_from_this<GrantChanges> {
     changes.reserve(results.size());
     const bool creates_user =
         kind_ == UserChange::Kind::kGrant &&
-        call->context.backend.get_format_version() >= kFirstUserCreationVersion;
+        has_feature(call->context.backend.get_format_version(), Feature::kKafkaAcls);
     for (const auto& [key, parts] : results) {
       changes.push_back({.kind = kind_,
                          .user_name = key.first,

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "format/features.h"
 #include "kafka/coordinator/deleted_offsets.h"
 #include "kafka/handlers/authorized_operations.h"
 #include "kafka/handlers/change_log.h"
@@ -386,7 +387,7 @@ void handle_request(const CallPointer& call, const OffsetFetchRequest& request) 
   call->is_repeatable = true;
   OffsetsQuery query{request.group_id};
   if (request.topics &&
-      OffsetsQuery::kIndexVersions.contains(call->context.backend.get_format_version())) {
+      has_feature(call->context.backend.get_format_version(), Feature::kOffsetQueryIndexes)) {
     for (const auto& topic : *request.topics)
       query.partition_indexes.insert(topic.partitions.begin(), topic.partitions.end());
   }

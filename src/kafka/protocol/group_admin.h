@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/features.h"
 #include "kafka/protocol/types.h"
 
 namespace vrlog::kafka::protocol {
@@ -79,7 +80,7 @@ struct ListedGroup {
     field("group_id", self.group_id);
     field("protocol_type", self.protocol_type);
     field("state", self.state, since(4));
-    field("type", self.type, client_only_since(5, FormatVersion{5}));
+    field("type", self.type, client_only_since(5, Feature::kKafka4Requests));
   }
 };
 
@@ -109,7 +110,7 @@ struct ListGroupsRequest {
 
   static void visit_fields(auto& self, auto& field) {
     field("states", self.states, since(4));
-    field("types", self.types, client_only_since(5, FormatVersion{5}));
+    field("types", self.types, client_only_since(5, Feature::kKafka4Requests));
   }
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/features.h"
 #include "kafka/protocol/types.h"
 
 namespace vrlog::kafka::protocol {
@@ -44,7 +45,7 @@ struct JoinGroupResponse {
     field("protocol_type", self.protocol_type, since(7));
     field("protocol_name", self.protocol_name);
     field("leader_id", self.leader_id);
-    field("skips_assignment", self.skips_assignment, client_only_since(9, FormatVersion{4}));
+    field("skips_assignment", self.skips_assignment, client_only_since(9, Feature::kJoinGroup9));
     field("member_id", self.member_id);
     field("members", self.members);
   }
@@ -75,7 +76,7 @@ struct JoinGroupRequest {
     field("instance_id", self.instance_id, since(5));
     field("protocol_type", self.protocol_type);
     field("protocols", self.protocols);
-    field("reason", self.reason, client_only_since(8, FormatVersion{4}));
+    field("reason", self.reason, client_only_since(8, Feature::kJoinGroup9));
   }
 };
 

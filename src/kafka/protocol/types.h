@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "format/features.h"
 #include "format/version.h"
 #include "kafka/protocol/errors.h"
 
@@ -45,8 +46,8 @@ constexpr FieldVersions since(ApiVersion min) { return {.min = min}; }
 constexpr FieldVersions between(ApiVersion min, ApiVersion max) { return {.min = min, .max = max}; }
 // For a field that only a client and its node exchange. It is empty between nodes. The format that
 // added it keeps the fingerprints of earlier ones unchanged.
-constexpr FieldVersions client_only_since(ApiVersion min, FormatVersion first_format) {
-  return {.min = min, .format_versions = {.min = first_format}};
+constexpr FieldVersions client_only_since(ApiVersion min, Feature feature) {
+  return {.min = min, .format_versions = {.min = get_first_version(feature)}};
 }
 constexpr FieldVersions tagged_since(ApiVersion min, int tag) { return {.min = min, .tag = tag}; }
 

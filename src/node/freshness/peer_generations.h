@@ -8,6 +8,7 @@
 #include "base/lifetime.h"
 #include "control/agent.h"
 #include "control/metadata.h"
+#include "format/features.h"
 #include "net/peer_network.h"
 #include "net/process_id.h"
 #include "storage/mirrored_node_store.h"
@@ -17,7 +18,7 @@ namespace vrlog::node {
 
 // The content of a node file, which releases before 1.3.0 keep and do not decode.
 struct PeerGenerations {
-  static constexpr FormatVersion kFirstVersion{4};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kPeerGenerations);
 
   // NodeId{} marks a file that replaces a lost one. Its keys are the IDs of the merged nodes.
   std::map<NodeId, std::map<DiskId, DiskGeneration>> nodes;

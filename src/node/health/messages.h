@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "format/envelope.h"
+#include "format/features.h"
 #include "net/identity.h"
 
 namespace vrlog::node {
@@ -13,7 +14,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SlowResource, std::uint8_t, kNone, kProcessor, kNe
 // Accompanies the heartbeats of shard 0. All of it is soft state.
 struct HealthReport {
   static constexpr format::FrameType kFrameType{0x0710};
-  static constexpr FormatVersion kFirstVersion{5};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kHealthReports);
 
   // On the sender's monotonic clock.
   std::int64_t send_time_us = 0;

@@ -1,12 +1,11 @@
 #include "node/load/load_survey.h"
 
 #include "control/admin/arguments.h"
+#include "format/features.h"
 
 namespace vrlog::node {
 namespace {
 
-// Releases that support this format version answer a request for their load, in any format.
-constexpr FormatVersion kFirstReportingVersion{5};
 constexpr std::size_t kDefaultRowCount = 10;
 constexpr Duration kResultLifetime = 1s;
 constexpr Duration kNodeTimeout = LagMeter::kMaxWait + 800ms;
@@ -43,7 +42,7 @@ void LoadSurvey::start_survey() {
     if (node->state == control::NodeState::kDecommissioned || id == options_.node_id) continue;
     if (view_.down_nodes.contains(id)) {
       report->missing_nodes[id.value] = "down";
-    } else if (node->format_versions.max < kFirstReportingVersion) {
+    } else if (!has_feature(node->format_versions.max, Feature::kLoadReports)) {
       report->missing_nodes[id.value] =
           fmt::format("release {} reports no load", node->build_version);
     } else {

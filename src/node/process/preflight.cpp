@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "format/features.h"
 #include "net/peer_network.h"
 #include "node/directory_check.h"
 #include "node/process/certificate_monitor.h"
@@ -75,11 +76,11 @@ Result<> check_volumes(io::Disk& disk, const storage::VolumeSet& volumes) {
   const storage::DataDirectory& first = volumes.directories.front();
   const bool has_several_paths = volumes.directories.size() + volumes.failures.size() > 1;
   if (has_several_paths && first.node.cluster_id != ClusterId{} &&
-      first.node.format_level < storage::kFirstVolumeVersion) {
+      !has_feature(first.node.format_level, Feature::kVolumes)) {
     return make_error(ErrorCode::kRefused,
                       "several data_directories need format version {}, and the node is at {}; run "
                       "`vrlog upgrade finalize` first",
-                      storage::kFirstVolumeVersion, first.node.format_level);
+                      get_first_version(Feature::kVolumes), first.node.format_level);
   }
   for (const storage::DataDirectory& directory : volumes.directories) {
     // The boot continues without a volume that it cannot read.

@@ -1,6 +1,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "format/features.h"
 #include "node/process/connection_transfer.h"
 #include "node/process/node_process.h"
 #include "node/process/overflow_check.h"
@@ -63,7 +64,7 @@ class Upgrade {
                             std::chrono::milliseconds(request_.catch_up_timeout_ms));
     });
     if (result) {
-      if (successor_->get_hello().versions.max < kFirstWitnessVersion)
+      if (!has_feature(successor_->get_hello().versions.max, Feature::kWitness))
         std::ranges::for_each(runtime_.get_config().options.list_data_directories(),
                               discard_unused_witnesses);
       static_cast<void>(command_.send_message(UpgradeProgress{.serving_build = build}));

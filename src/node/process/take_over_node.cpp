@@ -1,3 +1,4 @@
+#include "format/features.h"
 #include "node/process/connection_transfer.h"
 #include "node/process/node_process.h"
 #include "node/process/preflight.h"
@@ -51,13 +52,13 @@ Result<> take_over_node(NodeProcess& process, Channel& predecessor) {
   const BootRequest request = TRY(receive_boot_request(process, predecessor));
   // The wait for a restart permit can have lasted a day.
   runtime.probe_disks();
-  if (predecessor.get_version() >= kFirstWitnessVersion) {
+  if (has_feature(predecessor.get_version(), Feature::kWitness)) {
     runtime.record_witnessing_predecessor();
   } else if (request.must_catch_up) {
     runtime.record_voting_predecessor();
   }
   // The predecessor can return to its own binary until it has received kCaughtUp.
-  runtime.set_overflow_suspended(predecessor.get_version() < storage::kOverflowMarkerVersion);
+  runtime.set_overflow_suspended(!has_feature(predecessor.get_version(), Feature::kWalOverflow));
 
   // From here on, this process serves the node even if the predecessor dies.
   TRY(runtime.boot_node());

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "format/features.h"
 #include "io/linux/linux_event_loop.h"
 #include "node/config/stored_settings.h"
 #include "node/process/overflow_check.h"
@@ -62,7 +63,7 @@ Result<UpgradeOutcome> switch_stopped_node(const ConfigSource& source, const Nod
   const ChannelHello hello =
       TRY(SuccessorProcess::start_process(binary, source, request, nullptr))->get_hello();
   TRY(check_overflow_files(config.options, hello.build));
-  if (hello.versions.max < kFirstWitnessVersion)
+  if (!has_feature(hello.versions.max, Feature::kWitness))
     discard_unused_witnesses(choose_data_directory(config.options));
   if (config.binary_link.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,

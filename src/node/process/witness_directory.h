@@ -8,9 +8,6 @@
 
 namespace vrlog::node {
 
-// Every build that supports this version keeps a witness.
-inline constexpr FormatVersion kFirstWitnessVersion{4};
-
 // Returns the directory on tmpfs in which the nodes of user keep their witnesses.
 std::string get_witness_directory(uid_t user);
 

@@ -1,5 +1,6 @@
 #include "node/routing/forwarding_queues.h"
 
+#include "format/features.h"
 #include "partition/requests.h"
 
 namespace vrlog::node {
@@ -66,7 +67,7 @@ bool ForwardingQueues::flush_queue(NodeId node, std::deque<RoutedRequest>& queue
     // A revert can have lowered the level since the requests were queued.
     const FormatVersion version = peers_.get_request_version(node);
     for (RoutedRequest& routed : forwarded.requests) {
-      if (version < kFirstDeadlineVersion) routed.deadline_ms = 0;
+      if (!has_feature(version, Feature::kRequestDeadlines)) routed.deadline_ms = 0;
       if (version < vsr::Origin::kFirstVersion) routed.request.origin.reset();
     }
     peers_.send_message(node, net::Lane::kRequest, forwarded);
@@ -92,7 +93,7 @@ std::size_t ForwardingQueues::take_large_reply(std::list<RoutedReply>& queue,
                                                std::vector<RoutedReply>& frame) const {
   const Buffer data = frame.emplace_back(std::move(queue.front())).reply.data;
   queue.pop_front();
-  if (peers_.format_level < kFirstSharedDataVersion) return data.size();
+  if (!has_feature(peers_.format_level, Feature::kSharedReplyData)) return data.size();
   // The consumers at the end of one partition all get the same records.
   for (auto next = queue.begin(); next != queue.end();) {
     const auto current = next++;
@@ -108,7 +109,7 @@ std::size_t ForwardingQueues::take_large_reply(std::list<RoutedReply>& queue,
 void ForwardingQueues::send_frame(net::ConnectionId connection,
                                   std::vector<RoutedReply> replies) const {
   ForwardedReplies forwarded{std::move(replies)};
-  if (peers_.format_level >= kFirstDeadlineVersion)
+  if (has_feature(peers_.format_level, Feature::kRequestDeadlines))
     forwarded.send_time_ms = loop_.get_monotonic_time().time_since_epoch() / 1ms;
   peers_.send_reply(connection, forwarded);
 }

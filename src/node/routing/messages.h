@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "format/envelope.h"
+#include "format/features.h"
 #include "vsr/request.h"
 
 namespace vrlog::node {
@@ -10,9 +11,6 @@ namespace vrlog::node {
 // Names one period in which a primary admits requests. A token that was refused once is never
 // accepted again, so a primary executes a prefix of the requests that are sent with one token.
 using AdmissionToken = StrongInteger<struct AdmissionTokenTag, std::uint64_t>;
-
-inline constexpr FormatVersion kFirstDeadlineVersion{4};
-inline constexpr FormatVersion kFirstSharedDataVersion{5};
 
 struct RoutedRequest {
   std::uint64_t id = 0;
@@ -30,7 +28,7 @@ struct RoutedRequest {
     field("group", self.group);
     field("token", self.token);
     field("request", self.request);
-    field("deadline_ms", self.deadline_ms, {.min = kFirstDeadlineVersion});
+    field("deadline_ms", self.deadline_ms, Feature::kRequestDeadlines);
   }
 };
 
@@ -60,7 +58,7 @@ struct RoutedReply {
     field("id", self.id);
     field("reply", self.reply);
     field("location", self.location);
-    field("repeats_data", self.repeats_data, {.min = kFirstSharedDataVersion});
+    field("repeats_data", self.repeats_data, Feature::kSharedReplyData);
   }
 };
 
@@ -81,7 +79,7 @@ struct ForwardedReplies {
 
   static void visit_fields(auto& self, auto& field) {
     field("replies", self.replies);
-    field("send_time_ms", self.send_time_ms, {.min = kFirstDeadlineVersion});
+    field("send_time_ms", self.send_time_ms, Feature::kRequestDeadlines);
   }
 };
 

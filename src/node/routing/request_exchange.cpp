@@ -1,5 +1,6 @@
 #include "node/routing/request_exchange.h"
 
+#include "format/features.h"
 #include "storage/sharding.h"
 
 namespace vrlog::node {
@@ -70,7 +71,7 @@ void RequestExchange::handle_disconnection(NodeId node) {
 }
 
 std::int64_t RequestExchange::get_deadline_ms(NodeId node, Duration timeout) const {
-  if (node == node_id_ || peers_.format_level < kFirstDeadlineVersion) return 0;
+  if (node == node_id_ || !has_feature(peers_.format_level, Feature::kRequestDeadlines)) return 0;
   const auto offset = clock_offsets_ms_.find(node);
   return offset == clock_offsets_ms_.end() ? 0 : get_time_ms() + offset->second + (timeout / 1ms);
 }

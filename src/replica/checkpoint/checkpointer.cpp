@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/features.h"
 #include "replica/host/hosted_replica.h"
 
 namespace vrlog::node {
@@ -90,7 +91,7 @@ void Checkpointer::continue_chain(CheckpointChain chain) {
 
 bool Checkpointer::can_extend_chain() const {
   const FormatVersion version = replica_.get_protocol().get_applied_state().format_version;
-  return version >= vsr::kFirstIncrementalVersion &&
+  return has_feature(version, Feature::kIncrementalState) &&
          chain_.should_extend(estimate_snapshot_size()) &&
          estimate_snapshot_size() >
              context_.options.max_inline_snapshot_size / kMinChainedSnapshotDivisor &&
@@ -200,10 +201,11 @@ void Checkpointer::install_checkpoint(ReplicaSnapshot snapshot, Task on_installe
 
 // A release that would ignore a fork marker must refuse the directory.
 FormatVersion Checkpointer::choose_file_version(FormatVersion group_version) const {
-  constexpr FormatVersion kFirstForkAwareVersion{4};
-  const bool must_refuse_older = replica_.get_protocol().get_fork() &&
-                                 context_.options.format_versions.contains(kFirstForkAwareVersion);
-  return must_refuse_older ? std::max(group_version, kFirstForkAwareVersion) : group_version;
+  const bool must_refuse_older =
+      replica_.get_protocol().get_fork() &&
+      context_.options.format_versions.contains(get_first_version(Feature::kForkMarkers));
+  return must_refuse_older ? std::max(group_version, get_first_version(Feature::kForkMarkers))
+                           : group_version;
 }
 
 void Checkpointer::sync_draft(Draft draft) {

@@ -1,11 +1,13 @@
 #include "replica/checkpoint/snapshot_worker.h"
 
 #include "base/checksum.h"
+#include "format/features.h"
 
 namespace vrlog::node {
 
 std::size_t estimate_digest_size(const vsr::StateMachine& machine, FormatVersion version) {
-  return version < vsr::kFirstIncrementalVersion ? machine.estimate_snapshot_size(version) : 0;
+  return !has_feature(version, Feature::kIncrementalState) ? machine.estimate_snapshot_size(version)
+                                                           : 0;
 }
 
 void SnapshotWorker::save_snapshot(vsr::StateMachine& machine, ReplicaSnapshot header,
@@ -39,7 +41,7 @@ void SnapshotWorker::compute_latest_digest(vsr::StateMachine& machine, FormatVer
 void SnapshotWorker::hash_state(vsr::StateMachine& machine, FormatVersion version,
                                 const std::weak_ptr<void>& request,
                                 Function<void(Checksum)> on_done) {
-  if (version >= vsr::kFirstIncrementalVersion) {
+  if (has_feature(version, Feature::kIncrementalState)) {
     if (const auto digest = machine.find_incremental_digest(version)) return on_done(*digest);
   }
   const std::size_t size = machine.estimate_snapshot_size(version);

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "format/features.h"
 #include "node/assignment/lost_epochs.h"
 #include "partition/command.h"
 #include "storage/replica_files.h"
@@ -149,7 +150,7 @@ format::CheckpointViewStart HostedReplica::find_checkpoint_view_start(
   const Op op = state.checkpoint.entry.op;
   const Lineage::ViewStart start = lineage_.find_view_start(op);
   // During an installation, lineage_ is that of the donor.
-  if (!format::kForkEvidenceVersions.contains(state.format_version) || !start.is_unique ||
+  if (!has_feature(state.format_version, Feature::kForkEvidence) || !start.is_unique ||
       lineage_.head != replica_.get_applied_id()) {
     return {};
   }

@@ -1,6 +1,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "control/metadata_changes.h"
+#include "format/features.h"
 #include "kafka/coordinator/coordinator.h"
 #include "replica/lifecycle/replica_set.h"
 #include "storage/replica_files.h"
@@ -12,11 +13,10 @@ namespace {
 // A purged topic stays in the metadata until its groups have stopped. Its files need not wait for
 // that, unless a rollback can reach a release that would found its replicas again.
 bool is_topic_purged(const control::ClusterMetadata& metadata, TopicId id) {
-  constexpr FormatVersion kFirstPurgingVersion{4};
   const control::Topic* topic = metadata.find_topic(id);
   if (topic == nullptr) return metadata.is_topic_deleted(id);
   return topic->config.deletion && topic->config.deletion->is_purged() &&
-         topic->format_version >= kFirstPurgingVersion;
+         has_feature(topic->format_version, Feature::kEarlyPurge);
 }
 
 kafka::TopicStatus get_topic_status(const control::ClusterMetadata& metadata, TopicId id) {

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "format/features.h"
 #include "net/identity.h"
 #include "replica/history/log_lineage.h"
 #include "vsr/boot_state.h"
@@ -50,7 +51,7 @@ struct ReplicaSnapshot {
 
 // What a checkpoint file holds beside the snapshot. It differs between replicas.
 struct CheckpointAnnex {
-  static constexpr FormatVersion kFirstVersion{4};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kForkMarkers);
 
   Lineage lineage;
   // See vsr::RecordStore::list_files.
@@ -172,7 +173,7 @@ struct SealReplica {
 
 // Exchanges the lineages of two committed logs, so that both replicas learn of a fork.
 struct ExchangeLineages {
-  static constexpr FormatVersion kFirstVersion{4};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kForkMarkers);
 
   struct Reply {
     static constexpr FormatVersion kFirstVersion = ExchangeLineages::kFirstVersion;
@@ -193,7 +194,7 @@ struct ExchangeLineages {
 
 // Like ReadSnapshot, but machine_state has only up to max_size bytes from position.
 struct ReadSnapshotPart {
-  static constexpr FormatVersion kFirstVersion{4};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kSnapshotParts);
 
   struct Reply {
     static constexpr FormatVersion kFirstVersion = ReadSnapshotPart::kFirstVersion;
@@ -224,7 +225,7 @@ struct ReadSnapshotPart {
 
 // See vsr::RecordStore::read_damaged_chunk.
 struct ReadDamagedRecords : ReadRecords {
-  static constexpr FormatVersion kFirstVersion{7};
+  static constexpr FormatVersion kFirstVersion = get_first_version(Feature::kDamagedRecordReads);
 
   struct Reply : ReadRecords::Reply {
     static constexpr FormatVersion kFirstVersion = ReadDamagedRecords::kFirstVersion;

@@ -5,11 +5,12 @@
 #include <random>
 
 #include "format/envelope.h"
+#include "format/features.h"
 
 namespace vrlog::kafka {
 namespace {
 
-constexpr FormatVersion kVersion = vsr::kFirstIncrementalVersion;
+constexpr FormatVersion kVersion = get_first_version(Feature::kIncrementalState);
 
 // Applies random changes to a CoordinatorState and to a plain map.
 class CoordinatorModel : public testing::Test {

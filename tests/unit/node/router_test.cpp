@@ -7,6 +7,7 @@
 #include <random>
 
 #include "environment/world.h"
+#include "format/features.h"
 #include "partition/requests.h"
 #include "replica/host/admission_queue.h"
 
@@ -167,7 +168,7 @@ TEST_F(Forwarding, LargeRepliesDelayNoOtherAndOverflowNoQueue) {
 }
 
 TEST_F(Forwarding, SendsEqualDataOnce) {
-  primary.peers.format_level = kFirstSharedDataVersion;
+  primary.peers.format_level = get_first_version(Feature::kSharedReplyData);
   exchange_large_replies();
   EXPECT_LT(primary.network->get_statistics().sent_bytes, 2'000'000);
 }
@@ -183,11 +184,11 @@ TEST_F(Forwarding, LargeAppendsKeepTheirOrderAndOverflowNoQueue) {
 
 TEST_F(Forwarding, RequestThatWasQueuedWithADeadlineIsSentAfterARevert) {
   RoutingNode& sender = cluster.nodes[0];
-  sender.peers.format_level = kFirstDeadlineVersion;
+  sender.peers.format_level = get_first_version(Feature::kRequestDeadlines);
   sender.exchange.send_request(
       NodeId{2},
       {.group = kGroup, .token = primary.admission.get_location().token, .deadline_ms = INT64_MAX});
-  sender.peers.format_level = kFirstDeadlineVersion - 1;
+  sender.peers.format_level = get_first_version(Feature::kRequestDeadlines) - 1;
   cluster.world.run_for(50ms);
   EXPECT_EQ(primary.admission.get_requests().size(), 1);
 }

@@ -7,13 +7,14 @@
 #include <thread>
 
 #include "format/envelope.h"
+#include "format/features.h"
 #include "partition/snapshot.h"
 
 namespace vrlog::partition {
 namespace {
 
 constexpr FormatVersion kUnpackedVersion{3};
-constexpr FormatVersion kPackedVersion = vsr::kFirstIncrementalVersion;
+constexpr FormatVersion kPackedVersion = get_first_version(Feature::kIncrementalState);
 
 // Applies random batches to ProducerRows and to a plain map.
 class ProducerModel : public testing::Test {

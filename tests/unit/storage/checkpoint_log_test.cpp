@@ -1,6 +1,7 @@
 #include <absl/strings/match.h>
 #include <nlohmann/json.hpp>
 
+#include "format/features.h"
 #include "storage/report.h"
 #include "test_node.h"
 
@@ -18,7 +19,7 @@ constexpr FormatVersion kOlderVersion{3};
 
 class CheckpointLogNode : public TestNode {
  public:
-  CheckpointLogNode() { version = kFirstCheckpointLogVersion; }
+  CheckpointLogNode() { version = get_first_version(Feature::kCheckpointLog); }
 
   // Appends an entry to each of the first group_count groups, and checkpoints them together.
   void write_checkpoints(std::uint32_t group_count = kGroupCount) {
@@ -302,7 +303,7 @@ TEST(CheckpointLogConversion, SurvivesPowerLossAtEveryMutationInBothDirections) 
     node.create_groups(kGroupCount);
     node.write_checkpoints();
     node.machine.inject_fault_after(count, DiskFault::kPowerLoss);
-    node.change_version(kFirstCheckpointLogVersion);
+    node.change_version(get_first_version(Feature::kCheckpointLog));
     for (int round = 0; round < 10; ++round) node.write_checkpoints(round < 5 ? 2 : 1);
     node.change_version(kOlderVersion);
     has_crashed = !node.purge_newer_formats();

@@ -1,4 +1,5 @@
 #include "format/entry_limits.h"
+#include "format/features.h"
 #include "test_node.h"
 
 namespace vrlog::storage {
@@ -10,7 +11,7 @@ class LargeEntryTest : public testing::Test, public TestNode {
  protected:
   void create_store(std::uint64_t wal_size) {
     options.storage.wal_size = wal_size;
-    version = format::kFirstLargeEntryVersion;
+    version = get_first_version(Feature::kLargeEntries);
     create_groups(2);
   }
 };

@@ -1,5 +1,7 @@
 #include "test_host.h"
 
+#include "format/features.h"
+
 namespace vrlog::storage {
 
 Buffer make_checkpoint_content(format::EntryId entry) {
@@ -92,7 +94,7 @@ void TestHost::start_checkpoint(GroupId group) {
   const format::EntryId entry = expected_[group].log[replica.applied.value - 1].get_id();
   ++replica.pending_write_count;
   CheckpointOptions options = make_checkpoint_options(replica);
-  const Offset end_offset(version < kFirstCheckpointLogVersion ? 0 : entry.op.value);
+  const Offset end_offset(!has_feature(version, Feature::kCheckpointLog) ? 0 : entry.op.value);
   store_.write_checkpoint(
       group, entry, end_offset, {make_checkpoint_content(entry), version},
       [this, group, &replica](format::CheckpointId id) {
