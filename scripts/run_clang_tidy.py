@@ -58,7 +58,7 @@ def main() -> None:
         compile_commands={Path(entry["file"]).resolve(): entry["command"] for entry in entries},
         tidy_version=subprocess.check_output([TIDY_COMMAND[0], "--version"], text=True))
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    paths = sorted(arguments.paths, key=lambda path: path.stat().st_size, reverse=True)
+    paths = sorted(arguments.paths, key=os.path.getsize, reverse=True)
     with ThreadPoolExecutor(arguments.job_count) as executor:
         sys.exit(0 if all(list(executor.map(check, paths))) else 1)
 
