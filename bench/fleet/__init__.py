@@ -1,1 +1,1 @@
-"""Runs a workload, a roll and a rack failure on separate machines (docs/operating/fleet.md)."""
+"""Runs a workload, a roll and a rack failure on separate machines (docs/reference/fleet.md)."""

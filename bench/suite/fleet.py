@@ -1,4 +1,4 @@
-"""Measures the control plane with many nodes on this machine. See docs/operating/fleet.md."""
+"""Measures the control plane with many nodes on this machine. See docs/reference/fleet.md."""
 
 import argparse
 import asyncio

@@ -1,6 +1,6 @@
 # Long fault runs of release 1.2.3
 
-[docs/guarantees.md](../../docs/guarantees.md#running-the-fault-tests) has the commands and limits, and
+[docs/internals/fault-tests.md](../../docs/internals/fault-tests.md) has the commands and limits, and
 [independent-check.md](independent-check.md#soak-runs) the runs of other releases.
 
 ## The soak
@@ -53,7 +53,7 @@ step reported a failure.
 - Release 1.2.4, which changes only how memory is allocated. It had [soaks of 25 minutes](independent-check.md#release-124).
 - TLS and SASL, except in one soak. There, kafka-python's TLS errors are converted to those that it handles.
 - Restores over existing files and block images, salvage and decommissioning. Each has its own tests.
-- Rates above 800 records a second, more than six nodes, and runs longer than an hour. [Fleet runs](../../docs/operating/fleet.md) use the
+- Rates above 800 records a second, more than six nodes, and runs longer than an hour. [Fleet runs](../../docs/reference/fleet.md) use the
   checker of `vrlog-bench`.
 - Power losses of physical disks.
 

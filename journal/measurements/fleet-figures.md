@@ -1,6 +1,6 @@
 # Fleet figures of releases 1.2.0 and 1.2.2
 
-The [reference fleet](../../docs/operating/fleet.md) ran at its full size for six minutes, on 600 server machines and 100 generators,
+The [reference fleet](../../docs/reference/fleet.md) ran at its full size for six minutes, on 600 server machines and 100 generators,
 through a roll, a rollback and the loss of a rack. [fleet-run.md](fleet-run.md) has what went wrong on the way.
 
 ## Separate machines

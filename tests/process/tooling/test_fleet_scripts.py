@@ -1,4 +1,4 @@
-"""The scripts of docs/operating/fleet.md, with a loopback address for each machine."""
+"""The scripts of docs/reference/fleet.md, with a loopback address for each machine."""
 
 import gzip
 import json
