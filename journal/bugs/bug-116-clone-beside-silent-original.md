@@ -1,6 +1,6 @@
 # Bug 116: a clone replaces an original that is paused or cut off
 
-It was a documented limit, and `tests/process/restore/test_clone_replaces_paused_original.py` shows its loss. **It is open, because no fix keeps `attest-disk` working.**
+It was a documented limit, and `AttestedClone.ResumedOriginalReusesNoOffset` shows its loss. **It is open, because no fix keeps `attest-disk` working.**
 
 ## What is safe
 

@@ -1,6 +1,6 @@
 # Bug 120: a machine that resumes from a snapshot with its memory loses records
 
-It was a documented limit, and `tests/process/restore/test_snapshot_with_memory.py` shows it. **It is open, because no fix exists that still tolerates one failed member.**
+It was a documented limit, and `SnapshotWithMemory.ResumedMachineReusesNoOffset` shows it. **It is open, because no fix exists that still tolerates one failed member.**
 
 ## Proof
 

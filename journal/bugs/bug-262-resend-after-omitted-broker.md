@@ -7,7 +7,7 @@
 - **Cause:** Metadata omits a node that is reported down. The client then destroys that broker's handle, and sends its batches in flight again
   without counting a retry, behind those that it has sent to the new leader. The resend is a new request on a valid connection, so the check
   of [bug 204](bug-204-two-connections-order.md) admits it. By reading, a Kafka cluster that fences a broker triggers the same resend.
-- **Test:** `tests/process/producers/test_resend_after_omitted_broker.py`, an expected failure.
+- **Test:** `SilentPrimary.ResentBatchOvertakesNoLaterOne`, an expected failure.
 
 ## Two attempts that failed
 

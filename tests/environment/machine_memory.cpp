@@ -22,4 +22,10 @@ Result<std::unique_ptr<io::VolatileRegion>> MachineMemory::open_region(
   return std::make_unique<Region>(words);
 }
 
+MachineMemory MachineMemory::copy_regions() const {
+  MachineMemory copy = *this;
+  for (auto& [key, words] : copy.regions_) words = std::make_shared<Words>(*words);
+  return copy;
+}
+
 }  // namespace vrlog::environment

@@ -14,6 +14,8 @@ class MachineMemory final : public io::VolatileMemory {
                                                           std::uint32_t region_index) override;
   // A region that is still open no longer affects later ones.
   void clear_regions() { regions_.clear(); }
+  // Returns a snapshot, which shares no region with this object.
+  MachineMemory copy_regions() const;
 
  private:
   class Region;

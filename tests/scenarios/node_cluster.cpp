@@ -46,9 +46,11 @@ NodeCluster::NodeCluster(std::uint32_t node_count, std::uint32_t rack_count,
   options_.build_id = "old";
   if (options_.storage.wal_size == storage::StorageOptions{}.wal_size)
     options_.storage.wal_size = 256 << 10;
-  options_.storage.reserve_file_size = 4096;
-  options_.storage.min_available_bytes = 0;
-  for (std::uint32_t node = 1; node <= 3; ++node)
+  if (options_.storage.min_available_bytes == storage::StorageOptions{}.min_available_bytes) {
+    options_.storage.reserve_file_size = 4096;
+    options_.storage.min_available_bytes = 0;
+  }
+  for (std::uint32_t node = 1; node <= (node_count == 1 ? 1 : 3); ++node)
     options_.seeds.push_back({fmt::format("host-{}", node), kPeerPort});
   for (std::uint32_t node = 1; node <= node_count; ++node) add_machine(node).start_process();
 }
@@ -84,8 +86,10 @@ Result<Json> NodeCluster::try_admin(std::uint32_t index, const std::string& oper
   const auto result = std::make_shared<std::optional<Result<Json>>>();
   node.node->call_admin(operation, arguments,
                         [result](Result<Json> response) { result->emplace(std::move(response)); });
-  if (!world.run_until([&] { return result->has_value(); }, 30s))
+  if (!world.run_until([&] { return result->has_value() || !node.process->is_alive(); }, 30s))
     throw std::runtime_error(operation + " did not return");
+  if (!*result)
+    return make_error(ErrorCode::kTimeout, "node {} exited during {}", index, operation);
   return **result;
 }
 
@@ -113,22 +117,24 @@ Json NodeCluster::wait_until_healthy(std::uint32_t index) {
                     {{"is_healthy", true}, {"moving_group_count", 0}});
 }
 
+std::string NodeCluster::find_pending_work() {
+  std::set<Json> versions;
+  for (int index = 1; index <= count_nodes(); ++index) {
+    const environment::Process* process = get_node(index).process;
+    if (process == nullptr || !process->is_alive() || process->is_paused()) continue;
+    const Result<Json> status = try_admin(index, "node.status");
+    const std::string work =
+        status ? status->at("pending_work").get<std::string>() : status.error().message;
+    if (!work.empty()) return fmt::format("node {}: {}", index, work);
+    versions.insert(status->at("metadata_version"));
+  }
+  return versions.size() > 1 ? "the nodes have different metadata" : "";
+}
+
 void NodeCluster::wait_until_idle() {
   const Duration deadline = world.get_elapsed_time() + 60s;
-  while (true) {
-    std::set<Json> versions;
-    std::string pending_work;
-    for (std::uint32_t index = 1; index <= nodes_.size(); ++index) {
-      const environment::Process* process = get_node(index).process;
-      if (process == nullptr || !process->is_alive() || process->is_paused()) continue;
-      const Json status = call_admin(index, "node.status");
-      versions.insert(status.at("metadata_version"));
-      pending_work += status.at("pending_work");
-    }
-    if (versions.size() == 1 && pending_work.empty()) return;
-    if (world.get_elapsed_time() > deadline)
-      throw std::runtime_error("the nodes did not become idle: " + pending_work);
-    world.run_for(20ms);
+  for (std::string work; !(work = find_pending_work()).empty(); world.run_for(20ms)) {
+    if (world.get_elapsed_time() > deadline) throw std::runtime_error("not idle: " + work);
   }
 }
 

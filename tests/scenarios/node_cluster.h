@@ -31,7 +31,8 @@ struct TestNode final : node::NodeEnvironment {
   std::optional<Error> exit_error;
 };
 
-// Node n is in rack (n - 1) mod rack_count, and the first three nodes are the seeds.
+// Node n is in rack (n - 1) mod rack_count, and the first three nodes, or the only one, are the
+// seeds.
 class NodeCluster {
  public:
   // Starts the nodes, and does not initialize the cluster.
@@ -42,6 +43,7 @@ class NodeCluster {
   TestNode& add_machine(std::uint32_t node_id);
   // Machines count from 1.
   TestNode& get_node(std::uint32_t index) { return nodes_.at(index - 1); }
+  int count_nodes() const { return static_cast<int>(nodes_.size()); }
   void set_partitioned(std::uint32_t first, std::uint32_t second, bool is_partitioned) {
     world.get_fabric().set_partitioned(get_node(first).machine, get_node(second).machine,
                                        is_partitioned);
@@ -58,7 +60,8 @@ class NodeCluster {
   Json poll_admin(std::uint32_t index, const std::string& operation, const Json& arguments,
                   const Json& expected = {{"is_complete", true}});
   Json wait_until_healthy(std::uint32_t index = 1);
-  // Waits until the running nodes have the same metadata and no pending work, or ends the test.
+  // Returns an empty string if the running nodes have the same metadata and no pending work.
+  std::string find_pending_work();
   void wait_until_idle();
   // Returns the node's `node.status` element for partition 0 of topic, or null.
   Json find_replica(std::uint32_t index, std::string_view topic = "events");

@@ -5,12 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from kafka.protocol.admin import ApiVersionRequest, ListGroupsRequest
-from kafka.protocol.metadata import MetadataRequest
 
-from harness.commands import wait_until
 from harness.faults.node_client import NodeClient
-from harness.faults.node_faults import kill_nodes, pause_nodes
-from harness.symptoms import check_symptom
+from harness.faults.node_faults import pause_nodes
 
 pytestmark = pytest.mark.bug(227)
 
@@ -44,20 +41,3 @@ def test_listing_across_handover_is_complete_or_fails(start_fault_cluster, conne
     cluster.run_admin("node", "drain", coordinator_id)
     responses.append(list_groups(coordinator_id))
     assert any(response.error_code or response.groups for response in responses)
-
-
-@pytest.mark.known_bug(227, is_race=True)
-def test_listing_with_old_broker_list_is_complete_or_fails(start_fault_cluster, connect_client):
-    cluster = start_fault_cluster(partition_count=1)
-    connect_client(cluster, 1).commit_offsets("group", {0: 0})
-    coordinator_id = connect_client(cluster, 1).find_coordinator("group")
-    other_id = coordinator_id % 3 + 1
-    with kill_nodes(cluster, [coordinator_id]):
-        wait_until(lambda: cluster.call_node(other_id, "cluster.status").get(
-            "live_node_count") == 2, "the report of the exit")
-        brokers = connect_client(cluster, other_id).call_api(MetadataRequest[1]([])).brokers
-    cluster.wait_until_recovered()
-    responses = [connect_client(cluster, node_id).call_api(ListGroupsRequest[0]())
-                 for node_id, *_ in brokers]
-    with check_symptom():
-        assert any(response.error_code or response.groups for response in responses)

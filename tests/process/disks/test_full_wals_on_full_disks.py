@@ -9,10 +9,9 @@ import pytest
 from harness.commands import wait_until
 from harness.faults import network
 from harness.faults.node_client import NodeClient, make_batch
-from harness.faults.node_faults import fill_disks, kill_nodes
+from harness.faults.node_faults import fill_disks
 from harness.scenarios.stalled_groups import (SETTINGS, count_uncommitted_entries, stall_partitions,
                                               wait_for_append)
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(455)
 
@@ -54,13 +53,3 @@ def test_full_cluster_serves_reads_and_can_be_emptied(start_fault_cluster, parti
         time.sleep(5)
         wait_for_fetch(cluster, "events")
         cluster.run_admin("topic", "delete", "bulk", "--purge")
-
-
-@pytest.mark.known_bug(455, is_race=True)
-def test_partitions_with_uncommitted_entries_serve_reads_after_a_restart(start_fault_cluster):
-    with run_full_cluster(start_fault_cluster) as cluster:
-        with kill_nodes(cluster, cluster.node_ids):
-            pass
-        wait_for_fetch(cluster, "events")
-        with check_symptom():
-            wait_for_fetch(cluster, "bulk", 75, timeout=5)

@@ -7,7 +7,6 @@ from kafka.protocol.metadata import MetadataRequest
 from harness.commands import wait_until
 from harness.faults.network import add_reverse_links, drop_packets
 from harness.scenarios.appends import append_values
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(458)
 
@@ -56,16 +55,3 @@ def test_serving_partition_is_not_reported_unavailable(cluster):
 
     append_values(cluster, 3, [b"value"])
     wait_until(is_reported_correctly, "the report that the partition has a primary", timeout=30)
-
-
-@pytest.mark.known_bug(458, is_race=True)
-def test_first_report_does_not_call_partition_unavailable(cluster):
-    append_values(cluster, 3, [b"value"])
-
-    def has_final_report():
-        partition = cluster.list_partitions("events")[0]
-        with check_symptom():
-            assert partition["health"] != "unavailable"
-        return partition["health"] == "degraded" or "follow a primary" in partition["reason"]
-
-    wait_until(has_final_report, "the report that the partition has a primary", timeout=30)

@@ -7,7 +7,6 @@ import pytest
 from harness.commands import wait_until
 from harness.faults.node_faults import stop_nodes
 from harness.scenarios.restores import wait_for_cluster_status
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(214)
 
@@ -27,17 +26,3 @@ def test_undrained_node_stays_undrained(start_fault_cluster):
             cluster.run_admin("node", "undrain", 3)
         holders = list_permit_holders()
     assert 3 not in holders
-
-
-@pytest.mark.known_bug(214, is_race=True)
-def test_poll_without_is_poll_starts_no_drain(start_fault_cluster):
-    def poll_drain():
-        return cluster.call_node(1, "rack.drain", rack="rack-2").get("has_started")
-
-    cluster = start_fault_cluster(3, 1, rack_count=3)
-    wait_until(poll_drain, "the permit")
-    cluster.run_admin("node", "undrain", 3)
-    cluster.wait_until_recovered()
-    has_restarted = poll_drain()
-    with check_symptom():
-        assert not has_restarted

@@ -12,7 +12,6 @@ from harness.faults.node_faults import fill_disks
 from harness.filler import make_filler_lines
 from harness.scenarios.restored_groups import wait_for_status_text
 from harness.scenarios.two_disks import run_two_disk_cluster, set_available_size
-from harness.symptoms import check_symptom
 
 pytestmark = pytest.mark.bug(121)
 
@@ -31,13 +30,6 @@ def undelete_after_full_disks(start_fault_cluster, node_ids):
 def test_one_full_disk_purges_no_deleted_topic(start_fault_cluster):
     result = undelete_after_full_disks(start_fault_cluster, [3])
     assert result.returncode == 0, result.stderr
-
-
-@pytest.mark.known_bug(121, is_race=True)
-def test_two_full_disks_purge_no_deleted_topic(start_fault_cluster):
-    result = undelete_after_full_disks(start_fault_cluster, [2, 3])
-    with check_symptom():
-        assert result.returncode == 0, result.stderr
 
 
 def test_nearly_full_disk_purges_only_its_own_topics(tmp_path):

@@ -1,0 +1,98 @@
+// Disks that another program fills.
+#include "fault_cluster.h"
+#include "known_bug.h"
+
+namespace vrlog::control {
+namespace {
+
+void fill_disks(FaultCluster& cluster, const NodeIds& nodes) {
+  for (const int node : nodes)
+    cluster.get_files(node).set_capacity(cluster.get_files(node).get_used_bytes());
+  for (const int node : nodes) {
+    cluster.wait_until(
+        [&] {
+          return cluster.call_admin(node, "node.status").at("disks").at(0)["state"] == "full";
+        },
+        "a full disk");
+  }
+}
+
+FaultClusterOptions make_options() {
+  FaultClusterOptions options;
+  options.node_options.storage.wal_size = 1 << 20;
+  options.node_options.storage.min_available_bytes = 1 << 20;
+  options.node_options.storage.reserve_file_size = 64 << 10;
+  return options;
+}
+
+Result<Json> undelete_after_full_disks(const NodeIds& nodes) {
+  FaultCluster cluster(make_options());
+  cluster.append_value(1, std::string(10'000, 'x'));
+  cluster.wait_until([&] { return cluster.describe_partition(1).at("stored_bytes") > 0; },
+                     "the topic's size");
+  cluster.call_admin(1, "topic.delete", {{"name", "events"}});
+  fill_disks(cluster, nodes);
+  cluster.run_for(10s);
+  for (const int node : nodes) cluster.get_files(node).set_capacity(1 << 30);
+  cluster.run_for(5s);
+  return cluster.try_admin(1, "topic.undelete", {{"name", "events"}});
+}
+
+TEST(FullDisks, OnePurgesNoDeletedTopic) { require_value(undelete_after_full_disks({3})); }
+
+TEST(FullDisks, TwoPurgeNoDeletedTopic) {
+  const Result<Json> result = undelete_after_full_disks({2, 3});
+  expect_known_bug(121, [&] { EXPECT_FALSE(has_error(result, ErrorCode::kNotFound)); });
+  EXPECT_TRUE(result || has_error(result, ErrorCode::kNotFound)) << result.error().message;
+}
+
+TEST(FullDisks, PartitionsWithUncommittedEntriesServeReadsAfterRestart) {
+  constexpr int kPartitionCount = 25;
+  const NodeIds nodes{1, 2, 3, 4, 5};
+  FaultClusterOptions options = make_options();
+  options.node_count = 5;
+  options.node_options.replica.failure_timeout = 10s;
+  FaultCluster cluster(options);
+  std::vector<NodeIds> assignments(kPartitionCount, nodes);
+  for (int index = 0; index < kPartitionCount; ++index)
+    std::ranges::rotate(assignments[index], assignments[index].begin() + (index % 5));
+  cluster.create_topic("bulk", assignments);
+
+  for (const int node : nodes)
+    cluster.cut_links({node}, NodeIds(nodes.begin() + node, nodes.end()));
+  std::deque<kafka::TestConnection> connections;
+  for (int index = 0; index < kPartitionCount; ++index) {
+    connections
+        .emplace_back(cluster.world, cluster.get_client_loop(),
+                      cluster.get_node(assignments[index].front()).options.kafka_advertised_address)
+        .send_request(make_append(std::string(90'000, 'x'), "bulk", index));
+  }
+  const auto has_uncommitted_entries = [&](int node) {
+    return std::ranges::count_if(cluster.call_admin(node, "node.status").at("replicas"),
+                                 [](const Json& replica) {
+                                   return replica.at("topic") == "bulk" &&
+                                          replica.at("head_op") > replica.at("commit_op");
+                                 }) >= 4;
+  };
+  cluster.wait_until([&] { return std::ranges::all_of(nodes, has_uncommitted_entries); },
+                     "uncommitted entries");
+  fill_disks(cluster, nodes);
+  cluster.kill_nodes(nodes);
+  cluster.heal_links();
+  cluster.start_nodes(nodes);
+  cluster.retry_request(1, make_fetch(0), kFetchVersion);
+  cluster.run_for(10s);
+
+  protocol::FetchRequest fetch{.topics = {{.name = "bulk"}}};
+  for (int index = 0; index < kPartitionCount; ++index)
+    fetch.topics[0].partitions.push_back({.index = index});
+  const protocol::FetchResponse response = cluster.try_request(1, fetch, kFetchVersion).value();
+  std::vector<int> failed_partitions;
+  for (const auto& partition : response.topics.at(0).partitions) {
+    if (partition.error != protocol::kNoError) failed_partitions.push_back(partition.index);
+  }
+  expect_known_bug(455, [&] { EXPECT_THAT(failed_partitions, testing::IsEmpty()); });
+}
+
+}  // namespace
+}  // namespace vrlog::control
